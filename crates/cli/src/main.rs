@@ -1,0 +1,3 @@
+//! The dervanta command.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Rust SDK and light verification.

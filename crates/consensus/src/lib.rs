@@ -1,0 +1,1 @@
+//! Beacon, notarization and finality as a deterministic state machine.

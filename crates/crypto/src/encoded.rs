@@ -1,0 +1,148 @@
+//! Keys and signatures in their encoded form.
+//!
+//! These types hold bytes that may not be valid curve points. Decoding a message is therefore
+//! cheap, and a duplicate can be dropped before any curve arithmetic.
+
+/// Reason that a hex string is not a valid fixed-length byte array.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("expected {expected_digit_count} hex digits: {cause}")]
+pub struct ParseBytesError {
+    expected_digit_count: usize,
+    cause: String,
+}
+
+/// Serde adapter for `[u8; N]`: lowercase hex in text formats, raw bytes in binary formats.
+pub mod serde_array {
+    use std::fmt;
+
+    use serde::de::{Error, SeqAccess, Visitor};
+    use serde::ser::SerializeTuple;
+    use serde::{Deserializer, Serializer};
+
+    use super::ParseBytesError;
+
+    /// Parses exactly `2 * N` hex digits in either letter case.
+    pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], ParseBytesError> {
+        let mut bytes = [0; N];
+        hex::decode_to_slice(text, &mut bytes).map_err(|error| ParseBytesError {
+            expected_digit_count: 2 * N,
+            cause: error.to_string(),
+        })?;
+        Ok(bytes)
+    }
+
+    /// Formats `bytes` as lowercase hex.
+    pub fn format_hex(bytes: &[u8]) -> String {
+        hex::encode(bytes)
+    }
+
+    /// Serializes `bytes` without a length prefix.
+    pub fn serialize<S: Serializer, const N: usize>(
+        bytes: &[u8; N],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return serializer.serialize_str(&format_hex(bytes));
+        }
+        let mut tuple = serializer.serialize_tuple(N)?;
+        bytes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+        tuple.end()
+    }
+
+    /// Deserializes exactly `N` bytes.
+    pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(
+        deserializer: D,
+    ) -> Result<[u8; N], D::Error> {
+        if deserializer.is_human_readable() {
+            deserializer.deserialize_str(ArrayVisitor)
+        } else {
+            deserializer.deserialize_tuple(N, ArrayVisitor)
+        }
+    }
+
+    struct ArrayVisitor<const N: usize>;
+
+    impl<'de, const N: usize> Visitor<'de> for ArrayVisitor<N> {
+        type Value = [u8; N];
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            write!(formatter, "{N} bytes as {} hex digits", 2 * N)
+        }
+
+        fn visit_str<E: Error>(self, text: &str) -> Result<Self::Value, E> {
+            parse_hex(text).map_err(E::custom)
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Self::Value, A::Error> {
+            let mut bytes = [0; N];
+            for (index, byte) in bytes.iter_mut().enumerate() {
+                *byte =
+                    sequence.next_element()?.ok_or_else(|| Error::invalid_length(index, &self))?;
+            }
+            Ok(bytes)
+        }
+    }
+}
+
+/// Defines a newtype over `[u8; LENGTH]` that prints, parses and serializes as hex.
+#[macro_export]
+macro_rules! define_byte_array {
+    ($(#[$attribute:meta])* $name:ident, $length:expr) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $length]);
+
+        impl ::serde::Serialize for $name {
+            fn serialize<S: ::serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                $crate::serde_array::serialize(&self.0, serializer)
+            }
+        }
+
+        impl<'de> ::serde::Deserialize<'de> for $name {
+            fn deserialize<D: ::serde::Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
+                $crate::serde_array::deserialize(source).map(Self)
+            }
+        }
+
+        impl ::std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut ::std::fmt::Formatter<'_>) -> ::std::fmt::Result {
+                formatter.write_str(&$crate::serde_array::format_hex(&self.0))
+            }
+        }
+
+        impl ::std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut ::std::fmt::Formatter<'_>) -> ::std::fmt::Result {
+                ::std::fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl ::std::str::FromStr for $name {
+            type Err = $crate::ParseBytesError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                $crate::serde_array::parse_hex(text).map(Self)
+            }
+        }
+    };
+}
+
+define_byte_array!(
+    /// An Ed25519 verification key.
+    Ed25519PublicKey,
+    32
+);
+define_byte_array!(
+    /// An Ed25519 signature.
+    Ed25519Signature,
+    64
+);
+define_byte_array!(
+    /// A compressed BLS12-381 G2 point: a vote key, a group key or a polynomial coefficient.
+    BlsPublicKey,
+    96
+);
+define_byte_array!(
+    /// A compressed BLS12-381 G1 point: a signature, an aggregate or a signature share.
+    BlsSignature,
+    48
+);

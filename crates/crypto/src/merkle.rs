@@ -1,0 +1,134 @@
+//! Binary Merkle trees with incremental updates.
+//!
+//! A leaf hash is `SHA-256(0x00 || data)` and an inner node is `SHA-256(0x01 || left || right)`.
+//! The last node of a level with an odd length moves up unchanged.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, hash_bytes};
+
+/// Returns the hash of a leaf that holds `data`.
+pub fn hash_leaf(data: &[u8]) -> Hash {
+    hash_bytes(&[&[0], data])
+}
+
+fn hash_children(left: &Hash, right: &Hash) -> Hash {
+    hash_bytes(&[&[1], &left.0, &right.0])
+}
+
+/// A commitment to a list of leaves. The count fixes the shape of the tree.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MerkleRoot {
+    /// Number of leaves.
+    pub leaf_count: u64,
+    /// Hash of the top node, or [`Hash::ZERO`] for an empty tree.
+    pub hash: Hash,
+}
+
+/// The position of a leaf and its sibling hashes, from the bottom up.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MerklePath {
+    /// Index of the leaf.
+    pub leaf_index: u64,
+    /// One hash for each level at which the node has a sibling.
+    pub siblings: Vec<Hash>,
+}
+
+impl MerklePath {
+    /// Returns whether `leaf_hash` is at `leaf_index` under `root`.
+    #[must_use]
+    pub fn verify_leaf(&self, leaf_hash: Hash, root: &MerkleRoot) -> bool {
+        if self.leaf_index >= root.leaf_count {
+            return false;
+        }
+        let mut siblings = self.siblings.iter();
+        let (mut node, mut index, mut width) = (leaf_hash, self.leaf_index, root.leaf_count);
+        while width > 1 {
+            if (index ^ 1) < width {
+                let Some(sibling) = siblings.next() else { return false };
+                node = match index % 2 {
+                    0 => hash_children(&node, sibling),
+                    _ => hash_children(sibling, &node),
+                };
+            }
+            (index, width) = (index / 2, width.div_ceil(2));
+        }
+        siblings.next().is_none() && node == root.hash
+    }
+}
+
+/// A tree that holds every node, so that leaves can be replaced, appended and proved.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct MerkleTree {
+    /// Level 0 holds the leaf hashes, and the last level holds the root.
+    levels: Vec<Vec<Hash>>,
+}
+
+impl MerkleTree {
+    /// Builds the tree over `leaf_hashes`.
+    pub fn from_leaves(leaf_hashes: impl IntoIterator<Item = Hash>) -> Self {
+        let mut tree = Self::default();
+        tree.update_leaves(leaf_hashes.into_iter().enumerate());
+        tree
+    }
+
+    /// Returns the leaf hashes.
+    pub fn get_leaves(&self) -> &[Hash] {
+        self.levels.first().map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the commitment to the current leaves.
+    pub fn get_root(&self) -> MerkleRoot {
+        let top_node = self.levels.last().and_then(|level| level.first());
+        MerkleRoot {
+            leaf_count: self.get_leaves().len() as u64,
+            hash: top_node.copied().unwrap_or(Hash::ZERO),
+        }
+    }
+
+    /// Replaces or appends leaves, and hashes each affected inner node once.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless the indices ascend and each is at most the leaf count at that point.
+    pub fn update_leaves(&mut self, updates: impl IntoIterator<Item = (usize, Hash)>) {
+        let mut dirty_indices: Vec<usize> = Vec::new();
+        for (index, leaf_hash) in updates {
+            assert!(dirty_indices.last() < Some(&index), "leaf index {index} does not ascend");
+            self.set_node(0, index, leaf_hash);
+            dirty_indices.push(index);
+        }
+        let mut level = 0;
+        while self.levels.get(level).is_some_and(|nodes| nodes.len() > 1) {
+            dirty_indices.iter_mut().for_each(|index| *index /= 2);
+            dirty_indices.dedup();
+            for &index in &dirty_indices {
+                let left = &self.levels[level][2 * index];
+                let right = self.levels[level].get(2 * index + 1);
+                let parent = right.map_or(*left, |right| hash_children(left, right));
+                self.set_node(level + 1, index, parent);
+            }
+            level += 1;
+        }
+    }
+
+    /// Returns the path of the leaf at `leaf_index`, or `None` if it is out of range.
+    pub fn prove_leaf(&self, leaf_index: usize) -> Option<MerklePath> {
+        self.get_leaves().get(leaf_index)?;
+        let siblings = (self.levels.iter().enumerate())
+            .filter_map(|(level, nodes)| nodes.get((leaf_index >> level) ^ 1).copied());
+        Some(MerklePath { leaf_index: leaf_index as u64, siblings: siblings.collect() })
+    }
+
+    fn set_node(&mut self, level: usize, index: usize, node: Hash) {
+        if level == self.levels.len() {
+            self.levels.push(Vec::new());
+        }
+        let nodes = &mut self.levels[level];
+        if index == nodes.len() {
+            nodes.push(node);
+        } else {
+            nodes[index] = node;
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! Accounts, items and draws as a deterministic state machine.

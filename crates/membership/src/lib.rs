@@ -1,0 +1,1 @@
+//! Validator sets, groups and key setup.

@@ -1,0 +1,1 @@
+//! Authenticated, encrypted and prioritized peer connections.

@@ -1,0 +1,1 @@
+//! Wiring of the state machines to sockets, disks and clocks.

@@ -1,0 +1,1 @@
+//! Block log, snapshots and safety log.

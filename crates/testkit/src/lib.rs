@@ -1,0 +1,1 @@
+//! Devnet, load generator, history checker and simulator.
