@@ -1,6 +1,7 @@
 //! SHA-256, the only hash function in the protocol.
 
 use sha2::{Digest, Sha256};
+use zeroize::Zeroizing;
 
 crate::define_byte_array!(
     /// A SHA-256 digest.
@@ -24,6 +25,16 @@ pub fn hash_bytes(parts: &[&[u8]]) -> Hash {
 pub fn hash_parts(domain: &str, parts: &[&[u8]]) -> Hash {
     let domain_length = u8::try_from(domain.len()).expect("domain is at most 255 bytes");
     finish_hash(Sha256::new().chain_update([domain_length]).chain_update(domain), parts)
+}
+
+/// Expands [`hash_parts`] to 64 bytes, which reduce to a 255-bit scalar with negligible bias.
+pub(crate) fn hash_wide(domain: &str, parts: &[&[u8]]) -> Zeroizing<[u8; 64]> {
+    let digest = Zeroizing::new(hash_parts(domain, parts).0);
+    let mut output = Zeroizing::new([0; 64]);
+    for (counter, half) in (0..).zip(output.chunks_mut(32)) {
+        half.copy_from_slice(&hash_parts("dervanta/expand", &[&*digest, &[counter]]).0);
+    }
+    output
 }
 
 fn finish_hash(mut hasher: Sha256, parts: &[&[u8]]) -> Hash {

@@ -1,12 +1,18 @@
 //! Hashing, signatures, threshold BLS and DKG mathematics.
 
+pub mod bls;
+mod curve;
+pub mod ed25519;
 mod encoded;
+mod error;
 mod hash;
 pub mod merkle;
 mod sampling;
+pub mod threshold;
 
 pub use encoded::{
     BlsPublicKey, BlsSignature, Ed25519PublicKey, Ed25519Signature, ParseBytesError, serde_array,
 };
+pub use error::CryptoError;
 pub use hash::{Hash, hash_bytes, hash_parts};
 pub use sampling::Sampler;

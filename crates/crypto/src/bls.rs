@@ -1,0 +1,174 @@
+//! BLS signatures and multisignatures on BLS12-381, with signatures in G1 and keys in G2.
+
+use std::fmt;
+
+use blst::blst_fp12;
+use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
+use group::{CurveAffine, Group};
+use zeroize::ZeroizeOnDrop;
+
+use crate::curve::{decompress_g1, decompress_g2, hash_to_scalar, sum_g2};
+use crate::{BlsPublicKey, BlsSignature, CryptoError};
+
+/// Hash-to-curve domain separation tag of every signed message.
+pub const SIGNATURE_DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+
+/// Hash-to-curve domain separation tag of proofs of possession.
+pub const POSSESSION_DST: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// A vote key, or a member's share of a group key.
+#[derive(Clone, ZeroizeOnDrop)]
+pub struct SecretKey(pub(crate) Scalar);
+
+impl SecretKey {
+    /// Derives the key from a secret, uniformly random `seed`.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self(hash_to_scalar("dervanta/bls/secret-key", &[seed]))
+    }
+
+    /// Returns the encoded public key.
+    pub fn get_public_key(&self) -> BlsPublicKey {
+        BlsPublicKey((G2Projective::generator() * self.0).to_compressed())
+    }
+
+    /// Signs `message`.
+    pub fn sign(&self, message: &[u8]) -> BlsSignature {
+        self.sign_with_dst(message, SIGNATURE_DST)
+    }
+
+    /// Signs the public key, which shows that it was not derived from the keys of others.
+    pub fn prove_possession(&self) -> BlsSignature {
+        self.sign_with_dst(&self.get_public_key().0, POSSESSION_DST)
+    }
+
+    fn sign_with_dst(&self, message: &[u8], dst: &[u8]) -> BlsSignature {
+        BlsSignature((hash_to_g1(message, dst) * self.0).to_compressed())
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("SecretKey").finish_non_exhaustive()
+    }
+}
+
+/// A decompressed public key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct VerifyingKey(pub(crate) G2Affine);
+
+impl VerifyingKey {
+    /// Decodes an untrusted key, which must be an element of G2 other than the identity.
+    pub fn decode(public_key: &BlsPublicKey) -> Result<Self, CryptoError> {
+        let key = Self::decode_trusted(public_key)?;
+        if bool::from(key.0.is_identity() | !key.0.is_torsion_free()) {
+            return Err(CryptoError::InvalidPublicKey { public_key: *public_key });
+        }
+        Ok(key)
+    }
+
+    /// Decodes a key that passed [`Self::decode`] before, with no subgroup check.
+    pub fn decode_trusted(public_key: &BlsPublicKey) -> Result<Self, CryptoError> {
+        decompress_g2(public_key).map(Self)
+    }
+
+    /// Returns the compressed form.
+    pub fn encode(&self) -> BlsPublicKey {
+        BlsPublicKey(self.0.to_compressed())
+    }
+
+    /// Returns whether `signature` is in G1 and signs `message` under this key.
+    #[must_use]
+    pub fn verify(&self, message: &[u8], signature: &BlsSignature) -> bool {
+        self.verify_with_dst(message, SIGNATURE_DST, signature)
+    }
+
+    /// Returns whether `proof` is the output of [`SecretKey::prove_possession`] for this key.
+    #[must_use]
+    pub fn verify_possession(&self, proof: &BlsSignature) -> bool {
+        self.verify_with_dst(&self.encode().0, POSSESSION_DST, proof)
+    }
+
+    fn verify_with_dst(&self, message: &[u8], dst: &[u8], signature: &BlsSignature) -> bool {
+        let Some(signature) = decompress_g1(signature) else { return false };
+        // The pairing ignores components outside G1, so without the subgroup check a message
+        // would have several valid signatures, and a beacon several values.
+        if bool::from(self.0.is_identity() | signature.is_identity() | !signature.is_torsion_free())
+        {
+            return false;
+        }
+        let message_point = G1Affine::from(hash_to_g1(message, dst));
+        let product = blst_fp12::miller_loop_n(
+            &[*self.0.as_ref(), *(-G2Affine::generator()).as_ref()],
+            &[*message_point.as_ref(), *signature.as_ref()],
+        );
+        // The default value of `blst_fp12` is one.
+        product.final_exp() == blst_fp12::default()
+    }
+}
+
+fn hash_to_g1(message: &[u8], dst: &[u8]) -> G1Projective {
+    G1Projective::hash_to_curve(message, dst, &[])
+}
+
+/// Sums signatures or aggregates. Returns `None` if there are none or one is not a curve point.
+///
+/// The subgroup check happens once, when the result is verified.
+pub fn aggregate_signatures<'a>(
+    signatures: impl IntoIterator<Item = &'a BlsSignature>,
+) -> Option<BlsSignature> {
+    let mut points = signatures.into_iter().map(decompress_g1);
+    let first_point = G1Projective::from(points.next()??);
+    let sum = points.try_fold(first_point, |sum, point| Some(sum + point?))?;
+    Some(BlsSignature(sum.to_compressed()))
+}
+
+/// An ordered list of decompressed keys, for the verification of multisignatures.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct KeySet {
+    keys: Vec<G2Affine>,
+    key_sum: G2Projective,
+}
+
+impl KeySet {
+    /// Decodes keys that each passed [`VerifyingKey::decode`] and a proof of possession before.
+    ///
+    /// One key without such a proof could forge an aggregate of all the others.
+    pub fn decode_trusted<'a>(
+        public_keys: impl IntoIterator<Item = &'a BlsPublicKey>,
+    ) -> Result<Self, CryptoError> {
+        let keys = public_keys.into_iter().map(decompress_g2).collect::<Result<Vec<_>, _>>()?;
+        Ok(Self { key_sum: sum_g2(&keys), keys })
+    }
+
+    /// Returns the key at `signer_index`, or `None` if it is out of range.
+    pub fn get_key(&self, signer_index: usize) -> Option<VerifyingKey> {
+        self.keys.get(signer_index).copied().map(VerifyingKey)
+    }
+
+    /// Returns whether `signature` aggregates one signature on `message` from each signer.
+    ///
+    /// Returns `false` unless `signer_indices` is non-empty, strictly ascending and in range.
+    #[must_use]
+    pub fn verify_aggregate(
+        &self,
+        signer_indices: &[usize],
+        message: &[u8],
+        signature: &BlsSignature,
+    ) -> bool {
+        signer_indices.is_sorted_by(|left, right| left < right)
+            && signer_indices.last().is_some_and(|&index| index < self.keys.len())
+            && VerifyingKey(self.sum_keys(signer_indices).into()).verify(message, signature)
+    }
+
+    /// Adds up the signers or subtracts the non-signers, whichever are fewer.
+    fn sum_keys(&self, signer_indices: &[usize]) -> G2Projective {
+        if signer_indices.len() <= self.keys.len() / 2 {
+            return sum_g2(signer_indices.iter().map(|&index| &self.keys[index]));
+        }
+        let mut remaining_signers = signer_indices.iter().peekable();
+        let non_signer_keys = (self.keys.iter().enumerate())
+            .filter(|(index, _)| remaining_signers.next_if_eq(&index).is_none())
+            .map(|(_, key)| key);
+        self.key_sum - sum_g2(non_signer_keys)
+    }
+}

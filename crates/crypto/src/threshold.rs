@@ -1,0 +1,116 @@
+//! Threshold BLS: signature recovery and the public polynomial of a group.
+//!
+//! The share of the member at zero-based `member_index` is the group's secret polynomial at
+//! `member_index + 1`. It is an ordinary [`SecretKey`](crate::bls::SecretKey).
+
+use std::collections::BTreeSet;
+
+use blstrs::{G2Affine, G2Projective, Scalar};
+use ff::{BatchInvert, Field};
+use group::Group;
+
+use crate::bls::VerifyingKey;
+use crate::curve::{decompress_g1, decompress_g2, multiply_g2, sum_products_g1};
+use crate::{BlsPublicKey, BlsSignature, CryptoError};
+
+/// Returns the argument at which the polynomial yields the share of `member_index`.
+pub(crate) fn get_evaluation_point(member_index: u16) -> u64 {
+    u64::from(member_index) + 1
+}
+
+/// Interpolates the group signature from the first `threshold` shares with distinct indices.
+///
+/// Nothing is verified: one invalid share yields an invalid signature, so the caller verifies the
+/// result, and verifies single shares only if that fails.
+pub fn recover_signature(
+    shares: &[(u16, BlsSignature)],
+    threshold: usize,
+) -> Result<BlsSignature, CryptoError> {
+    if threshold == 0 {
+        return Err(CryptoError::ZeroThreshold);
+    }
+    let mut seen_indices = BTreeSet::new();
+    let shares: Vec<_> =
+        shares.iter().filter(|(index, _)| seen_indices.insert(*index)).take(threshold).collect();
+    if shares.len() < threshold {
+        let distinct_share_count = shares.len();
+        return Err(CryptoError::InsufficientShares { distinct_share_count, threshold });
+    }
+    let share_points = (shares.iter())
+        .map(|&&(member_index, ref share)| {
+            decompress_g1(share).ok_or(CryptoError::InvalidShareEncoding { member_index })
+        })
+        .collect::<Result<Vec<_>, _>>()?;
+    let evaluation_points: Vec<_> =
+        shares.iter().map(|(index, _)| get_evaluation_point(*index)).collect();
+    let terms = share_points.into_iter().zip(compute_lagrange_coefficients(&evaluation_points));
+    Ok(BlsSignature(sum_products_g1(terms).to_compressed()))
+}
+
+/// Returns the Lagrange basis at zero for distinct, non-zero `points`.
+///
+/// Coefficient `i` is `prod(x_j) / (x_i * prod(x_j - x_i for j != i))`.
+fn compute_lagrange_coefficients(points: &[u64]) -> Vec<Scalar> {
+    let mut denominators: Vec<Scalar> = (points.iter())
+        .map(|&point| {
+            let factors = points
+                .iter()
+                .map(|&other| if other == point { point } else { other.abs_diff(point) });
+            let magnitude = multiply_integers(factors);
+            let negative_factor_count = points.iter().filter(|&&other| other < point).count();
+            if negative_factor_count % 2 == 0 { magnitude } else { -magnitude }
+        })
+        .collect();
+    denominators.iter_mut().batch_invert();
+    let numerator = multiply_integers(points.iter().copied());
+    denominators.into_iter().map(|inverse| numerator * inverse).collect()
+}
+
+/// Multiplies in a `u64` until it would overflow, which saves most field multiplications.
+fn multiply_integers(factors: impl Iterator<Item = u64>) -> Scalar {
+    let (mut product, mut partial_product) = (Scalar::ONE, 1u64);
+    for factor in factors {
+        partial_product = partial_product.checked_mul(factor).unwrap_or_else(|| {
+            product *= Scalar::from(partial_product);
+            factor
+        });
+    }
+    product * Scalar::from(partial_product)
+}
+
+/// The Feldman commitment to a secret polynomial, which determines every share's public key.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct PublicPolynomial {
+    /// Never empty. The constant term comes first.
+    pub(crate) coefficients: Vec<G2Affine>,
+}
+
+impl PublicPolynomial {
+    /// Decodes the output of [`Self::encode`], with no subgroup checks.
+    pub fn decode_trusted(coefficients: &[BlsPublicKey]) -> Result<Self, CryptoError> {
+        if coefficients.is_empty() {
+            return Err(CryptoError::ZeroThreshold);
+        }
+        Ok(Self { coefficients: coefficients.iter().map(decompress_g2).collect::<Result<_, _>>()? })
+    }
+
+    /// Returns the compressed coefficients, constant term first.
+    pub fn encode(&self) -> Vec<BlsPublicKey> {
+        self.coefficients.iter().map(|point| BlsPublicKey(point.to_compressed())).collect()
+    }
+
+    /// Returns the key that verifies recovered signatures.
+    pub fn get_group_key(&self) -> BlsPublicKey {
+        BlsPublicKey(self.coefficients[0].to_compressed())
+    }
+
+    /// Returns the key that verifies the signature shares of `member_index`.
+    ///
+    /// Each call evaluates the polynomial, which costs milliseconds at degree 200.
+    pub fn get_share_key(&self, member_index: u16) -> VerifyingKey {
+        let argument = get_evaluation_point(member_index).to_be_bytes();
+        let value = (self.coefficients.iter().rev())
+            .fold(G2Projective::identity(), |sum, term| multiply_g2(&sum, &argument) + term);
+        VerifyingKey(value.into())
+    }
+}
