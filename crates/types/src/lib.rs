@@ -1,1 +1,28 @@
 //! Wire types and their encoding.
+//!
+//! One serde definition gives both forms of a type: the binary form of [`encoding`], which is
+//! hashed, signed, stored and sent between nodes, and the JSON form of the HTTP API.
+
+pub mod api;
+mod block;
+mod certificate;
+mod draw;
+pub mod encoding;
+mod genesis;
+mod identifiers;
+mod proof;
+mod receipt;
+mod state;
+mod transaction;
+mod validator_transaction;
+
+pub use block::*;
+pub use certificate::*;
+pub use draw::*;
+pub use genesis::*;
+pub use identifiers::*;
+pub use proof::*;
+pub use receipt::*;
+pub use state::*;
+pub use transaction::*;
+pub use validator_transaction::*;

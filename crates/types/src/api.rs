@@ -1,0 +1,296 @@
+//! Request and response bodies of the HTTP API, shared by the server and the Rust SDK.
+
+use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::serde_bytes;
+use crate::*;
+
+/// Maximum number of transactions or receipt queries in one request.
+pub const MAX_REQUEST_ENTRY_COUNT: usize = 1000;
+/// Maximum number of purchases in one page of a ticket list.
+pub const MAX_PAGE_SIZE: usize = 10_000;
+/// Maximum time for which a request may wait for receipts.
+pub const MAX_WAIT_MS: u64 = 30_000;
+
+/// Stable identifier of an error.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// 400: the path, query or body cannot be parsed, or exceeds a limit.
+    InvalidRequest,
+    /// 400: the transaction cannot be decoded, or breaks a limit that does not depend on state.
+    MalformedTransaction,
+    /// 400: the signature is not the sender's on this chain.
+    InvalidSignature,
+    /// 400: the sender's account does not exist at the stated height.
+    UnknownSender,
+    /// 400: the expiry is too far ahead of the stated height.
+    ExpiryTooFar,
+    /// 400: the sender's balance does not cover the fees of its pending transactions.
+    InsufficientFee,
+    /// 404: no such route or record.
+    NotFound,
+    /// 404: the height is not final at this node yet.
+    NotFinal,
+    /// 405: the route does not take this method.
+    MethodNotAllowed,
+    /// 410: this node does not retain the height.
+    Pruned,
+    /// 413: the body is too large.
+    BodyTooLarge,
+    /// 429: the node is at capacity; see `Retry-After`.
+    Overloaded,
+    /// 503: the node is not synced.
+    NotSynced,
+    /// 503: the node has not reached `min_height`.
+    HeightNotReached,
+    /// 503: the node has no state certificate for its height yet, or is repairing the data.
+    Unavailable,
+}
+
+/// Body of every error response.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message} (node height {height})")]
+pub struct ApiError {
+    /// Stable identifier.
+    pub code: ErrorCode,
+    /// Description that names the cause.
+    pub message: String,
+    /// Final height of the node.
+    pub height: Height,
+}
+
+/// Query parameters of every read of current state.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ReadOptions {
+    /// Waits briefly for this height, then fails.
+    pub min_height: Height,
+    /// Answers even if the node is not synced.
+    pub allow_stale: bool,
+    /// Adds a proof, and waits briefly for the state certificate that it needs.
+    pub proof: bool,
+}
+
+/// `GET /v1/status`
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StatusResponse {
+    /// The chain.
+    pub chain_id: ChainId,
+    /// Newest final block.
+    pub height: Height,
+    /// ID of that block.
+    pub block_id: BlockId,
+    /// Timestamp of that block.
+    pub timestamp_ms: u64,
+    /// State root after that block.
+    pub state_root: Hash,
+    /// Whether the node has caught up and its newest block is recent.
+    pub synced: bool,
+    /// Whether the node's restart fence is final.
+    pub voting: bool,
+    /// Size of the current validator set.
+    pub validator_count: u32,
+    /// Number of groups that can be selected.
+    pub active_group_count: u32,
+    /// Number of dealers in each genesis group's ceremony.
+    pub genesis_dealer_count: u16,
+    /// Lowest height whose block the node retains.
+    pub oldest_height: Height,
+}
+
+/// `GET /v1/state`
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateResponse {
+    /// Height of the state.
+    pub height: Height,
+    /// The state's roots and record counts, with their certificate.
+    pub state: CertifiedState,
+}
+
+/// `GET /v1/beacons/{height}`
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BeaconResponse {
+    /// Height of the beacon.
+    pub height: Height,
+    /// The beacon.
+    pub signature: BlsSignature,
+    /// The previous beacon, or the chain ID at height 1.
+    #[serde(with = "serde_bytes")]
+    pub previous_signature: Vec<u8>,
+    /// SHA-256 of `signature`.
+    pub randomness: Hash,
+    /// The signing group, which the previous beacon selected.
+    pub group_id: GroupId,
+    /// Key of the signing group.
+    pub group_public_key: BlsPublicKey,
+}
+
+/// `GET /v1/blocks/{height}`
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockResponse {
+    /// Height of the block.
+    pub height: Height,
+    /// ID of the block.
+    pub block_id: BlockId,
+    /// ID of its parent; all zeros at height 0.
+    pub parent_id: BlockId,
+    /// Timestamp of the block.
+    pub timestamp_ms: u64,
+    /// Number of account transactions in the body.
+    pub transaction_count: u32,
+    /// Account that received the fees; `None` at height 0.
+    pub fee_recipient: Option<AccountId>,
+    /// The preimage of `block_id`; `None` at height 0.
+    pub header: Option<Header>,
+}
+
+/// A record's proof with the state that it refers to.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProvenRecord<R> {
+    /// The state at the response's height.
+    pub state: CertifiedState,
+    /// The leaf that holds the record.
+    pub record: RecordProof<R>,
+}
+
+/// `GET /v1/accounts/{index}`, `GET /v1/items/{index}` and `GET /v1/draws/{index}`
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordResponse<R> {
+    /// Height of the state that was read.
+    pub height: Height,
+    /// The record, whose fields appear at the top level.
+    #[serde(flatten)]
+    pub record: R,
+    /// Present if the request had `proof=true`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proof: Option<ProvenRecord<R>>,
+}
+
+/// `GET /v1/draws/{index}/tickets?cursor=N&limit=N`
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TicketPage {
+    /// Final height of the node.
+    pub height: Height,
+    /// Entries of the ticket list, from index `cursor`.
+    pub purchases: Vec<Purchase>,
+    /// Cursor of the next page; `None` on the last.
+    pub next_cursor: Option<u32>,
+}
+
+/// `GET /v1/draws/{index}/winners`: available as soon as the deciding beacon is.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WinnersResponse {
+    /// Final height of the node.
+    pub height: Height,
+    /// Height of the deciding beacon.
+    pub beacon_height: Height,
+    /// Winners in prize order.
+    pub winners: Vec<Winner>,
+}
+
+/// A transaction in its versioned binary encoding, as hex.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncodedTransaction(#[serde(with = "serde_bytes")] pub Vec<u8>);
+
+impl From<&Transaction> for EncodedTransaction {
+    fn from(transaction: &Transaction) -> Self {
+        Self(encoding::encode_versioned(transaction))
+    }
+}
+
+/// `POST /v1/transactions`
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SubmitRequest {
+    /// One or more transactions.
+    pub transactions: Vec<EncodedTransaction>,
+}
+
+/// State of a transaction at one node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TransactionStatus {
+    /// The node holds the transaction and forwards it. It is not saved.
+    Pending,
+    /// Final, and the operation took effect.
+    Applied,
+    /// Final, with a failure receipt.
+    Failed,
+    /// Never included, and past its expiry.
+    Expired,
+    /// The node cannot tell.
+    Unknown,
+    /// The node did not accept the transaction.
+    Refused,
+}
+
+/// The answer for one submitted transaction.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubmitResult {
+    /// ID of the transaction; `None` if it cannot be decoded.
+    pub id: Option<TransactionId>,
+    /// Its current status.
+    pub status: TransactionStatus,
+    /// The cause, if the status is `refused`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<ApiError>,
+}
+
+/// Response to [`SubmitRequest`]. If every transaction is refused, the response is instead the
+/// first one's error, with its HTTP status.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubmitResponse {
+    /// Final height of the node.
+    pub height: Height,
+    /// One result for each transaction, in order.
+    pub results: Vec<SubmitResult>,
+}
+
+/// Names a transaction whose outcome is requested.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReceiptQuery {
+    /// ID of the transaction.
+    pub id: TransactionId,
+    /// Its expiry. Without it the node searches only recent blocks, and never answers `expired`.
+    pub expiry: Option<Height>,
+}
+
+/// `POST /v1/receipts`, or `GET /v1/receipts/{id}?expiry=H&wait_ms=N` for one transaction.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReceiptsRequest {
+    /// The transactions.
+    pub queries: Vec<ReceiptQuery>,
+    /// The node answers as soon as any transaction has a provable outcome, or after this time.
+    #[serde(default)]
+    pub wait_ms: u64,
+}
+
+/// The answer for one [`ReceiptQuery`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptResult {
+    /// ID of the transaction.
+    pub id: TransactionId,
+    /// `pending` also covers a final transaction whose state certificate has not arrived.
+    pub status: TransactionStatus,
+    /// Present if the status is `applied` or `failed`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub receipt_proof: Option<ReceiptProof>,
+    /// Present if the status is `expired`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expiry_proof: Option<ExpiryProof>,
+}
+
+/// Response to [`ReceiptsRequest`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptsResponse {
+    /// Final height of the node.
+    pub height: Height,
+    /// The state that the proofs refer to; present if any result has a proof.
+    pub state: Option<CertifiedState>,
+    /// One result for each query, in order.
+    pub results: Vec<ReceiptResult>,
+}

@@ -1,0 +1,99 @@
+//! The binary encoding: the postcard 1 wire format.
+//!
+//! A decoder may accept an over-long varint. That is harmless, because hashes and signatures always
+//! cover a value's re-encoded form and never the bytes as received.
+
+use dervanta_crypto::{Hash, hash_parts};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The first byte of every stored record, peer message and submitted transaction.
+pub const FORMAT_VERSION: u8 = 1;
+
+/// Reason that bytes are not the encoding of a value.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// The input has no version byte.
+    #[error("input is empty")]
+    Empty,
+    /// The input was written by another release.
+    #[error("format version {0} is not supported; expected {FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
+    /// The input is truncated or holds an invalid field.
+    #[error("malformed encoding: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// The input continues after the value.
+    #[error("{0} bytes follow the end of the value")]
+    TrailingBytes(usize),
+}
+
+/// Appends the encoding of `value` to `buffer`.
+pub fn append_encoding<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect("every protocol type has a postcard encoding");
+}
+
+/// Returns the encoding of `value`.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut buffer = Vec::new();
+    append_encoding(value, &mut buffer);
+    buffer
+}
+
+/// Returns the length of the encoding of `value`, without allocating.
+pub fn get_encoded_size<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("every protocol type has a postcard encoding")
+}
+
+/// Decodes one value that spans all of `bytes`.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok(value),
+        (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
+    }
+}
+
+/// Returns [`FORMAT_VERSION`] followed by the encoding of `value`.
+pub fn encode_versioned<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut buffer = vec![FORMAT_VERSION];
+    append_encoding(value, &mut buffer);
+    buffer
+}
+
+/// Decodes the output of [`encode_versioned`].
+pub fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match bytes.split_first() {
+        None => Err(DecodeError::Empty),
+        Some((&FORMAT_VERSION, payload)) => decode(payload),
+        Some((&version, _)) => Err(DecodeError::UnsupportedVersion(version)),
+    }
+}
+
+/// Returns the hash of the encoding of `value` in `domain`.
+pub fn hash_value<T: Serialize + ?Sized>(domain: &str, value: &T) -> Hash {
+    hash_parts(domain, &[&encode(value)])
+}
+
+/// Serde adapter for `Vec<u8>`: lowercase hex in text formats, a byte string in binary formats.
+pub mod serde_bytes {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    /// Serializes `bytes`.
+    pub fn serialize<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.serialize_str(&hex::encode(bytes))
+        } else {
+            serializer.serialize_bytes(bytes)
+        }
+    }
+
+    /// Deserializes a byte string.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+        if deserializer.is_human_readable() {
+            hex::decode(String::deserialize(deserializer)?).map_err(Error::custom)
+        } else {
+            <&[u8]>::deserialize(deserializer).map(<[u8]>::to_vec)
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! Proofs that tie a record or a receipt to a state certificate. The client crate verifies them.
+
+use dervanta_crypto::merkle::MerklePath;
+use serde::{Deserialize, Serialize};
+
+use crate::{HistoryEntry, Receipt, StateCertificate, StateSummary, TransactionId};
+
+/// A state root's preimage, with the group's signature on that root.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertifiedState {
+    /// Signature on the root of `summary`.
+    pub certificate: StateCertificate,
+    /// Roots of the state's tables.
+    pub summary: StateSummary,
+}
+
+/// A leaf's content with its Merkle path.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeafProof<T> {
+    /// Value whose encoding is the leaf.
+    pub leaf: T,
+    /// Path from the leaf to the root.
+    pub path: MerklePath,
+}
+
+/// Proof of the table leaf that holds a [`Record`](crate::Record).
+pub type RecordProof<R> = LeafProof<Vec<R>>;
+
+/// Proof that a transaction has a receipt in a final block.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptProof {
+    /// The receipt, under the block's receipt root.
+    pub receipt: LeafProof<Receipt>,
+    /// The block's entry, under the state's history root.
+    pub history: LeafProof<HistoryEntry>,
+}
+
+/// Proof that a transaction was never included and no longer can be.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpiryProof {
+    /// The greatest retired ID below the transaction's, if there is one.
+    pub predecessor: Option<LeafProof<TransactionId>>,
+    /// The least retired ID above the transaction's, if there is one.
+    pub successor: Option<LeafProof<TransactionId>>,
+    /// The entry of the transaction's expiry height, under the state's history root.
+    pub history: LeafProof<HistoryEntry>,
+}
