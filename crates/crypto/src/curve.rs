@@ -2,11 +2,19 @@
 
 use blst::{MultiPoint, blst_p2_affine};
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
-use ff::PrimeField;
+use ff::{Field, PrimeField};
 use group::{CurveAffine, Group};
 
 use crate::hash::hash_wide;
 use crate::{BlsPublicKey, BlsSignature, CryptoError};
+
+/// Big-endian cofactor of G2 in the group of its curve. It is coprime to the order of G2.
+const G2_COFACTOR: [u8; 64] = [
+    0x05, 0xd5, 0x43, 0xa9, 0x54, 0x14, 0xe7, 0xf1, 0x09, 0x1d, 0x50, 0x79, 0x28, 0x76, 0xa2, 0x02,
+    0xcd, 0x91, 0xde, 0x45, 0x47, 0x08, 0x5a, 0xba, 0xa6, 0x8a, 0x20, 0x5b, 0x2e, 0x5a, 0x7d, 0xdf,
+    0xa6, 0x28, 0xf1, 0xcb, 0x4d, 0x9e, 0x82, 0xef, 0x21, 0x53, 0x7e, 0x29, 0x3a, 0x66, 0x91, 0xae,
+    0x16, 0x16, 0xec, 0x6e, 0x78, 0x6f, 0x0c, 0x70, 0xcf, 0x1c, 0x38, 0xe3, 0x1c, 0x72, 0x38, 0xe5,
+];
 
 /// Decompresses a point of the curve that contains G1, with no subgroup check.
 pub(crate) fn decompress_g1(signature: &BlsSignature) -> Option<G1Affine> {
@@ -50,11 +58,42 @@ pub(crate) fn sum_products_g1(terms: impl Iterator<Item = (G1Affine, Scalar)>) -
 /// Multiplies by a public big-endian integer with variable-time double-and-add.
 ///
 /// Unlike the `blstrs` operator, this is fast for short factors and correct outside G2.
-pub(crate) fn multiply_g2(point: &G2Projective, factor: &[u8]) -> G2Projective {
+fn multiply_g2(point: &G2Projective, factor: &[u8]) -> G2Projective {
     let bits = factor.iter().flat_map(|byte| (0..8).rev().map(move |shift| byte >> shift & 1 == 1));
     let mut bits = bits.skip_while(|is_set| !is_set);
     if bits.next().is_none() {
         return G2Projective::identity();
     }
     bits.fold(*point, |sum, is_set| if is_set { sum.double() + point } else { sum.double() })
+}
+
+/// Returns the sum of `point * weight` over `terms`, in variable time.
+pub(crate) fn sum_weighted_g2(terms: impl Iterator<Item = (G2Affine, u128)>) -> G2Projective {
+    let (points, weights): (Vec<_>, Vec<_>) = terms
+        .filter(|(point, _)| !bool::from(point.is_identity()))
+        .map(|(point, weight)| (*point.as_ref(), weight.to_le_bytes()))
+        .unzip();
+    let mut sum = G2Projective::identity();
+    if !points.is_empty() {
+        *sum.as_mut() = points.mult(weights.as_flattened(), u128::BITS as usize);
+    }
+    sum
+}
+
+/// Returns the G2 component of a curve point. The map is linear, and fixes every element of G2.
+pub(crate) fn project_to_g2(point: G2Affine) -> G2Affine {
+    if bool::from(point.is_torsion_free()) {
+        return point;
+    }
+    let cofactor_inverse = Scalar::from_be_bytes_mod_order(&G2_COFACTOR).invert();
+    let cleared_point = multiply_g2(&point.into(), &G2_COFACTOR);
+    (cleared_point * cofactor_inverse.expect("the cofactor is coprime to the group order")).into()
+}
+
+/// Evaluates the polynomial with `coefficients`, constant term first, by Horner's method.
+pub(crate) fn evaluate_g2(coefficients: &[G2Affine], argument: u64) -> G2Affine {
+    let argument = argument.to_be_bytes();
+    (coefficients.iter().rev())
+        .fold(G2Projective::identity(), |sum, term| multiply_g2(&sum, &argument) + term)
+        .into()
 }

@@ -12,6 +12,7 @@ use commonware_cryptography_curve25519::signing as commonware;
 use commonware_parallel::Sequential;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra as zebra;
+use zeroize::ZeroizeOnDrop;
 
 use crate::{Ed25519PublicKey, Ed25519Signature};
 
@@ -19,7 +20,7 @@ use crate::{Ed25519PublicKey, Ed25519Signature};
 const SEARCH_CHUNK_LENGTH: usize = 64;
 
 /// A secret key, which is zeroized on drop.
-#[derive(Clone)]
+#[derive(Clone, ZeroizeOnDrop)]
 pub struct SigningKey(zebra::SigningKey);
 
 impl SigningKey {

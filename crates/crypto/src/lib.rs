@@ -2,6 +2,7 @@
 
 pub mod bls;
 mod curve;
+pub mod dkg;
 pub mod ed25519;
 mod encoded;
 mod error;

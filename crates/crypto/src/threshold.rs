@@ -5,12 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use blstrs::{G2Affine, G2Projective, Scalar};
+use blstrs::{G2Affine, Scalar};
 use ff::{BatchInvert, Field};
-use group::Group;
 
 use crate::bls::VerifyingKey;
-use crate::curve::{decompress_g1, decompress_g2, multiply_g2, sum_products_g1};
+use crate::curve::{decompress_g1, decompress_g2, evaluate_g2, sum_products_g1};
 use crate::{BlsPublicKey, BlsSignature, CryptoError};
 
 /// Returns the argument at which the polynomial yields the share of `member_index`.
@@ -108,9 +107,6 @@ impl PublicPolynomial {
     ///
     /// Each call evaluates the polynomial, which costs milliseconds at degree 200.
     pub fn get_share_key(&self, member_index: u16) -> VerifyingKey {
-        let argument = get_evaluation_point(member_index).to_be_bytes();
-        let value = (self.coefficients.iter().rev())
-            .fold(G2Projective::identity(), |sum, term| multiply_g2(&sum, &argument) + term);
-        VerifyingKey(value.into())
+        VerifyingKey(evaluate_g2(&self.coefficients, get_evaluation_point(member_index)))
     }
 }
