@@ -1,1 +1,30 @@
-//! Block log, snapshots and safety log.
+//! Durable stores of opaque bytes, on synchronous file I/O.
+//!
+//! - [`SafetyLog`] holds what a validator has signed.
+//! - [`HeightLog`] holds one record for each height, such as the final block.
+//! - [`SnapshotStore`] holds state snapshots, verifiable chunk by chunk.
+//!
+//! Every store repairs a torn, unsynced tail when it is opened, reports damage to synced data as
+//! corruption, and refuses all writes after a failed write or fsync. A store assumes that it is
+//! the only user of its files; [`DirectoryLock`] enforces that between processes. The file formats
+//! are specified in `docs/storage.md`.
+
+mod error;
+mod file_system;
+mod header;
+mod height_log;
+mod lock;
+mod record;
+mod safety_log;
+mod snapshot;
+mod write_guard;
+
+pub use error::{Result, StorageError};
+pub use file_system::write_file_atomically;
+pub use height_log::{HeightLog, MAX_HEIGHT_RECORD_BYTES};
+pub use lock::DirectoryLock;
+pub use safety_log::{MAX_SAFETY_RECORD_BYTES, OpenedSafetyLog, SafetyLog};
+pub use snapshot::{
+    MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SnapshotDownload, SnapshotManifest, SnapshotReader,
+    SnapshotStore, SnapshotWriter,
+};

@@ -1,0 +1,264 @@
+//! A log with one record for each consecutive height.
+//!
+//! A segment file is named by its first height and covers the heights up to the next file. Only
+//! the last segment, the tail, can hold unsynced records. Apart from appends, every change is a
+//! sequence of durable renames and removals, each of which leaves a contiguous range.
+
+mod segment;
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+
+use self::segment::Segment;
+use crate::error::{Result, StorageError, discard_corruption};
+use crate::file_system::{DataFile, HeightDirectory};
+use crate::record::validate_payload_size;
+use crate::write_guard::WriteGuard;
+
+/// Maximum size of one record in a [`HeightLog`].
+pub const MAX_HEIGHT_RECORD_BYTES: usize = 64 << 20;
+
+/// A durable map from a contiguous range of heights to records.
+///
+/// Writes are serialized. Reads run concurrently, never wait for a write or an fsync, and return
+/// records that are appended but not yet synced.
+#[derive(Debug)]
+pub struct HeightLog {
+    directory: HeightDirectory,
+    /// Held for the whole of each write operation.
+    write_guard: Mutex<WriteGuard>,
+    /// Never held during a write or an fsync. A segment leaves the index before its file is removed.
+    index: RwLock<SegmentIndex>,
+}
+
+#[derive(Debug)]
+struct SegmentIndex {
+    /// The first height of every segment, including the tail.
+    first_heights: BTreeSet<u64>,
+    /// The last segment, which is the only one kept open. `None` if the log is empty.
+    tail: Option<Segment>,
+}
+
+impl SegmentIndex {
+    fn get_range(&self) -> Option<RangeInclusive<u64>> {
+        Some(*self.first_heights.first()?..=self.tail.as_ref()?.get_last_height())
+    }
+
+    /// Returns the first height of the segment that covers `height`.
+    fn find_segment(&self, height: u64) -> Option<u64> {
+        let first_height = self.first_heights.range(..=height).next_back()?;
+        self.get_range()?.contains(&height).then_some(*first_height)
+    }
+}
+
+impl HeightLog {
+    /// Opens or creates the log in `directory` and discards a torn tail.
+    ///
+    /// Only the last segment is opened. Damage is reported by [`read`](Self::read).
+    pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
+        let (directory, first_heights) = HeightDirectory::open(directory.as_ref(), "segment")?;
+        let tail = first_heights.last().map(|&height| recover_tail(&directory, height));
+        Ok(Self {
+            write_guard: Mutex::new(WriteGuard::new(&directory.path)),
+            index: RwLock::new(SegmentIndex { first_heights, tail: tail.transpose()? }),
+            directory,
+        })
+    }
+
+    /// Returns the stored heights, including damaged ones, or `None` if the log is empty.
+    pub fn get_range(&self) -> Option<RangeInclusive<u64>> {
+        self.index.read().get_range()
+    }
+
+    /// Returns the verified record of `height`, or `None` if `height` is outside the range.
+    ///
+    /// A damaged or lost record is a [`StorageError::Corrupt`]; see [`repair`](Self::repair).
+    pub fn read(&self, height: u64) -> Result<Option<Vec<u8>>> {
+        let index = self.index.read();
+        let Some(first_height) = index.find_segment(height) else { return Ok(None) };
+        self.load_segment(index, first_height)?.read(height).map(Some)
+    }
+
+    /// Appends `record`, which is durable after the next [`sync`](Self::sync).
+    ///
+    /// `height` must follow the last height, unless the log is empty.
+    pub fn append(&self, height: u64, record: &[u8]) -> Result<()> {
+        self.write_guard.lock().run_write(|| {
+            validate_payload_size(&self.directory.path, record, MAX_HEIGHT_RECORD_BYTES)?;
+            let Some(mut tail) = self.get_tail() else {
+                self.insert_segment(self.create_segment(height, Some(record))?);
+                return Ok(());
+            };
+            let last_height = tail.get_last_height();
+            if last_height.checked_add(1) != Some(height) {
+                let cause = format!("height {height} does not follow last_height {last_height}");
+                return Err(self.create_input_error("append to", cause));
+            }
+            if tail.has_capacity(height, record) {
+                tail.append(record)?;
+            } else {
+                tail.sync()?;
+                tail = self.create_segment(height, Some(record))?;
+            }
+            self.insert_segment(tail);
+            Ok(())
+        })
+    }
+
+    /// Makes every record durable with one fdatasync, or with none if they already are.
+    pub fn sync(&self) -> Result<()> {
+        self.write_guard.lock().run_write(|| {
+            if let Some(mut tail) = self.get_tail() {
+                tail.sync()?;
+                self.insert_segment(tail);
+            }
+            Ok(())
+        })
+    }
+
+    /// Atomically and durably replaces the record of `height`, which must be inside the range.
+    pub fn repair(&self, height: u64, record: &[u8]) -> Result<()> {
+        self.write_guard.lock().run_write(|| {
+            validate_payload_size(&self.directory.path, record, MAX_HEIGHT_RECORD_BYTES)?;
+            let index = self.index.read();
+            let Some(first_height) = index.find_segment(height) else {
+                let cause = format!("height {height} is outside the range {:?}", index.get_range());
+                return Err(self.create_input_error("repair", cause));
+            };
+            let segment = discard_corruption(self.load_segment(index, first_height))?;
+            let repaired = match segment {
+                Some(segment)
+                    if height <= segment.get_last_height()
+                        || segment.has_capacity(height, record) =>
+                {
+                    segment
+                        .rewrite(segment.get_last_height().max(height), Some((height, record)))?
+                }
+                // The file that held `height` is lost.
+                _ => self.create_segment(height, Some(record))?,
+            };
+            self.insert_segment(repaired);
+            Ok(())
+        })
+    }
+
+    /// Durably removes the records above `height`. A crash leaves a prefix of the old range.
+    pub fn truncate_after(&self, height: u64) -> Result<()> {
+        self.write_guard.lock().run_write(|| {
+            if self.get_range().is_none_or(|range| *range.end() <= height) {
+                return Ok(());
+            }
+            let index = self.index.read();
+            let Some(first_height) = index.find_segment(height) else {
+                drop(index);
+                return self.remove_all_segments();
+            };
+            let segment = match discard_corruption(self.load_segment(index, first_height))? {
+                Some(segment) if segment.get_record_index(height).is_some() => segment,
+                // The file that held `height` is lost, but the range must still end there.
+                _ => self.create_segment(height, None)?,
+            };
+            let removed_heights = {
+                let mut index = self.index.write();
+                index.first_heights.insert(segment.get_first_height());
+                index.tail = Some(segment.get_view_until(height));
+                index.first_heights.split_off(&(height + 1))
+            };
+            self.remove_files(removed_heights.into_iter().rev())?;
+            self.insert_segment(segment.rewrite(height, None)?);
+            Ok(())
+        })
+    }
+
+    /// Durably removes the segments that hold only heights below `height`, except the last segment.
+    /// A crash leaves a suffix of the old range.
+    pub fn prune_before(&self, height: u64) -> Result<()> {
+        self.write_guard.lock().run_write(|| {
+            let removed_heights: Vec<u64> = {
+                let first_heights = &mut self.index.write().first_heights;
+                let Some(&retained_height) = first_heights.range(..=height).next_back() else {
+                    return Ok(());
+                };
+                first_heights.extract_if(..retained_height, |_| true).collect()
+            };
+            self.remove_files(removed_heights)
+        })
+    }
+
+    /// Durably removes every record. A crash leaves a prefix of the old range.
+    pub fn clear(&self) -> Result<()> {
+        self.write_guard.lock().run_write(|| self.remove_all_segments())
+    }
+
+    fn get_tail(&self) -> Option<Segment> {
+        self.index.read().tail.clone()
+    }
+
+    /// Opens the file before releasing `index`, so that a concurrent removal is not mistaken for
+    /// a lost file.
+    fn load_segment(
+        &self,
+        index: RwLockReadGuard<'_, SegmentIndex>,
+        first_height: u64,
+    ) -> Result<Segment> {
+        if let Some(tail) = &index.tail
+            && tail.get_first_height() == first_height
+        {
+            return Ok(tail.clone());
+        }
+        let path = self.directory.get_file_path(first_height);
+        let result = DataFile::open_read_only(&path);
+        drop(index);
+        match result {
+            Err(error) if error.is_file_missing() => {
+                Err(StorageError::new_corrupt(&path, "segment file is missing"))
+            }
+            result => Segment::load(result?, first_height),
+        }
+    }
+
+    /// Creates a segment that holds only `height`. A `record` of `None` is recorded as lost.
+    fn create_segment(&self, height: u64, record: Option<&[u8]>) -> Result<Segment> {
+        Segment::create(&self.directory.get_file_path(height), height, height, |_| Ok(record))
+    }
+
+    /// Makes a new or changed segment visible to readers.
+    fn insert_segment(&self, segment: Segment) {
+        let mut index = self.index.write();
+        index.first_heights.insert(segment.get_first_height());
+        if index.first_heights.last() == Some(&segment.get_first_height()) {
+            let previous_tail = index.tail.replace(segment);
+            // Closing a replaced file frees its blocks, which must not delay readers.
+            drop(index);
+            drop(previous_tail);
+        }
+    }
+
+    fn remove_all_segments(&self) -> Result<()> {
+        let empty_index = SegmentIndex { first_heights: BTreeSet::new(), tail: None };
+        let removed_index = std::mem::replace(&mut *self.index.write(), empty_index);
+        self.remove_files(removed_index.first_heights.into_iter().rev())
+    }
+
+    /// Each removal is durable before the next starts, so that a crash cannot leave a gap.
+    fn remove_files(&self, first_heights: impl IntoIterator<Item = u64>) -> Result<()> {
+        first_heights.into_iter().try_for_each(|height| self.directory.remove_file(height))
+    }
+
+    fn create_input_error(&self, operation: &'static str, cause: String) -> StorageError {
+        StorageError::new_invalid_input(operation, &self.directory.path, cause)
+    }
+}
+
+/// Opens the last segment, and rewrites it if it has unsynced bytes or a damaged header.
+///
+/// An fsync is not sufficient for unsynced records: if the previous process stopped on a failed
+/// fsync, the page cache can hold records that are marked clean but are not on disk.
+fn recover_tail(directory: &HeightDirectory, first_height: u64) -> Result<Segment> {
+    let file = DataFile::open_writable(&directory.get_file_path(first_height))?;
+    let tail = Segment::load(file, first_height)?;
+    if tail.check_is_complete()? { Ok(tail) } else { tail.rewrite(tail.get_last_height(), None) }
+}

@@ -1,0 +1,179 @@
+//! One file of a height log.
+//!
+//! The header lists the end offset of every synced record, and is updated after each fdatasync.
+//! It locates each record independently of the others, and marks where a torn tail can start.
+//! Records also carry their own height and length, so a scan replaces a damaged header.
+
+use std::path::Path;
+
+use super::MAX_HEIGHT_RECORD_BYTES;
+use crate::error::{Result, StorageError, discard_corruption};
+use crate::file_system::{DataFile, PUBLIC_FILE_MODE, StagedFile};
+use crate::header::{DATA_OFFSET, HeaderFormat};
+use crate::record::{get_record_size_bytes, read_record, write_record};
+
+const MAX_SEGMENT_HEIGHTS: usize = 32;
+
+/// Maximum size of the records in a segment. The first record is accepted at any valid size.
+const MAX_SEGMENT_BYTES: u64 = 64 << 20;
+
+/// The fields are the end offsets of the synced records, then zeros.
+const HEADER_FORMAT: HeaderFormat<MAX_SEGMENT_HEIGHTS> =
+    HeaderFormat { magic: *b"DRVNHLOG", version: 1 };
+
+#[derive(Clone, Debug)]
+pub(super) struct Segment {
+    file: DataFile,
+    first_height: u64,
+    /// One entry for each height, at least one. A lost record ends where it starts.
+    end_offsets: Vec<u64>,
+    /// Number of entries of `end_offsets` that the header lists.
+    synced_count: usize,
+}
+
+impl Segment {
+    /// Atomically and durably writes the heights `first_height..=last_height` to `path`.
+    /// `read_payload` returns `None` for a lost record.
+    pub fn create<Payload: AsRef<[u8]>>(
+        path: &Path,
+        first_height: u64,
+        last_height: u64,
+        mut read_payload: impl FnMut(u64) -> Result<Option<Payload>>,
+    ) -> Result<Self> {
+        let staged = StagedFile::create(path, PUBLIC_FILE_MODE)?;
+        let mut end_offsets = Vec::new();
+        let mut offset = DATA_OFFSET;
+        for height in first_height..=last_height {
+            if let Some(payload) = read_payload(height)? {
+                offset = write_record(&staged.file, offset, height, payload.as_ref())?;
+            }
+            end_offsets.push(offset);
+        }
+        HEADER_FORMAT.initialize_header(&staged.file, encode_end_offsets(&end_offsets))?;
+        let file = staged.publish(path)?;
+        Ok(Self { file, first_height, synced_count: end_offsets.len(), end_offsets })
+    }
+
+    /// Reads the header, then scans the records that it does not list.
+    pub fn load(file: DataFile, first_height: u64) -> Result<Self> {
+        let fields = discard_corruption(HEADER_FORMAT.read_header(&file))?;
+        let end_offsets: Vec<u64> =
+            fields.into_iter().flatten().take_while(|&offset| offset != 0).collect();
+        let mut segment = Self { file, first_height, synced_count: end_offsets.len(), end_offsets };
+        segment.scan_unlisted_records()?;
+        if segment.end_offsets.is_empty() {
+            // A segment is created with its first record, so that record was synced and is lost.
+            segment.end_offsets.push(DATA_OFFSET);
+        }
+        Ok(segment)
+    }
+
+    fn scan_unlisted_records(&mut self) -> Result<()> {
+        while self.end_offsets.len() < MAX_SEGMENT_HEIGHTS {
+            let offset = self.get_size_bytes();
+            let result = read_record(&self.file, offset, MAX_HEIGHT_RECORD_BYTES);
+            let Some(record) = discard_corruption(result)? else { break };
+            match self.get_record_index(record.sequence) {
+                Some(index) if index >= self.end_offsets.len() => {
+                    // Skipped heights were already lost when the segment was rewritten.
+                    self.end_offsets.resize(index, offset);
+                    self.end_offsets.push(record.end_offset);
+                }
+                _ => break,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_first_height(&self) -> u64 {
+        self.first_height
+    }
+
+    pub fn get_last_height(&self) -> u64 {
+        self.first_height.saturating_add(self.end_offsets.len() as u64 - 1)
+    }
+
+    fn get_size_bytes(&self) -> u64 {
+        self.end_offsets.last().copied().unwrap_or(DATA_OFFSET)
+    }
+
+    /// Returns the index of `height`, or `None` if this segment can never hold that height.
+    pub fn get_record_index(&self, height: u64) -> Option<usize> {
+        let index = usize::try_from(height.checked_sub(self.first_height)?).ok()?;
+        (index < MAX_SEGMENT_HEIGHTS).then_some(index)
+    }
+
+    /// Returns whether a record above the last height is within the limits of this segment.
+    pub fn has_capacity(&self, height: u64, payload: &[u8]) -> bool {
+        let size_bytes = self.get_size_bytes() + get_record_size_bytes(payload);
+        self.get_record_index(height).is_some() && size_bytes <= DATA_OFFSET + MAX_SEGMENT_BYTES
+    }
+
+    /// Returns whether the header is valid and describes the whole file.
+    pub fn check_is_complete(&self) -> Result<bool> {
+        Ok(self.is_synced() && self.file.read_size_bytes()? == self.get_size_bytes())
+    }
+
+    fn is_synced(&self) -> bool {
+        self.synced_count == self.end_offsets.len()
+    }
+
+    pub fn read(&self, height: u64) -> Result<Vec<u8>> {
+        let create_error = || {
+            let cause = format!("record of height {height} is missing");
+            StorageError::new_corrupt(self.file.get_path(), cause)
+        };
+        let offset = self.get_record_offset(height).ok_or_else(create_error)?;
+        let record = read_record(&self.file, offset, MAX_HEIGHT_RECORD_BYTES)?;
+        if record.sequence == height { Ok(record.payload) } else { Err(create_error()) }
+    }
+
+    fn get_record_offset(&self, height: u64) -> Option<u64> {
+        let index = self.get_record_index(height)?;
+        let end_offset = *self.end_offsets.get(index)?;
+        let offset = self.end_offsets[..index].last().copied().unwrap_or(DATA_OFFSET);
+        (offset < end_offset).then_some(offset)
+    }
+
+    /// Returns a copy for readers that ends at `last_height`, for which this segment has an index.
+    pub fn get_view_until(&self, last_height: u64) -> Self {
+        let record_count = (last_height - self.first_height) as usize + 1;
+        let mut view = self.clone();
+        view.end_offsets.resize(record_count, self.get_size_bytes());
+        view
+    }
+
+    /// Appends the record of the next height. The caller has checked [`Self::has_capacity`].
+    pub fn append(&mut self, payload: &[u8]) -> Result<()> {
+        let height = self.get_last_height() + 1;
+        self.end_offsets.push(write_record(&self.file, self.get_size_bytes(), height, payload)?);
+        Ok(())
+    }
+
+    pub fn sync(&mut self) -> Result<()> {
+        if !self.is_synced() {
+            self.file.sync_data()?;
+            HEADER_FORMAT.update_header(&self.file, encode_end_offsets(&self.end_offsets))?;
+            self.synced_count = self.end_offsets.len();
+        }
+        Ok(())
+    }
+
+    /// Atomically replaces the file with a copy that ends at `last_height`, with the record of one
+    /// height optionally replaced. Damaged records are recorded as lost.
+    pub fn rewrite(&self, last_height: u64, replacement: Option<(u64, &[u8])>) -> Result<Self> {
+        let read_payload = |height| match replacement {
+            Some((replaced_height, payload)) if replaced_height == height => {
+                Ok(Some(payload.to_vec()))
+            }
+            _ => discard_corruption(self.read(height)),
+        };
+        Self::create(self.file.get_path(), self.first_height, last_height, read_payload)
+    }
+}
+
+fn encode_end_offsets(end_offsets: &[u64]) -> [u64; MAX_SEGMENT_HEIGHTS] {
+    let mut fields = [0; MAX_SEGMENT_HEIGHTS];
+    fields[..end_offsets.len()].copy_from_slice(end_offsets);
+    fields
+}

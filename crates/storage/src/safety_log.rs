@@ -1,0 +1,173 @@
+//! The append-only log of what a validator has signed.
+//!
+//! The header holds the synced size of the file. It is updated after each fdatasync, so it never
+//! exceeds what is durable. An invalid record below that size is corruption; an invalid record
+//! at or above it starts a torn tail.
+
+use std::path::Path;
+
+use crate::error::{Result, StorageError};
+use crate::file_system::{DataFile, StagedFile, sync_parent_directory};
+use crate::header::{DATA_OFFSET, HeaderFormat};
+use crate::record::{Record, read_record, validate_payload_size, write_record};
+use crate::write_guard::WriteGuard;
+
+/// Maximum size of one record in a [`SafetyLog`].
+pub const MAX_SAFETY_RECORD_BYTES: usize = 8 << 20;
+
+const FILE_MODE: u32 = 0o600;
+
+/// The only field is the synced size in bytes.
+const HEADER_FORMAT: HeaderFormat<1> = HeaderFormat { magic: *b"DRVNSAFE", version: 1 };
+
+/// Outcome of [`SafetyLog::open`].
+#[derive(Debug)]
+pub enum OpenedSafetyLog {
+    /// Every synced record is present.
+    Intact {
+        /// The log, ready for appends.
+        log: SafetyLog,
+        /// The synced records, then the longest valid prefix of the unsynced ones. All are durable.
+        records: Vec<Vec<u8>>,
+    },
+    /// The file does not exist.
+    Missing,
+    /// Synced data is damaged. The file is left unchanged.
+    Corrupt {
+        /// The path and the check that failed.
+        cause: String,
+    },
+}
+
+/// An append-only sequence of records in one file.
+#[derive(Debug)]
+pub struct SafetyLog {
+    log_file: LogFile,
+    write_guard: WriteGuard,
+}
+
+impl SafetyLog {
+    /// Atomically and durably replaces the file at `path` with a log of `records`, with mode 0600.
+    pub fn create(path: impl AsRef<Path>, records: &[Vec<u8>]) -> Result<Self> {
+        LogFile::create(path.as_ref(), records).map(Self::new)
+    }
+
+    /// Loads the log at `path` and discards a torn tail.
+    ///
+    /// An I/O failure or an unknown format version is an error, not [`OpenedSafetyLog::Corrupt`],
+    /// so that the caller does not replace a log that may be intact.
+    pub fn open(path: impl AsRef<Path>) -> Result<OpenedSafetyLog> {
+        let file = match DataFile::open_writable(path.as_ref()) {
+            Err(error) if error.is_file_missing() => return Ok(OpenedSafetyLog::Missing),
+            result => result?,
+        };
+        match LogFile::recover(file) {
+            Ok((log_file, records)) => {
+                Ok(OpenedSafetyLog::Intact { log: Self::new(log_file), records })
+            }
+            Err(error) if error.is_corruption() => {
+                Ok(OpenedSafetyLog::Corrupt { cause: error.to_string() })
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn new(log_file: LogFile) -> Self {
+        Self { write_guard: WriteGuard::new(log_file.file.get_path()), log_file }
+    }
+
+    /// Appends `record`, which is durable after the next [`sync`](Self::sync).
+    pub fn append(&mut self, record: &[u8]) -> Result<()> {
+        self.write_guard.run_write(|| self.log_file.append(record))
+    }
+
+    /// Makes every record durable with one fdatasync, or with none if they already are.
+    pub fn sync(&mut self) -> Result<()> {
+        self.write_guard.run_write(|| self.log_file.sync())
+    }
+
+    /// Atomically and durably replaces all records, including unsynced ones, with `records`.
+    pub fn rewrite(&mut self, records: &[Vec<u8>]) -> Result<()> {
+        let path = self.log_file.file.get_path();
+        self.log_file = self.write_guard.run_write(|| LogFile::create(path, records))?;
+        Ok(())
+    }
+
+    /// Returns the size of the file, including the 4 KiB header and unsynced records.
+    pub fn get_size_bytes(&self) -> u64 {
+        self.log_file.size_bytes
+    }
+}
+
+#[derive(Debug)]
+struct LogFile {
+    file: DataFile,
+    record_count: u64,
+    size_bytes: u64,
+    is_synced: bool,
+}
+
+impl LogFile {
+    fn new_empty(file: DataFile) -> Self {
+        Self { file, record_count: 0, size_bytes: DATA_OFFSET, is_synced: true }
+    }
+
+    fn create(path: &Path, records: &[Vec<u8>]) -> Result<Self> {
+        let staged = StagedFile::create(path, FILE_MODE)?;
+        let mut log_file = Self::new_empty(staged.file.clone());
+        records.iter().try_for_each(|record| log_file.append(record))?;
+        HEADER_FORMAT.initialize_header(&staged.file, [log_file.size_bytes])?;
+        Ok(Self { file: staged.publish(path)?, is_synced: true, ..log_file })
+    }
+
+    fn recover(file: DataFile) -> Result<(Self, Vec<Vec<u8>>)> {
+        let [synced_bytes] = HEADER_FORMAT.read_header(&file)?;
+        let mut log_file = Self::new_empty(file);
+        let mut records = Vec::new();
+        loop {
+            match log_file.read_next_record() {
+                Ok(payload) => records.push(payload),
+                Err(error) if error.is_corruption() && log_file.size_bytes >= synced_bytes => break,
+                Err(error) => return Err(error),
+            }
+        }
+        let path = log_file.file.get_path();
+        if log_file.file.read_size_bytes()? != synced_bytes {
+            // An fsync is not sufficient for the tail: if the previous process stopped on a failed
+            // fsync, the page cache can hold records that are marked clean but are not on disk.
+            return Ok((Self::create(path, &records)?, records));
+        }
+        log_file.file.sync_data()?;
+        sync_parent_directory(path)?;
+        Ok((log_file, records))
+    }
+
+    fn read_next_record(&mut self) -> Result<Vec<u8>> {
+        let Record { sequence, payload, end_offset } =
+            read_record(&self.file, self.size_bytes, MAX_SAFETY_RECORD_BYTES)?;
+        if sequence != self.record_count {
+            let cause = format!("record {} has sequence number {sequence}", self.record_count);
+            return Err(StorageError::new_corrupt(self.file.get_path(), cause));
+        }
+        self.record_count += 1;
+        self.size_bytes = end_offset;
+        Ok(payload)
+    }
+
+    fn append(&mut self, payload: &[u8]) -> Result<()> {
+        validate_payload_size(self.file.get_path(), payload, MAX_SAFETY_RECORD_BYTES)?;
+        self.size_bytes = write_record(&self.file, self.size_bytes, self.record_count, payload)?;
+        self.record_count += 1;
+        self.is_synced = false;
+        Ok(())
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        if !self.is_synced {
+            self.file.sync_data()?;
+            HEADER_FORMAT.update_header(&self.file, [self.size_bytes])?;
+            self.is_synced = true;
+        }
+        Ok(())
+    }
+}
