@@ -1,1 +1,39 @@
-//! Authenticated, encrypted and prioritized peer connections.
+//! Authenticated, encrypted and prioritized peer connections over TCP and Noise IK.
+//!
+//! The transport moves opaque messages between the peers of an address book. Routing and
+//! retransmission belong to the caller. Delivery is at most once, and messages of one [`Priority`]
+//! arrive in order unless the connection is replaced between them.
+//!
+//! A *link* is the state for one peer: its send queue and the task that dials it. A *connection*
+//! is one authenticated TCP stream of a link. See `docs/transport.md` for the wire format.
+
+mod budget;
+mod conditions;
+mod config;
+mod connection;
+mod error;
+mod frame;
+mod handshake;
+mod link;
+mod listener;
+mod liveness;
+mod network;
+mod peer;
+mod priority;
+mod queue;
+mod rate_limit;
+mod reassembly;
+mod record;
+mod shared;
+mod socket;
+mod statistics;
+
+pub use conditions::LinkConditions;
+pub use config::{Config, Handler, Timeouts};
+pub use handshake::{WIRE_VERSION, derive_peer_key};
+pub use network::Network;
+pub use peer::{Peer, PeerId, PeerKey};
+pub use priority::{
+    MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES, MAX_NORMAL_MESSAGE_BYTES, Priority,
+};
+pub use statistics::Statistics;

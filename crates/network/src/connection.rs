@@ -1,0 +1,256 @@
+//! One authenticated connection: reading, writing and the graceful close.
+//!
+//! A closing connection takes no more messages, writes what it has taken, closes its outbound
+//! direction, and reads until the peer has done the same. So closing loses no message.
+
+use std::{
+    mem::take,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{
+    Priority,
+    conditions::DelayLine,
+    error::ConnectionError,
+    frame::Frame,
+    handshake::{Remote, Session},
+    liveness::Liveness,
+    rate_limit::RateLimiter,
+    reassembly::{Progress, Reassembler},
+    record::RecordStream,
+    shared::{Inbox, Shared},
+};
+
+/// Bounds how long inbound traffic delays the writes of a connection.
+const MAX_READS_PER_POLL: usize = 4;
+
+/// The inputs of one poll of a link, and the earliest deadline that the poll has found.
+pub(crate) struct PollState<'a> {
+    pub inbox: &'a Mutex<Inbox>,
+    pub now: Instant,
+    pub is_persistent: bool,
+    pub is_blocked: bool,
+    pub deadline: Option<Instant>,
+}
+
+impl PollState<'_> {
+    pub fn add_deadline(&mut self, deadline: Option<Instant>) {
+        self.deadline = self.deadline.into_iter().chain(deadline).min();
+    }
+
+    /// Returns whether `deadline` has passed, and otherwise schedules a poll for it.
+    pub fn check_deadline(&mut self, deadline: Instant) -> bool {
+        let has_passed = deadline <= self.now;
+        self.add_deadline((!has_passed).then_some(deadline));
+        has_passed
+    }
+}
+
+pub(crate) struct Connection {
+    shared: Arc<Shared>,
+    stream: RecordStream,
+    reassembler: Reassembler,
+    delay_line: DelayLine,
+    liveness: Liveness,
+    is_pong_due: bool,
+    closing_since: Option<Instant>,
+    is_read_closed: bool,
+    is_write_closed: bool,
+    pub remote: Remote,
+    pub established_at: Instant,
+    /// The start of the idle timeout. A ping from the peer counts, because the peer may be the
+    /// only end for which the link is persistent.
+    pub last_used_at: Instant,
+}
+
+impl Connection {
+    pub fn new(shared: Arc<Shared>, session: Session, now: Instant) -> Self {
+        shared.counters.connection_count.add(1);
+        Self {
+            shared,
+            stream: session.stream,
+            reassembler: Reassembler::default(),
+            delay_line: DelayLine::default(),
+            liveness: Liveness::new(now),
+            is_pong_due: false,
+            closing_since: None,
+            is_read_closed: false,
+            is_write_closed: false,
+            remote: session.remote,
+            established_at: now,
+            last_used_at: now,
+        }
+    }
+
+    pub fn start_closing(&mut self, now: Instant) {
+        self.closing_since.get_or_insert(now);
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.closing_since.is_some()
+    }
+
+    /// Does all work that is possible now. Completes when both directions are closed.
+    pub fn poll_io(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &mut PollState<'_>,
+        rate_limiter: &mut RateLimiter,
+    ) -> Poll<Result<(), ConnectionError>> {
+        // Reading precedes the timeouts, so that a local stall is not attributed to the peer.
+        if !state.is_blocked {
+            self.read_frames(context, state, rate_limiter)?;
+        }
+        self.check_timeouts(state)?;
+        self.write_frames(context, state)?;
+        if self.stream.has_output() {
+            self.liveness.record_send(state.now);
+        }
+        // Writing can start the keepalive timer.
+        self.check_timeouts(state)?;
+        state.add_deadline(self.reassembler.expire_buffers(state.now));
+        if self.is_read_closed && self.is_write_closed {
+            Poll::Ready(Ok(()))
+        } else {
+            Poll::Pending
+        }
+    }
+
+    fn check_timeouts(&mut self, state: &mut PollState<'_>) -> Result<(), ConnectionError> {
+        let timeouts = &self.shared.timeouts;
+        if let Some(closing_since) = self.closing_since {
+            if state.check_deadline(closing_since + timeouts.ping) {
+                return Err(ConnectionError::Timeout {
+                    operation: "close",
+                    timeout: timeouts.ping,
+                });
+            }
+            return Ok(());
+        }
+        let is_initiator = !self.remote.is_initiator;
+        let deadline =
+            self.liveness.handle_time(timeouts, state.is_persistent, is_initiator, state.now)?;
+        state.add_deadline(deadline);
+        if !state.is_persistent && state.check_deadline(self.last_used_at + timeouts.idle) {
+            self.start_closing(state.now);
+        }
+        Ok(())
+    }
+
+    fn read_frames(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &mut PollState<'_>,
+        rate_limiter: &mut RateLimiter,
+    ) -> Result<(), ConnectionError> {
+        let now = state.now;
+        for read_count in 0.. {
+            if self.is_read_closed {
+                break;
+            }
+            if read_count == MAX_READS_PER_POLL {
+                context.waker().wake_by_ref();
+                break;
+            }
+            if let Some(resume_time) = rate_limiter.get_resume_time(now) {
+                state.add_deadline(Some(resume_time));
+                break;
+            }
+            let Shared { counters, handler, reassembly_budget, .. } = &*self.shared;
+            let mut frame_count = 0;
+            let result = self.stream.poll_read(context, |frame| {
+                frame_count += 1;
+                match frame {
+                    Frame::Pong => return Ok(()),
+                    Frame::Ping => self.is_pong_due = true,
+                    Frame::Fragment(fragment) => {
+                        match self.reassembler.add_fragment(&fragment, reassembly_budget, now)? {
+                            Progress::Incomplete => {}
+                            Progress::Discarded => counters.dropped_messages.add(1),
+                            Progress::Complete(message) => {
+                                counters.messages_received.add(1);
+                                handler.handle_message(self.remote.id, fragment.priority, message);
+                            }
+                        }
+                    }
+                }
+                self.last_used_at = now;
+                Ok(())
+            });
+            let Poll::Ready(byte_count) = result? else { break };
+            counters.bytes_received.add(byte_count);
+            rate_limiter.record_read(byte_count as u32, frame_count, now);
+            self.liveness.record_receive(now);
+            if byte_count == 0 {
+                self.is_read_closed = true;
+                self.start_closing(now);
+            }
+        }
+        Ok(())
+    }
+
+    fn write_frames(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &mut PollState<'_>,
+    ) -> Result<(), ConnectionError> {
+        loop {
+            if !self.stream.has_output() {
+                self.fill_batch(state)?;
+            }
+            if !self.stream.has_output() {
+                break;
+            }
+            if state.is_blocked {
+                return Ok(());
+            }
+            let Poll::Ready(byte_count) = self.stream.poll_write(context)? else { return Ok(()) };
+            self.shared.counters.bytes_sent.add(byte_count);
+        }
+        let delay_deadline = self.delay_line.get_next_deadline();
+        state.add_deadline(delay_deadline);
+        let is_flushed = delay_deadline.is_none();
+        if self.is_closing() && is_flushed && !self.is_write_closed && !state.is_blocked {
+            self.is_write_closed = self.stream.poll_shutdown(context)?.is_ready();
+        }
+        Ok(())
+    }
+
+    /// Moves frames from the send queue to the stream, through the delay line under emulation.
+    fn fill_batch(&mut self, state: &PollState<'_>) -> Result<(), ConnectionError> {
+        let now = state.now;
+        let is_closing = self.is_closing();
+        let mut pop_frame = |priority| {
+            if is_closing {
+                return None;
+            }
+            if priority == Priority::Control && take(&mut self.liveness.is_ping_due) {
+                return Some(Frame::Ping);
+            }
+            if priority == Priority::Control && take(&mut self.is_pong_due) {
+                return Some(Frame::Pong);
+            }
+            let fragment = state.inbox.lock().queue.pop_fragment(priority)?;
+            self.shared.counters.messages_sent.add(fragment.is_last().into());
+            self.liveness.record_send(now);
+            self.last_used_at = now;
+            Some(Frame::Fragment(fragment))
+        };
+        let Some(emulator) = &self.shared.emulator else {
+            return self.stream.fill_batch(|| Priority::ALL.into_iter().find_map(&mut pop_frame));
+        };
+        self.delay_line.admit_frames(emulator, self.remote.id, now, pop_frame);
+        let mut pop_due_frame = |priority| self.delay_line.pop_due_frame(priority, now);
+        self.stream.fill_batch(|| Priority::ALL.into_iter().find_map(&mut pop_due_frame))
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.shared.counters.connection_count.subtract(1);
+    }
+}

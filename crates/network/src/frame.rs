@@ -1,0 +1,85 @@
+//! The plaintext of a record after the handshake.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::{Priority, error::ConnectionError};
+
+/// The largest payload of one frame. It bounds how long a lower priority occupies the stream.
+pub(crate) const MAX_FRAGMENT_BYTES: usize = 16 << 10;
+/// The type, message length and offset of a fragment.
+const FRAGMENT_HEADER_BYTES: usize = 1 + 4 + 4;
+pub(crate) const MAX_FRAME_BYTES: usize = FRAGMENT_HEADER_BYTES + MAX_FRAGMENT_BYTES;
+
+// The lower type values are the priorities of fragments.
+const PING_TYPE: u8 = 3;
+const PONG_TYPE: u8 = 4;
+
+/// The bytes of a message from `offset` on. Received fragments borrow their payload.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Fragment<Payload = Bytes> {
+    pub priority: Priority,
+    pub message_length: usize,
+    pub offset: usize,
+    pub payload: Payload,
+}
+
+impl<Payload: AsRef<[u8]>> Fragment<Payload> {
+    pub fn is_last(&self) -> bool {
+        self.offset + self.payload.as_ref().len() == self.message_length
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Frame<Payload = Bytes> {
+    Fragment(Fragment<Payload>),
+    Ping,
+    Pong,
+}
+
+impl Frame {
+    pub fn get_encoded_length(&self) -> usize {
+        match self {
+            Self::Fragment(fragment) => FRAGMENT_HEADER_BYTES + fragment.payload.len(),
+            Self::Ping | Self::Pong => 1,
+        }
+    }
+
+    pub fn encode_into(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Fragment(fragment) => {
+                output.put_u8(fragment.priority as u8);
+                output.put_u32(fragment.message_length as u32);
+                output.put_u32(fragment.offset as u32);
+                output.put_slice(&fragment.payload);
+            }
+            Self::Ping => output.put_u8(PING_TYPE),
+            Self::Pong => output.put_u8(PONG_TYPE),
+        }
+    }
+}
+
+/// Parses a frame without allocating. A returned fragment lies within its message, whose length
+/// is within the limit of its priority.
+pub(crate) fn decode_frame(input: &[u8]) -> Result<Frame<&[u8]>, ConnectionError> {
+    let malformed_error = || ConnectionError::MalformedFrame { length: input.len() };
+    match input {
+        [PING_TYPE] => return Ok(Frame::Ping),
+        [PONG_TYPE] => return Ok(Frame::Pong),
+        _ => {}
+    }
+    let (mut header, payload) =
+        input.split_at_checked(FRAGMENT_HEADER_BYTES).ok_or_else(malformed_error)?;
+    let priority = *Priority::ALL.get(usize::from(header.get_u8())).ok_or_else(malformed_error)?;
+    let message_length = header.get_u32() as usize;
+    let offset = header.get_u32() as usize;
+
+    let max_length = priority.get_max_message_bytes();
+    if message_length > max_length {
+        let length = message_length;
+        return Err(ConnectionError::OversizedMessage { priority, length, max_length });
+    }
+    if offset.saturating_add(payload.len()) > message_length {
+        return Err(malformed_error());
+    }
+    Ok(Frame::Fragment(Fragment { priority, message_length, offset, payload }))
+}

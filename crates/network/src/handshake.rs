@@ -1,0 +1,158 @@
+//! The Noise IK handshake, followed by a key confirmation from the initiator.
+//!
+//! The first IK message can be replayed. The confirmation depends on the responder's ephemeral
+//! key, so a connection reaches its link only if the initiator is live.
+
+use snow::{
+    Builder,
+    params::DHChoice,
+    resolvers::{CryptoResolver, DefaultResolver},
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use zeroize::Zeroizing;
+
+use crate::{
+    PeerId, PeerKey,
+    error::ConnectionError,
+    record::{RecordStream, TAG_BYTES},
+    shared::Shared,
+    socket::{configure_stream, connect_socket},
+};
+
+/// The version of the handshake and the framing. Nodes with different versions cannot connect.
+pub const WIRE_VERSION: u16 = 1;
+
+const NOISE_PROTOCOL: &str = "Noise_IK_25519_AESGCM_SHA256";
+const PROLOGUE_DOMAIN: &[u8] = b"dervanta-transport";
+const KEY_BYTES: usize = 32;
+const RESPONSE_BYTES: usize = KEY_BYTES + size_of::<Incarnation>() + TAG_BYTES;
+const REQUEST_BYTES: usize = RESPONSE_BYTES + KEY_BYTES + TAG_BYTES;
+
+/// A random value for each start of a node, which distinguishes a restart from a second dial.
+pub(crate) type Incarnation = [u8; 8];
+
+/// Returns the public key of the X25519 key `secret`.
+pub fn derive_peer_key(secret: &[u8; 32]) -> PeerKey {
+    let mut key_pair =
+        DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("snow is built with Curve25519");
+    key_pair.set(secret);
+    PeerKey(key_pair.pubkey().try_into().expect("an X25519 public key has 32 bytes"))
+}
+
+/// The local inputs of every handshake.
+pub(crate) struct Identity {
+    secret_key: Zeroizing<[u8; 32]>,
+    prologue: Vec<u8>,
+    incarnation: Incarnation,
+    pub key: PeerKey,
+}
+
+impl Identity {
+    pub fn new(secret_key: [u8; 32], network_id: [u8; 32]) -> Self {
+        Self {
+            key: derive_peer_key(&secret_key),
+            secret_key: Zeroizing::new(secret_key),
+            prologue: [PROLOGUE_DOMAIN, &WIRE_VERSION.to_be_bytes(), &network_id].concat(),
+            incarnation: rand::random(),
+        }
+    }
+
+    fn create_builder(&self) -> Result<Builder<'_>, snow::Error> {
+        Builder::new(NOISE_PROTOCOL.parse()?)
+            .local_private_key(&*self.secret_key)?
+            .prologue(&self.prologue)
+    }
+}
+
+/// What a handshake established about the other end.
+#[derive(Clone, Copy)]
+pub(crate) struct Remote {
+    pub id: PeerId,
+    pub key: PeerKey,
+    pub incarnation: Incarnation,
+    pub is_initiator: bool,
+}
+
+/// The result of a successful handshake.
+pub(crate) struct Session {
+    pub stream: RecordStream,
+    pub remote: Remote,
+}
+
+pub(crate) async fn dial_peer(shared: &Shared, id: PeerId) -> Result<Session, ConnectionError> {
+    apply_timeout(shared, async {
+        let peer = shared.address_book.read().get_peer(id).cloned();
+        let peer = peer.ok_or(ConnectionError::UnknownPeer(id))?;
+        if let Some(emulator) = &shared.emulator {
+            tokio::time::sleep(emulator.sample_handshake_delay(id)).await;
+        }
+        shared.wait_until_unblocked(id).await;
+        let mut socket = connect_socket(&peer.address).await?;
+        configure_stream(&socket)?;
+
+        let builder = shared.identity.create_builder()?;
+        let mut noise = builder.remote_public_key(&peer.key.0)?.build_initiator()?;
+        let mut request = [0; REQUEST_BYTES];
+        noise.write_message(&shared.identity.incarnation, &mut request)?;
+        socket.write_all(&request).await?;
+
+        let mut response = [0; RESPONSE_BYTES];
+        socket.read_exact(&mut response).await?;
+        let mut incarnation = Incarnation::default();
+        noise.read_message(&response, &mut incarnation)?;
+
+        let mut cipher = noise.into_transport_mode()?;
+        let mut confirmation = [0; TAG_BYTES];
+        cipher.write_message(&[], &mut confirmation)?;
+        socket.write_all(&confirmation).await?;
+
+        let remote = Remote { id, key: peer.key, incarnation, is_initiator: false };
+        Ok(Session { stream: RecordStream::new(socket, cipher), remote })
+    })
+    .await
+}
+
+pub(crate) async fn accept_peer(
+    shared: &Shared,
+    mut socket: TcpStream,
+) -> Result<Session, ConnectionError> {
+    apply_timeout(shared, async {
+        let mut request = [0; REQUEST_BYTES];
+        socket.read_exact(&mut request).await?;
+        let mut noise = shared.identity.create_builder()?.build_responder()?;
+        let mut incarnation = Incarnation::default();
+        noise.read_message(&request, &mut incarnation)?;
+
+        let key = noise.get_remote_static().and_then(|key| key.try_into().ok());
+        let key = PeerKey(key.ok_or(snow::Error::Input)?);
+        let id = shared.authorize_key(&key).ok_or(ConnectionError::RefusedKey(key))?;
+        shared.wait_until_unblocked(id).await;
+
+        configure_stream(&socket)?;
+        let mut response = [0; RESPONSE_BYTES];
+        noise.write_message(&shared.identity.incarnation, &mut response)?;
+        socket.write_all(&response).await?;
+
+        let mut cipher = noise.into_transport_mode()?;
+        let mut confirmation = [0; TAG_BYTES];
+        socket.read_exact(&mut confirmation).await?;
+        cipher.read_message(&confirmation, &mut [])?;
+
+        let remote = Remote { id, key, incarnation, is_initiator: true };
+        Ok(Session { stream: RecordStream::new(socket, cipher), remote })
+    })
+    .await
+}
+
+async fn apply_timeout(
+    shared: &Shared,
+    handshake: impl Future<Output = Result<Session, ConnectionError>>,
+) -> Result<Session, ConnectionError> {
+    let timeout = shared.timeouts.handshake;
+    // The box keeps the large Noise state from being copied into each enclosing future.
+    let result = tokio::time::timeout(timeout, Box::pin(handshake)).await;
+    result.unwrap_or(Err(ConnectionError::Timeout { operation: "handshake", timeout }))
+}

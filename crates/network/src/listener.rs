@@ -1,0 +1,56 @@
+//! The task that accepts inbound connections.
+
+use std::{
+    collections::VecDeque, future::poll_fn, net::SocketAddr, sync::Arc, task::Poll, time::Duration,
+};
+
+use tokio::{net::TcpStream, task::JoinSet};
+use tracing::{debug, warn};
+
+use crate::{handshake::accept_peer, shared::Shared};
+
+/// A handshake is aborted once this many later connections were accepted. Refusing the newest
+/// instead would let idle unauthenticated sockets exclude every peer.
+const MAX_PENDING_HANDSHAKES: usize = 4096;
+/// Prevents a busy loop while the process has no free file descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Runs until it is aborted, which also aborts the pending handshakes.
+pub(crate) async fn accept_connections(shared: Arc<Shared>) {
+    let mut handshakes = JoinSet::new();
+    let mut abort_handles = VecDeque::new();
+    loop {
+        let accept = poll_fn(|context| match &*shared.listener.lock() {
+            Some(listener) => listener.poll_accept(context),
+            None => Poll::Pending,
+        });
+        tokio::select! {
+            result = accept => match result {
+                Ok((socket, address)) => {
+                    let handshake = run_handshake(Arc::clone(&shared), socket, address);
+                    abort_handles.push_back(handshakes.spawn(handshake));
+                }
+                Err(error) => {
+                    warn!(%error, "accepting a connection failed");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
+            Some(_) = handshakes.join_next() => {}
+        }
+        while abort_handles.pop_front_if(|handle| handle.is_finished()).is_some() {}
+        if abort_handles.len() > MAX_PENDING_HANDSHAKES
+            && let Some(oldest) = abort_handles.pop_front()
+        {
+            oldest.abort();
+        }
+    }
+}
+
+async fn run_handshake(shared: Arc<Shared>, socket: TcpStream, address: SocketAddr) {
+    match accept_peer(&shared, socket).await {
+        Ok(session) => {
+            shared.update_link(session.remote.id, |inbox| inbox.add_session(session));
+        }
+        Err(error) => debug!(%address, %error, "inbound handshake failed"),
+    }
+}

@@ -1,0 +1,133 @@
+//! The public handle.
+
+use std::{collections::HashSet, io, net::SocketAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::{task::AbortHandle, time::Instant};
+
+use crate::{
+    Config, Handler, Peer, PeerId, Priority, Statistics, Timeouts, listener::accept_connections,
+    peer::AddressBook, shared::Shared, socket::bind_listener,
+};
+
+/// Longer bans are shortened to this, so that their end is a representable time.
+const MAX_BAN_DURATION: Duration = Duration::from_hours(365 * 24);
+
+/// A handle to a running transport, which runs until [`shutdown`](Self::shutdown).
+///
+/// The methods never wait for I/O and can be called from any thread.
+#[derive(Clone)]
+pub struct Network {
+    shared: Arc<Shared>,
+    /// The lock also serializes `set_persistent_peers` and `set_peers`.
+    persistent_peers: Arc<Mutex<HashSet<PeerId>>>,
+    local_address: SocketAddr,
+    accept_task: AbortHandle,
+}
+
+impl Network {
+    /// Listens on `config.listen_address`, and runs the transport on the current Tokio runtime.
+    pub async fn start(config: Config, handler: Arc<dyn Handler>) -> io::Result<Self> {
+        Self::start_with_timeouts(config, Timeouts::default(), handler).await
+    }
+
+    /// Like [`start`](Self::start), with other than the default timeouts.
+    pub async fn start_with_timeouts(
+        config: Config,
+        timeouts: Timeouts,
+        handler: Arc<dyn Handler>,
+    ) -> io::Result<Self> {
+        let listener = bind_listener(config.listen_address)?;
+        let local_address = listener.local_addr()?;
+        let shared = Arc::new(Shared::new(config, timeouts, handler, listener));
+        let accept_task = tokio::spawn(accept_connections(Arc::clone(&shared))).abort_handle();
+        Ok(Self { shared, persistent_peers: Arc::default(), local_address, accept_task })
+    }
+
+    /// Returns the bound address, which has the assigned port if the configured port was 0.
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.local_address
+    }
+
+    /// Queues `message` for `peer`, and dials it if there is no connection.
+    ///
+    /// The message is dropped and counted if it is oversized, if a queue limit is reached, if the
+    /// next dial fails, or if `peer` is unknown, banned or this node.
+    pub fn send(&self, peer: PeerId, priority: Priority, message: Bytes) {
+        let is_queued = self.shared.update_link(peer, |inbox| {
+            !inbox.is_banned()
+                && inbox.queue.push_message(priority, message, &self.shared.queue_budget)
+        });
+        if is_queued != Some(true) {
+            self.shared.counters.dropped_messages.add(1);
+        }
+    }
+
+    /// Replaces the set of peers that are kept connected and monitored with keepalives.
+    pub fn set_persistent_peers(&self, peers: Vec<PeerId>) {
+        let mut persistent_peers = self.persistent_peers.lock();
+        let peers = HashSet::from_iter(peers);
+        for &peer in persistent_peers.union(&peers) {
+            self.shared.update_link(peer, |inbox| inbox.is_persistent = peers.contains(&peer));
+        }
+        *persistent_peers = peers;
+    }
+
+    /// Dials each of `peers` that has no connection, and restarts the idle timer of the others.
+    pub fn prepare_links(&self, peers: &[PeerId]) {
+        for &peer in peers {
+            self.shared.update_link(peer, |inbox| inbox.is_requested = true);
+        }
+    }
+
+    /// Replaces the address book. An ID whose key changed or was removed loses its connections,
+    /// queued messages and ban. A changed address applies to the next dial.
+    pub fn set_peers(&self, peers: Vec<Peer>) {
+        let shared = &self.shared;
+        let persistent_peers = self.persistent_peers.lock();
+        let new_book = AddressBook::new(peers);
+        let old_book = std::mem::replace(&mut *shared.address_book.write(), new_book);
+        shared.update_all_links(|peer, inbox| {
+            if old_book.get_key(peer) != shared.address_book.read().get_key(peer) {
+                inbox.reset_link(&shared.counters);
+                inbox.banned_until = None;
+            }
+        });
+        // A persistent peer has no link until it is in the address book.
+        for &peer in persistent_peers.iter() {
+            shared.update_link(peer, |inbox| inbox.is_persistent = true);
+        }
+    }
+
+    /// Disconnects `peer`, and neither dials nor accepts it for at least `duration`.
+    pub fn ban_peer(&self, peer: PeerId, duration: Duration) {
+        let end = Instant::now() + duration.min(MAX_BAN_DURATION);
+        self.shared.update_link(peer, |inbox| {
+            inbox.banned_until = inbox.banned_until.max(Some(end));
+            inbox.reset_link(&self.shared.counters);
+        });
+    }
+
+    /// Emulates a partition from `peers`: nothing is read from or written to them, so connections
+    /// and dials stall until they time out. An empty list ends the partition.
+    pub fn set_blocked_peers(&self, peers: Vec<PeerId>) {
+        let shared = &self.shared;
+        shared.blocked_peers.send_replace(HashSet::from_iter(peers));
+        shared.update_all_links(|peer, inbox| {
+            inbox.is_blocked = shared.blocked_peers.borrow().contains(&peer);
+        });
+    }
+
+    /// Returns the current counters.
+    pub fn get_statistics(&self) -> Statistics {
+        self.shared.counters.take_snapshot()
+    }
+
+    /// Frees the listen address, and tells every link to drop its connections and messages.
+    pub fn shutdown(&self) {
+        self.shared.listener.lock().take();
+        self.accept_task.abort();
+        self.shared.update_all_links(|_, inbox| inbox.is_shut_down = true);
+    }
+}

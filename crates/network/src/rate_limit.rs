@@ -1,0 +1,36 @@
+//! The inbound rate limit of one peer.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+pub(crate) const MAX_INBOUND_BYTES_PER_SECOND: u32 = 32 << 20;
+pub(crate) const MAX_INBOUND_FRAMES_PER_SECOND: u32 = 20_000;
+/// Each bucket holds the tokens of this much time.
+const BURST_DURATION: Duration = Duration::from_secs(1);
+
+/// Two token buckets, each stored as the time at which it is full again. Tokens are taken after
+/// a read, so a bucket can be in debt by one read.
+pub(crate) struct RateLimiter {
+    bytes_full_at: Instant,
+    frames_full_at: Instant,
+}
+
+impl RateLimiter {
+    pub fn new(now: Instant) -> Self {
+        Self { bytes_full_at: now, frames_full_at: now }
+    }
+
+    pub fn record_read(&mut self, byte_count: u32, frame_count: u32, now: Instant) {
+        self.bytes_full_at = self.bytes_full_at.max(now)
+            + Duration::from_secs(byte_count.into()) / MAX_INBOUND_BYTES_PER_SECOND;
+        self.frames_full_at = self.frames_full_at.max(now)
+            + Duration::from_secs(frame_count.into()) / MAX_INBOUND_FRAMES_PER_SECOND;
+    }
+
+    /// Returns the time at which reading resumes, or `None` if both buckets hold tokens.
+    pub fn get_resume_time(&self, now: Instant) -> Option<Instant> {
+        let full_at = self.bytes_full_at.max(self.frames_full_at);
+        (full_at > now + BURST_DURATION).then(|| full_at - BURST_DURATION)
+    }
+}

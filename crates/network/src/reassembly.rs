@@ -1,0 +1,120 @@
+//! Reassembly of fragments into messages, within a node-wide memory budget.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::Instant;
+
+use crate::{
+    budget::{MemoryBudget, Reservation},
+    error::ConnectionError,
+    frame::Fragment,
+    priority::{PerPriority, Priority},
+};
+
+pub(crate) const MAX_TOTAL_REASSEMBLY_BYTES: PerPriority<usize> = [64 << 20, 128 << 20, 256 << 20];
+/// Bounds how long an incomplete message holds its part of the budget.
+pub(crate) const REASSEMBLY_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Progress {
+    Incomplete,
+    Complete(Bytes),
+    /// The last fragment of a message that exceeded the budget or the timeout has arrived.
+    Discarded,
+}
+
+struct Buffer {
+    bytes: Vec<u8>,
+    /// Covers the capacity of `bytes`.
+    reservation: Reservation,
+    deadline: Instant,
+}
+
+impl Buffer {
+    /// Capacity follows the received bytes, so a declared length alone reserves nothing.
+    fn append_fragment(
+        mut self,
+        fragment: &Fragment<&[u8]>,
+        budget: &MemoryBudget,
+    ) -> Option<Self> {
+        let length = self.bytes.len() + fragment.payload.len();
+        let reserved_bytes = self.reservation.num_permits();
+        if length > reserved_bytes {
+            let capacity = (4 * length).min(fragment.message_length);
+            let reservation = budget.reserve_bytes(fragment.priority, capacity - reserved_bytes)?;
+            self.reservation.merge(reservation);
+            self.bytes.reserve_exact(capacity - self.bytes.len());
+        }
+        self.bytes.extend_from_slice(fragment.payload);
+        Some(self)
+    }
+}
+
+struct PartialMessage {
+    message_length: usize,
+    next_offset: usize,
+    /// `None` while the remaining fragments are skipped. Waiting for memory instead could
+    /// deadlock, and would delay the `Control` frames behind them.
+    buffer: Option<Buffer>,
+}
+
+/// The incomplete messages of one connection: at most one for each priority.
+#[derive(Default)]
+pub(crate) struct Reassembler(PerPriority<Option<Box<PartialMessage>>>);
+
+impl Reassembler {
+    pub fn add_fragment(
+        &mut self,
+        fragment: &Fragment<&[u8]>,
+        budget: &MemoryBudget,
+        now: Instant,
+    ) -> Result<Progress, ConnectionError> {
+        let &Fragment { priority, message_length, offset, payload } = fragment;
+        let slot = &mut self.0[priority as usize];
+        let mut partial = match slot.take() {
+            None if offset == 0 && fragment.is_last() => {
+                return Ok(Progress::Complete(Bytes::copy_from_slice(payload)));
+            }
+            None if offset == 0 => Box::new(start_message(priority, message_length, budget, now)),
+            Some(partial)
+                if partial.next_offset == offset && partial.message_length == message_length =>
+            {
+                partial
+            }
+            _ => return Err(ConnectionError::UnexpectedFragment { priority, offset }),
+        };
+        partial.next_offset += payload.len();
+        partial.buffer = partial.buffer.and_then(|buffer| buffer.append_fragment(fragment, budget));
+        if !fragment.is_last() {
+            *slot = Some(partial);
+            return Ok(Progress::Incomplete);
+        }
+        Ok(partial
+            .buffer
+            .map_or(Progress::Discarded, |buffer| Progress::Complete(buffer.bytes.into())))
+    }
+
+    /// Frees the buffers whose deadline has passed, and returns the next deadline.
+    pub fn expire_buffers(&mut self, now: Instant) -> Option<Instant> {
+        let deadlines = self.0.iter_mut().flatten().filter_map(|partial| {
+            partial.buffer.take_if(|buffer| buffer.deadline <= now);
+            partial.buffer.as_ref().map(|buffer| buffer.deadline)
+        });
+        deadlines.min()
+    }
+}
+
+fn start_message(
+    priority: Priority,
+    message_length: usize,
+    budget: &MemoryBudget,
+    now: Instant,
+) -> PartialMessage {
+    let buffer = budget.reserve_bytes(priority, 0).map(|reservation| Buffer {
+        bytes: Vec::new(),
+        reservation,
+        deadline: now + REASSEMBLY_TIMEOUT,
+    });
+    PartialMessage { message_length, next_offset: 0, buffer }
+}
