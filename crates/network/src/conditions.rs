@@ -133,3 +133,19 @@ impl DelayLine {
         arrivals.chain(self.paused_until.into_iter().flatten()).min()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn higher_priority_skips_and_delays_lower_priority() {
+        let emulator = Emulator::new(LinkConditions::wan(), PeerId(0)).unwrap();
+        let now = Instant::now();
+        let reserve_millisecond =
+            |priority| (emulator.reserve_uplink(priority, 12_500, now) - now).as_millis();
+        let priorities =
+            [Priority::Bulk, Priority::Bulk, Priority::Control, Priority::Normal, Priority::Bulk];
+        assert_eq!(priorities.map(reserve_millisecond), [1, 2, 1, 2, 5]);
+    }
+}

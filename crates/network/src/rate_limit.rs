@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-pub(crate) const MAX_INBOUND_BYTES_PER_SECOND: u32 = 32 << 20;
-pub(crate) const MAX_INBOUND_FRAMES_PER_SECOND: u32 = 20_000;
+const MAX_INBOUND_BYTES_PER_SECOND: u32 = 32 << 20;
+const MAX_INBOUND_FRAMES_PER_SECOND: u32 = 20_000;
 /// Each bucket holds the tokens of this much time.
 const BURST_DURATION: Duration = Duration::from_secs(1);
 
@@ -32,5 +32,24 @@ impl RateLimiter {
     pub fn get_resume_time(&self, now: Instant) -> Option<Instant> {
         let full_at = self.bytes_full_at.max(self.frames_full_at);
         (full_at > now + BURST_DURATION).then(|| full_at - BURST_DURATION)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pauses_after_burst_of_bytes_or_frames() {
+        let now = Instant::now();
+        for (bytes, frames) in
+            [(MAX_INBOUND_BYTES_PER_SECOND, 0), (0, MAX_INBOUND_FRAMES_PER_SECOND)]
+        {
+            let mut limiter = RateLimiter::new(now);
+            limiter.record_read(bytes, frames, now);
+            assert_eq!(limiter.get_resume_time(now), None);
+            limiter.record_read(bytes / 2, frames / 2, now);
+            assert_eq!(limiter.get_resume_time(now), Some(now + Duration::from_millis(500)));
+        }
     }
 }

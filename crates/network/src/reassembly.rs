@@ -14,7 +14,7 @@ use crate::{
 
 pub(crate) const MAX_TOTAL_REASSEMBLY_BYTES: PerPriority<usize> = [64 << 20, 128 << 20, 256 << 20];
 /// Bounds how long an incomplete message holds its part of the budget.
-pub(crate) const REASSEMBLY_TIMEOUT: Duration = Duration::from_secs(60);
+const REASSEMBLY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Progress {
@@ -117,4 +117,39 @@ fn start_message(
         deadline: now + REASSEMBLY_TIMEOUT,
     });
     PartialMessage { message_length, next_offset: 0, buffer }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Adds one half of a message of 8 bytes.
+    fn add_half(reassembler: &mut Reassembler, offset: usize, budget: &MemoryBudget) -> Progress {
+        let fragment =
+            Fragment { priority: Priority::Bulk, message_length: 8, offset, payload: &[1; 4][..] };
+        reassembler.add_fragment(&fragment, budget, Instant::now()).unwrap()
+    }
+
+    #[test]
+    fn discards_message_that_exceeds_shared_budget() {
+        let budget = MemoryBudget::new([0, 0, 12]);
+        let (mut first, mut second) = <(Reassembler, Reassembler)>::default();
+        assert_eq!(add_half(&mut first, 0, &budget), Progress::Incomplete);
+        assert_eq!(add_half(&mut second, 0, &budget), Progress::Incomplete);
+        assert_eq!(add_half(&mut first, 4, &budget), Progress::Complete(vec![1; 8].into()));
+        assert_eq!(add_half(&mut second, 4, &budget), Progress::Discarded);
+        assert!(budget.reserve_bytes(Priority::Bulk, 12).is_some());
+    }
+
+    #[test]
+    fn returns_budget_after_timeout() {
+        let budget = MemoryBudget::new([0, 0, 8]);
+        let mut reassembler = Reassembler::default();
+        add_half(&mut reassembler, 0, &budget);
+        let deadline = reassembler.expire_buffers(Instant::now()).unwrap();
+        assert!(budget.reserve_bytes(Priority::Bulk, 1).is_none());
+        assert_eq!(reassembler.expire_buffers(deadline), None);
+        assert!(budget.reserve_bytes(Priority::Bulk, 8).is_some());
+        assert_eq!(add_half(&mut reassembler, 4, &budget), Progress::Discarded);
+    }
 }

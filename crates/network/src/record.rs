@@ -117,7 +117,7 @@ impl RecordStream {
 }
 
 /// Removes the first record from `input` and returns its ciphertext, if the record is complete.
-pub(crate) fn split_record<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, ConnectionError> {
+fn split_record<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, ConnectionError> {
     let Some((header, mut body)) = input.split_first_chunk() else { return Ok(None) };
     let length = usize::from(u16::from_be_bytes(*header));
     if length > MAX_CIPHERTEXT_BYTES {

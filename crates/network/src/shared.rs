@@ -1,7 +1,7 @@
 //! The state that the [`Network`](crate::Network) handles and the tasks share.
 //!
-//! The lock order is `links`, then `address_book`, `blocked_peers` or one inbox. No lock is held
-//! while the handler runs.
+//! The lock order is `links`, then one inbox, then one of the other fields. No lock is held while
+//! the handler runs.
 
 use std::{
     collections::{HashMap, HashSet},

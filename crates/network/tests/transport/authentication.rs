@@ -1,0 +1,76 @@
+//! Who may connect.
+
+use std::time::Duration;
+
+use dervanta_network::*;
+
+use crate::harness::*;
+
+/// Starts node 1 with a modified configuration, and checks that neither end can reach the other.
+async fn assert_refused(modify_config: impl FnOnce(&mut Config)) {
+    let cluster = Cluster::new(2);
+    let mut config = cluster.create_config(1);
+    modify_config(&mut config);
+    let nodes = [cluster.start_node(0).await, Node::start(config, Timeouts::default()).await];
+    nodes[0].send_number(PeerId(1), 0);
+    nodes[1].send_number(PeerId(0), 0);
+    for node in &nodes {
+        node.wait_for_drops(1).await;
+        assert!(node.recorder.link_changes.lock().is_empty());
+        assert!(node.recorder.messages.lock().is_empty());
+    }
+}
+
+#[tokio::test]
+async fn refuses_key_that_is_not_in_address_book() {
+    assert_refused(|config| config.secret_key = create_secret_key(9)).await;
+}
+
+#[tokio::test]
+async fn refuses_different_network_id() {
+    assert_refused(|config| config.network_id = [8; 32]).await;
+}
+
+#[tokio::test]
+async fn applies_new_address_book() {
+    let cluster = Cluster::new(2);
+    let config = Config { peers: cluster.peers[..1].to_vec(), ..cluster.create_config(0) };
+    let (node, peer) =
+        (Node::start(config, Timeouts::default()).await, cluster.start_node(1).await);
+    node.network.set_persistent_peers(vec![peer.id]);
+    node.network.set_peers(cluster.peers.clone());
+    node.wait_for_link_changes(&[true]).await;
+
+    let mut peers = cluster.peers.clone();
+    peers[1].key = derive_peer_key(&create_secret_key(9));
+    node.network.set_peers(peers);
+    peer.wait_for_link_changes(&[true, false]).await;
+    peer.send_number(node.id, 0);
+    peer.wait_for_drops(1).await;
+}
+
+#[tokio::test]
+async fn refuses_banned_peer_in_both_directions() {
+    let cluster = Cluster::new(2);
+    let (node, peer) = cluster.start_pair(Timeouts::default()).await;
+    peer.network.prepare_links(&[node.id]);
+    node.wait_for_link_changes(&[true]).await;
+    node.network.ban_peer(peer.id, Duration::MAX);
+    peer.wait_for_link_changes(&[true, false]).await;
+
+    peer.send_number(node.id, 0);
+    node.send_number(peer.id, 0);
+    peer.wait_for_drops(1).await;
+    node.wait_for_drops(1).await;
+}
+
+#[tokio::test]
+async fn dials_persistent_peer_after_ban_expires() {
+    let cluster = Cluster::new(2);
+    let (node, peer) = cluster.start_pair(Timeouts::default()).await;
+    let (start, duration) = (std::time::Instant::now(), Duration::from_millis(300));
+    node.network.ban_peer(peer.id, duration);
+    node.network.set_persistent_peers(vec![peer.id]);
+    node.wait_for_link_changes(&[true]).await;
+    assert!(start.elapsed() >= duration);
+}

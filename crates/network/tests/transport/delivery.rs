@@ -1,0 +1,100 @@
+//! Order, priority and limits.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use dervanta_network::*;
+
+use crate::harness::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn delivers_every_size_in_order_from_non_runtime_thread() {
+    let cluster = Cluster::new(2);
+    let (sender, receiver) = cluster.start_pair(Timeouts::default()).await;
+    let mut expected = Vec::new();
+    for priority in Priority::ALL {
+        for length in [0, 1, 16383, 16384, 16385, priority.get_max_message_bytes(), 100] {
+            let message = (0..length).map(|index| (index % 251) as u8).collect::<Bytes>();
+            expected.push((sender.id, priority, message));
+        }
+    }
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for (_, priority, message) in expected.iter().cloned() {
+                sender.network.send(receiver.id, priority, message);
+            }
+        });
+    });
+    assert!(receiver.wait_for_messages(expected.len()).await == expected);
+
+    let received = receiver.network.get_statistics();
+    assert_eq!(received.messages_received, 21);
+    assert_eq!(sender.network.get_statistics().messages_sent, 21);
+    wait_until(|| {
+        sender.network.get_statistics().bytes_sent
+            == receiver.network.get_statistics().bytes_received
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn control_message_overtakes_partially_sent_bulk_message() {
+    let cluster = Cluster::new(2);
+    let (sender, receiver) = cluster.start_pair(Timeouts::default()).await;
+    sender.network.prepare_links(&[receiver.id]);
+    receiver.wait_for_link_changes(&[true]).await;
+    receiver.network.set_blocked_peers(vec![sender.id]);
+    sender.network.send(receiver.id, Priority::Bulk, vec![0; MAX_BULK_MESSAGE_BYTES].into());
+    wait_until(|| sender.network.get_statistics().bytes_sent > 0).await;
+
+    sender.network.send(receiver.id, Priority::Normal, Bytes::new());
+    sender.network.send(receiver.id, Priority::Control, Bytes::new());
+    receiver.network.set_blocked_peers(Vec::new());
+    let messages = receiver.wait_for_messages(3).await;
+    assert_eq!(messages.iter().map(|entry| entry.1).collect::<Vec<_>>(), Priority::ALL);
+}
+
+#[tokio::test]
+async fn drops_oversized_and_unaddressable_messages() {
+    let cluster = Cluster::new(2);
+    let (sender, receiver) = cluster.start_pair(Timeouts::default()).await;
+    for priority in Priority::ALL {
+        let message = vec![0; priority.get_max_message_bytes() + 1];
+        sender.network.send(receiver.id, priority, message.into());
+    }
+    sender.send_number(sender.id, 0);
+    sender.send_number(PeerId(2), 0);
+    assert_eq!(sender.network.get_statistics().dropped_messages, 5);
+}
+
+/// The test does not yield while it sends, so no link task runs.
+#[tokio::test]
+async fn bounds_queue_for_each_peer_and_in_total() {
+    let cluster = Cluster::new(31);
+    let sender = cluster.start_node(0).await;
+    let message = Bytes::from(vec![0; MAX_BULK_MESSAGE_BYTES]);
+    let fill_queue = |index| {
+        (0..4).for_each(|_| sender.network.send(PeerId(index), Priority::Bulk, message.clone()));
+        sender.network.get_statistics().dropped_messages
+    };
+    // With the overhead of each message, 32 MiB hold 3 of them and 512 MiB hold 63.
+    assert_eq!(fill_queue(1), 1);
+    assert_eq!((2..=30).map(fill_queue).max(), Some(120 - 63));
+    sender.send_number(PeerId(1), 0);
+    assert_eq!(sender.network.get_statistics().dropped_messages, 120 - 63);
+
+    // The dials fail, which returns the whole budget.
+    sender.wait_for_drops(121).await;
+    assert_eq!((1..=21).map(fill_queue).max(), Some(121 + 21));
+}
+
+#[tokio::test]
+async fn limits_inbound_message_rate_without_loss() {
+    let cluster = Cluster::new(2);
+    let (sender, receiver) = cluster.start_pair(Timeouts::default()).await;
+    let start = Instant::now();
+    (0..30_000).for_each(|number| sender.send_number(receiver.id, number));
+    assert!(receiver.wait_for_numbers(30_000).await.into_iter().eq(0..30_000));
+    // 20,000 messages are the burst, and at most 2,700 are in the last read.
+    assert!(start.elapsed() >= Duration::from_millis(350));
+}

@@ -1,0 +1,8 @@
+//! Tests of the transport on loopback sockets.
+
+mod authentication;
+mod delivery;
+mod emulation;
+mod harness;
+mod lifecycle;
+mod wire;
