@@ -1,0 +1,9 @@
+//! Tests of every store on real files.
+
+mod file_system;
+mod height_log;
+mod height_log_recovery;
+mod safety_log;
+mod snapshot;
+mod support;
+mod write_failure;
