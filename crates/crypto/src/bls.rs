@@ -172,3 +172,40 @@ impl KeySet {
         self.key_sum - sum_g2(non_signer_keys)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The points of RFC 9380, appendix J.9.1, as `x || y`.
+    #[test]
+    fn hashes_to_rfc_9380_points() {
+        let dst = b"QUUX-V01-CS02-with-BLS12381G1_XMD:SHA-256_SSWU_RO_";
+        let cases = [
+            (
+                "",
+                "052926add2207b76ca4fa57a8734416c8dc95e24501772c814278700eed6d1e4\
+                 e8cf62d9c09db0fac349612b759e79a108ba738453bfed09cb546dbb0783dbb3\
+                 a5f1f566ed67bb6be0e8c67e2e81a4cc68ee29813bb7994998f3eae0c9c6a265",
+            ),
+            (
+                "abc",
+                "03567bc5ef9c690c2ab2ecdf6a96ef1c139cc0b2f284dca0a9a7943388a49a3a\
+                 ee664ba5379a7655d3c68900be2f69030b9c15f3fe6e5cf4211f346271d7b01c\
+                 8f3b28be689c8429c85b67af215533311f0b8dfaaa154fa6b88176c229f2885d",
+            ),
+            (
+                "abcdef0123456789",
+                "11e0b079dea29a68f0383ee94fed1b940995272407e3bb916bbf268c263ddd57\
+                 a6a27200a784cbc248e84f357ce82d9803a87ae2caf14e8ee52e51fa2ed8eefe\
+                 80f02457004ba4d486d6aa1f517c0889501dc7413753f9599b099ebcbbd2d709",
+            ),
+        ];
+        for (message, expected) in cases {
+            assert_eq!(
+                hex::encode(hash_to_g1(message.as_bytes(), dst).to_uncompressed()),
+                expected
+            );
+        }
+    }
+}

@@ -97,3 +97,45 @@ pub(crate) fn evaluate_g2(coefficients: &[G2Affine], argument: u64) -> G2Affine 
         .fold(G2Projective::identity(), |sum, term| multiply_g2(&sum, &argument) + term)
         .into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a point of order 13, the smallest prime factor of the cofactor.
+    fn create_small_order_point() -> G2Projective {
+        let mut encoding = BlsPublicKey([0; 96]);
+        (encoding.0[0], encoding.0[95]) = (0x80, 2);
+        let point = decompress_g2(&encoding).unwrap();
+        let mut remainder = 0;
+        let quotient = G2_COFACTOR.map(|byte| {
+            let dividend = remainder * 256 + u32::from(byte);
+            remainder = dividend % (13 * 13);
+            (dividend / (13 * 13)) as u8
+        });
+        multiply_g2(&(G2Projective::from(point) - project_to_g2(point)), &quotient)
+    }
+
+    /// A dealer chooses these inputs, and they reach the exceptional cases of point addition.
+    #[test]
+    fn sums_are_correct_with_small_order_and_repeated_and_identity_points() {
+        let (torsion, generator) = (create_small_order_point(), G2Projective::generator());
+        let identity = G2Projective::identity();
+        assert!(torsion != identity && multiply_g2(&torsion, &[13]) == identity);
+        let points = [torsion, generator, generator + torsion, identity, -generator, generator];
+        for term_count in [0, 1, 2, 6, 31, 32, 128] {
+            let terms: Vec<(G2Affine, u128)> = (1..=term_count)
+                .zip(points.iter().cycle())
+                .map(|(index, point)| (point.into(), u128::MAX / index))
+                .collect();
+            let expected_sum: G2Projective =
+                terms.iter().map(|(point, _)| G2Projective::from(point)).sum();
+            assert_eq!(sum_g2(terms.iter().map(|(point, _)| point)), expected_sum);
+            let expected_weighted_sum: G2Projective = (terms.iter())
+                .map(|(point, weight)| project_to_g2(*point) * Scalar::from_u128(*weight))
+                .sum();
+            let weighted_sum = project_to_g2(sum_weighted_g2(terms.into_iter()).into());
+            assert_eq!(weighted_sum, expected_weighted_sum.into(), "term_count {term_count}");
+        }
+    }
+}

@@ -180,3 +180,6 @@ fn verify_batch_with_commonware(messages: &[SignedMessage<'_>]) -> bool {
         &Sequential,
     )
 }
+
+#[cfg(test)]
+mod tests;
