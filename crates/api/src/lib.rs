@@ -1,1 +1,17 @@
-//! Public HTTP API.
+//! The public HTTP API.
+//!
+//! This crate owns HTTP, resource limits and all waiting. A [`Backend`] supplies the data through
+//! blocking calls, which run on a bounded number of threads outside the async runtime's workers.
+
+mod backend;
+mod context;
+mod error;
+mod extract;
+mod limits;
+mod routes;
+mod server;
+mod wait;
+
+pub use backend::{Access, Backend, Progress, ReadError, ReadResult};
+pub use limits::ApiLimits;
+pub use server::{serve_api, serve_api_with_limits};

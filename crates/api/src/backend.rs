@@ -1,0 +1,107 @@
+//! The interface between the HTTP server and the chain.
+
+use dervanta_types::api::*;
+use dervanta_types::*;
+use tokio::sync::watch;
+
+/// The values that a request can wait for.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Height of the newest final, durable block.
+    pub height: Height,
+    /// Whether the state at `height` has its certificate.
+    pub is_certified: bool,
+}
+
+/// The storage that a read may use. The server tries memory first, so that a queue of disk reads
+/// never delays a read of recent data.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    /// The read fails with [`ReadError::RequiresDisk`] if its data is not in memory.
+    MemoryOnly,
+    /// The read may use the disk.
+    Disk,
+}
+
+impl Access {
+    /// Fails unless the read may use the disk.
+    pub fn require_disk(self) -> ReadResult<()> {
+        if self == Self::Disk { Ok(()) } else { Err(ReadError::RequiresDisk) }
+    }
+}
+
+/// Reason that a read has no result.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ReadError {
+    /// The read must be repeated with [`Access::Disk`].
+    RequiresDisk,
+    /// The error to send to the client.
+    Api(ApiError),
+}
+
+impl From<ApiError> for ReadError {
+    fn from(error: ApiError) -> Self {
+        Self::Api(error)
+    }
+}
+
+/// Result of a read.
+pub type ReadResult<T> = Result<T, ReadError>;
+
+/// The source of the API's data.
+///
+/// The `get_` and `subscribe_` methods return at once; the others may block. A read that needs the
+/// certificate of the current state fails with [`ErrorCode::Unavailable`] until it has arrived.
+pub trait Backend: Send + Sync + 'static {
+    /// Returns the node's status.
+    fn get_status(&self) -> StatusResponse;
+
+    /// Returns the preimage of the chain ID.
+    fn get_genesis_header(&self) -> &GenesisHeader;
+
+    /// Returns a receiver of every change of [`Progress`].
+    fn subscribe_progress(&self) -> watch::Receiver<Progress>;
+
+    /// Reads the current state's summary and certificate.
+    fn read_certified_state(&self) -> ReadResult<StateResponse>;
+
+    /// Reads an account from the current state.
+    fn read_account(&self, id: AccountId, with_proof: bool) -> ReadResult<RecordResponse<Account>>;
+
+    /// Reads an item from the current state.
+    fn read_item(&self, id: ItemId, with_proof: bool) -> ReadResult<RecordResponse<Item>>;
+
+    /// Reads a draw from the current state.
+    fn read_draw(&self, id: DrawId, with_proof: bool) -> ReadResult<RecordResponse<Draw>>;
+
+    /// Reads at most `limit` entries of a draw's ticket list, from index `cursor`.
+    fn read_tickets(
+        &self,
+        id: DrawId,
+        cursor: u32,
+        limit: usize,
+        access: Access,
+    ) -> ReadResult<TicketPage>;
+
+    /// Reads the winners of a draw whose deciding beacon is known.
+    fn read_winners(&self, id: DrawId) -> ReadResult<WinnersResponse>;
+
+    /// Reads the beacon of a final height, or of the next height if it is known.
+    fn read_beacon(&self, height: Height, access: Access) -> ReadResult<BeaconResponse>;
+
+    /// Reads the description of a final block.
+    fn read_block(&self, height: Height, access: Access) -> ReadResult<BlockResponse>;
+
+    /// Reads the versioned encoding of a [`FinalBlock`].
+    fn read_block_body(&self, height: Height, access: Access) -> ReadResult<Vec<u8>>;
+
+    /// Reads the current status of each query, with proofs against one state.
+    fn read_receipts(
+        &self,
+        queries: &[ReceiptQuery],
+        access: Access,
+    ) -> ReadResult<ReceiptsResponse>;
+
+    /// Checks `transactions`, and hands the new, valid ones to consensus.
+    fn submit_transactions(&self, transactions: &[EncodedTransaction]) -> SubmitResponse;
+}

@@ -1,0 +1,38 @@
+//! The HTTP form of an [`ApiError`].
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use dervanta_types::api::{ApiError, ErrorCode};
+
+const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
+
+#[derive(Debug)]
+pub(crate) struct HttpError(pub ApiError);
+
+pub(crate) type HttpResult<T> = Result<T, HttpError>;
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        let status = get_http_status(self.0.code);
+        let mut response = (status, Json(self.0)).into_response();
+        if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+            response.headers_mut().insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
+        }
+        response
+    }
+}
+
+fn get_http_status(code: ErrorCode) -> StatusCode {
+    use ErrorCode::*;
+    match code {
+        InvalidRequest | MalformedTransaction | InvalidSignature | UnknownSender | ExpiryTooFar
+        | InsufficientFee => StatusCode::BAD_REQUEST,
+        NotFound | NotFinal => StatusCode::NOT_FOUND,
+        MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+        Pruned => StatusCode::GONE,
+        BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+        Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        NotSynced | HeightNotReached | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+    }
+}

@@ -1,0 +1,78 @@
+//! The accept loop.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+use crate::context::Context;
+use crate::routes::build_router;
+use crate::{ApiLimits, Backend};
+
+/// Maximum size of a connection's read buffer, and so of a request's headers.
+const MAX_CONNECTION_BUFFER_BYTES: usize = 64 * 1024;
+/// Delay after a failed `accept`, which usually means that no file descriptor is free.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Time after which the kernel closes a connection whose peer does not read its response.
+#[cfg(target_os = "linux")]
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Serves the API with the default limits. Dropping the future closes every connection.
+pub async fn serve_api<B: Backend>(listener: TcpListener, backend: Arc<B>) -> io::Result<()> {
+    serve_api_with_limits(listener, backend, ApiLimits::default()).await
+}
+
+/// Serves the API within `limits`. Dropping the future closes every connection.
+pub async fn serve_api_with_limits<B: Backend>(
+    listener: TcpListener,
+    backend: Arc<B>,
+    limits: ApiLimits,
+) -> io::Result<()> {
+    tracing::info!(address = %listener.local_addr()?, "serving the HTTP API");
+    let ApiLimits { max_connection_count, header_timeout, .. } = limits;
+    let router = build_router(Arc::new(Context::new(backend, limits)));
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            Some(result) = connections.join_next() => {
+                if let Ok(Err(error)) = result {
+                    tracing::debug!(%error, "an API connection failed");
+                }
+            }
+            result = listener.accept(), if connections.len() < max_connection_count.max(1) => {
+                match result {
+                    Ok((stream, _)) => {
+                        connections.spawn(serve_connection(stream, router.clone(), header_timeout));
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept an API connection");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                }
+            }
+        }
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    router: Router,
+    header_timeout: Duration,
+) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
+    http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(header_timeout)
+        .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .await
+        .map_err(io::Error::other)
+}

@@ -1,0 +1,101 @@
+//! The rules of reads that wait: staleness, `min_height`, state certificates and long polls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_types::Height;
+use dervanta_types::api::*;
+use tokio::time::{Instant, timeout_at};
+
+use crate::context::Context;
+use crate::error::HttpResult;
+use crate::{Access, Backend, Progress, ReadResult};
+
+impl Context {
+    /// Fails unless the node is synced.
+    pub fn check_synced(&self) -> HttpResult<()> {
+        let StatusResponse { synced, height, timestamp_ms, .. } = self.backend.get_status();
+        if synced {
+            return Ok(());
+        }
+        let message = format!(
+            "the node is not synced: its newest block has height {height} and timestamp_ms \
+             {timestamp_ms}; use another node, or pass allow_stale=true to read its state"
+        );
+        Err(self.create_error(ErrorCode::NotSynced, message))
+    }
+
+    /// Runs `read`, a read of current state, under the rules of `options`.
+    pub async fn read_current_state<T: Send + 'static>(
+        &self,
+        options: ReadOptions,
+        read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+    ) -> HttpResult<T> {
+        let check_staleness = || if options.allow_stale { Ok(()) } else { self.check_synced() };
+        let deadline = Instant::now() + self.limits.read_wait_timeout;
+        check_staleness()?;
+        self.wait_for_height(options.min_height, deadline).await?;
+        loop {
+            let is_ready = |progress: &Progress| progress.is_certified || !options.proof;
+            let is_ready = self.wait_for_progress(deadline, is_ready).await?;
+            check_staleness()?;
+            let awaited_progress = self.get_progress();
+            let result = self.run_read(read.clone()).await;
+            // A block that arrives between the wait and the read has no certificate yet.
+            let is_superseded =
+                !awaited_progress.is_certified || self.get_progress() != awaited_progress;
+            let is_unavailable =
+                result.as_ref().is_err_and(|error| error.0.code == ErrorCode::Unavailable);
+            if !(options.proof && is_ready && is_unavailable && is_superseded) {
+                return result;
+            }
+        }
+    }
+
+    /// Returns as soon as any query has a proof, or after `wait_ms`.
+    pub async fn poll_receipts(&self, request: ReceiptsRequest) -> HttpResult<ReceiptsResponse> {
+        let deadline = Instant::now() + Duration::from_millis(request.wait_ms.min(MAX_WAIT_MS));
+        let queries: Arc<[ReceiptQuery]> = request.queries.into();
+        loop {
+            let read_progress = self.get_progress();
+            let queries = queries.clone();
+            let response =
+                self.run_read(move |backend, access| backend.read_receipts(&queries, access));
+            let response = response.await?;
+            if response.state.is_some() || Instant::now() >= deadline {
+                return Ok(response);
+            }
+            // Only a new certificate can make an outcome provable.
+            let is_ready =
+                |progress: &Progress| progress.is_certified && *progress != read_progress;
+            self.wait_for_progress(deadline, is_ready).await?;
+        }
+    }
+
+    fn get_progress(&self) -> Progress {
+        *self.backend.subscribe_progress().borrow()
+    }
+
+    async fn wait_for_height(&self, min_height: Height, deadline: Instant) -> HttpResult<()> {
+        if self.wait_for_progress(deadline, |progress| progress.height >= min_height).await? {
+            return Ok(());
+        }
+        let timeout = self.limits.read_wait_timeout;
+        let message = format!("the node did not reach min_height {min_height} within {timeout:?}");
+        Err(self.create_error(ErrorCode::HeightNotReached, message))
+    }
+
+    /// Returns whether `is_ready` held by `deadline`.
+    async fn wait_for_progress(
+        &self,
+        deadline: Instant,
+        is_ready: impl Fn(&Progress) -> bool,
+    ) -> HttpResult<bool> {
+        let mut receiver = self.backend.subscribe_progress();
+        if is_ready(&receiver.borrow()) {
+            return Ok(true);
+        }
+        let _permit = self.reserve_quota(&self.long_polls, 1)?;
+        Ok(matches!(timeout_at(deadline, receiver.wait_for(is_ready)).await, Ok(Ok(_))))
+    }
+}
