@@ -1,0 +1,151 @@
+//! The genesis ceremony: the steps that turn registrations into the initial [`Membership`].
+//!
+//! | Step | Runs at | Function |
+//! | --- | --- | --- |
+//! | Register | everybody | [`Ceremony::new`] |
+//! | Sample | everybody | [`Ceremony::plan_group`] |
+//! | Deal | each dealer | [`GroupPlan::create_dealing`] |
+//! | Accept | everybody | [`GroupPlan::accept_dealing`], [`Transcript::new`] |
+//! | Report | each member | [`Reporter::create_report`] |
+//! | Qualify | everybody | [`Transcript::qualify_group`] |
+//! | Finish | everybody | [`Ceremony::finish`] |
+//!
+//! Every step is a pure function. The caller is the broadcast channel: it authenticates the author
+//! of each dealing and report, and shows every participant the same ones.
+
+mod plan;
+mod transcript;
+
+use std::sync::Arc;
+
+use dervanta_crypto::dkg::DkgError;
+use dervanta_crypto::{BlsPublicKey, Hash, Sampler};
+use dervanta_types::encoding::hash_value;
+use dervanta_types::{GroupId, Parameters, ValidatorId};
+
+pub use self::plan::{AcceptedDealing, GroupPlan};
+pub use self::transcript::{QualifiedGroup, Report, Reporter, Transcript};
+use crate::parameters::check_range;
+use crate::validator::verify_registrations;
+use crate::{
+    MAX_DEALER_COUNT, MAX_VALIDATOR_COUNT, Membership, RangeError, Registration, RegistrationError,
+    StateError, Validator, validate_parameters,
+};
+
+/// Reason that a step of the ceremony failed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message describes the fields of its variant")]
+pub enum CeremonyError {
+    #[error(transparent)]
+    Parameter(#[from] RangeError),
+    #[error("registration of validator {validator} is refused: {cause}")]
+    Registration { validator: ValidatorId, cause: RegistrationError },
+    #[error("member_index {member_index} is not a dealer of group {group_id}")]
+    NotDealer { group_id: GroupId, member_index: u16 },
+    #[error("identity is not that of member_index {member_index} in group {group_id}")]
+    NotMember { group_id: GroupId, member_index: u16 },
+    #[error("group {group_id} has {dealing_count} valid dealings; {required_count} are required")]
+    InsufficientDealings { group_id: GroupId, dealing_count: usize, required_count: usize },
+    #[error("group {group_id} has {report_count} reports; {required_count} are required")]
+    InsufficientReports { group_id: GroupId, report_count: usize, required_count: usize },
+    #[error("groups are not the {group_count} groups of this ceremony in order of ID")]
+    GroupListMismatch { group_count: u32 },
+    #[error(transparent)]
+    Dkg(#[from] DkgError),
+    #[error(transparent)]
+    State(#[from] StateError),
+}
+
+/// The verified inputs on which all participants agree.
+#[derive(Debug, Clone)]
+pub struct Ceremony {
+    parameters: Parameters,
+    dealer_count: u16,
+    validators: Vec<Validator>,
+    registrations_hash: Hash,
+}
+
+/// Everything that the ceremony contributes to genesis.
+#[derive(Debug, Clone)]
+pub struct CeremonyOutput {
+    /// The validated protocol constants.
+    pub parameters: Parameters,
+    /// Number of dealers that were sampled in each group.
+    pub dealer_count: u16,
+    /// The state at height 0.
+    pub membership: Membership,
+    /// The public polynomial of each group, indexed by [`GroupId`].
+    pub polynomials: Vec<Vec<BlsPublicKey>>,
+}
+
+impl Ceremony {
+    /// Verifies the inputs. The index of a registration becomes its [`ValidatorId`].
+    ///
+    /// A group has `min(group_size, validator count)` members, of which `min(dealer_count, member
+    /// count)` deal. A `dealer_count` below [`MAX_DEALER_COUNT`] suits only test networks.
+    pub fn new(
+        parameters: Parameters,
+        registrations: Vec<Registration>,
+        dealer_count: u16,
+    ) -> Result<Self, CeremonyError> {
+        let validator_count = registrations.len() as u64;
+        validate_parameters(&parameters)?;
+        check_range("validator_count", validator_count, 1..=MAX_VALIDATOR_COUNT.into())?;
+        check_range("genesis_dealer_count", dealer_count.into(), 1..=MAX_DEALER_COUNT.into())?;
+        verify_registrations(&registrations)
+            .map_err(|(validator, cause)| CeremonyError::Registration { validator, cause })?;
+        let member_count = validator_count.min(parameters.group_size.into()) as u16;
+        Ok(Self {
+            parameters,
+            dealer_count: dealer_count.min(member_count),
+            registrations_hash: hash_value("dervanta/registrations", &registrations),
+            validators: registrations.into_iter().map(|entry| entry.validator).collect(),
+        })
+    }
+
+    /// Returns the IDs of the groups that [`Self::finish`] requires.
+    pub fn list_group_ids(&self) -> Vec<GroupId> {
+        (0..self.parameters.group_count).map(GroupId).collect()
+    }
+
+    /// Samples the members and dealers of `group_id`.
+    pub fn plan_group(&self, group_id: GroupId) -> GroupPlan {
+        let candidates = (0..).map(ValidatorId).zip(&self.validators).collect::<Vec<_>>();
+        let context = self.compute_context(group_id);
+        let group_size = self.parameters.group_size;
+        GroupPlan::sample(group_id, context, &candidates, group_size, self.dealer_count)
+    }
+
+    /// Assembles the state from one qualified group for each of [`Self::list_group_ids`].
+    pub fn finish(self, groups: Vec<QualifiedGroup>) -> Result<CeremonyOutput, CeremonyError> {
+        let expected_contexts =
+            self.list_group_ids().into_iter().map(|id| self.compute_context(id));
+        if !groups.iter().map(|entry| entry.group.dkg_context).eq(expected_contexts) {
+            let group_count = self.parameters.group_count;
+            return Err(CeremonyError::GroupListMismatch { group_count });
+        }
+        // Positions determine the overlay grid. Unshuffled, one operator's consecutive
+        // registrations would fill whole rows.
+        let validator_count = self.validators.len();
+        let validator_set =
+            Sampler::new(hash_value("dervanta/positions", &self.registrations_hash))
+                .sample_distinct(validator_count as u64, validator_count)
+                .into_iter()
+                .map(|index| ValidatorId(index as u32))
+                .collect();
+        let (groups, polynomials) =
+            groups.into_iter().map(|entry| (Arc::new(entry.group), entry.polynomial)).unzip();
+        Ok(CeremonyOutput {
+            parameters: self.parameters,
+            dealer_count: self.dealer_count,
+            membership: Membership::create_initial(self.validators, validator_set, groups)?,
+            polynomials,
+        })
+    }
+
+    /// The chain ID commits to the ceremony's result, so the inputs identify the DKG instead.
+    fn compute_context(&self, group_id: GroupId) -> Hash {
+        let inputs = (&self.parameters, self.dealer_count, self.registrations_hash, group_id);
+        hash_value("dervanta/genesis-dkg", &inputs)
+    }
+}

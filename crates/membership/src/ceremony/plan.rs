@@ -1,0 +1,130 @@
+//! The participants of one DKG, and its deal step.
+
+use dervanta_crypto::dkg::{self, Dealing, DecodedDealing, EncryptionKey};
+use dervanta_crypto::{Hash, Sampler};
+use dervanta_types::encoding::hash_value;
+use dervanta_types::{GroupId, ValidatorId, compute_threshold};
+
+use super::CeremonyError;
+use crate::{Identity, Validator};
+
+/// The sampled members and dealers of one group. A dealer is named by its `member_index`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct GroupPlan {
+    pub(super) group_id: GroupId,
+    pub(super) dkg_parameters: dkg::Parameters,
+    pub(super) members: Vec<ValidatorId>,
+    pub(super) member_keys: Vec<EncryptionKey>,
+    dealer_indices: Vec<u16>,
+}
+
+/// A sampled dealer's dealing that passed every check that needs no secret.
+#[derive(Debug, Clone)]
+pub struct AcceptedDealing {
+    pub(super) dealing: Dealing,
+    pub(super) decoded_dealing: DecodedDealing,
+}
+
+impl GroupPlan {
+    /// Samples members from `candidates`, which ascend by ID, and dealers from the members.
+    /// `context` is unique to the chain and the group, and seeds both samples.
+    pub(crate) fn sample(
+        group_id: GroupId,
+        context: Hash,
+        candidates: &[(ValidatorId, &Validator)],
+        group_size: u16,
+        dealer_count: u16,
+    ) -> Self {
+        let mut sampler = Sampler::new(hash_value("dervanta/group-sample", &context));
+        let mut sample_ascending = |population: usize, count: u16| {
+            let mut indices = sampler.sample_distinct(population as u64, count.into());
+            indices.sort_unstable();
+            indices.into_iter()
+        };
+        let (members, member_keys): (Vec<_>, Vec<_>) =
+            sample_ascending(candidates.len(), group_size)
+                .map(|index| candidates[index as usize])
+                .map(|(id, validator)| (id, validator.encryption_key))
+                .unzip();
+        let dealer_indices =
+            sample_ascending(members.len(), dealer_count).map(|index| index as u16).collect();
+        let dkg_parameters = dkg::Parameters {
+            context,
+            member_count: members.len() as u16,
+            threshold: compute_threshold(members.len()) as u16,
+        };
+        Self { group_id, dkg_parameters, members, member_keys, dealer_indices }
+    }
+
+    /// Returns the values that dealings and complaints are bound to.
+    pub fn get_dkg_parameters(&self) -> &dkg::Parameters {
+        &self.dkg_parameters
+    }
+
+    /// Returns the members, indexed by `member_index`.
+    pub fn get_members(&self) -> &[ValidatorId] {
+        &self.members
+    }
+
+    /// Returns the `member_index` of each dealer, in ascending order.
+    pub fn get_dealer_indices(&self) -> &[u16] {
+        &self.dealer_indices
+    }
+
+    /// Returns the number of valid dealings that qualify the group: enough that one is honest.
+    pub fn get_required_dealing_count(&self) -> usize {
+        compute_required_count(self.dealer_indices.len())
+    }
+
+    /// Returns the number of reports that qualify the group.
+    pub fn get_required_report_count(&self) -> usize {
+        compute_required_count(self.members.len())
+    }
+
+    /// Creates the dealing of `dealer_index`. A repeated call returns the same dealing.
+    pub fn create_dealing(
+        &self,
+        dealer_index: u16,
+        identity: &Identity,
+    ) -> Result<Dealing, CeremonyError> {
+        self.check_dealer(dealer_index)?;
+        self.check_member(dealer_index, identity)?;
+        let seed = &identity.dealing_seed;
+        Ok(Dealing::create(&self.dkg_parameters, dealer_index, &self.member_keys, seed)?)
+    }
+
+    /// Checks the dealing that `dealer_index` published. An error excludes it from the DKG.
+    pub fn accept_dealing(
+        &self,
+        dealer_index: u16,
+        dealing: Dealing,
+    ) -> Result<AcceptedDealing, CeremonyError> {
+        self.check_dealer(dealer_index)?;
+        let decoded_dealing = DecodedDealing::decode(&self.dkg_parameters, dealer_index, &dealing)?;
+        Ok(AcceptedDealing { dealing, decoded_dealing })
+    }
+
+    fn check_dealer(&self, member_index: u16) -> Result<(), CeremonyError> {
+        match self.dealer_indices.binary_search(&member_index) {
+            Ok(_) => Ok(()),
+            Err(_) => Err(CeremonyError::NotDealer { group_id: self.group_id, member_index }),
+        }
+    }
+
+    pub(super) fn check_member(
+        &self,
+        member_index: u16,
+        identity: &Identity,
+    ) -> Result<(), CeremonyError> {
+        let key = identity.decryption_key.get_encryption_key();
+        if self.member_keys.get(usize::from(member_index)) != Some(&key) {
+            return Err(CeremonyError::NotMember { group_id: self.group_id, member_index });
+        }
+        Ok(())
+    }
+}
+
+/// Returns 5/8 of `count`, rounded up.
+fn compute_required_count(count: usize) -> usize {
+    (5 * count).div_ceil(8)
+}

@@ -1,0 +1,68 @@
+//! The replicated record of one threshold group.
+
+use dervanta_crypto::dkg::CombinedDealing;
+use dervanta_crypto::{BlsPublicKey, Hash, bls};
+use dervanta_types::encoding::hash_value;
+use dervanta_types::{GroupId, ValidatorId, compute_threshold};
+use serde::{Deserialize, Serialize};
+
+use crate::Identity;
+
+/// The result of one DKG. It never changes.
+///
+/// It holds all that a member with an empty disk needs to recover its share. The public polynomial
+/// is only committed to, because non-members never use it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// Index of the group, in order of creation.
+    pub id: GroupId,
+    /// The members in ascending order. A member's index in this list is its `member_index`.
+    pub members: Vec<ValidatorId>,
+    /// Verifies the group's threshold signatures.
+    pub public_key: BlsPublicKey,
+    /// [`hash_polynomial`] of the sum of the qualified dealings' commitments.
+    pub polynomial_hash: Hash,
+    /// Hashes of the qualified dealings, in the order of `combined_dealing.ephemeral_keys`.
+    pub dealing_hashes: Vec<Hash>,
+    /// The context that the DKG's proofs and ciphertexts are bound to.
+    pub dkg_context: Hash,
+    /// The ephemeral keys of the qualified dealings, and each member's summed ciphertext.
+    pub combined_dealing: CombinedDealing,
+}
+
+impl Group {
+    /// Returns the number of shares that recover a signature.
+    pub fn get_threshold(&self) -> usize {
+        compute_threshold(self.members.len())
+    }
+
+    /// Returns the `member_index` of `validator`, or `None` if it is not a member.
+    pub fn find_member_index(&self, validator: ValidatorId) -> Option<u16> {
+        self.members.binary_search(&validator).ok()?.try_into().ok()
+    }
+
+    /// Decrypts the secret share of `member_index`, which `identity` must belong to.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `member_index` is out of range, or if the group is not from an authentic state.
+    pub fn recover_share(&self, member_index: u16, identity: &Identity) -> bls::SecretKey {
+        (self.combined_dealing)
+            .recover_share(&self.dkg_context, member_index, &identity.decryption_key)
+            .expect("member_index is in range, and qualified dealings are well formed")
+    }
+
+    /// Returns whether the lists agree in length and name only registered validators.
+    pub(crate) fn is_consistent(&self, validator_count: usize) -> bool {
+        self.members.is_sorted_by(|left, right| left < right)
+            && self.members.last().is_some_and(|member| member.to_index() < validator_count)
+            && self.members.len() == self.combined_dealing.encrypted_shares.len()
+            && self.dealing_hashes.len() == self.combined_dealing.ephemeral_keys.len()
+            && self.public_key == self.combined_dealing.group_key
+    }
+}
+
+/// Returns the commitment to a group's public polynomial, whose constant term comes first.
+pub fn hash_polynomial(coefficients: &[BlsPublicKey]) -> Hash {
+    hash_value("dervanta/public-polynomial", coefficients)
+}

@@ -1,0 +1,61 @@
+//! The secret keys of one validator.
+
+use std::fmt;
+
+use curve25519_dalek::MontgomeryPoint;
+use dervanta_crypto::{bls, dkg, ed25519, hash_parts};
+use dervanta_types::AccountId;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use crate::{NetworkKey, Registration, Validator};
+
+/// Independent keys that one seed determines, so a validator backs up 32 bytes.
+#[derive(Clone, ZeroizeOnDrop)]
+pub struct Identity {
+    /// Signs proposals and validator transactions.
+    pub signing_key: ed25519::SigningKey,
+    /// Signs finality votes.
+    pub vote_key: bls::SecretKey,
+    /// X25519 secret that authenticates peer connections.
+    pub network_secret: [u8; 32],
+    /// Decrypts threshold shares.
+    pub decryption_key: dkg::DecryptionKey,
+    /// Determines the polynomial that this validator deals in each DKG.
+    pub(crate) dealing_seed: [u8; 32],
+}
+
+impl Identity {
+    /// Derives every key from a secret, uniformly random `seed`.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let derive_seed = |domain| Zeroizing::new(hash_parts(domain, &[seed]).0);
+        Self {
+            signing_key: ed25519::SigningKey::from_seed(&derive_seed("dervanta/identity/signing")),
+            vote_key: bls::SecretKey::from_seed(&derive_seed("dervanta/identity/vote")),
+            network_secret: *derive_seed("dervanta/identity/network"),
+            decryption_key: dkg::DecryptionKey::from_seed(&derive_seed("dervanta/identity/dkg")),
+            dealing_seed: *derive_seed("dervanta/identity/dealing"),
+        }
+    }
+
+    /// Returns the public record of a validator that listens on `address` and pays its fees to
+    /// `owner`.
+    pub fn create_registration(&self, address: String, owner: AccountId) -> Registration {
+        let validator = Validator {
+            identity_key: self.signing_key.get_public_key(),
+            vote_key: self.vote_key.get_public_key(),
+            network_key: NetworkKey(MontgomeryPoint::mul_base_clamped(self.network_secret).0),
+            encryption_key: self.decryption_key.get_encryption_key(),
+            address,
+            owner,
+        };
+        Registration { validator, possession_proof: self.vote_key.prove_possession() }
+    }
+}
+
+impl fmt::Debug for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (formatter.debug_struct("Identity"))
+            .field("identity_key", &self.signing_key.get_public_key())
+            .finish_non_exhaustive()
+    }
+}

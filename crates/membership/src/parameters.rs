@@ -1,0 +1,52 @@
+//! Limits on the protocol constants of a chain.
+
+use std::ops::RangeInclusive;
+
+use dervanta_types::{MAX_BATCH_BYTES, MAX_BATCH_COUNT, Parameters};
+
+/// Maximum number of registered validators.
+pub const MAX_VALIDATOR_COUNT: u32 = 65_536;
+/// Maximum `group_size`. A dealing of this size, 82 KB, fits in one batch.
+pub const MAX_GROUP_SIZE: u16 = 1024;
+/// Maximum `group_count`.
+pub const MAX_GROUP_COUNT: u32 = 16_384;
+/// Number of dealers in a group of at least this size.
+pub const MAX_DEALER_COUNT: u16 = 128;
+
+/// With these two bounds, sums of heights and multiples of delays cannot overflow 64 bits.
+const MAX_DURATION_MS: u64 = 3_600_000;
+const MAX_HEIGHT_SPAN: u64 = u32::MAX as u64;
+
+/// A parameter is outside its permitted range.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{field} is {value}; expected {} to {}", range.start(), range.end())]
+pub struct RangeError {
+    /// Name of the parameter.
+    pub field: &'static str,
+    /// The rejected value.
+    pub value: u64,
+    /// The permitted values.
+    pub range: RangeInclusive<u64>,
+}
+
+pub(crate) fn check_range(
+    field: &'static str,
+    value: u64,
+    range: RangeInclusive<u64>,
+) -> Result<(), RangeError> {
+    if range.contains(&value) { Ok(()) } else { Err(RangeError { field, value, range }) }
+}
+
+/// Checks that each field of `parameters` is within its range.
+pub fn validate_parameters(parameters: &Parameters) -> Result<(), RangeError> {
+    let block_sizes = MAX_BATCH_BYTES as u64..=(MAX_BATCH_BYTES * MAX_BATCH_COUNT) as u64;
+    check_range("round_interval_ms", parameters.round_interval_ms, 1..=MAX_DURATION_MS)?;
+    check_range("network_delay_ms", parameters.network_delay_ms, 1..=MAX_DURATION_MS)?;
+    check_range("max_block_bytes", parameters.max_block_bytes.into(), block_sizes)?;
+    check_range("group_size", parameters.group_size.into(), 1..=MAX_GROUP_SIZE.into())?;
+    check_range("group_count", parameters.group_count.into(), 1..=MAX_GROUP_COUNT.into())?;
+    check_range("epoch_length", parameters.epoch_length, 1..=MAX_HEIGHT_SPAN)?;
+    check_range("group_lifetime", parameters.group_lifetime, 1..=MAX_HEIGHT_SPAN)?;
+    check_range("activation_delay", parameters.activation_delay, 0..=MAX_HEIGHT_SPAN)?;
+    check_range("dkg_phase_length", parameters.dkg_phase_length, 1..=MAX_HEIGHT_SPAN)
+}
