@@ -149,6 +149,14 @@ fn zeroed_synced_block_damages_only_the_overlapping_heights() {
 }
 
 #[test]
+fn valid_record_of_another_height_is_corruption() {
+    let fixture = Fixture::create(3, 3, 10);
+    let mut image = fixture.read_segment(0);
+    image.copy_within(get_record_extent(1, 10), get_record_extent(2, 10).start);
+    assert_eq!(find_corrupt_heights(&fixture.open_with_segment(0, &image), 10), [2]);
+}
+
+#[test]
 fn header_damage_after_a_partial_repair_loses_no_record() {
     let fixture = Fixture::create(35, 35, 10);
     fixture.repair_heights(&fixture.open_with_segment(0, b""), [3, 31]);
