@@ -1,1 +1,23 @@
 //! Accounts, items and draws as a deterministic state machine.
+//!
+//! [`LedgerBuilder`] creates the genesis state, and [`Ledger::execute_block`] advances it. The
+//! caller verifies signatures. `docs/ledger.md` specifies the rules.
+
+mod accounts;
+mod builder;
+mod draws;
+mod execution;
+mod history;
+mod invariants;
+mod items;
+mod ledger;
+mod operations;
+mod replay_set;
+mod snapshot;
+mod table;
+
+pub use builder::LedgerBuilder;
+pub use execution::{BlockContext, ExecutedBlock};
+pub use invariants::StateError;
+pub use ledger::Ledger;
+pub use snapshot::SnapshotError;

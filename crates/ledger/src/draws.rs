@@ -1,0 +1,149 @@
+//! The draw table, and the indices that keep a block's cost independent of the number of draws.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dervanta_crypto::Hash;
+use dervanta_types::{
+    AccountId, Draw, DrawId, DrawStatus, DrawTerms, Failure, Height, Prize, Purchase, SettledDraw,
+    select_winners,
+};
+
+use crate::table::Table;
+
+pub(crate) type TicketLists = BTreeMap<DrawId, Vec<Purchase>>;
+
+/// Returns whether `draw` still holds its prizes, its revenue and its ticket list.
+pub(crate) fn is_unsettled(draw: &Draw) -> bool {
+    matches!(draw.status, DrawStatus::Open | DrawStatus::Closed { .. })
+}
+
+/// Returns the total of the coin prizes of `terms`.
+pub(crate) fn sum_coin_prizes(terms: &DrawTerms) -> u128 {
+    let get_coins = |prize: &Prize| match prize {
+        Prize::Coins(amount) => u128::from(amount.0),
+        Prize::Item(_) => 0,
+    };
+    terms.prizes.iter().map(get_coins).sum()
+}
+
+/// Returns the price of `ticket_count` tickets under `terms`.
+pub(crate) fn compute_ticket_cost(terms: &DrawTerms, ticket_count: u32) -> u128 {
+    u128::from(terms.ticket_price.0) * u128::from(ticket_count)
+}
+
+/// The life cycle of draws. The caller checks preconditions, and moves coins and items.
+#[derive(Clone)]
+pub(crate) struct Draws {
+    table: Table<Vec<Draw>>,
+    /// One list for each open or closed draw.
+    ticket_lists: TicketLists,
+    /// The open draws, by `close_time_ms`.
+    close_queue: BTreeSet<(u64, DrawId)>,
+    /// The closed draws, which the next block settles.
+    settlement_queue: BTreeSet<DrawId>,
+}
+
+impl Draws {
+    /// Builds the indices. `ticket_lists` may omit empty lists.
+    pub fn new(records: Vec<Draw>, mut ticket_lists: TicketLists) -> Self {
+        let (mut close_queue, mut settlement_queue) = (BTreeSet::new(), BTreeSet::new());
+        for (draw, id) in records.iter().zip((0..).map(DrawId)) {
+            match draw.status {
+                DrawStatus::Open => close_queue.insert((draw.terms.close_time_ms, id)),
+                DrawStatus::Closed { .. } => settlement_queue.insert(id),
+                DrawStatus::Settled { .. } | DrawStatus::Cancelled => continue,
+            };
+            ticket_lists.entry(id).or_default();
+        }
+        Self { table: Table::new(records), ticket_lists, close_queue, settlement_queue }
+    }
+
+    pub fn get_table(&self) -> &Table<Vec<Draw>> {
+        &self.table
+    }
+
+    pub fn get_ticket_lists(&self) -> &TicketLists {
+        &self.ticket_lists
+    }
+
+    pub fn get_draw(&self, id: DrawId) -> Result<&Draw, Failure> {
+        self.table.get_store().get(id.to_index()).ok_or(Failure::UnknownDraw)
+    }
+
+    /// Appends an open draw. The table must not be full.
+    pub fn open_draw(&mut self, creator: AccountId, terms: DrawTerms) {
+        let id = DrawId(self.table.get_record_count());
+        self.ticket_lists.insert(id, Vec::new());
+        self.close_queue.insert((terms.close_time_ms, id));
+        self.table.push_record(Draw {
+            creator,
+            terms,
+            ticket_count: 0,
+            purchase_count: 0,
+            ticket_list_hash: Hash::ZERO,
+            status: DrawStatus::Open,
+        });
+    }
+
+    /// Appends `purchase` to an open draw with enough tickets left, and closes it if none remains.
+    pub fn add_purchase(&mut self, id: DrawId, purchase: Purchase, height: Height) {
+        self.ticket_lists.entry(id).or_default().push(purchase);
+        let draw = self.edit_draw(id);
+        draw.ticket_count += purchase.ticket_count;
+        draw.purchase_count += 1;
+        draw.ticket_list_hash = purchase.extend_list_hash(&draw.ticket_list_hash);
+        if draw.ticket_count == draw.terms.ticket_cap {
+            self.close_draw(id, height);
+        }
+    }
+
+    /// Cancels an open draw that has sold no ticket, and returns its record.
+    pub fn cancel_draw(&mut self, id: DrawId) -> &Draw {
+        self.ticket_lists.remove(&id);
+        self.end_sales(id, DrawStatus::Cancelled)
+    }
+
+    /// Closes the open draws with `close_time_ms <= timestamp_ms`.
+    pub fn close_due_draws(&mut self, timestamp_ms: u64, height: Height) {
+        while let Some(&(close_time_ms, id)) = self.close_queue.first()
+            && close_time_ms <= timestamp_ms
+        {
+            self.close_draw(id, height);
+        }
+    }
+
+    /// Selects the winners of the closed draw with the least ID, and returns its ticket list and
+    /// its record.
+    pub fn settle_next_draw(&mut self, randomness: &Hash) -> Option<(SettledDraw, &Draw)> {
+        let id = self.settlement_queue.pop_first()?;
+        let purchases = self.ticket_lists.remove(&id).expect("a closed draw has a ticket list");
+        let draw = self.edit_draw(id);
+        let DrawStatus::Closed { closing_height } = draw.status else {
+            unreachable!("draw {id} is in settlement_queue but is not closed");
+        };
+        let winners = select_winners(randomness, id, &purchases, draw.terms.prizes.len());
+        draw.status = DrawStatus::Settled { closing_height, winners };
+        Some((SettledDraw { draw: id, purchases }, draw))
+    }
+
+    pub fn commit_changes(&mut self) {
+        self.table.commit_changes();
+    }
+
+    fn close_draw(&mut self, id: DrawId, closing_height: Height) {
+        self.settlement_queue.insert(id);
+        self.end_sales(id, DrawStatus::Closed { closing_height });
+    }
+
+    fn end_sales(&mut self, id: DrawId, status: DrawStatus) -> &Draw {
+        let close_time_ms = self.table.get_store()[id.to_index()].terms.close_time_ms;
+        self.close_queue.remove(&(close_time_ms, id));
+        let draw = self.edit_draw(id);
+        draw.status = status;
+        draw
+    }
+
+    fn edit_draw(&mut self, id: DrawId) -> &mut Draw {
+        &mut self.table.edit_record(id.to_index())[id.to_index()]
+    }
+}

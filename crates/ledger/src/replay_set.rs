@@ -1,0 +1,81 @@
+//! The IDs of included, unexpired transactions.
+//!
+//! An ID covers its transaction's expiry, so the set is partitioned by expiry. Each bucket is a
+//! sorted array with no spare capacity, and a block hashes only the buckets that it changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dervanta_crypto::{Hash, hash_parts};
+use dervanta_types::encoding::hash_value;
+use dervanta_types::{Height, TransactionId};
+
+/// Ascending IDs, as plain arrays so that they hash as one contiguous byte string.
+pub(crate) type SortedIds = Vec<[u8; 32]>;
+
+/// The IDs with one expiry. It is never empty.
+#[derive(Clone)]
+struct Bucket {
+    ids: SortedIds,
+    hash: Hash,
+}
+
+impl Bucket {
+    fn new(mut ids: SortedIds) -> Self {
+        ids.shrink_to_fit();
+        Self { hash: hash_parts("dervanta/replay-bucket", &[ids.as_flattened()]), ids }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct ReplaySet {
+    buckets: BTreeMap<Height, Bucket>,
+    /// IDs of the block that is executing. Empty between blocks.
+    pending_ids: BTreeMap<Height, BTreeSet<TransactionId>>,
+}
+
+impl ReplaySet {
+    pub fn new(ids_by_expiry: BTreeMap<Height, SortedIds>) -> Self {
+        let buckets = ids_by_expiry.into_iter().map(|(expiry, ids)| (expiry, Bucket::new(ids)));
+        Self { buckets: buckets.collect(), pending_ids: BTreeMap::new() }
+    }
+
+    /// Returns whether a committed block inserted `id`.
+    pub fn contains_id(&self, id: &TransactionId, expiry: Height) -> bool {
+        self.buckets.get(&expiry).is_some_and(|bucket| bucket.ids.binary_search(&id.0).is_ok())
+    }
+
+    /// Inserts `id`, and returns whether it was absent.
+    pub fn insert_id(&mut self, id: TransactionId, expiry: Height) -> bool {
+        !self.contains_id(&id, expiry) && self.pending_ids.entry(expiry).or_default().insert(id)
+    }
+
+    /// Merges the block's IDs, then removes and returns the ascending IDs that expire at `height`.
+    pub fn commit_block(&mut self, height: Height) -> Vec<TransactionId> {
+        for (expiry, new_ids) in std::mem::take(&mut self.pending_ids) {
+            let mut ids = self.remove_bucket(expiry);
+            ids.reserve_exact(new_ids.len());
+            ids.extend(new_ids.into_iter().map(|id| id.0));
+            // The stable sort detects the two ascending runs and merges them.
+            ids.sort();
+            self.buckets.insert(expiry, Bucket::new(ids));
+        }
+        self.remove_bucket(height).into_iter().map(TransactionId).collect()
+    }
+
+    pub fn compute_hash(&self) -> Hash {
+        let bucket_hashes: Vec<(Height, Hash)> =
+            self.buckets.iter().map(|(&expiry, bucket)| (expiry, bucket.hash)).collect();
+        hash_value("dervanta/replay-set", &bucket_hashes)
+    }
+
+    /// Returns each expiry and ID, in ascending order.
+    pub fn iter_entries(&self) -> impl Iterator<Item = (Height, TransactionId)> {
+        self.buckets.iter().flat_map(|(&expiry, bucket)| {
+            bucket.ids.iter().map(move |&id| (expiry, TransactionId(id)))
+        })
+    }
+
+    fn remove_bucket(&mut self, expiry: Height) -> SortedIds {
+        self.buckets.remove(&expiry).map(|bucket| bucket.ids).unwrap_or_default()
+    }
+}
