@@ -1,1 +1,4 @@
 //! Wiring of the state machines to sockets, disks and clocks.
+
+pub mod genesis;
+pub mod keys;

@@ -1,0 +1,201 @@
+//! The genesis directory: the header, and the initial state that it commits to.
+//!
+//! | File | Content | Checked against |
+//! | --- | --- | --- |
+//! | `genesis.json` | [`GenesisHeader`] | its hash is the chain ID |
+//! | `membership.bin` | [`Membership`] | `header.state.membership_hash` |
+//! | `ledger.bin` | snapshot of the [`Ledger`] | `header.state.ledger` |
+//! | `polynomial-<group>.bin` | a group's public polynomial | the group's `polynomial_hash` |
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, BufWriter};
+use std::path::{Path, PathBuf};
+
+use dervanta_crypto::BlsPublicKey;
+use dervanta_ledger::Ledger;
+use dervanta_membership::ceremony::CeremonyOutput;
+use dervanta_membership::{Membership, hash_polynomial, validate_parameters};
+use dervanta_storage::{DirectoryLock, StorageError, write_file_atomically};
+use dervanta_types::encoding::{decode_versioned, encode_versioned};
+use dervanta_types::{
+    AccountId, ChainId, GenesisHeader, GroupId, PROTOCOL_VERSION, StateSummary, hash_group_keys,
+};
+use serde::de::DeserializeOwned;
+
+const HEADER_FILE_NAME: &str = "genesis.json";
+const MEMBERSHIP_FILE_NAME: &str = "membership.bin";
+const LEDGER_FILE_NAME: &str = "ledger.bin";
+const FILE_MODE: u32 = 0o644;
+const BUFFER_BYTES: usize = 1 << 20;
+
+/// Reason that a genesis directory cannot be written or read.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message describes the fields of its variant")]
+pub enum GenesisError {
+    #[error("cannot access {path}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{path} is invalid: {cause}")]
+    Invalid { path: PathBuf, cause: String },
+    #[error("{path} does not match {commitment} of this genesis")]
+    CommitmentMismatch { path: PathBuf, commitment: &'static str },
+    #[error("{path} already exists; a genesis is never overwritten")]
+    AlreadyExists { path: PathBuf },
+    #[error("group {group_id} is not a genesis group")]
+    UnknownGroup { group_id: GroupId },
+    #[error("owner {owner} of a validator is out of range for account_count {account_count}")]
+    UnknownOwner { owner: AccountId, account_count: u32 },
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+impl GenesisError {
+    fn new_io(path: &Path, cause: io::Error) -> Self {
+        Self::Io { path: path.to_owned(), cause }
+    }
+
+    fn new_invalid(path: &Path, cause: impl ToString) -> Self {
+        Self::Invalid { path: path.to_owned(), cause: cause.to_string() }
+    }
+}
+
+/// A genesis directory whose header and membership state are loaded and checked.
+#[derive(Debug)]
+pub struct Genesis {
+    /// The root of trust.
+    pub header: GenesisHeader,
+    /// Hash of `header`.
+    pub chain_id: ChainId,
+    directory: PathBuf,
+    membership: Membership,
+}
+
+impl Genesis {
+    /// Durably writes the genesis of `ceremony` and `ledger` to `directory`.
+    ///
+    /// The header is written last, so an interrupted call leaves no genesis and can be repeated.
+    pub fn write(
+        directory: &Path,
+        ceremony: &CeremonyOutput,
+        ledger: &Ledger,
+        timestamp_ms: u64,
+    ) -> Result<Self, GenesisError> {
+        let membership = &ceremony.membership;
+        let account_count = ledger.get_summary().account_count;
+        let mut owners = membership.get_validators().iter().map(|validator| validator.owner);
+        if let Some(owner) = owners.find(|owner| owner.0 >= account_count) {
+            return Err(GenesisError::UnknownOwner { owner, account_count });
+        }
+        let _lock = DirectoryLock::acquire(directory)?;
+        let header_path = directory.join(HEADER_FILE_NAME);
+        if header_path.exists() {
+            return Err(GenesisError::AlreadyExists { path: header_path });
+        }
+
+        let ledger_path = directory.join(LEDGER_FILE_NAME);
+        write_ledger(&ledger_path, ledger)
+            .map_err(|cause| GenesisError::new_io(&ledger_path, cause))?;
+        let membership_path = directory.join(MEMBERSHIP_FILE_NAME);
+        write_file_atomically(membership_path, &encode_versioned(membership), FILE_MODE)?;
+        for (group_id, polynomial) in (0..).map(GroupId).zip(&ceremony.polynomials) {
+            let path = get_polynomial_path(directory, group_id);
+            write_file_atomically(path, &encode_versioned(polynomial), FILE_MODE)?;
+        }
+
+        let group_keys = membership.get_group_keys();
+        let header = GenesisHeader {
+            version: PROTOCOL_VERSION,
+            parameters: ceremony.parameters.clone(),
+            timestamp_ms,
+            genesis_dealer_count: ceremony.dealer_count,
+            state: StateSummary {
+                ledger: ledger.get_summary(),
+                group_keys_hash: hash_group_keys(&group_keys),
+                membership_hash: membership.compute_hash(),
+            },
+            group_keys,
+        };
+        let header_bytes = serde_json::to_vec_pretty(&header).expect("the header has a JSON form");
+        write_file_atomically(header_path, &header_bytes, FILE_MODE)?;
+        Self::open(directory)
+    }
+
+    /// Loads the header and the membership state in `directory`.
+    pub fn open(directory: &Path) -> Result<Self, GenesisError> {
+        let header_path = directory.join(HEADER_FILE_NAME);
+        let header: GenesisHeader = serde_json::from_slice(&read_file(&header_path)?)
+            .map_err(|cause| GenesisError::new_invalid(&header_path, cause))?;
+        if header.version != PROTOCOL_VERSION {
+            let cause = format!("version is {}; expected {PROTOCOL_VERSION}", header.version);
+            return Err(GenesisError::new_invalid(&header_path, cause));
+        }
+        validate_parameters(&header.parameters)
+            .map_err(|cause| GenesisError::new_invalid(&header_path, cause))?;
+        let has_committed_keys =
+            hash_group_keys(&header.group_keys) == header.state.group_keys_hash;
+        check_commitment(has_committed_keys, &header_path, "state.group_keys_hash")?;
+
+        let path = directory.join(MEMBERSHIP_FILE_NAME);
+        let membership: Membership = read_versioned_file(&path)?;
+        let is_committed = membership.compute_hash() == header.state.membership_hash;
+        check_commitment(is_committed, &path, "state.membership_hash")?;
+        check_commitment(membership.get_group_keys() == header.group_keys, &path, "group_keys")?;
+        let chain_id = header.compute_chain_id();
+        Ok(Self { header, chain_id, directory: directory.to_owned(), membership })
+    }
+
+    /// Returns the membership state at height 0.
+    pub fn get_membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    /// Loads the state at height 0.
+    pub fn load_state(&self) -> Result<(Ledger, Membership), GenesisError> {
+        let path = self.directory.join(LEDGER_FILE_NAME);
+        let file = File::open(&path).map_err(|cause| GenesisError::new_io(&path, cause))?;
+        let ledger = Ledger::read_snapshot(BufReader::with_capacity(BUFFER_BYTES, file))
+            .map_err(|cause| GenesisError::new_invalid(&path, cause))?;
+        check_commitment(ledger.get_summary() == self.header.state.ledger, &path, "state.ledger")?;
+        Ok((ledger, self.membership.clone()))
+    }
+
+    /// Loads the public polynomial of the genesis group `group_id`, constant term first.
+    pub fn load_polynomial(&self, group_id: GroupId) -> Result<Vec<BlsPublicKey>, GenesisError> {
+        let group =
+            self.membership.get_group(group_id).ok_or(GenesisError::UnknownGroup { group_id })?;
+        let path = get_polynomial_path(&self.directory, group_id);
+        let polynomial: Vec<BlsPublicKey> = read_versioned_file(&path)?;
+        let is_committed = hash_polynomial(&polynomial) == group.polynomial_hash;
+        check_commitment(is_committed, &path, "the polynomial_hash")?;
+        Ok(polynomial)
+    }
+}
+
+fn get_polynomial_path(directory: &Path, group_id: GroupId) -> PathBuf {
+    directory.join(format!("polynomial-{group_id}.bin"))
+}
+
+fn write_ledger(path: &Path, ledger: &Ledger) -> io::Result<()> {
+    let mut writer = BufWriter::with_capacity(BUFFER_BYTES, File::create(path)?);
+    ledger.write_snapshot(&mut writer)?;
+    writer.into_inner()?.sync_all()
+}
+
+fn read_file(path: &Path) -> Result<Vec<u8>, GenesisError> {
+    fs::read(path).map_err(|cause| GenesisError::new_io(path, cause))
+}
+
+fn read_versioned_file<T: DeserializeOwned>(path: &Path) -> Result<T, GenesisError> {
+    decode_versioned(&read_file(path)?).map_err(|cause| GenesisError::new_invalid(path, cause))
+}
+
+fn check_commitment(
+    is_match: bool,
+    path: &Path,
+    commitment: &'static str,
+) -> Result<(), GenesisError> {
+    if is_match {
+        Ok(())
+    } else {
+        Err(GenesisError::CommitmentMismatch { path: path.to_owned(), commitment })
+    }
+}

@@ -1,0 +1,92 @@
+//! The key directory: a validator's identity seed and its safety log.
+//!
+//! The two are created together and live outside the data directory, so that restoring or deleting
+//! the data never makes a validator forget what it has signed.
+
+use std::fs::{self, DirBuilder};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use dervanta_crypto::serde_array;
+use dervanta_membership::Identity;
+use dervanta_storage::{DirectoryLock, SafetyLog, StorageError, write_file_atomically};
+use serde::{Deserialize, Serialize};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+const IDENTITY_FILE_NAME: &str = "identity.key";
+const SAFETY_LOG_FILE_NAME: &str = "safety.log";
+const IDENTITY_FILE_VERSION: u32 = 1;
+
+/// Reason that a key directory cannot be created or opened.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message describes the fields of its variant")]
+pub enum KeyError {
+    #[error("cannot access {path}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{path} already exists; keys and safety logs are never overwritten")]
+    AlreadyExists { path: PathBuf },
+    /// It omits the parser's message, which could quote the seed.
+    #[error("{path} is not an identity file of version {IDENTITY_FILE_VERSION}")]
+    Malformed { path: PathBuf },
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+#[derive(Serialize, Deserialize, ZeroizeOnDrop)]
+struct IdentityFile {
+    version: u32,
+    #[serde(with = "serde_array")]
+    seed: [u8; 32],
+}
+
+/// A key directory whose identity is loaded.
+#[derive(Debug)]
+pub struct KeyDirectory {
+    directory: PathBuf,
+    identity: Identity,
+}
+
+impl KeyDirectory {
+    /// Creates a random identity and its empty safety log. Fails if either file exists.
+    pub fn create(directory: &Path) -> Result<Self, KeyError> {
+        (DirBuilder::new().recursive(true).mode(0o700).create(directory))
+            .map_err(|cause| KeyError::Io { path: directory.to_owned(), cause })?;
+        let _lock = DirectoryLock::acquire(directory)?;
+        let paths = [IDENTITY_FILE_NAME, SAFETY_LOG_FILE_NAME].map(|name| directory.join(name));
+        if let Some(path) = paths.iter().find(|path| path.symlink_metadata().is_ok()) {
+            return Err(KeyError::AlreadyExists { path: path.clone() });
+        }
+        let [identity_path, safety_log_path] = paths;
+        let file = IdentityFile { version: IDENTITY_FILE_VERSION, seed: rand::random() };
+        let bytes = Zeroizing::new(serde_json::to_vec(&file).expect("the file has a JSON form"));
+        // A crash between the two writes leaves a key with no log, which a node treats as
+        // incomplete.
+        write_file_atomically(identity_path, &bytes, 0o600)?;
+        SafetyLog::create(safety_log_path, &[])?;
+        Ok(Self { directory: directory.to_owned(), identity: Identity::from_seed(&file.seed) })
+    }
+
+    /// Loads the identity in `directory`. The safety log is not read, and may be missing.
+    pub fn open(directory: &Path) -> Result<Self, KeyError> {
+        let path = directory.join(IDENTITY_FILE_NAME);
+        let bytes = match fs::read(&path) {
+            Ok(bytes) => Zeroizing::new(bytes),
+            Err(cause) => return Err(KeyError::Io { path, cause }),
+        };
+        let file = (serde_json::from_slice::<IdentityFile>(&bytes).ok())
+            .filter(|file| file.version == IDENTITY_FILE_VERSION)
+            .ok_or(KeyError::Malformed { path })?;
+        Ok(Self { directory: directory.to_owned(), identity: Identity::from_seed(&file.seed) })
+    }
+
+    /// Returns the validator's secret keys.
+    pub fn get_identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// Returns the path of the safety log.
+    pub fn get_safety_log_path(&self) -> PathBuf {
+        self.directory.join(SAFETY_LOG_FILE_NAME)
+    }
+}
