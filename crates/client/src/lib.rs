@@ -1,1 +1,41 @@
 //! Rust SDK and light verification.
+//!
+//! Nodes are untrusted: any of them may lie, stall or be dead. [`Client`] pins a chain ID, verifies
+//! every answer against it and fails over between nodes. It combines [`NodeClient`], which makes
+//! unverified HTTP calls to one node, with [`Verifier`], which checks proofs without I/O.
+//!
+//! ```no_run
+//! # use dervanta_client::{Client, ClientConfig, Wallet};
+//! # use dervanta_types::{AccountId, Amount, ChainId, Operation};
+//! # async fn transfer_coins(chain_id: ChainId) -> Result<(), Box<dyn std::error::Error>> {
+//! let endpoints = vec!["http://127.0.0.1:8000".to_owned()];
+//! let client = Client::connect(ClientConfig::new(endpoints, chain_id)).await?;
+//! let signer = Wallet::load("wallet.json".as_ref())?.create_signer()?;
+//! let operation = Operation::Transfer { recipient: AccountId(7), amount: Amount(100) };
+//! let execution = client.execute_operation(&signer, operation).await?;
+//! println!("{}: {:?}", execution.id, execution.outcome);
+//! # Ok(())
+//! # }
+//! ```
+
+mod admission;
+mod client;
+mod config;
+mod endpoints;
+mod error;
+mod node;
+mod read;
+mod send;
+mod signer;
+mod verifier;
+mod wallet;
+
+pub use client::{Client, Execution, Verified};
+pub use config::ClientConfig;
+pub use error::{ClientError, NodeError, VerificationError};
+pub use node::{Exchange, NodeClient, Observer};
+pub use read::VerifiedDraw;
+pub use send::{SendOptions, SendOutcome};
+pub use signer::Signer;
+pub use verifier::{VerifiedBeacon, VerifiedState, Verifier};
+pub use wallet::{Wallet, WalletError, WalletFile};

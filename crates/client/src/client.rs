@@ -1,0 +1,183 @@
+//! The verifying client: its connection, its view of the chain, and signing.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use dervanta_types::api::ReadOptions;
+use dervanta_types::*;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::endpoints::Endpoints;
+use crate::{
+    ClientConfig, ClientError, SendOptions, SendOutcome, Signer, VerificationError, VerifiedState,
+    Verifier,
+};
+
+/// Distance from a recent height to a new transaction's expiry. The margin to
+/// [`MAX_EXPIRY_DISTANCE`] lets a node that lags accept the transaction.
+const EXPIRY_DISTANCE: u64 = 50;
+/// A node counts as synced while its newest block is at most this many round intervals old.
+const SYNCED_ROUND_COUNT: u32 = 3;
+/// Allowance for the difference between the local clock and the proposers' clocks.
+const CLOCK_SKEW: Duration = Duration::from_secs(10);
+
+/// A value that is proven against the state at `height`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Verified<T> {
+    /// Height of the state.
+    pub height: Height,
+    /// The value in that state.
+    pub value: T,
+}
+
+/// The result of [`Client::execute_operation`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Execution {
+    /// ID of the transaction.
+    pub id: TransactionId,
+    /// The signed transaction. After [`SendOutcome::Unknown`], send this again.
+    pub transaction: Transaction,
+    /// Its outcome.
+    pub outcome: SendOutcome,
+}
+
+/// Verified access to one chain through untrusted nodes.
+///
+/// Clones share connections, endpoint health, verified certificates and the highest height.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) config: Arc<ClientConfig>,
+    pub(crate) endpoints: Arc<Endpoints>,
+    pub(crate) verifier: Arc<Verifier>,
+    highest_statement: Arc<Mutex<Option<StateStatement>>>,
+}
+
+impl Client {
+    /// Downloads the genesis header that hashes to `config.chain_id`.
+    pub async fn connect(config: ClientConfig) -> Result<Self, ClientError> {
+        let endpoints = Endpoints::new(&config)?;
+        let expected = config.chain_id;
+        let verifier = endpoints
+            .read_with_failover(|node| async move {
+                let verifier = Verifier::new(node.get_genesis().await?);
+                match verifier.get_chain_id() {
+                    actual if actual == expected => Ok(verifier),
+                    actual => Err(VerificationError::ChainIdMismatch { expected, actual }.into()),
+                }
+            })
+            .await?;
+        match verifier.get_genesis().version {
+            PROTOCOL_VERSION => Ok(Self {
+                config: Arc::new(config),
+                endpoints: Arc::new(endpoints),
+                verifier: Arc::new(verifier),
+                highest_statement: Arc::default(),
+            }),
+            version => Err(ClientError::UnsupportedVersion(version)),
+        }
+    }
+
+    /// Returns the pinned chain ID.
+    pub fn get_chain_id(&self) -> ChainId {
+        self.config.chain_id
+    }
+
+    /// Returns the verified genesis header.
+    pub fn get_genesis(&self) -> &GenesisHeader {
+        self.verifier.get_genesis()
+    }
+
+    /// Returns the verifier, whose certificate cache the client shares.
+    pub fn get_verifier(&self) -> &Verifier {
+        &self.verifier
+    }
+
+    /// Returns the highest height of any verified state. No later read returns a lower one.
+    pub fn get_highest_height(&self) -> Height {
+        self.highest_statement.lock().map_or(Height(0), |statement| statement.height)
+    }
+
+    /// Returns the expiry for a new transaction. It reads the state if no recent one is known.
+    pub async fn select_expiry(&self) -> Result<Height, ClientError> {
+        let max_age = self.get_round_interval().saturating_mul(SYNCED_ROUND_COUNT);
+        let statement = *self.highest_statement.lock();
+        let height = match statement.filter(|statement| compute_age(statement) <= max_age) {
+            Some(statement) => statement.height,
+            None => self.get_state().await?.height,
+        };
+        Ok(Height(height.0.saturating_add(EXPIRY_DISTANCE)))
+    }
+
+    /// Signs `operation` without sending it.
+    pub async fn sign_operation(
+        &self,
+        signer: &Signer,
+        operation: Operation,
+    ) -> Result<Transaction, ClientError> {
+        operation.check_form()?;
+        Ok(signer.sign_operation(&self.config.chain_id, self.select_expiry().await?, operation))
+    }
+
+    /// Signs `operation` once, sends it and waits for its outcome. An error means that nothing
+    /// was sent.
+    pub async fn execute_operation(
+        &self,
+        signer: &Signer,
+        operation: Operation,
+    ) -> Result<Execution, ClientError> {
+        let transaction = self.sign_operation(signer, operation).await?;
+        let options = SendOptions { timeout: self.config.send_timeout, first_endpoint_index: None };
+        let outcome = self.send_transaction(&transaction, options).await;
+        let id = transaction.body.compute_id(&self.config.chain_id);
+        Ok(Execution { id, transaction, outcome })
+    }
+
+    pub(crate) fn get_round_interval(&self) -> Duration {
+        Duration::from_millis(self.get_genesis().parameters.round_interval_ms)
+    }
+
+    pub(crate) fn get_read_options(&self) -> ReadOptions {
+        let min_height = self.get_highest_height();
+        ReadOptions { min_height, allow_stale: self.config.allow_stale, proof: true }
+    }
+
+    /// Verifies `state`, of any age, and raises the highest height to it.
+    pub(crate) fn accept_state(
+        &self,
+        state: &CertifiedState,
+    ) -> Result<VerifiedState, VerificationError> {
+        let state = self.verifier.verify_state(state)?;
+        let mut highest_statement = self.highest_statement.lock();
+        if highest_statement.is_none_or(|statement| statement.height < state.get_height()) {
+            *highest_statement = Some(*state.get_statement());
+        }
+        Ok(state)
+    }
+
+    /// Verifies `state` as the answer to a read of current state with `options`.
+    pub(crate) fn accept_current_state(
+        &self,
+        state: &CertifiedState,
+        options: ReadOptions,
+    ) -> Result<VerifiedState, VerificationError> {
+        let state = self.accept_state(state)?;
+        let (height, min_height) = (state.get_height(), options.min_height);
+        if height < min_height {
+            return Err(VerificationError::HeightBelowMinimum { height, min_height });
+        }
+        let synced_age = self.get_round_interval().saturating_mul(SYNCED_ROUND_COUNT);
+        let max_age = self.config.max_state_age.unwrap_or(synced_age.saturating_add(CLOCK_SKEW));
+        let age = compute_age(state.get_statement());
+        if age > max_age && !options.allow_stale {
+            let (age_ms, max_age_ms) = (age.as_millis() as u64, max_age.as_millis() as u64);
+            return Err(VerificationError::StaleState { height, age_ms, max_age_ms });
+        }
+        Ok(state)
+    }
+}
+
+fn compute_age(statement: &StateStatement) -> Duration {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    now.saturating_sub(Duration::from_millis(statement.timestamp_ms))
+}

@@ -1,0 +1,46 @@
+//! Settings of a [`Client`](crate::Client).
+
+use std::time::Duration;
+
+use dervanta_types::ChainId;
+
+use crate::Observer;
+use crate::node::DEFAULT_REQUEST_TIMEOUT;
+
+/// Settings of a [`Client`](crate::Client). Start from [`ClientConfig::new`].
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// Base URLs of the nodes.
+    pub endpoints: Vec<String>,
+    /// The only trusted input. Obtain it from a source other than the nodes.
+    pub chain_id: ChainId,
+    /// Called after every HTTP request.
+    pub observer: Option<Observer>,
+    /// Accepts state of any age, also from nodes that are not synced. It is still verified.
+    pub allow_stale: bool,
+    /// Maximum age of current state by the local clock. `None` means three round intervals plus
+    /// 10 seconds for clock skew.
+    pub max_state_age: Option<Duration>,
+    /// Timeout of one HTTP request, in addition to its long-poll time.
+    pub request_timeout: Duration,
+    /// Timeout of one read, over all endpoints.
+    pub read_timeout: Duration,
+    /// Timeout of [`Client::execute_operation`](crate::Client::execute_operation).
+    pub send_timeout: Duration,
+}
+
+impl ClientConfig {
+    /// Returns the default settings for `endpoints` on the chain `chain_id`.
+    pub fn new(endpoints: Vec<String>, chain_id: ChainId) -> Self {
+        Self {
+            endpoints,
+            chain_id,
+            observer: None,
+            allow_stale: false,
+            max_state_age: None,
+            request_timeout: DEFAULT_REQUEST_TIMEOUT,
+            read_timeout: Duration::from_secs(30),
+            send_timeout: Duration::from_secs(60),
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Endpoint health, selection and failover.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::{ClientConfig, ClientError, NodeClient, NodeError};
+
+/// Time for which an endpoint is avoided after a failure. It doubles with each further one.
+const MIN_AVOIDANCE_TIME: Duration = Duration::from_secs(5);
+const MAX_AVOIDANCE_TIME: Duration = Duration::from_secs(60);
+/// Longest `Retry-After` that is honored, since a faulty node can name any time.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(2);
+/// Minimum time between the starts of an operation's first two attempts. It then doubles.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds on the number of attempts of one read, which is otherwise three for each endpoint.
+const MIN_READ_ATTEMPT_COUNT: usize = 6;
+const MAX_READ_ATTEMPT_COUNT: usize = 32;
+/// Maximum number of nodes that must repeat an unverifiable answer. Eight random nodes are all
+/// faulty with probability `0.3^8`, below `10^-4`.
+const MAX_CONFIRMATION_COUNT: usize = 8;
+
+#[derive(Clone, Copy)]
+struct Health {
+    failure_count: u32,
+    avoided_until: Instant,
+    retry_time: Instant,
+}
+
+/// The configured nodes, which share one connection pool.
+pub(crate) struct Endpoints {
+    nodes: Vec<NodeClient>,
+    health: Mutex<Vec<Health>>,
+    read_timeout: Duration,
+}
+
+impl Endpoints {
+    pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
+        let first_node = NodeClient::new(config.endpoints.first().ok_or(ClientError::NoEndpoints)?)
+            .with_timeout(config.request_timeout)
+            .with_observer(config.observer.clone());
+        // A repeated URL must not count as a second confirmation.
+        let mut nodes: Vec<NodeClient> = Vec::new();
+        for node in config.endpoints.iter().map(|endpoint| first_node.with_endpoint(endpoint)) {
+            if nodes.iter().all(|other| other.get_endpoint() != node.get_endpoint()) {
+                nodes.push(node);
+            }
+        }
+        let now = Instant::now();
+        let health = Health { failure_count: 0, avoided_until: now, retry_time: now };
+        let health = Mutex::new(vec![health; nodes.len()]);
+        Ok(Self { nodes, health, read_timeout: config.read_timeout })
+    }
+
+    pub fn get_node(&self, endpoint_index: usize) -> &NodeClient {
+        &self.nodes[endpoint_index]
+    }
+
+    /// Returns the number of distinct nodes that must refuse a transaction: more than 30% of them,
+    /// and at least two if there are two.
+    pub fn get_confirmation_count(&self) -> usize {
+        (self.nodes.len() * 3 / 10 + 1).clamp(2, MAX_CONFIRMATION_COUNT).min(self.nodes.len())
+    }
+
+    pub fn record_success(&self, endpoint_index: usize) {
+        self.health.lock()[endpoint_index].failure_count = 0;
+    }
+
+    pub fn record_failure(&self, endpoint_index: usize, error: &NodeError) {
+        let endpoint = self.nodes[endpoint_index].get_endpoint();
+        // The debug format escapes the text that the node supplied.
+        tracing::debug!(endpoint, ?error, "failing over");
+        let now = Instant::now();
+        let health = &mut self.health.lock()[endpoint_index];
+        if let NodeError::Api { retry_after: Some(retry_after), .. } = error {
+            health.retry_time = now + MAX_RETRY_AFTER.min(*retry_after);
+        }
+        // Concurrent requests that fail together count as one failure.
+        if health.avoided_until <= now {
+            health.avoided_until =
+                now + compute_backoff(MIN_AVOIDANCE_TIME, MAX_AVOIDANCE_TIME, health.failure_count);
+            health.failure_count = health.failure_count.saturating_add(1);
+        }
+    }
+
+    /// Starts the sequence of attempts of one operation.
+    pub fn start_rotation(&self, first_endpoint_index: Option<usize>) -> Rotation<'_> {
+        Rotation {
+            endpoints: self,
+            preferred_index: first_endpoint_index.map(|index| index % self.nodes.len()),
+            is_tried: vec![false; self.nodes.len()],
+            attempt_count: 0,
+            next_attempt_time: Instant::now(),
+        }
+    }
+
+    /// Calls `read` on one node after another, and returns the first success.
+    pub async fn read_with_failover<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        read: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, ClientError> {
+        let max_attempt_count =
+            (3 * self.nodes.len()).clamp(MIN_READ_ATTEMPT_COUNT, MAX_READ_ATTEMPT_COUNT);
+        let mut rotation = self.start_rotation(None);
+        let mut reported: Option<(usize, NodeError)> = None;
+        let mut missing_count = 0;
+        let attempts = async {
+            while (rotation.attempt_count as usize) < max_attempt_count
+                && missing_count < MAX_CONFIRMATION_COUNT
+            {
+                let endpoint_index = rotation.select_endpoint().await;
+                let error = match read(&self.nodes[endpoint_index]).await {
+                    Ok(value) => return Some(value),
+                    Err(error) => error,
+                };
+                if error.is_missing_data() {
+                    missing_count += 1;
+                } else {
+                    self.record_failure(endpoint_index, &error);
+                }
+                if reported.as_ref().is_none_or(|(_, old)| rank_error(&error) >= rank_error(old)) {
+                    reported = Some((endpoint_index, error));
+                }
+            }
+            None
+        };
+        match (timeout(self.read_timeout, attempts).await, reported) {
+            (Ok(Some(value)), _) => Ok(value),
+            (_, None) => Err(ClientError::Timeout(self.read_timeout)),
+            (_, Some((endpoint_index, error))) => Err(ClientError::Exhausted {
+                attempt_count: rotation.attempt_count as usize,
+                endpoint: self.nodes[endpoint_index].get_endpoint().to_owned(),
+                error,
+            }),
+        }
+    }
+}
+
+/// The order and pace in which one operation tries endpoints.
+pub(crate) struct Rotation<'a> {
+    endpoints: &'a Endpoints,
+    preferred_index: Option<usize>,
+    is_tried: Vec<bool>,
+    attempt_count: u32,
+    next_attempt_time: Instant,
+}
+
+impl Rotation<'_> {
+    /// Waits out the backoff, and returns the index of the next endpoint.
+    ///
+    /// Every endpoint is tried once before any is repeated, the avoided ones last. The order is
+    /// random, so that the load of a failed range of nodes does not move to one neighbor.
+    pub async fn select_endpoint(&mut self) -> usize {
+        wait_until(self.next_attempt_time).await;
+        let (endpoint_index, retry_time) = self.sample_endpoint();
+        wait_until(retry_time).await;
+        self.is_tried[endpoint_index] = true;
+        self.next_attempt_time = Instant::now()
+            + compute_backoff(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL, self.attempt_count);
+        self.attempt_count = self.attempt_count.saturating_add(1);
+        endpoint_index
+    }
+
+    fn sample_endpoint(&mut self) -> (usize, Instant) {
+        if !self.is_tried.contains(&false) {
+            self.is_tried.fill(false);
+        }
+        let now = Instant::now();
+        let health = self.endpoints.health.lock();
+        let is_healthy = |index: &usize| health[*index].avoided_until <= now;
+        let untried = (0..health.len()).filter(|&index| !self.is_tried[index]);
+        let endpoint_index = (self.preferred_index.take().filter(is_healthy))
+            .or_else(|| untried.clone().filter(is_healthy).choose(&mut rand::rng()))
+            .or_else(|| untried.choose(&mut rand::rng()))
+            .expect("is_tried is reset when it holds no untried endpoint");
+        (endpoint_index, health[endpoint_index].retry_time)
+    }
+}
+
+/// Waits until `time`. Unlike a timer, it returns at once if that has passed.
+async fn wait_until(time: Instant) {
+    if time > Instant::now() {
+        sleep_until(time).await;
+    }
+}
+
+fn compute_backoff(minimum: Duration, maximum: Duration, exponent: u32) -> Duration {
+    minimum.saturating_mul(2u32.saturating_pow(exponent)).min(maximum)
+}
+
+/// Ranks errors by how much they tell the caller. A failed read reports the highest.
+fn rank_error(error: &NodeError) -> u8 {
+    match error {
+        _ if error.is_missing_data() => 3,
+        NodeError::Verification(_) => 2,
+        NodeError::Api { .. } => 1,
+        _ => 0,
+    }
+}

@@ -1,0 +1,138 @@
+//! Errors of one check, of one node, and of an operation over all nodes.
+
+use std::time::Duration;
+
+use dervanta_types::api::{ApiError, ErrorCode};
+use dervanta_types::*;
+
+/// Reason that an answer is not what the chain certifies.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error message documents each variant")]
+pub enum VerificationError {
+    #[error("the genesis header hashes to chain_id {actual}; expected {expected}")]
+    ChainIdMismatch { expected: ChainId, actual: ChainId },
+    #[error("group {0} is not in the trusted set")]
+    UntrustedGroup(GroupId),
+    #[error("the state at height {0} commits to other group keys than the trusted set")]
+    GroupKeysMismatch(Height),
+    #[error("the state summary does not hash to the certified state_root at height {0}")]
+    StateRootMismatch(Height),
+    #[error("the state certificate at height {0} has an invalid signature")]
+    InvalidCertificate(Height),
+    #[error("the state has height {height}, below min_height {min_height}")]
+    HeightBelowMinimum { height: Height, min_height: Height },
+    #[error("the state at height {height} is {age_ms} ms old; max_state_age is {max_age_ms} ms")]
+    StaleState { height: Height, age_ms: u64, max_age_ms: u64 },
+    #[error("the response has height {actual}; expected {expected}")]
+    HeightMismatch { expected: Height, actual: Height },
+    #[error("the beacon names group {actual}, but the previous beacon selects group {expected}")]
+    WrongGroup { expected: GroupId, actual: GroupId },
+    #[error("the beacon at height {height} has an invalid {field}")]
+    InvalidBeacon { height: Height, field: &'static str },
+    #[error("the response has no {0}")]
+    MissingField(&'static str),
+    #[error("the Merkle path of the {0} does not lead to the certified root")]
+    InvalidPath(&'static str),
+    #[error("the proof's leaf {leaf_index} does not hold record {record_index}")]
+    WrongLeaf { record_index: u32, leaf_index: u64 },
+    #[error("the receipt belongs to transaction {actual}; expected {expected}")]
+    WrongTransaction { expected: TransactionId, actual: TransactionId },
+    #[error("the expiry proof does not exclude transaction {0} from the retired IDs")]
+    ExclusionNotProven(TransactionId),
+    #[error("the response has {actual} entries; expected {expected}")]
+    EntryCountMismatch { expected: usize, actual: usize },
+    #[error("the ticket list does not hash to the certified ticket_list_hash")]
+    TicketListMismatch,
+    #[error("draw {0} is open or cancelled, so it has no winners")]
+    DrawNotClosed(DrawId),
+    #[error("the settled winners of draw {0} differ from the recomputed winners")]
+    WinnersMismatch(DrawId),
+}
+
+/// Reason that one node gave no usable answer.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum NodeError {
+    /// No connection was established, so the node did not receive the request.
+    #[error("cannot connect: {0}")]
+    Connect(String),
+    /// The request failed or timed out. The node may have received it.
+    #[error("request failed: {0}")]
+    Transport(String),
+    /// The response exceeds the size limit or is not the route's JSON body.
+    #[error("invalid response: {0}")]
+    InvalidResponse(String),
+    /// The node answered with an error, which is not verifiable.
+    #[error("HTTP {status}: {error}")]
+    Api {
+        /// HTTP status.
+        status: u16,
+        /// Body of the response.
+        error: ApiError,
+        /// Value of the `Retry-After` header.
+        retry_after: Option<Duration>,
+    },
+    /// The node has no receipt for the transaction.
+    #[error("the node has no receipt for transaction {0}")]
+    NoReceipt(TransactionId),
+    /// The node left transactions without an outcome for the whole failover timeout.
+    #[error("{0} transactions are still pending")]
+    StillPending(usize),
+    /// The node refused a transaction that a final block then included.
+    #[error("the node refused transaction {0}, which is final")]
+    FalseRefusal(TransactionId),
+    /// The answer failed verification.
+    #[error("verification failed: {0}")]
+    Verification(#[from] VerificationError),
+}
+
+impl NodeError {
+    /// Returns the code of an API error.
+    pub fn get_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Api { error, .. } => Some(error.code),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the node says that it lacks the data, as a healthy node also may.
+    pub fn is_missing_data(&self) -> bool {
+        use ErrorCode::{NotFinal, NotFound, Pruned};
+        matches!(self, Self::NoReceipt(_))
+            || matches!(self.get_code(), Some(NotFinal | NotFound | Pruned))
+    }
+}
+
+/// Reason that an operation of [`Client`](crate::Client) failed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error message documents each variant")]
+pub enum ClientError {
+    #[error("endpoints is empty")]
+    NoEndpoints,
+    #[error("protocol version {0} is not supported; expected {PROTOCOL_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("no endpoint gave a usable answer in {attempt_count} attempts; {endpoint}: {error}")]
+    Exhausted { attempt_count: usize, endpoint: String, error: NodeError },
+    #[error("no endpoint answered within read_timeout {0:?}")]
+    Timeout(Duration),
+    /// A certified record count proves the absence.
+    #[error("{kind} {index} does not exist at height {height}")]
+    NotFound { kind: &'static str, index: u32, height: Height },
+    #[error("draw {0} is open or cancelled, so it has no winners")]
+    DrawNotClosed(DrawId),
+    #[error("invalid operation: {0}")]
+    InvalidOperation(#[from] FormError),
+    /// Certified data contradicts itself, which no other endpoint can repair.
+    #[error("verification failed: {0}")]
+    Verification(#[from] VerificationError),
+}
+
+impl ClientError {
+    /// Returns the failed check, if one caused this error.
+    pub fn get_verification_error(&self) -> Option<&VerificationError> {
+        match self {
+            Self::Verification(error)
+            | Self::Exhausted { error: NodeError::Verification(error), .. } => Some(error),
+            _ => None,
+        }
+    }
+}

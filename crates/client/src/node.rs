@@ -1,0 +1,317 @@
+//! Unverified HTTP calls to one node, bounded in size and time.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::{Bytes, BytesMut};
+use dervanta_types::api::*;
+use dervanta_types::*;
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::{Method, StatusCode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::NodeError;
+
+pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Maximum size of a JSON response. A receipt with its proof takes under 4 KiB.
+const MAX_JSON_BYTES: usize = 8 * 1024 * 1024;
+/// Maximum size of a block: its batches, and 1 MiB for the header and the certificate.
+const MAX_BLOCK_BYTES: usize = MAX_BATCH_COUNT * MAX_BATCH_BYTES + 1024 * 1024;
+/// Time for the transfer of a block, in addition to the request timeout.
+const BLOCK_TRANSFER_TIME: Duration = Duration::from_secs(30);
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_IDLE_CONNECTIONS_PER_NODE: usize = 256;
+
+/// One completed HTTP request.
+#[derive(Debug, Clone)]
+pub struct Exchange {
+    /// Base URL of the node.
+    pub endpoint: Arc<str>,
+    /// HTTP method.
+    pub method: String,
+    /// Path and query string.
+    pub path: String,
+    /// Body of the request; empty for `GET`.
+    pub request_body: Bytes,
+    /// HTTP status, or the reason that no complete response arrived.
+    pub status: Result<u16, String>,
+    /// Body of the response; empty after an error.
+    pub response_body: Bytes,
+    /// Time at which the request started.
+    pub start_time: SystemTime,
+    /// Time at which it ended.
+    pub end_time: SystemTime,
+}
+
+/// A callback that receives each [`Exchange`].
+pub type Observer = Arc<dyn Fn(&Exchange) + Send + Sync>;
+
+/// Unverified access to one node, with one method for each route.
+#[derive(Clone)]
+pub struct NodeClient {
+    http_client: reqwest::Client,
+    endpoint: Arc<str>,
+    request_timeout: Duration,
+    observer: Option<Observer>,
+}
+
+struct Response {
+    status: StatusCode,
+    retry_after: Option<Duration>,
+    body: Bytes,
+}
+
+impl NodeClient {
+    /// Returns a client for the node at the base URL `endpoint`, with a new connection pool.
+    pub fn new(endpoint: impl AsRef<str>) -> Self {
+        let http_client = reqwest::Client::builder()
+            // An untrusted node must not direct requests to another host.
+            .redirect(reqwest::redirect::Policy::none())
+            .no_proxy()
+            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_NODE)
+            .build()
+            .expect("the HTTP client's settings are constant and valid");
+        Self {
+            http_client,
+            endpoint: endpoint.as_ref().trim_end_matches('/').into(),
+            request_timeout: DEFAULT_REQUEST_TIMEOUT,
+            observer: None,
+        }
+    }
+
+    /// Returns a client for another node that shares this one's connection pool and settings.
+    pub fn with_endpoint(&self, endpoint: &str) -> Self {
+        Self { endpoint: endpoint.trim_end_matches('/').into(), ..self.clone() }
+    }
+
+    /// Sets the timeout of a request, to which its long-poll time is added.
+    pub fn with_timeout(self, request_timeout: Duration) -> Self {
+        Self { request_timeout, ..self }
+    }
+
+    /// Sets the callback that receives each [`Exchange`].
+    pub fn with_observer(self, observer: Option<Observer>) -> Self {
+        Self { observer, ..self }
+    }
+
+    /// Returns the base URL.
+    pub fn get_endpoint(&self) -> &str {
+        &self.endpoint
+    }
+
+    /// `GET /v1/status`
+    pub async fn get_status(&self) -> Result<StatusResponse, NodeError> {
+        self.get_json("/v1/status").await
+    }
+
+    /// `GET /v1/genesis`
+    pub async fn get_genesis(&self) -> Result<GenesisHeader, NodeError> {
+        self.get_json("/v1/genesis").await
+    }
+
+    /// `GET /v1/state`
+    pub async fn get_state(&self, options: ReadOptions) -> Result<StateResponse, NodeError> {
+        self.get_json(&format!("/v1/state?{}", format_query(options))).await
+    }
+
+    /// `GET /v1/beacons/{height}`
+    pub async fn get_beacon(&self, height: Height) -> Result<BeaconResponse, NodeError> {
+        self.get_json(&format!("/v1/beacons/{height}")).await
+    }
+
+    /// `GET /v1/blocks/{height}`
+    pub async fn get_block(&self, height: Height) -> Result<BlockResponse, NodeError> {
+        self.get_json(&format!("/v1/blocks/{height}")).await
+    }
+
+    /// `GET /v1/blocks/{height}/body`
+    pub async fn get_block_body(&self, height: Height) -> Result<FinalBlock, NodeError> {
+        let path = format!("/v1/blocks/{height}/body");
+        let body = self.send_request(&path, None, BLOCK_TRANSFER_TIME, MAX_BLOCK_BYTES).await?;
+        encoding::decode_versioned(&body)
+            .map_err(|error| NodeError::InvalidResponse(error.to_string()))
+    }
+
+    /// `GET /v1/accounts/{index}`
+    pub async fn get_account(
+        &self,
+        account: AccountId,
+        options: ReadOptions,
+    ) -> Result<RecordResponse<Account>, NodeError> {
+        self.get_record(account.0, options).await
+    }
+
+    /// `GET /v1/items/{index}`
+    pub async fn get_item(
+        &self,
+        item: ItemId,
+        options: ReadOptions,
+    ) -> Result<RecordResponse<Item>, NodeError> {
+        self.get_record(item.0, options).await
+    }
+
+    /// `GET /v1/draws/{index}`
+    pub async fn get_draw(
+        &self,
+        draw: DrawId,
+        options: ReadOptions,
+    ) -> Result<RecordResponse<Draw>, NodeError> {
+        self.get_record(draw.0, options).await
+    }
+
+    /// `GET /v1/draws/{index}/tickets`
+    pub async fn get_tickets(
+        &self,
+        draw: DrawId,
+        cursor: u32,
+        limit: usize,
+    ) -> Result<TicketPage, NodeError> {
+        self.get_json(&format!("/v1/draws/{draw}/tickets?cursor={cursor}&limit={limit}")).await
+    }
+
+    /// `GET /v1/draws/{index}/winners`
+    pub async fn get_winners(&self, draw: DrawId) -> Result<WinnersResponse, NodeError> {
+        self.get_json(&format!("/v1/draws/{draw}/winners")).await
+    }
+
+    /// `POST /v1/transactions`
+    pub async fn submit_transactions(
+        &self,
+        request: &SubmitRequest,
+    ) -> Result<SubmitResponse, NodeError> {
+        self.post_json("/v1/transactions", request, Duration::ZERO).await
+    }
+
+    /// `POST /v1/receipts`
+    pub async fn get_receipts(
+        &self,
+        request: &ReceiptsRequest,
+    ) -> Result<ReceiptsResponse, NodeError> {
+        self.post_json("/v1/receipts", request, Duration::from_millis(request.wait_ms)).await
+    }
+
+    pub(crate) async fn get_record<R: RemoteRecord>(
+        &self,
+        index: u32,
+        options: ReadOptions,
+    ) -> Result<RecordResponse<R>, NodeError> {
+        self.get_json(&format!("/v1/{}s/{index}?{}", R::KIND, format_query(options))).await
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, NodeError> {
+        parse_json(&self.send_request(path, None, Duration::ZERO, MAX_JSON_BYTES).await?)
+    }
+
+    async fn post_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        request: &impl Serialize,
+        wait_time: Duration,
+    ) -> Result<T, NodeError> {
+        let body = serde_json::to_vec(request).expect("every request type has a JSON encoding");
+        parse_json(&self.send_request(path, Some(body.into()), wait_time, MAX_JSON_BYTES).await?)
+    }
+
+    /// Sends a `POST` if there is a `body` and otherwise a `GET`, and returns a success's body.
+    async fn send_request(
+        &self,
+        path: &str,
+        body: Option<Bytes>,
+        extra_time: Duration,
+        max_response_bytes: usize,
+    ) -> Result<Bytes, NodeError> {
+        let method = if body.is_some() { Method::POST } else { Method::GET };
+        let mut request = (self.http_client)
+            .request(method.clone(), format!("{}{path}", self.endpoint))
+            .timeout(self.request_timeout.saturating_add(extra_time));
+        if let Some(body) = &body {
+            request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
+        }
+        let start_time = SystemTime::now();
+        let result = read_response(request, max_response_bytes).await;
+        if let Some(observer) = &self.observer {
+            let response = result.as_ref();
+            observer(&Exchange {
+                endpoint: self.endpoint.clone(),
+                method: method.to_string(),
+                path: path.to_owned(),
+                request_body: body.unwrap_or_default(),
+                status: response.map(|value| value.status.as_u16()).map_err(NodeError::to_string),
+                response_body: response.map(|value| value.body.clone()).unwrap_or_default(),
+                start_time,
+                end_time: SystemTime::now(),
+            });
+        }
+        let Response { status, retry_after, body } = result?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        Err(match serde_json::from_slice(&body) {
+            Ok(error) => NodeError::Api { status: status.as_u16(), error, retry_after },
+            Err(_) => NodeError::InvalidResponse(format!("HTTP {status} without an error body")),
+        })
+    }
+}
+
+/// A record that the API serves at `/v1/{KIND}s/{index}`.
+pub(crate) trait RemoteRecord: Record + DeserializeOwned + Clone {
+    const KIND: &'static str;
+
+    fn get_count(summary: &LedgerSummary) -> u32;
+}
+
+macro_rules! implement_remote_record {
+    ($record:ty, $kind:literal, $count_field:ident) => {
+        impl RemoteRecord for $record {
+            const KIND: &'static str = $kind;
+
+            fn get_count(summary: &LedgerSummary) -> u32 {
+                summary.$count_field
+            }
+        }
+    };
+}
+
+implement_remote_record!(Account, "account", account_count);
+implement_remote_record!(Item, "item", item_count);
+implement_remote_record!(Draw, "draw", draw_count);
+
+async fn read_response(
+    request: reqwest::RequestBuilder,
+    max_bytes: usize,
+) -> Result<Response, NodeError> {
+    let mut response = request.send().await.map_err(convert_error)?;
+    let retry_after = (response.headers().get(RETRY_AFTER))
+        .and_then(|value| value.to_str().ok()?.parse().ok())
+        .map(Duration::from_secs);
+    let mut body = BytesMut::new();
+    while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
+        if body.len() + chunk.len() > max_bytes {
+            return Err(NodeError::InvalidResponse(format!("the body exceeds {max_bytes} bytes")));
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(Response { status: response.status(), retry_after, body: body.freeze() })
+}
+
+fn convert_error(error: reqwest::Error) -> NodeError {
+    let mut cause: &dyn std::error::Error = &error;
+    while let Some(source) = cause.source() {
+        cause = source;
+    }
+    if error.is_connect() || error.is_builder() {
+        NodeError::Connect(cause.to_string())
+    } else {
+        NodeError::Transport(cause.to_string())
+    }
+}
+
+fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeError> {
+    serde_json::from_slice(body).map_err(|error| NodeError::InvalidResponse(error.to_string()))
+}
+
+fn format_query(ReadOptions { min_height, allow_stale, proof }: ReadOptions) -> String {
+    format!("min_height={min_height}&allow_stale={allow_stale}&proof={proof}")
+}

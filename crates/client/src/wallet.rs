@@ -1,0 +1,215 @@
+//! An account's key, and the file that stores it with optional password encryption.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+
+use argon2::{Algorithm, Argon2, Params, Version};
+use chacha20poly1305::aead::{Aead, KeyInit};
+use chacha20poly1305::{ChaCha20Poly1305, Nonce};
+use dervanta_crypto::ed25519::SigningKey;
+use dervanta_crypto::{Ed25519PublicKey, serde_array};
+use dervanta_types::AccountId;
+use serde::{Deserialize, Serialize};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+use crate::Signer;
+
+const WALLET_VERSION: u32 = 1;
+const MAX_WALLET_BYTES: usize = 4096;
+/// Argon2id costs. They are fixed by [`WALLET_VERSION`], so a file cannot demand unbounded work.
+const ARGON2_MEMORY_KIB: u32 = 64 * 1024;
+const ARGON2_PASS_COUNT: u32 = 3;
+
+/// Reason that a wallet cannot be read, written or used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error message documents each variant")]
+pub enum WalletError {
+    #[error("cannot access wallet {path:?}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+    /// It omits the parser's message, which can quote the secret.
+    #[error("{path:?} is not a wallet: invalid content at line {line}, column {column}")]
+    Malformed { path: PathBuf, line: usize, column: usize },
+    #[error("wallet {path:?} has version {version}; expected {WALLET_VERSION}")]
+    UnsupportedVersion { path: PathBuf, version: u32 },
+    #[error("{0:?} exists and does not hold this key; it is left unchanged")]
+    WouldOverwrite(PathBuf),
+    #[error("the wallet is encrypted and needs a password")]
+    PasswordRequired,
+    #[error("the password is incorrect, or the ciphertext is corrupt")]
+    IncorrectPassword,
+    #[error("the wallet's seed does not match its public_key {0}")]
+    KeyMismatch(Ed25519PublicKey),
+    #[error("the wallet has no account index")]
+    NoAccount,
+}
+
+/// A signing key, with the index of its account once that exists.
+#[derive(Clone)]
+pub struct Wallet {
+    seed: Zeroizing<[u8; 32]>,
+    account: Option<AccountId>,
+}
+
+impl Wallet {
+    /// Returns the wallet of the Ed25519 `seed`.
+    pub fn from_seed(seed: [u8; 32], account: Option<AccountId>) -> Self {
+        Self { seed: Zeroizing::new(seed), account }
+    }
+
+    /// Returns a wallet with a random key and no account.
+    pub fn generate() -> Self {
+        Self::from_seed(rand::random(), None)
+    }
+
+    /// Reads an unencrypted wallet. [`WalletFile::unlock`] opens an encrypted one.
+    pub fn load(path: &Path) -> Result<Self, WalletError> {
+        WalletFile::read(path)?.unlock(None)
+    }
+
+    /// Writes the wallet without encryption; see [`WalletFile::write`].
+    pub fn save(&self, path: &Path) -> Result<(), WalletError> {
+        self.build_file(Secret::Seed(*self.seed)).write(path)
+    }
+
+    /// Writes the wallet with its seed encrypted under `password`; see [`WalletFile::write`].
+    pub fn save_encrypted(&self, path: &Path, password: &str) -> Result<(), WalletError> {
+        let salt = rand::random();
+        let ciphertext = (derive_cipher(password, &salt)
+            .encrypt(&Nonce::default(), &self.seed[..]))
+        .ok()
+        .and_then(|ciphertext| ciphertext.try_into().ok())
+        .expect("a 32-byte seed encrypts to 48 bytes");
+        self.build_file(Secret::Encrypted { salt, ciphertext }).write(path)
+    }
+
+    /// Returns the public key.
+    pub fn get_public_key(&self) -> Ed25519PublicKey {
+        SigningKey::from_seed(&self.seed).get_public_key()
+    }
+
+    /// Returns the account's index, if it is known.
+    pub fn get_account(&self) -> Option<AccountId> {
+        self.account
+    }
+
+    /// Records the account's index.
+    pub fn set_account(&mut self, account: AccountId) {
+        self.account = Some(account);
+    }
+
+    /// Returns a signer for the wallet's account.
+    pub fn create_signer(&self) -> Result<Signer, WalletError> {
+        let account = self.account.ok_or(WalletError::NoAccount)?;
+        Ok(Signer::new(account, SigningKey::from_seed(&self.seed)))
+    }
+
+    fn build_file(&self, secret: Secret) -> WalletFile {
+        let public_key = self.get_public_key();
+        WalletFile { version: WALLET_VERSION, public_key, account: self.account, secret }
+    }
+}
+
+#[derive(Serialize, Deserialize, ZeroizeOnDrop)]
+#[serde(rename_all = "snake_case")]
+enum Secret {
+    Seed(#[serde(with = "serde_array")] [u8; 32]),
+    /// Each encryption has a random salt and so its own key, which makes a zero nonce safe.
+    Encrypted {
+        #[serde(with = "serde_array")]
+        salt: [u8; 16],
+        #[serde(with = "serde_array")]
+        ciphertext: [u8; 48],
+    },
+}
+
+/// The content of a wallet file. Its public fields need no password.
+#[derive(Serialize, Deserialize)]
+pub struct WalletFile {
+    version: u32,
+    public_key: Ed25519PublicKey,
+    /// The account's index, if it is known.
+    pub account: Option<AccountId>,
+    secret: Secret,
+}
+
+impl WalletFile {
+    /// Reads the file at `path`.
+    pub fn read(path: &Path) -> Result<Self, WalletError> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_WALLET_BYTES));
+        File::open(path)
+            .and_then(|file| file.take(MAX_WALLET_BYTES as u64).read_to_end(&mut bytes))
+            .map_err(|error| WalletError::Io { path: path.into(), error })?;
+        let convert_error = |error: serde_json::Error| WalletError::Malformed {
+            path: path.into(),
+            line: error.line(),
+            column: error.column(),
+        };
+        match serde_json::from_slice::<Versioned>(&bytes).map_err(convert_error)?.version {
+            WALLET_VERSION => serde_json::from_slice(&bytes).map_err(convert_error),
+            version => Err(WalletError::UnsupportedVersion { path: path.into(), version }),
+        }
+    }
+
+    /// Writes the file atomically with mode 0600. It replaces only a wallet with the same key.
+    pub fn write(&self, path: &Path) -> Result<(), WalletError> {
+        let is_update = Self::read(path).is_ok_and(|old| old.public_key == self.public_key);
+        self.write_atomically(path, is_update).map_err(|error| match error.kind() {
+            io::ErrorKind::AlreadyExists => WalletError::WouldOverwrite(path.into()),
+            _ => WalletError::Io { path: path.into(), error },
+        })
+    }
+
+    /// Returns the public key.
+    pub fn get_public_key(&self) -> Ed25519PublicKey {
+        self.public_key
+    }
+
+    /// Returns whether [`Self::unlock`] needs a password.
+    pub fn is_encrypted(&self) -> bool {
+        matches!(self.secret, Secret::Encrypted { .. })
+    }
+
+    /// Returns the wallet. `password` is ignored if the file is not encrypted.
+    pub fn unlock(&self, password: Option<&str>) -> Result<Wallet, WalletError> {
+        let seed = match &self.secret {
+            Secret::Seed(seed) => *seed,
+            Secret::Encrypted { salt, ciphertext } => {
+                let cipher = derive_cipher(password.ok_or(WalletError::PasswordRequired)?, salt);
+                (cipher.decrypt(&Nonce::default(), &ciphertext[..]).ok())
+                    .and_then(|seed| Zeroizing::new(seed)[..].try_into().ok())
+                    .ok_or(WalletError::IncorrectPassword)?
+            }
+        };
+        let wallet = Wallet::from_seed(seed, self.account);
+        if wallet.get_public_key() != self.public_key {
+            return Err(WalletError::KeyMismatch(self.public_key));
+        }
+        Ok(wallet)
+    }
+
+    fn write_atomically(&self, path: &Path, is_update: bool) -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+        // A temporary file is created with mode 0600.
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        serde_json::to_writer_pretty(&mut file, self)?;
+        file.write_all(b"\n")?;
+        file.as_file().sync_all()?;
+        if is_update { file.persist(&path) } else { file.persist_noclobber(&path) }?;
+        File::open(directory)?.sync_all()
+    }
+}
+
+fn derive_cipher(password: &str, salt: &[u8; 16]) -> ChaCha20Poly1305 {
+    let mut key = Zeroizing::new([0; 32]);
+    Params::new(ARGON2_MEMORY_KIB, ARGON2_PASS_COUNT, 1, None)
+        .map(|parameters| Argon2::new(Algorithm::Argon2id, Version::V0x13, parameters))
+        .and_then(|argon2| argon2.hash_password_into(password.as_bytes(), salt, &mut *key))
+        .expect("the Argon2 parameters are constant, and a password is under 4 GiB");
+    ChaCha20Poly1305::new((&*key).into())
+}
