@@ -1,1 +1,44 @@
 //! Beacon, notarization and finality as a deterministic state machine.
+//!
+//! [`Replica`] is one node's part in the protocol of `docs/protocol.md`. It has no sockets, files,
+//! threads or clock: its host passes [`Input`]s and the time, and carries out [`Action`]s. The node
+//! and the simulator are two such hosts.
+//!
+//! Safety rests on three small modules: [`Finality`] holds the voting rules, [`SafetyState`] what
+//! survives a restart, and `fence` when a restarted node may vote. Everything else decides which
+//! block is chosen and how fast messages travel.
+
+mod aggregator;
+mod bodies;
+mod builder;
+mod catch_up;
+mod clock;
+mod collector;
+mod context;
+mod deferred;
+mod environment;
+mod fence;
+mod finality;
+mod forwarder;
+mod grid;
+mod interface;
+mod message;
+mod replica;
+mod roles;
+mod safety;
+mod shares;
+mod slots;
+mod timing;
+
+pub use clock::Now;
+pub use context::{
+    Group, GroupKeys, HeightContext, ParentBlock, Signer, ValidatorKeys, ValidatorSet,
+};
+pub use finality::{Finality, Justification};
+pub use grid::Grid;
+pub use interface::{Action, Input, ReplicaConfig};
+pub use message::{Artifact, Message, Notarization, Proposal, Route, Status, Stream, Subject};
+pub use replica::Replica;
+pub use roles::{RANK_COUNT, rank_proposers};
+pub use safety::{SafetyRecord, SafetyState};
+pub use shares::{CombineJob, CombineResult};

@@ -1,0 +1,115 @@
+//! The vote aggregator: verifies the votes of one row and reports their sum to the collectors.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
+use std::time::Duration;
+
+use dervanta_crypto::BlsSignature;
+use dervanta_types::{Bitmap, Vote, VoteKind};
+
+use crate::clock::Retry;
+use crate::environment::Environment;
+use crate::roles::Recipients;
+use crate::{Grid, Message, ValidatorSet};
+
+#[derive(Default)]
+struct Tally {
+    /// Every position whose vote has arrived, valid or not.
+    positions: BTreeSet<usize>,
+    unverified_votes: BTreeMap<usize, BlsSignature>,
+    verification_deadline: Duration,
+    verified_columns: Bitmap,
+    verified_sum: Option<BlsSignature>,
+    retry: Retry,
+}
+
+impl Tally {
+    /// Adds the unverified votes to the sum, with one pairing check unless one is invalid.
+    fn verify_votes(&mut self, env: &mut Environment, validators: &ValidatorSet, vote: &Vote) {
+        let keys = validators.get_keys();
+        let message = vote.compute_message(&env.chain_id);
+        let mut votes = std::mem::take(&mut self.unverified_votes);
+        let (positions, signatures): (Vec<_>, Vec<_>) = votes.clone().into_iter().unzip();
+        let sum = keys.aggregate_votes(&signatures);
+        if !sum.is_some_and(|sum| keys.verify_votes(&positions, &message, &sum)) {
+            votes.retain(|&position, signature| {
+                let is_valid = keys.verify_votes(&[position], &message, signature);
+                if !is_valid {
+                    env.ban_peer(validators.get_ids()[position], "invalid vote");
+                }
+                is_valid
+            });
+        }
+        let grid = Grid::new(validators.get_ids().len());
+        for &position in votes.keys() {
+            self.verified_columns.insert(grid.get_column(position));
+        }
+        let terms: Vec<_> = votes.into_values().chain(self.verified_sum).collect();
+        self.verified_sum = keys.aggregate_votes(&terms);
+    }
+}
+
+/// The votes that an aggregator holds for one height.
+#[derive(Default)]
+pub(crate) struct Aggregator {
+    tallies: BTreeMap<Vote, Tally>,
+}
+
+impl Aggregator {
+    /// Holds a vote from the local row. A voter gets one vote of each kind in a view.
+    pub fn add_vote(
+        &mut self,
+        env: &Environment,
+        vote: Vote,
+        position: usize,
+        signature: BlsSignature,
+    ) {
+        let is_repeated = self.tallies.iter().any(|(other, tally)| {
+            other.view == vote.view
+                && discriminant::<VoteKind>(&other.kind) == discriminant(&vote.kind)
+                && tally.positions.contains(&position)
+        });
+        if is_repeated {
+            return;
+        }
+        let tally = self.tallies.entry(vote).or_default();
+        if tally.unverified_votes.is_empty() {
+            tally.verification_deadline = env.clock.get_time() + env.timing.aggregation_interval;
+        }
+        tally.positions.insert(position);
+        tally.unverified_votes.insert(position, signature);
+    }
+
+    /// Drops the tallies whose vote fails `is_needed`.
+    pub fn retain_votes(&mut self, is_needed: impl Fn(&Vote) -> bool) {
+        self.tallies.retain(|vote, _| is_needed(vote));
+    }
+
+    /// Sends each sum that has grown or is due again. Votes that fail `is_plausible` wait, so
+    /// that a vote for an invented block costs no pairing and no message.
+    pub fn send_aggregates(
+        &mut self,
+        env: &mut Environment,
+        validators: &ValidatorSet,
+        collectors: &Recipients,
+        is_plausible: impl Fn(&Vote) -> bool,
+    ) {
+        for (vote, tally) in self.tallies.iter_mut().filter(|(vote, _)| is_plausible(vote)) {
+            let has_grown = !tally.unverified_votes.is_empty()
+                && (tally.positions.len() >= env.count_reachable_row_members()
+                    || env.clock.has_reached(tally.verification_deadline));
+            if has_grown {
+                tally.verify_votes(env, validators, vote);
+            }
+            let Some(signature) = tally.verified_sum else { continue };
+            let attempt = tally.retry.poll_attempt(&mut env.clock, env.timing.retry_interval);
+            if has_grown || attempt.is_some() {
+                let columns = tally.verified_columns.clone();
+                env.send_message(
+                    collectors.get_for_attempt(tally.retry.get_attempt()),
+                    Message::RowAggregate { vote: *vote, columns, signature },
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! The proposer's side of a stream: turns forwarded transactions into batches.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use dervanta_types::encoding::get_encoded_size;
+use dervanta_types::{
+    Batch, BatchReference, Entry, MAX_BATCH_BYTES, MAX_BATCH_COUNT, TransactionId, ValidatorId,
+};
+
+use crate::bodies::Bodies;
+use crate::clock::Retry;
+use crate::environment::Environment;
+
+/// Upper bound on the length prefix of a batch.
+const BATCH_PREFIX_BYTES: usize = 3;
+/// One update publishes at most this fraction of a block, so that a backlog leaves at a rate that
+/// the proposer's uplink sustains, and little is outstanding when the block is sealed.
+const MIN_UPDATES_PER_BLOCK: usize = 8;
+const MAX_UNVERIFIED_ENTRIES_PER_PEER: usize = 16 * 1024;
+const MAX_UNVERIFIED_ENTRIES: usize = 64 * 1024;
+
+/// The block that the local validator is building in one view.
+pub(crate) struct Builder {
+    pub batches: Vec<BatchReference>,
+    pub update_schedule: Retry,
+    max_block_bytes: usize,
+    /// Size of `batches` and `queue` together.
+    accepted_bytes: usize,
+    queue: VecDeque<(TransactionId, Entry, usize)>,
+    accepted_ids: BTreeSet<TransactionId>,
+    unverified_counts: BTreeMap<ValidatorId, usize>,
+}
+
+impl Builder {
+    pub fn new(max_block_bytes: u32) -> Self {
+        Self {
+            batches: Vec::new(),
+            update_schedule: Retry::default(),
+            max_block_bytes: max_block_bytes as usize,
+            accepted_bytes: 0,
+            queue: VecDeque::new(),
+            accepted_ids: BTreeSet::new(),
+            unverified_counts: BTreeMap::new(),
+        }
+    }
+
+    /// Reuses the verified batches of a better rank that fell silent, which most nodes hold. They
+    /// get at most half of the block, so that a faulty rank cannot crowd out new transactions.
+    pub fn adopt_batches(&mut self, bodies: &Bodies, references: &[BatchReference]) {
+        for reference in references {
+            let Some(ids) = bodies.get_valid_ids(reference) else { continue };
+            let total_bytes = self.accepted_bytes + reference.size_bytes as usize;
+            if total_bytes <= self.max_block_bytes / 2
+                && self.batches.len() < MAX_BATCH_COUNT / 2
+                && !ids.iter().any(|id| self.accepted_ids.contains(id))
+            {
+                self.accepted_bytes = total_bytes;
+                self.accepted_ids.extend(ids);
+                self.batches.push(*reference);
+            }
+        }
+    }
+
+    /// Reserves verification of `count` entries from `peer`, and returns whether there is capacity.
+    pub fn begin_verification(&mut self, peer: ValidatorId, count: usize) -> bool {
+        let total_count: usize = self.unverified_counts.values().sum();
+        let peer_count = self.unverified_counts.get(&peer).copied().unwrap_or(0);
+        let has_capacity = self.accepted_bytes < self.max_block_bytes
+            && total_count + count <= MAX_UNVERIFIED_ENTRIES
+            && peer_count + count <= MAX_UNVERIFIED_ENTRIES_PER_PEER;
+        if has_capacity {
+            self.unverified_counts.insert(peer, peer_count + count);
+        }
+        has_capacity
+    }
+
+    /// Queues the valid ones among `requested_count` entries from `peer`.
+    pub fn finish_verification(
+        &mut self,
+        peer: ValidatorId,
+        requested_count: usize,
+        entries: Vec<(TransactionId, Entry)>,
+    ) {
+        let peer_count = self.unverified_counts.remove(&peer).unwrap_or(0);
+        if peer_count > requested_count {
+            self.unverified_counts.insert(peer, peer_count - requested_count);
+        }
+        for (id, entry) in entries {
+            if !self.accepted_ids.insert(id) {
+                continue;
+            }
+            let size_bytes = get_encoded_size(&entry);
+            self.accepted_bytes += size_bytes;
+            // Heartbeats go first: the chain may need their signers' votes.
+            match entry {
+                Entry::Validator(_) => self.queue.push_front((id, entry, size_bytes)),
+                Entry::Account(_) => self.queue.push_back((id, entry, size_bytes)),
+            }
+        }
+    }
+
+    /// Moves one update's worth of queued entries into new batches.
+    pub fn publish_batches(&mut self, env: &mut Environment, bodies: &mut Bodies) {
+        let published_bytes: usize = self.batches.iter().map(|held| held.size_bytes as usize).sum();
+        let update_bytes = (self.max_block_bytes / MIN_UPDATES_PER_BLOCK).max(MAX_BATCH_BYTES);
+        let mut budget_bytes = update_bytes.min(self.max_block_bytes - published_bytes);
+        while self.batches.len() < MAX_BATCH_COUNT {
+            let (ids, batch) = self.take_batch(budget_bytes.min(MAX_BATCH_BYTES));
+            if ids.is_empty() {
+                return;
+            }
+            let reference = bodies.publish_batch(env, batch, ids);
+            budget_bytes -= reference.size_bytes as usize;
+            self.batches.push(reference);
+        }
+    }
+
+    fn take_batch(&mut self, max_bytes: usize) -> (Vec<TransactionId>, Batch) {
+        let (mut ids, mut batch, mut size_bytes) = (vec![], Batch::default(), BATCH_PREFIX_BYTES);
+        while let Some((id, entry, entry_bytes)) =
+            self.queue.pop_front_if(|(_, _, entry_bytes)| size_bytes + *entry_bytes <= max_bytes)
+        {
+            ids.push(id);
+            batch.entries.push(entry);
+            size_bytes += entry_bytes;
+        }
+        (ids, batch)
+    }
+}

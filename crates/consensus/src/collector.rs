@@ -1,0 +1,133 @@
+//! The vote collector: adds the largest aggregate of each row into a certificate.
+
+use std::collections::BTreeMap;
+
+use dervanta_crypto::BlsSignature;
+use dervanta_types::{Bitmap, Certificate, ValidatorId, Vote};
+
+use crate::environment::Environment;
+use crate::{Grid, ValidatorSet};
+
+/// A correct aggregator reports a few votes in each of the two views that a collector follows.
+const MAX_VOTES_PER_AGGREGATOR: usize = 8;
+
+struct RowAggregate {
+    /// Ascending positions of the signers.
+    positions: Vec<usize>,
+    signature: BlsSignature,
+    is_verified: bool,
+}
+
+#[derive(Default)]
+struct Tally {
+    rows: BTreeMap<usize, BTreeMap<ValidatorId, RowAggregate>>,
+    has_changed: bool,
+}
+
+impl Tally {
+    fn iter_largest(&mut self) -> impl Iterator<Item = (&ValidatorId, &mut RowAggregate)> {
+        self.rows.values_mut().filter_map(|row| {
+            row.iter_mut().max_by_key(|(_, held)| (held.positions.len(), held.is_verified))
+        })
+    }
+
+    /// Verifies the whole sum once. Single aggregates are checked only if that fails.
+    fn build_certificate(
+        &mut self,
+        env: &mut Environment,
+        validators: &ValidatorSet,
+        vote: Vote,
+    ) -> Option<Certificate> {
+        let keys = validators.get_keys();
+        loop {
+            let largest: Vec<_> = self.iter_largest().map(|(_, aggregate)| &*aggregate).collect();
+            let signer_count: usize = largest.iter().map(|held| held.positions.len()).sum();
+            if signer_count < validators.get_quorum() {
+                return None;
+            }
+            let signers = largest.iter().flat_map(|held| held.positions.iter().copied()).collect();
+            let signatures: Vec<_> = largest.iter().map(|held| held.signature).collect();
+            if let Some(signature) = keys.aggregate_votes(&signatures) {
+                let certificate = Certificate { vote, signers, signature };
+                if validators.verify_certificate(&env.chain_id, &certificate) {
+                    return Some(certificate);
+                }
+            }
+            let message = vote.compute_message(&env.chain_id);
+            let mut invalid_senders = Vec::new();
+            for (&sender, held) in self.iter_largest().filter(|(_, held)| !held.is_verified) {
+                held.is_verified = keys.verify_votes(&held.positions, &message, &held.signature);
+                if !held.is_verified {
+                    env.ban_peer(sender, "invalid row aggregate");
+                    invalid_senders.push(sender);
+                }
+            }
+            assert!(
+                !invalid_senders.is_empty(),
+                "the sum of valid aggregates of {vote:?} is valid"
+            );
+            for row in self.rows.values_mut() {
+                row.retain(|sender, _| !invalid_senders.contains(sender));
+            }
+        }
+    }
+}
+
+/// The row aggregates that a collector holds for one height.
+#[derive(Default)]
+pub(crate) struct Collector {
+    tallies: BTreeMap<Vote, Tally>,
+    reported_votes: BTreeMap<ValidatorId, Vec<Vote>>,
+}
+
+impl Collector {
+    /// Holds the aggregate of `sender`'s row, replacing its earlier, smaller one.
+    pub fn add_aggregate(
+        &mut self,
+        validators: &ValidatorSet,
+        sender: ValidatorId,
+        vote: Vote,
+        columns: &Bitmap,
+        signature: BlsSignature,
+    ) {
+        let Some(position) = validators.get_position(sender) else { return };
+        let grid = Grid::new(validators.get_ids().len());
+        let row = grid.get_row(position);
+        if !columns.is_bounded_by(grid.iter_row(row).len()) || columns.count_positions() == 0 {
+            return;
+        }
+        let reported_votes = self.reported_votes.entry(sender).or_default();
+        if !reported_votes.contains(&vote) {
+            if reported_votes.len() == MAX_VOTES_PER_AGGREGATOR {
+                return;
+            }
+            reported_votes.push(vote);
+        }
+        let positions: Vec<_> =
+            columns.iter_positions().filter_map(|column| grid.get_position(row, column)).collect();
+        let tally = self.tallies.entry(vote).or_default();
+        let aggregates = tally.rows.entry(row).or_default();
+        if aggregates.get(&sender).is_none_or(|held| held.positions.len() < positions.len()) {
+            aggregates.insert(sender, RowAggregate { positions, signature, is_verified: false });
+            tally.has_changed = true;
+        }
+    }
+
+    /// Drops the tallies whose vote fails `is_needed`.
+    pub fn retain_votes(&mut self, is_needed: impl Fn(&Vote) -> bool) {
+        self.tallies.retain(|vote, _| is_needed(vote));
+        self.reported_votes.values_mut().for_each(|votes| votes.retain(&is_needed));
+    }
+
+    /// Returns a verified certificate, if a vote has reached the quorum.
+    pub fn poll_certificate(
+        &mut self,
+        env: &mut Environment,
+        validators: &ValidatorSet,
+    ) -> Option<Certificate> {
+        self.tallies.iter_mut().find_map(|(&vote, tally)| {
+            let has_changed = std::mem::take(&mut tally.has_changed);
+            has_changed.then(|| tally.build_certificate(env, validators, vote)).flatten()
+        })
+    }
+}

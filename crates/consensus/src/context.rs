@@ -1,0 +1,153 @@
+//! What the host tells the replica about a height, and the keys that it lends.
+//!
+//! Keys are traits so that a simulator can run many schedules with a cheap signature scheme.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dervanta_crypto::merkle::MerkleRoot;
+use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
+use dervanta_types::{
+    BlockId, Certificate, ChainId, GroupId, Height, StateStatement, ValidatorId, compute_quorum,
+};
+
+/// The local validator's secret keys.
+pub trait Signer: Send {
+    /// Signs with the BLS vote key.
+    fn sign_vote(&self, message: &Hash) -> BlsSignature;
+
+    /// Signs with the Ed25519 identity key.
+    fn sign_identity(&self, namespace: &[u8], payload: &[u8]) -> Ed25519Signature;
+}
+
+/// The public keys of a validator set, by position.
+pub trait ValidatorKeys: Send + Sync {
+    /// Verifies a signature of the identity key at `position`.
+    fn verify_identity(
+        &self,
+        position: usize,
+        namespace: &[u8],
+        payload: &[u8],
+        signature: &Ed25519Signature,
+    ) -> bool;
+
+    /// Returns the sum of vote signatures, or `None` if one is malformed.
+    fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature>;
+
+    /// Verifies a sum of vote signatures. `positions` ascend.
+    fn verify_votes(&self, positions: &[usize], message: &Hash, signature: &BlsSignature) -> bool;
+}
+
+/// The threshold key of a group, and the local validator's share of it.
+pub trait GroupKeys: Send + Sync {
+    /// Signs with the local share; `None` if the local validator holds none.
+    fn sign_share(&self, message: &Hash) -> Option<BlsSignature>;
+
+    /// Interpolates a threshold of shares without verifying them.
+    fn recover_signature(&self, shares: &[(u16, BlsSignature)]) -> Option<BlsSignature>;
+
+    /// Verifies a signature of the group.
+    fn verify_signature(&self, message: &Hash, signature: &BlsSignature) -> bool;
+
+    /// Returns the member indices of the invalid ones among `shares`.
+    fn find_invalid_shares(&self, message: &Hash, shares: &[(u16, BlsSignature)]) -> Vec<u16>;
+}
+
+/// The validators of an epoch. A position is both a bit in a certificate and a cell of the grid.
+pub struct ValidatorSet {
+    ids: Arc<[ValidatorId]>,
+    positions: BTreeMap<ValidatorId, usize>,
+    keys: Box<dyn ValidatorKeys>,
+}
+
+impl ValidatorSet {
+    /// `ids` and `keys` are in position order.
+    pub fn new(ids: Arc<[ValidatorId]>, keys: Box<dyn ValidatorKeys>) -> Self {
+        let positions = ids.iter().enumerate().map(|(position, &id)| (id, position)).collect();
+        Self { ids, positions, keys }
+    }
+
+    /// Returns the validators in position order.
+    pub fn get_ids(&self) -> &[ValidatorId] {
+        &self.ids
+    }
+
+    /// Returns the position of `id`, or `None` if it is not in the set.
+    pub fn get_position(&self, id: ValidatorId) -> Option<usize> {
+        self.positions.get(&id).copied()
+    }
+
+    /// Returns the public keys.
+    pub fn get_keys(&self) -> &dyn ValidatorKeys {
+        &*self.keys
+    }
+
+    /// Returns the number of votes in a certificate.
+    pub fn get_quorum(&self) -> usize {
+        compute_quorum(self.ids.len())
+    }
+
+    /// Returns whether a quorum of this set signed `certificate`.
+    pub fn verify_certificate(&self, chain_id: &ChainId, certificate: &Certificate) -> bool {
+        let Certificate { vote, signers, signature } = certificate;
+        signers.is_bounded_by(self.ids.len())
+            && signers.count_positions() >= self.get_quorum()
+            && self.keys.verify_votes(
+                &signers.iter_positions().collect::<Vec<_>>(),
+                &vote.compute_message(chain_id),
+                signature,
+            )
+    }
+}
+
+/// A threshold group.
+pub struct Group {
+    /// ID of the group.
+    pub id: GroupId,
+    /// Members, by member index.
+    pub members: Vec<ValidatorId>,
+    /// Keys of the group.
+    pub keys: Box<dyn GroupKeys>,
+}
+
+/// The newest executed block, or genesis.
+#[derive(Debug, Clone)]
+pub struct ParentBlock {
+    /// The block and the state after it.
+    pub statement: StateStatement,
+    /// Its beacon; `None` for genesis.
+    pub beacon: Option<BlsSignature>,
+    /// A commit certificate for it; `None` for genesis.
+    pub certificate: Option<Certificate>,
+    /// Root of its receipts.
+    pub receipt_root: MerkleRoot,
+}
+
+/// Everything that the chain's state determines about the height after `parent`.
+#[derive(Clone)]
+pub struct HeightContext {
+    /// The preceding block.
+    pub parent: ParentBlock,
+    /// Validators of the parent's height.
+    pub parent_validators: Arc<ValidatorSet>,
+    /// Group of the parent's height. It signs the parent's state and this height's beacon.
+    pub parent_group: Arc<Group>,
+    /// Validators of this height.
+    pub validators: Arc<ValidatorSet>,
+    /// Groups that this height's beacon selects from, ascending by ID.
+    pub active_groups: Arc<[Arc<Group>]>,
+    /// Lowest height whose block the host can serve.
+    pub oldest_height: Height,
+}
+
+impl HeightContext {
+    /// Returns the height that this context describes.
+    pub fn get_height(&self) -> Height {
+        self.parent.statement.height.get_next()
+    }
+
+    /// Returns the ID of the preceding block.
+    pub fn get_parent_id(&self) -> BlockId {
+        self.parent.statement.block_id
+    }
+}

@@ -1,0 +1,46 @@
+//! The overlay: validators form a grid, and each links to its row and its column.
+
+/// Small sets get fewer, longer rows, so that no tolerated number of faults can isolate a node.
+const MIN_ROW_LENGTH: usize = 8;
+
+/// Geometry of the grid over the positions of a validator set.
+///
+/// Positions fill the grid column by column, so row lengths differ by at most one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Grid {
+    position_count: usize,
+    row_count: usize,
+}
+
+impl Grid {
+    /// Returns the grid of a set of `position_count` validators.
+    pub fn new(position_count: usize) -> Self {
+        let row_count = position_count.isqrt().min(position_count / MIN_ROW_LENGTH).max(1);
+        Self { position_count, row_count }
+    }
+
+    /// Returns the row of `position`.
+    pub fn get_row(&self, position: usize) -> usize {
+        position % self.row_count
+    }
+
+    /// Returns the column of `position`.
+    pub fn get_column(&self, position: usize) -> usize {
+        position / self.row_count
+    }
+
+    /// Returns the position in a cell, or `None` if the cell is empty.
+    pub fn get_position(&self, row: usize, column: usize) -> Option<usize> {
+        Some(column * self.row_count + row).filter(|&position| position < self.position_count)
+    }
+
+    /// Returns the positions in `row`, by column.
+    pub fn iter_row(&self, row: usize) -> impl ExactSizeIterator<Item = usize> + use<> {
+        (row..self.position_count).step_by(self.row_count)
+    }
+
+    /// Returns the positions in `column`, by row.
+    pub fn iter_column(&self, column: usize) -> impl Iterator<Item = usize> + use<> {
+        column * self.row_count..((column + 1) * self.row_count).min(self.position_count)
+    }
+}

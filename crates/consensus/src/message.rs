@@ -1,0 +1,189 @@
+//! Messages between replicas.
+
+use std::sync::Arc;
+
+use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
+use dervanta_types::encoding::hash_value;
+use dervanta_types::{
+    Batch, BatchReference, Bitmap, BlockId, Certificate, ChainId, Entry, FinalBlock, Header,
+    Height, ValidatorId, View, Vote,
+};
+use serde::{Deserialize, Serialize};
+
+/// A ranked validator's offer of a block in one view.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// The view.
+    pub view: View,
+    /// The header's proposer, unless the proposal repeats a prepared block.
+    pub signer: ValidatorId,
+    /// The block.
+    pub header: Arc<Header>,
+    /// Identity signature on [`Proposal::compute_payload`].
+    pub signature: Ed25519Signature,
+}
+
+impl Proposal {
+    /// Ed25519 namespace of proposals.
+    pub const NAMESPACE: &[u8] = b"dervanta/proposal";
+
+    /// Returns what the signer signs.
+    pub fn compute_payload(
+        chain_id: &ChainId,
+        height: Height,
+        view: View,
+        block_id: &BlockId,
+    ) -> Hash {
+        hash_value("dervanta/proposal", &(chain_id, height, view, block_id))
+    }
+}
+
+/// The batches that a proposer has published so far. Each update extends the one before.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stream {
+    /// The height.
+    pub height: Height,
+    /// The view.
+    pub view: View,
+    /// The proposer.
+    pub signer: ValidatorId,
+    /// Number of earlier updates.
+    pub sequence: u32,
+    /// A prefix of the coming block's body.
+    pub batches: Vec<BatchReference>,
+    /// Identity signature on [`Stream::compute_payload`].
+    pub signature: Ed25519Signature,
+}
+
+impl Stream {
+    /// Ed25519 namespace of streams.
+    pub const NAMESPACE: &[u8] = b"dervanta/stream";
+
+    /// Returns what the signer signs.
+    pub fn compute_payload(&self, chain_id: &ChainId) -> Hash {
+        let content = (chain_id, self.height, self.view, self.sequence, &self.batches);
+        hash_value("dervanta/stream", &content)
+    }
+}
+
+/// A group's choice of a block in one view.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notarization {
+    /// The height.
+    pub height: Height,
+    /// The view.
+    pub view: View,
+    /// The chosen block.
+    pub block_id: BlockId,
+    /// Threshold signature of the height's group.
+    pub signature: BlsSignature,
+}
+
+/// What a group signs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    /// The beacon of a height.
+    Beacon(Height),
+    /// The state after the block of a height.
+    State(Height),
+    /// A block in a view of a height.
+    Notarization(Height, View, BlockId),
+}
+
+/// A self-authenticating object that every node needs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Artifact {
+    /// The beacon of a height.
+    Beacon(Height, BlsSignature),
+    /// The group's signature on the state after a height. Each node computes the statement.
+    State(Height, BlsSignature),
+    /// An update of a stream.
+    Stream(Stream),
+    /// A proposal.
+    Proposal(Proposal),
+    /// A notarization.
+    Notarization(Notarization),
+    /// A prepare, commit or skip certificate.
+    Certificate(Certificate),
+}
+
+/// Where the recipient of an artifact relays it, if it is new there.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Route {
+    /// Along its row and down its column.
+    Row,
+    /// Down its column.
+    Column,
+    /// Nowhere.
+    Leaf,
+}
+
+/// A node's position in the protocol. A peer answers with what the sender lacks.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Height in progress.
+    pub height: Height,
+    /// Lowest height whose block the node serves.
+    pub oldest_height: Height,
+    /// Current view.
+    pub view: View,
+    /// The node holds a skip certificate for each view from this one up to `view`.
+    pub skip_floor: View,
+    /// Whether it holds a prepare certificate for the view below `skip_floor`.
+    pub has_prepared_block: bool,
+    /// Whether it holds the certificate of the state after the previous height.
+    pub has_state_certificate: bool,
+    /// Whether it holds the beacon of `height`.
+    pub has_beacon: bool,
+    /// Whether it holds a commit certificate for `height`.
+    pub has_commit_certificate: bool,
+    /// Number of proposals that it holds for each rank of `view`; two prove equivocation.
+    pub proposal_counts: [u8; crate::RANK_COUNT],
+    /// Number of notarizations that it holds for `view`.
+    pub notarization_count: u8,
+}
+
+/// A message on an authenticated link.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// One hop of a broadcast over the grid.
+    Artifact(Route, Artifact),
+    /// The sender's threshold share, for a collector in the group. It is never relayed.
+    Share(Subject, BlsSignature),
+    /// The sender's vote, for an aggregator in its row.
+    Vote(Vote, BlsSignature),
+    /// All votes that the sender has verified in its row, for a collector.
+    RowAggregate {
+        /// The vote.
+        vote: Vote,
+        /// Columns of the signers.
+        columns: Bitmap,
+        /// Sum of their signatures.
+        signature: BlsSignature,
+    },
+    /// The sender's position.
+    Status(Status),
+    /// Asks for a header that a notarization or certificate names.
+    HeaderRequest(BlockId),
+    /// Answers [`Message::HeaderRequest`].
+    Header(Arc<Header>),
+    /// The sender holds a batch of this height.
+    BatchAnnouncement(Height, BatchReference),
+    /// Asks for a batch.
+    BatchRequest(BatchReference),
+    /// Answers [`Message::BatchRequest`].
+    Batch(Arc<Batch>),
+    /// Transactions on their way to a proposer.
+    Forward {
+        /// The proposer.
+        target: ValidatorId,
+        /// Number of relays that may still pass the message on.
+        relay_count: u8,
+        /// Entries that only the proposer verifies.
+        entries: Vec<Entry>,
+    },
+    /// Asks for a final block.
+    FinalBlockRequest(Height),
+    /// Answers [`Message::FinalBlockRequest`].
+    FinalBlock(FinalBlock),
+}

@@ -1,0 +1,153 @@
+//! Routes a peer's message to its handler, or defers it if it is early.
+
+use std::cmp::Ordering;
+
+use dervanta_types::{Height, ValidatorId, View};
+
+use super::Replica;
+use crate::{Artifact, Message, Route, Subject};
+
+/// A handler's judgement of an artifact.
+pub(super) enum Verdict {
+    /// Valid and new: stored, and due to be relayed.
+    Accepted,
+    /// Already known or of no use.
+    Ignored,
+    /// No correct node sends this.
+    Invalid(&'static str),
+}
+
+/// The point in the protocol that a message belongs to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// Any time; the handler checks what it needs.
+    Unbound,
+    /// A height, even before its beacon is known.
+    Height(Height),
+    /// A height whose beacon is known, from this view on.
+    View(Height, View),
+}
+
+fn get_stage(message: &Message) -> Stage {
+    match message {
+        Message::Artifact(_, Artifact::Beacon(height, _))
+        | Message::Share(Subject::Beacon(height), _)
+        | Message::BatchAnnouncement(height, _) => Stage::Height(*height),
+        Message::Artifact(_, Artifact::State(height, _))
+        | Message::Share(Subject::State(height), _) => Stage::Height(height.get_next()),
+        Message::Artifact(_, Artifact::Certificate(held)) => Stage::Height(held.vote.height),
+        Message::Artifact(_, Artifact::Stream(held)) => Stage::View(held.height, held.view),
+        Message::Artifact(_, Artifact::Proposal(held)) => {
+            Stage::View(held.header.height, held.view)
+        }
+        Message::Artifact(_, Artifact::Notarization(held)) => Stage::View(held.height, held.view),
+        Message::Share(Subject::Notarization(height, view, _), _) => Stage::View(*height, *view),
+        Message::Vote(vote, _) | Message::RowAggregate { vote, .. } => {
+            Stage::View(vote.height, vote.view)
+        }
+        Message::Header(header) => Stage::View(header.height, View(0)),
+        Message::Status(_)
+        | Message::HeaderRequest(_)
+        | Message::BatchRequest(_)
+        | Message::Batch(_)
+        | Message::Forward { .. }
+        | Message::FinalBlockRequest(_)
+        | Message::FinalBlock(_) => Stage::Unbound,
+    }
+}
+
+impl Replica {
+    pub(super) fn handle_message(&mut self, peer: ValidatorId, message: Message) {
+        if self.env.is_banned(peer) {
+            return;
+        }
+        let (height, view) = match get_stage(&message) {
+            Stage::Unbound => return self.dispatch_message(peer, message),
+            Stage::Height(height) => (height, None),
+            Stage::View(height, view) => (height, Some(view)),
+        };
+        let current_view = self.round.get_slots().map(|slots| slots.view);
+        match height.cmp(&self.round.height) {
+            Ordering::Equal if view <= current_view => self.dispatch_message(peer, message),
+            Ordering::Equal => self.deferred.defer_message(peer, message),
+            Ordering::Greater if height == self.round.height.get_next() => {
+                self.deferred.defer_message(peer, message);
+            }
+            Ordering::Greater | Ordering::Less => {}
+        }
+    }
+
+    fn dispatch_message(&mut self, peer: ValidatorId, message: Message) {
+        match message {
+            Message::Artifact(route, artifact) => self.handle_artifact(peer, route, artifact),
+            Message::Share(subject, signature) => self.handle_share(peer, subject, signature),
+            Message::Vote(vote, signature) => self.handle_vote(peer, vote, signature),
+            Message::RowAggregate { vote, columns, signature } => {
+                self.handle_row_aggregate(peer, vote, &columns, signature);
+            }
+            Message::Status(status) => self.handle_status(peer, &status),
+            Message::HeaderRequest(block_id) => self.handle_header_request(peer, &block_id),
+            Message::Header(header) => self.handle_header(peer, header),
+            Message::BatchAnnouncement(_, reference) => {
+                self.round.bodies.handle_announcement(peer, reference);
+            }
+            Message::BatchRequest(reference) => self.handle_batch_request(peer, &reference),
+            Message::Batch(batch) => self.round.bodies.handle_batch(&mut self.env, peer, batch),
+            Message::Forward { target, relay_count, entries } => {
+                self.handle_forward(peer, target, relay_count, entries);
+            }
+            Message::FinalBlockRequest(height) => self.handle_final_block_request(peer, height),
+            Message::FinalBlock(block) => self.catch_up.add_block(peer, block, self.round.height),
+        }
+    }
+
+    fn handle_artifact(&mut self, peer: ValidatorId, route: Route, artifact: Artifact) {
+        // A collector broadcasts what it collects however it learns it. Otherwise the fastest
+        // collector would silence the others, and its row alone would feed the columns.
+        let route = if self.is_primary_collector(&artifact) { Route::Row } else { route };
+        let verdict = match &artifact {
+            Artifact::Stream(stream) => self.handle_stream(stream),
+            Artifact::Proposal(proposal) => self.handle_proposal(proposal),
+            Artifact::Certificate(certificate) => self.handle_certificate(certificate),
+            Artifact::Beacon(height, signature) => {
+                self.handle_group_signature(Subject::Beacon(*height), *signature)
+            }
+            Artifact::State(height, signature) => {
+                self.handle_group_signature(Subject::State(*height), *signature)
+            }
+            Artifact::Notarization(held) => self.handle_group_signature(
+                Subject::Notarization(held.height, held.view, held.block_id),
+                held.signature,
+            ),
+        };
+        match verdict {
+            Verdict::Accepted if self.is_superseded(&artifact) => {}
+            Verdict::Accepted => self.env.relay_artifact(route, &artifact),
+            Verdict::Ignored => {}
+            Verdict::Invalid(cause) => self.env.ban_peer(peer, cause),
+        }
+    }
+
+    fn is_primary_collector(&self, artifact: &Artifact) -> bool {
+        let selection = self.round.selection.as_ref();
+        let collectors = match artifact {
+            Artifact::Beacon(..) | Artifact::State(..) => Some(&self.round.parent_roles.collectors),
+            Artifact::Notarization(_) => selection.map(|held| &held.group_roles.collectors),
+            Artifact::Certificate(_) => selection.map(|held| &held.vote_roles.collectors),
+            Artifact::Stream(_) | Artifact::Proposal(_) => None,
+        };
+        collectors.is_some_and(|collectors| collectors.is_primary(self.env.local_id))
+    }
+
+    /// Returns whether a better rank makes a stream or proposal not worth relaying. Only an
+    /// eligible proposal supersedes a proposal: one without a body must not silence the rest.
+    fn is_superseded(&mut self, artifact: &Artifact) -> bool {
+        let (signer, best_rank) = match artifact {
+            Artifact::Stream(stream) => (stream.signer, self.find_live_rank()),
+            Artifact::Proposal(proposal) => (proposal.signer, self.find_eligible_rank()),
+            _ => return false,
+        };
+        let rank = self.round.get_slots().and_then(|slots| slots.find_rank(signer));
+        best_rank.is_some() && best_rank < rank
+    }
+}

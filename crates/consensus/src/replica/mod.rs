@@ -1,0 +1,209 @@
+//! One node's part in the protocol: the roles of the other modules, joined together.
+//!
+//! Handlers only validate and store. [`Replica::poll_actions`] then evaluates every rule against
+//! the stored state, so no rule depends on the order in which its preconditions arrive.
+
+mod blocks;
+mod dispatch;
+mod proposing;
+mod repair;
+mod round;
+mod signing;
+mod voting;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_types::encoding::hash_value;
+use dervanta_types::{Height, TransactionId, View};
+
+use self::round::Round;
+use crate::catch_up::CatchUp;
+use crate::clock::Retry;
+use crate::deferred::DeferredMessages;
+use crate::environment::Environment;
+use crate::fence::Fence;
+use crate::forwarder::Forwarder;
+use crate::safety::HeightSafety;
+use crate::{Action, HeightContext, Input, Now, ReplicaConfig, SafetyRecord, SafetyState, Subject};
+
+/// The consensus state machine of one node.
+///
+/// The host calls [`Replica::handle_input`] for any number of inputs and then
+/// [`Replica::poll_actions`]. It polls again at [`Replica::get_next_deadline`].
+pub struct Replica {
+    env: Environment,
+    safety: SafetyState,
+    fence: Fence,
+    round: Round,
+    forwarder: Forwarder,
+    catch_up: CatchUp,
+    deferred: DeferredMessages,
+    /// Outlives the round, because the next beacon's share leaves before that height starts.
+    share_retries: BTreeMap<Subject, Retry>,
+    status_retry: Retry,
+}
+
+impl Replica {
+    /// Starts at the height of `context`, with the content of the safety log.
+    pub fn new(
+        config: ReplicaConfig,
+        safety: SafetyState,
+        context: HeightContext,
+        now: Now,
+    ) -> Self {
+        let nonce_hash = hash_value("dervanta/fence-nonce", &config.seed);
+        let nonce = *nonce_hash.0.first_chunk().expect("a hash has 32 bytes");
+        let mut env = Environment::new(config);
+        env.clock.set_time(now);
+        env.join_grid(&context.validators);
+        let round = Round::new(&env, context, &safety, None);
+        Self {
+            fence: Fence::new(nonce, &safety, now.monotonic),
+            env,
+            safety,
+            round,
+            forwarder: Forwarder::default(),
+            catch_up: CatchUp::default(),
+            deferred: DeferredMessages::default(),
+            share_retries: BTreeMap::new(),
+            status_retry: Retry::default(),
+        }
+    }
+
+    /// Validates and stores `input`.
+    pub fn handle_input(&mut self, now: Now, input: Input) {
+        self.env.clock.set_time(now);
+        match input {
+            Input::Message(peer, message) => self.handle_message(peer, message),
+            Input::LinkChanged { peer, is_connected } => {
+                self.handle_link_change(peer, is_connected)
+            }
+            Input::Submitted(entries) => {
+                entries.into_iter().for_each(|(id, entry)| self.forwarder.hold_entry(id, entry));
+            }
+            Input::BatchVerified { height, reference, ids } => {
+                if height == self.round.height {
+                    self.round.bodies.record_verdict(reference, ids);
+                }
+            }
+            Input::CandidatesFiltered { height, peer, requested_count, entries } => {
+                if height == self.round.height
+                    && let Some(builder) = &mut self.round.builder
+                {
+                    builder.finish_verification(peer, requested_count, entries);
+                }
+            }
+            Input::SharesCombined(result) => self.handle_combined_shares(&result),
+            Input::Executed { context, included_ids } => self.start_height(*context, &included_ids),
+        }
+        self.drain_inbox();
+    }
+
+    /// Applies every rule that is due, and returns all actions since the last poll.
+    #[must_use]
+    pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
+        self.env.clock.set_time(now);
+        loop {
+            self.env.clock.clear_deadlines();
+            self.apply_rules();
+            if self.env.inbox.is_empty() {
+                return std::mem::take(&mut self.env.actions);
+            }
+            self.drain_inbox();
+        }
+    }
+
+    /// Returns the monotonic time of the next poll that the last one asked for.
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        self.env.clock.get_next_deadline()
+    }
+
+    /// Returns the height in progress.
+    pub fn get_height(&self) -> Height {
+        self.round.height
+    }
+
+    /// Returns the current view.
+    pub fn get_view(&self) -> View {
+        self.get_height_safety().finality.get_view()
+    }
+
+    /// Returns whether the restart fence is final.
+    pub fn is_voting(&self) -> bool {
+        self.fence.is_final()
+    }
+
+    /// Returns the content of the safety log, for compaction.
+    pub fn get_safety_state(&self) -> &SafetyState {
+        &self.safety
+    }
+
+    /// The rules are ordered so that each sees the effects of those that can enable it.
+    fn apply_rules(&mut self) {
+        self.collect_certificates();
+        self.apply_fetched_block();
+        let may_sign = self.poll_signing_permission();
+        if may_sign {
+            self.propose_block();
+        }
+        let eligible_rank = self.find_eligible_rank();
+        self.send_shares(eligible_rank);
+        if may_sign {
+            self.cast_votes(eligible_rank);
+        }
+        self.send_votes();
+        self.send_aggregates();
+        self.fetch_blocks(eligible_rank);
+        self.execute_final_block();
+        self.submit_heartbeat();
+        self.forward_entries();
+        self.send_status();
+    }
+
+    fn drain_inbox(&mut self) {
+        while let Some((peer, message)) = self.env.inbox.pop_front() {
+            self.handle_message(peer, message);
+        }
+    }
+
+    fn start_height(&mut self, context: HeightContext, included_ids: &[TransactionId]) {
+        let height = context.get_height();
+        if height <= self.round.height {
+            return;
+        }
+        if !Arc::ptr_eq(&context.validators, &self.round.context.validators) {
+            self.env.join_grid(&context.validators);
+        }
+        self.fence.record_progress(context.parent.statement.height, self.env.clock.get_time());
+        self.round = Round::new(&self.env, context, &self.safety, Some(&self.round));
+        self.forwarder.start_height(height, included_ids);
+        self.catch_up.start_height(height);
+        self.replay_deferred_messages();
+    }
+
+    fn replay_deferred_messages(&mut self) {
+        self.env.inbox.extend(self.deferred.take_messages());
+    }
+
+    fn get_height_safety(&self) -> &HeightSafety {
+        self.safety.get_height(self.round.height)
+    }
+
+    fn is_decided(&self) -> bool {
+        self.get_height_safety().commit_certificate.is_some()
+    }
+
+    /// Appends `record`. It becomes durable with the next signed record, if not before.
+    fn append_record(&mut self, record: SafetyRecord) {
+        self.safety.apply_record(record.clone());
+        self.env.actions.push(Action::AppendSafetyRecord(record));
+    }
+
+    /// Makes `record` and all before it durable ahead of any later action.
+    fn persist_record(&mut self, record: SafetyRecord) {
+        self.append_record(record);
+        self.env.actions.push(Action::SyncSafetyLog);
+    }
+}

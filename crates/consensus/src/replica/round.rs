@@ -1,0 +1,160 @@
+//! The volatile state of the height in progress.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_types::{
+    Block, BlockId, Header, Height, Vote, compute_randomness, select_group_index,
+};
+
+use crate::aggregator::Aggregator;
+use crate::bodies::Bodies;
+use crate::builder::Builder;
+use crate::clock::Retry;
+use crate::collector::Collector;
+use crate::environment::Environment;
+use crate::roles::{GroupRoles, VoteRoles, rank_proposers};
+use crate::shares::ShareCollector;
+use crate::slots::Slots;
+use crate::timing::ViewSchedule;
+use crate::{Finality, HeightContext, SafetyState};
+
+/// What follows from the height's beacon.
+pub(super) struct Selection {
+    pub beacon: BlsSignature,
+    pub group_roles: GroupRoles,
+    pub vote_roles: VoteRoles,
+    /// The current view.
+    pub slots: Slots,
+    randomness: Hash,
+}
+
+pub(super) struct Round {
+    pub height: Height,
+    pub context: HeightContext,
+    pub start_time: Duration,
+    /// Whether the previous height was decided here as it happened, and not fetched or loaded.
+    pub is_live: bool,
+    pub parent_roles: GroupRoles,
+    pub parent_header: Option<Arc<Header>>,
+    pub state_signature: Option<BlsSignature>,
+    pub selection: Option<Selection>,
+    /// Valid headers of this height.
+    pub headers: BTreeMap<BlockId, Arc<Header>>,
+    pub header_retries: BTreeMap<BlockId, Retry>,
+    pub bodies: Bodies,
+    pub builder: Option<Builder>,
+    pub share_collector: ShareCollector,
+    pub aggregator: Aggregator,
+    pub collector: Collector,
+    pub vote_retries: BTreeMap<Vote, Retry>,
+    pub has_heartbeat: bool,
+    /// The block that the host is executing.
+    pub final_block: Option<Block>,
+    pub is_final_block_fetched: bool,
+}
+
+impl Round {
+    pub fn new(
+        env: &Environment,
+        context: HeightContext,
+        safety: &SafetyState,
+        previous: Option<&Round>,
+    ) -> Self {
+        let height = context.get_height();
+        let previous = previous.filter(|round| round.height.get_next() == height);
+        let parent_block = previous.and_then(|round| round.final_block.as_ref());
+        let parent_randomness = compute_randomness(&env.chain_id, context.parent.beacon.as_ref());
+        let mut bodies = Bodies::new(height, parent_block);
+        let mut headers = BTreeMap::new();
+        for (&block_id, block) in safety.get_height(height).iter_blocks() {
+            headers.insert(block_id, block.header.clone());
+            bodies.restore_block(block);
+        }
+        Self {
+            height,
+            start_time: env.clock.get_time(),
+            is_live: previous.is_some_and(|round| !round.is_final_block_fetched),
+            parent_roles: GroupRoles::new(context.parent_group.clone(), &parent_randomness),
+            parent_header: parent_block.map(|block| block.header.clone()),
+            context,
+            state_signature: None,
+            selection: None,
+            headers,
+            header_retries: BTreeMap::new(),
+            bodies,
+            builder: None,
+            share_collector: ShareCollector::default(),
+            aggregator: Aggregator::default(),
+            collector: Collector::default(),
+            vote_retries: BTreeMap::new(),
+            has_heartbeat: false,
+            final_block: None,
+            is_final_block_fetched: false,
+        }
+    }
+
+    pub fn get_slots(&self) -> Option<&Slots> {
+        self.selection.as_ref().map(|selection| &selection.slots)
+    }
+
+    /// Returns the lowest timestamp that a block of this height may have.
+    pub fn get_min_timestamp_ms(&self, env: &Environment) -> u64 {
+        self.context.parent.statement.timestamp_ms.saturating_add(env.parameters.round_interval_ms)
+    }
+
+    /// Assigns the roles of the height from its verified `beacon`, and starts the view timer.
+    pub fn select_roles(
+        &mut self,
+        env: &mut Environment,
+        beacon: BlsSignature,
+        finality: &Finality,
+    ) {
+        let randomness = compute_randomness(&env.chain_id, Some(&beacon));
+        let groups = &self.context.active_groups;
+        let group = groups[select_group_index(&randomness, groups.len())].clone();
+        let group_roles = GroupRoles::new(group, &randomness);
+        let vote_roles = VoteRoles::new(&self.context.validators, env.local_id, &randomness);
+        if group_roles.get_member_index(env.local_id).is_some() {
+            env.prepare_links(group_roles.collectors.get_for_attempt(0));
+        }
+        if vote_roles.aggregators.is_primary(env.local_id) {
+            env.prepare_links(vote_roles.collectors.get_for_attempt(0));
+        }
+        let slots = self.create_slots(env, &randomness, finality);
+        self.selection = Some(Selection { beacon, group_roles, vote_roles, slots, randomness });
+    }
+
+    /// Starts the view that `finality` has reached, and frees what only earlier views needed.
+    pub fn start_view(&mut self, env: &Environment, safety: &SafetyState) {
+        let safety = safety.get_height(self.height);
+        let Some(mut selection) = self.selection.take() else { return };
+        selection.slots = self.create_slots(env, &selection.randomness, &safety.finality);
+        self.selection = Some(selection);
+        let previous_view = safety.finality.get_view().get_previous();
+        let prepared_id = previous_view.and_then(|view| safety.finality.get_prepared_block(view));
+        let repeated_id = safety.finality.get_block_to_repeat();
+        self.headers.retain(|&id, _| {
+            safety.has_block(&id) || Some(id) == prepared_id || Some(id) == repeated_id
+        });
+        let batches = self.headers.values().flat_map(|header| &header.batches);
+        self.bodies.retain_batches(&batches.copied().collect());
+        self.builder = None;
+        self.share_collector.end_view();
+    }
+
+    fn create_slots(&self, env: &Environment, randomness: &Hash, finality: &Finality) -> Slots {
+        let view = finality.get_view();
+        let now = env.clock.get_time();
+        // A wall clock that is far behind must not postpone the view timer.
+        let max_wait = env.timing.round_interval + env.timing.clock_tolerance;
+        let round_end =
+            now + env.clock.get_time_until(self.get_min_timestamp_ms(env)).min(max_wait);
+        let follows_prepare = view.get_previous().is_some_and(|ended| !finality.is_skipped(ended));
+        let schedule = ViewSchedule::new(&env.timing, view, now, round_end, follows_prepare);
+        let ranking = rank_proposers(randomness, view, self.context.validators.get_ids());
+        Slots::new(view, schedule, ranking)
+    }
+}

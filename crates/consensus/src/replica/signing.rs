@@ -1,0 +1,178 @@
+//! The group's three threshold signatures: beacon, notarization and state certificate.
+
+use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_types::{
+    Height, StateCertificate, ValidatorId, compute_beacon_message, compute_notarization_message,
+};
+
+use super::Replica;
+use super::dispatch::Verdict;
+use super::round::Round;
+use crate::clock::Retry;
+use crate::environment::Environment;
+use crate::roles::GroupRoles;
+use crate::{Action, Artifact, CombineResult, Message, Notarization, Route, Subject};
+
+impl Round {
+    /// Returns the group that signs `subject` and the message that it signs, unless the signature
+    /// is known or of no use in the current view.
+    fn find_open_subject(
+        &self,
+        env: &Environment,
+        subject: Subject,
+    ) -> Option<(&GroupRoles, Hash)> {
+        let (chain_id, parent) = (&env.chain_id, &self.context.parent);
+        match (subject, &self.selection) {
+            (Subject::Beacon(height), None) if height == self.height => {
+                let message = compute_beacon_message(chain_id, height, parent.beacon.as_ref());
+                Some((&self.parent_roles, message))
+            }
+            (Subject::Beacon(height), Some(selection)) if height == self.height.get_next() => {
+                let message = compute_beacon_message(chain_id, height, Some(&selection.beacon));
+                Some((&selection.group_roles, message))
+            }
+            (Subject::State(height), _) if height == parent.statement.height => {
+                let is_open = self.state_signature.is_none() && height > Height(0);
+                is_open.then(|| (&self.parent_roles, parent.statement.compute_message(chain_id)))
+            }
+            (Subject::Notarization(height, view, block_id), Some(selection)) => {
+                let slots = &selection.slots;
+                let is_open = (height, view) == (self.height, slots.view)
+                    && slots.accepts_notarization(&block_id);
+                let message = compute_notarization_message(chain_id, height, view, &block_id);
+                is_open.then_some((&selection.group_roles, message))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Replica {
+    /// Returns what a member of the respective group signs in the current state.
+    fn list_share_duties(&self, eligible_rank: Option<usize>) -> Vec<Subject> {
+        let height = self.round.height;
+        let parent_height = self.round.context.parent.statement.height;
+        let mut subjects = vec![Subject::Beacon(height), Subject::State(parent_height)];
+        // A beacon share leaves only once the block before it is final. Nobody can then know a
+        // beacon while the ticket lists that it decides can still change.
+        if self.is_decided() {
+            subjects.push(Subject::Beacon(height.get_next()));
+        } else if let Some(slots) = self.round.get_slots()
+            && slots.notarizations.is_empty()
+            && let Some((block_id, _)) = eligible_rank.and_then(|r| slots.ranks[r].get_proposal())
+        {
+            // A rank has one eligible proposal at most, so no rank is signed twice.
+            subjects.push(Subject::Notarization(height, slots.view, *block_id));
+        }
+        subjects
+    }
+
+    /// Sends each share that is due, until the group's signature is seen.
+    pub(super) fn send_shares(&mut self, eligible_rank: Option<usize>) {
+        let subjects = self.list_share_duties(eligible_rank);
+        self.share_retries.retain(|subject, _| subjects.contains(subject));
+        let (env, round) = (&mut self.env, &self.round);
+        for subject in subjects {
+            let Some((roles, message)) = round.find_open_subject(env, subject) else { continue };
+            if roles.get_member_index(env.local_id).is_none() {
+                continue;
+            }
+            // A node that is catching up would dial collectors for signatures that exist.
+            let may_be_behind = !round.is_live && round.selection.is_none();
+            let delay = env.timing.network_delay * u32::from(may_be_behind);
+            let retry = (self.share_retries.entry(subject))
+                .or_insert_with(|| Retry::start_at(env.clock.get_time() + delay));
+            if let Some(attempt) = retry.poll_attempt(&mut env.clock, env.timing.retry_interval)
+                && let Some(share) = roles.group.keys.sign_share(&message)
+            {
+                let collectors = roles.collectors.get_for_attempt(attempt);
+                env.send_message(collectors, Message::Share(subject, share));
+            }
+        }
+    }
+
+    pub(super) fn handle_share(
+        &mut self,
+        peer: ValidatorId,
+        subject: Subject,
+        share: BlsSignature,
+    ) {
+        let Some((roles, _)) = self.round.find_open_subject(&self.env, subject) else { return };
+        if let Some(member_index) = roles.get_member_index(peer)
+            && roles.collectors.contains(self.env.local_id)
+        {
+            self.round.share_collector.add_share(subject, peer, member_index, share);
+            self.start_combining(subject);
+        }
+    }
+
+    pub(super) fn handle_combined_shares(&mut self, result: &CombineResult) {
+        for &sender in &result.invalid_senders {
+            self.env.ban_peer(sender, "invalid share");
+        }
+        self.round.share_collector.finish_job(result);
+        match result.signature {
+            Some(signature)
+                if self.round.find_open_subject(&self.env, result.subject).is_some() =>
+            {
+                let artifact = self.accept_group_signature(result.subject, signature);
+                self.env.relay_artifact(Route::Row, &artifact);
+            }
+            Some(_) => {}
+            None => self.start_combining(result.subject),
+        }
+    }
+
+    pub(super) fn handle_group_signature(
+        &mut self,
+        subject: Subject,
+        signature: BlsSignature,
+    ) -> Verdict {
+        let Some((roles, message)) = self.round.find_open_subject(&self.env, subject) else {
+            return Verdict::Ignored;
+        };
+        if !roles.group.keys.verify_signature(&message, &signature) {
+            return Verdict::Invalid("invalid group signature");
+        }
+        self.accept_group_signature(subject, signature);
+        Verdict::Accepted
+    }
+
+    fn start_combining(&mut self, subject: Subject) {
+        let Some((roles, message)) = self.round.find_open_subject(&self.env, subject) else {
+            return;
+        };
+        let group = roles.group.clone();
+        let job = self.round.share_collector.start_job(subject, &group, message);
+        self.env.actions.extend(job.map(Action::CombineShares));
+    }
+
+    /// Stores the verified signature of an open subject, and returns it as an artifact.
+    fn accept_group_signature(&mut self, subject: Subject, signature: BlsSignature) -> Artifact {
+        match subject {
+            Subject::Beacon(height) => {
+                let finality = &self.safety.get_height(height).finality;
+                self.round.select_roles(&mut self.env, signature, finality);
+                self.env.actions.push(Action::PublishBeacon(height, signature));
+                self.replay_deferred_messages();
+                Artifact::Beacon(height, signature)
+            }
+            Subject::State(height) => {
+                self.round.state_signature = Some(signature);
+                self.env.actions.push(Action::PublishStateCertificate(StateCertificate {
+                    statement: self.round.context.parent.statement,
+                    group_id: self.round.parent_roles.group.id,
+                    signature,
+                }));
+                Artifact::State(height, signature)
+            }
+            Subject::Notarization(height, view, block_id) => {
+                let notarization = Notarization { height, view, block_id, signature };
+                if let Some(selection) = &mut self.round.selection {
+                    selection.slots.add_notarization(notarization, self.env.clock.get_time());
+                }
+                Artifact::Notarization(notarization)
+            }
+        }
+    }
+}

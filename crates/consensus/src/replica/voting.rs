@@ -1,0 +1,208 @@
+//! Casts, aggregates and collects votes. The rules for casting them are in [`crate::Finality`].
+
+use dervanta_crypto::BlsSignature;
+use dervanta_types::{
+    Bitmap, BlockId, Certificate, Entry, VALIDATOR_TRANSACTION_NAMESPACE, ValidatorId,
+    ValidatorTransaction, ValidatorTransactionBody, View, Vote, VoteKind,
+};
+
+use super::Replica;
+use super::dispatch::Verdict;
+use crate::safety::HeightSafety;
+use crate::{Action, Artifact, Grid, Message, Route, SafetyRecord};
+
+/// Returns whether a certificate of `vote` would still advance the height: a prepare or skip in
+/// the current view, or a commit in the view that has just ended.
+fn is_vote_needed(safety: &HeightSafety, vote: &Vote) -> bool {
+    let view = safety.finality.get_view();
+    let is_current = match vote.kind {
+        VoteKind::Prepare(_) | VoteKind::Skip => vote.view >= view,
+        VoteKind::Commit(_) => vote.view.get_next() >= view,
+    };
+    is_current && !safety.is_settled(vote)
+}
+
+impl Replica {
+    /// Returns whether the node may sign votes and proposals now.
+    pub(super) fn poll_signing_permission(&mut self) -> bool {
+        let (env, round) = (&mut self.env, &self.round);
+        round.context.validators.get_position(env.local_id).is_some()
+            && self.fence.poll_permission(
+                round.height,
+                &self.safety,
+                &mut env.clock,
+                env.timing.stall_timeout,
+            )
+    }
+
+    /// Signs the restart fence anew at each height, until it is final.
+    pub(super) fn submit_heartbeat(&mut self) {
+        if self.fence.is_final() || self.round.has_heartbeat || self.round.selection.is_none() {
+            return;
+        }
+        self.round.has_heartbeat = true;
+        self.persist_record(SafetyRecord::Signed(self.round.height));
+        let body = ValidatorTransactionBody {
+            validator: self.env.local_id,
+            signed_height: self.round.height,
+            operation: self.fence.get_heartbeat(),
+        };
+        let id = body.compute_id(&self.env.chain_id);
+        let signature = self.env.signer.sign_identity(VALIDATOR_TRANSACTION_NAMESPACE, &id.0);
+        let transaction = Box::new(ValidatorTransaction { body, signature });
+        self.forwarder.hold_entry(id, Entry::Validator(transaction));
+    }
+
+    pub(super) fn cast_votes(&mut self, eligible_rank: Option<usize>) {
+        self.cast_vote(self.get_height_safety().finality.decide_commit());
+        let Some(slots) = self.round.get_slots() else { return };
+        let skip_deadline = slots.schedule.skip_deadline;
+        let notarized_ids: Vec<_> = slots.notarizations.iter().map(|held| held.block_id).collect();
+        // Storing the likely block now overlaps its fsync with the notarization.
+        if notarized_ids.is_empty()
+            && let Some(&(id, _)) = eligible_rank.and_then(|rank| slots.ranks[rank].get_proposal())
+            && self.store_block(id)
+        {
+            self.env.actions.push(Action::SyncSafetyLog);
+        }
+        for block_id in notarized_ids {
+            let vote = self.get_height_safety().finality.decide_prepare(block_id);
+            if vote.is_some() && self.is_block_ready(&block_id) {
+                self.store_block(block_id);
+                self.cast_vote(vote);
+            }
+        }
+        if self.env.clock.has_reached(skip_deadline) {
+            self.cast_vote(self.get_height_safety().finality.decide_skip());
+        }
+    }
+
+    /// Appends a ready block to the safety log, and returns whether it was absent.
+    fn store_block(&mut self, block_id: BlockId) -> bool {
+        if self.get_height_safety().has_block(&block_id) {
+            return false;
+        }
+        let block = self.round.bodies.assemble_block(&self.round.headers[&block_id]);
+        let block = block.expect("a ready block has its whole body");
+        self.append_record(SafetyRecord::Block(self.get_view(), block));
+        true
+    }
+
+    /// Logs a vote. [`Replica::send_votes`] signs only what the log holds.
+    fn cast_vote(&mut self, decision: Option<(View, VoteKind)>) {
+        let Some((view, kind)) = decision else { return };
+        let height = self.round.height;
+        self.fence.record_signature(height);
+        self.persist_record(SafetyRecord::Vote(Vote { height, view, kind }));
+    }
+
+    /// Sends each logged vote that is still needed. Repeating one is safe even before the fence.
+    pub(super) fn send_votes(&mut self) {
+        let (env, round) = (&mut self.env, &mut self.round);
+        let Some(selection) = &round.selection else { return };
+        let safety = self.safety.get_height(round.height);
+        for (view, kind) in safety.finality.iter_own_votes() {
+            let vote = Vote { height: round.height, view, kind };
+            if !is_vote_needed(safety, &vote) {
+                continue;
+            }
+            let retry = round.vote_retries.entry(vote).or_default();
+            if let Some(attempt) = retry.poll_attempt(&mut env.clock, env.timing.retry_interval) {
+                let signature = env.signer.sign_vote(&vote.compute_message(&env.chain_id));
+                let aggregators = selection.vote_roles.aggregators.get_for_attempt(attempt);
+                env.send_message(aggregators, Message::Vote(vote, signature));
+            }
+        }
+    }
+
+    pub(super) fn handle_vote(&mut self, peer: ValidatorId, vote: Vote, signature: BlsSignature) {
+        let validators = &self.round.context.validators;
+        let grid = Grid::new(validators.get_ids().len());
+        if let Some(selection) = &self.round.selection
+            && selection.vote_roles.aggregators.contains(self.env.local_id)
+            && is_vote_needed(self.get_height_safety(), &vote)
+            && let Some(position) = validators.get_position(peer)
+            && let Some(local_position) = validators.get_position(self.env.local_id)
+            && grid.get_row(position) == grid.get_row(local_position)
+        {
+            self.round.aggregator.add_vote(&self.env, vote, position, signature);
+        }
+    }
+
+    pub(super) fn send_aggregates(&mut self) {
+        let round = &mut self.round;
+        let Some(selection) = &round.selection else { return };
+        let safety = self.safety.get_height(round.height);
+        let is_plausible = |vote: &Vote| match vote.kind {
+            VoteKind::Prepare(block_id) => selection.slots.is_notarized(&block_id),
+            VoteKind::Commit(id) => safety.finality.get_prepared_block(vote.view) == Some(id),
+            VoteKind::Skip => true,
+        };
+        let (validators, collectors) =
+            (&round.context.validators, &selection.vote_roles.collectors);
+        round.aggregator.send_aggregates(&mut self.env, validators, collectors, is_plausible);
+    }
+
+    pub(super) fn handle_row_aggregate(
+        &mut self,
+        peer: ValidatorId,
+        vote: Vote,
+        columns: &Bitmap,
+        signature: BlsSignature,
+    ) {
+        if let Some(selection) = &self.round.selection
+            && selection.vote_roles.collectors.contains(self.env.local_id)
+            && is_vote_needed(self.get_height_safety(), &vote)
+        {
+            let validators = &self.round.context.validators;
+            self.round.collector.add_aggregate(validators, peer, vote, columns, signature);
+        }
+    }
+
+    pub(super) fn collect_certificates(&mut self) {
+        while let Some(certificate) =
+            self.round.collector.poll_certificate(&mut self.env, &self.round.context.validators)
+        {
+            self.env.relay_artifact(Route::Row, &Artifact::Certificate(certificate.clone()));
+            self.accept_certificate(certificate);
+        }
+    }
+
+    pub(super) fn handle_certificate(&mut self, certificate: &Certificate) -> Verdict {
+        if self.get_height_safety().is_settled(&certificate.vote) {
+            return Verdict::Ignored;
+        }
+        if !self.round.context.validators.verify_certificate(&self.env.chain_id, certificate) {
+            return Verdict::Invalid("invalid certificate");
+        }
+        self.accept_certificate(certificate.clone());
+        Verdict::Accepted
+    }
+
+    /// Logs a verified certificate of the current height, ahead of any vote that rests on it.
+    pub(super) fn accept_certificate(&mut self, certificate: Certificate) {
+        let local_position = self.round.context.validators.get_position(self.env.local_id);
+        if local_position.is_some_and(|position| certificate.signers.contains(position))
+            && self.fence.is_rollback_evidence(self.round.height)
+        {
+            self.mark_log_incomplete();
+        }
+        let old_view = self.get_view();
+        self.append_record(SafetyRecord::Certificate(certificate));
+        let safety = self.safety.get_height(self.round.height);
+        let round = &mut self.round;
+        round.aggregator.retain_votes(|vote| is_vote_needed(safety, vote));
+        round.collector.retain_votes(|vote| is_vote_needed(safety, vote));
+        round.vote_retries.retain(|vote, _| is_vote_needed(safety, vote));
+        if safety.finality.get_view() != old_view {
+            round.start_view(&self.env, &self.safety);
+            self.replay_deferred_messages();
+        }
+    }
+
+    pub(super) fn mark_log_incomplete(&mut self) {
+        if !self.safety.is_incomplete() {
+            self.persist_record(SafetyRecord::MarkedIncomplete);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The roles that a height's randomness assigns.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dervanta_crypto::{Hash, Sampler};
+use dervanta_types::encoding::hash_value;
+use dervanta_types::{ValidatorId, View};
+
+use crate::{Grid, Group, ValidatorSet};
+
+/// Number of ranks that get a turn before a view times out. With 30% faulty, all of them are
+/// faulty in one view of two million.
+pub const RANK_COUNT: usize = 12;
+const COLLECTOR_COUNT: usize = 8;
+const AGGREGATOR_COUNT: usize = 6;
+/// Each retry doubles a set of recipients, up to this factor. With 30% faulty, 32 collectors are
+/// all faulty with probability 2^-55, which is about the chance that a group cannot sign.
+const MAX_WIDENING_FACTOR: usize = 4;
+
+/// Returns the first ranks of the shuffle of `validators` for `view`.
+pub fn rank_proposers(
+    randomness: &Hash,
+    view: View,
+    validators: &[ValidatorId],
+) -> Vec<ValidatorId> {
+    sample_validators(hash_value("dervanta/ranks", &(randomness, view)), validators, RANK_COUNT)
+}
+
+fn sample_validators(seed: Hash, population: &[ValidatorId], count: usize) -> Vec<ValidatorId> {
+    let indices = Sampler::new(seed).sample_distinct(population.len() as u64, count);
+    indices.into_iter().map(|index| population[index as usize]).collect()
+}
+
+/// The holders of a role, in the order in which retries add them.
+#[derive(Debug, Clone)]
+pub(crate) struct Recipients {
+    ids: Vec<ValidatorId>,
+    initial_count: usize,
+}
+
+impl Recipients {
+    fn sample(seed: Hash, population: &[ValidatorId], initial_count: usize) -> Self {
+        let ids = sample_validators(seed, population, initial_count * MAX_WIDENING_FACTOR);
+        Self { ids, initial_count }
+    }
+
+    /// Returns the recipients of the attempt with index `attempt`.
+    pub fn get_for_attempt(&self, attempt: usize) -> &[ValidatorId] {
+        let factor = 1 << attempt.min(MAX_WIDENING_FACTOR.ilog2() as usize);
+        &self.ids[..self.ids.len().min(self.initial_count * factor)]
+    }
+
+    /// Returns whether `id` receives the first attempt.
+    pub fn is_primary(&self, id: ValidatorId) -> bool {
+        self.get_for_attempt(0).contains(&id)
+    }
+
+    /// Returns whether `id` receives any attempt.
+    pub fn contains(&self, id: ValidatorId) -> bool {
+        self.ids.contains(&id)
+    }
+}
+
+/// A selected group with its share collectors. The same collectors serve all three of the group's
+/// signatures, so members dial them once.
+pub(crate) struct GroupRoles {
+    pub group: Arc<Group>,
+    pub collectors: Recipients,
+    member_indices: BTreeMap<ValidatorId, u16>,
+}
+
+impl GroupRoles {
+    pub fn new(group: Arc<Group>, randomness: &Hash) -> Self {
+        let seed = hash_value("dervanta/share-collectors", randomness);
+        let collectors = Recipients::sample(seed, &group.members, COLLECTOR_COUNT);
+        let member_indices = group.members.iter().copied().zip(0..).collect();
+        Self { group, collectors, member_indices }
+    }
+
+    pub fn get_member_index(&self, id: ValidatorId) -> Option<u16> {
+        self.member_indices.get(&id).copied()
+    }
+}
+
+/// The path of the local validator's votes.
+pub(crate) struct VoteRoles {
+    /// Aggregators in the local row; none for a node outside the validator set.
+    pub aggregators: Recipients,
+    pub collectors: Recipients,
+}
+
+impl VoteRoles {
+    pub fn new(validators: &ValidatorSet, local_id: ValidatorId, randomness: &Hash) -> Self {
+        let ids = validators.get_ids();
+        let grid = Grid::new(ids.len());
+        let row = validators.get_position(local_id).map(|position| grid.get_row(position));
+        let row_positions = row.into_iter().flat_map(|row| grid.iter_row(row));
+        let row_ids: Vec<_> = row_positions.map(|position| ids[position]).collect();
+        let aggregator_seed = hash_value("dervanta/vote-aggregators", &(randomness, row));
+        let collector_seed = hash_value("dervanta/vote-collectors", randomness);
+        Self {
+            aggregators: Recipients::sample(aggregator_seed, &row_ids, AGGREGATOR_COUNT),
+            collectors: Recipients::sample(collector_seed, ids, COLLECTOR_COUNT),
+        }
+    }
+}

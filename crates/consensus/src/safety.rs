@@ -1,0 +1,202 @@
+//! The records of the safety log, and the state that they add up to.
+//!
+//! A running replica changes [`SafetyState`] only by applying the records that it appends, so a
+//! restarted replica has exactly the state of some moment at or after its last sync.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dervanta_types::{Block, BlockId, Certificate, Height, View, Vote, VoteKind};
+use serde::{Deserialize, Serialize};
+
+use crate::Finality;
+
+/// One record of the safety log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SafetyRecord {
+    /// The log may lack something that the validator has signed.
+    MarkedIncomplete,
+    /// A restart fence is final, or an operator has accepted the risk.
+    MarkedComplete,
+    /// The validator signed a heartbeat at this height, or anything that compaction has dropped.
+    Signed(Height),
+    /// The validator cast this vote.
+    Vote(Vote),
+    /// The validator signed a proposal in this view.
+    Proposal(Height, View),
+    /// The validator verified this certificate. Its later votes may rest on it.
+    Certificate(Certificate),
+    /// The validator verified this block, and may prepare it in this view.
+    Block(View, Block),
+}
+
+#[derive(Debug, Clone)]
+struct StoredBlock {
+    block: Block,
+    /// Views without a skip certificate in which the block may gather a prepare certificate.
+    views: BTreeSet<View>,
+}
+
+/// What the log holds about one height.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct HeightSafety {
+    pub finality: Finality,
+    pub proposed_view: Option<View>,
+    pub commit_certificate: Option<Certificate>,
+    certificates: BTreeMap<(View, VoteKind), Certificate>,
+    blocks: BTreeMap<BlockId, StoredBlock>,
+}
+
+impl HeightSafety {
+    /// Returns a prepare or skip certificate.
+    pub fn get_certificate(&self, view: View, kind: VoteKind) -> Option<&Certificate> {
+        self.certificates.get(&(view, kind))
+    }
+
+    /// Returns the certificate that ended `view`, preferring a skip certificate.
+    pub fn get_view_certificate(&self, view: View) -> Option<&Certificate> {
+        self.get_certificate(view, VoteKind::Skip).or_else(|| self.get_prepare_certificate(view))
+    }
+
+    pub fn get_prepare_certificate(&self, view: View) -> Option<&Certificate> {
+        self.get_certificate(view, VoteKind::Prepare(self.finality.get_prepared_block(view)?))
+    }
+
+    /// Returns whether a certificate of `vote` would add nothing.
+    pub fn is_settled(&self, vote: &Vote) -> bool {
+        self.commit_certificate.is_some() || self.get_certificate(vote.view, vote.kind).is_some()
+    }
+
+    pub fn has_block(&self, block_id: &BlockId) -> bool {
+        self.blocks.contains_key(block_id)
+    }
+
+    pub fn iter_blocks(&self) -> impl Iterator<Item = (&BlockId, &Block)> {
+        self.blocks.iter().map(|(block_id, stored)| (block_id, &stored.block))
+    }
+
+    fn record_vote(&mut self, vote: Vote) {
+        self.finality.record_own_vote(vote.view, vote.kind);
+        if let VoteKind::Prepare(block_id) = vote.kind
+            && let Some(stored) = self.blocks.get_mut(&block_id)
+        {
+            stored.views.insert(vote.view);
+        }
+    }
+
+    fn record_view_certificate(&mut self, certificate: Certificate) {
+        let Vote { view, kind, .. } = certificate.vote;
+        self.finality.record_certificate(view, kind);
+        self.certificates.insert((view, kind), certificate);
+        if kind == VoteKind::Skip {
+            // No block is final in a skipped view, and this certificate justifies proposing
+            // without its block. Dropping the bodies keeps a long pause from filling the log.
+            self.blocks.retain(|_, stored| {
+                stored.views.remove(&view);
+                !stored.views.is_empty()
+            });
+        }
+    }
+
+    fn append_records(&self, height: Height, records: &mut Vec<SafetyRecord>) {
+        records.extend(self.certificates.values().cloned().map(SafetyRecord::Certificate));
+        for StoredBlock { block, views } in self.blocks.values() {
+            // The body is written once. Its later views came from prepare votes.
+            let mut views = views.iter().copied();
+            records.extend(views.next().map(|view| SafetyRecord::Block(view, block.clone())));
+            let kind = VoteKind::Prepare(block.header.compute_id());
+            records.extend(views.map(|view| SafetyRecord::Vote(Vote { height, view, kind })));
+        }
+        let votes = self.finality.iter_own_votes();
+        records.extend(votes.map(|(view, kind)| SafetyRecord::Vote(Vote { height, view, kind })));
+        records.extend(self.proposed_view.map(|view| SafetyRecord::Proposal(height, view)));
+        records.extend(self.commit_certificate.clone().map(SafetyRecord::Certificate));
+    }
+}
+
+/// The content of a safety log.
+#[derive(Debug, Clone, Default)]
+pub struct SafetyState {
+    is_incomplete: bool,
+    signed_height: Height,
+    final_height: Height,
+    heights: BTreeMap<Height, HeightSafety>,
+    empty_height: HeightSafety,
+}
+
+impl SafetyState {
+    /// Replays the records of a log, in order.
+    pub fn from_records(records: impl IntoIterator<Item = SafetyRecord>) -> Self {
+        let mut state = Self::default();
+        records.into_iter().for_each(|record| state.apply_record(record));
+        state
+    }
+
+    /// Returns a short list of records that replays to the same voting behaviour.
+    pub fn to_records(&self) -> Vec<SafetyRecord> {
+        let mut records = vec![SafetyRecord::Signed(self.signed_height)];
+        records.extend(self.is_incomplete.then_some(SafetyRecord::MarkedIncomplete));
+        // Descending order keeps a commit certificate from pruning the heights below it.
+        for (&height, safety) in self.heights.iter().rev() {
+            safety.append_records(height, &mut records);
+        }
+        records
+    }
+
+    /// Returns whether the log may lack something that the validator has signed.
+    pub fn is_incomplete(&self) -> bool {
+        self.is_incomplete
+    }
+
+    /// Returns the highest height at which the log shows a vote, proposal or heartbeat.
+    pub fn get_signed_height(&self) -> Height {
+        self.signed_height
+    }
+
+    /// Returns whether the log still holds everything that the validator signed at `height`.
+    pub(crate) fn covers_height(&self, height: Height) -> bool {
+        height >= self.signed_height && height > self.final_height
+    }
+
+    pub(crate) fn get_height(&self, height: Height) -> &HeightSafety {
+        self.heights.get(&height).unwrap_or(&self.empty_height)
+    }
+
+    pub(crate) fn apply_record(&mut self, record: SafetyRecord) {
+        match record {
+            SafetyRecord::MarkedIncomplete => self.is_incomplete = true,
+            SafetyRecord::MarkedComplete => self.is_incomplete = false,
+            SafetyRecord::Signed(height) => self.record_signature(height),
+            SafetyRecord::Vote(vote) => {
+                self.record_signature(vote.height);
+                self.heights.entry(vote.height).or_default().record_vote(vote);
+            }
+            SafetyRecord::Proposal(height, view) => {
+                self.record_signature(height);
+                self.heights.entry(height).or_default().proposed_view = Some(view);
+            }
+            SafetyRecord::Certificate(certificate) => self.record_certificate(certificate),
+            SafetyRecord::Block(view, block) => {
+                let blocks = &mut self.heights.entry(block.header.height).or_default().blocks;
+                let entry = blocks.entry(block.header.compute_id());
+                entry.or_insert(StoredBlock { block, views: BTreeSet::new() }).views.insert(view);
+            }
+        }
+    }
+
+    fn record_signature(&mut self, height: Height) {
+        self.signed_height = self.signed_height.max(height);
+    }
+
+    fn record_certificate(&mut self, certificate: Certificate) {
+        let height = certificate.vote.height;
+        let safety = self.heights.entry(height).or_default();
+        let VoteKind::Commit(block_id) = certificate.vote.kind else {
+            return safety.record_view_certificate(certificate);
+        };
+        safety.commit_certificate = Some(certificate);
+        safety.blocks.retain(|stored_id, _| *stored_id == block_id);
+        self.final_height = self.final_height.max(height);
+        // A quorum voted at this height, so it holds the previous block in its block logs.
+        self.heights = self.heights.split_off(&height);
+    }
+}

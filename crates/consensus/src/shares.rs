@@ -1,0 +1,142 @@
+//! The share collector: gathers a threshold of shares and has the host combine them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_types::{ValidatorId, compute_threshold};
+
+use crate::{Group, RANK_COUNT, Subject};
+
+/// The work of turning shares into a verified group signature.
+pub struct CombineJob {
+    subject: Subject,
+    message: Hash,
+    group: Arc<Group>,
+    verified_shares: Vec<(u16, BlsSignature)>,
+    unverified_shares: Vec<(u16, BlsSignature)>,
+}
+
+/// The result of a [`CombineJob`].
+#[derive(Debug, Clone)]
+pub struct CombineResult {
+    pub(crate) subject: Subject,
+    pub(crate) signature: Option<BlsSignature>,
+    pub(crate) invalid_senders: Vec<ValidatorId>,
+    valid_members: Vec<u16>,
+}
+
+impl CombineJob {
+    /// Combines first and verifies once. Single shares are checked only if that fails.
+    pub fn combine_shares(self) -> CombineResult {
+        let Self { subject, message, group, verified_shares, mut unverified_shares } = self;
+        let combine = |other_shares: &[(u16, BlsSignature)]| {
+            let shares = [&verified_shares, other_shares].concat();
+            let shares = shares.get(..compute_threshold(group.members.len()))?;
+            let signature = group.keys.recover_signature(shares)?;
+            group.keys.verify_signature(&message, &signature).then_some(signature)
+        };
+        let mut invalid_members = Vec::new();
+        let signature = combine(&unverified_shares).or_else(|| {
+            invalid_members = group.keys.find_invalid_shares(&message, &unverified_shares);
+            unverified_shares.retain(|(member, _)| !invalid_members.contains(member));
+            combine(&unverified_shares)
+        });
+        let get_sender = |&member: &u16| group.members[usize::from(member)];
+        CombineResult {
+            subject,
+            signature,
+            invalid_senders: invalid_members.iter().map(get_sender).collect(),
+            valid_members: unverified_shares.iter().map(|&(member, _)| member).collect(),
+        }
+    }
+}
+
+struct Share {
+    sender: ValidatorId,
+    signature: BlsSignature,
+    is_verified: bool,
+}
+
+#[derive(Default)]
+struct Session {
+    shares: BTreeMap<u16, Share>,
+    is_combining: bool,
+}
+
+/// The shares that a collector holds for one height.
+#[derive(Default)]
+pub(crate) struct ShareCollector {
+    sessions: BTreeMap<Subject, Session>,
+    /// Number of blocks that each member has signed in the current view.
+    notarization_counts: BTreeMap<ValidatorId, usize>,
+}
+
+impl ShareCollector {
+    pub fn add_share(
+        &mut self,
+        subject: Subject,
+        sender: ValidatorId,
+        member_index: u16,
+        signature: BlsSignature,
+    ) {
+        if self.sessions.get(&subject).is_some_and(|held| held.shares.contains_key(&member_index)) {
+            return;
+        }
+        if matches!(subject, Subject::Notarization(..)) {
+            // A correct member signs at most once for each rank.
+            let count = self.notarization_counts.entry(sender).or_default();
+            if *count == RANK_COUNT {
+                return;
+            }
+            *count += 1;
+        }
+        let share = Share { sender, signature, is_verified: false };
+        self.sessions.entry(subject).or_default().shares.insert(member_index, share);
+    }
+
+    /// Returns a job if `subject` has a threshold of shares that no job has tried.
+    pub fn start_job(
+        &mut self,
+        subject: Subject,
+        group: &Arc<Group>,
+        message: Hash,
+    ) -> Option<CombineJob> {
+        let session = self.sessions.get_mut(&subject)?;
+        if session.is_combining
+            || session.shares.len() < compute_threshold(group.members.len())
+            || session.shares.values().all(|share| share.is_verified)
+        {
+            return None;
+        }
+        session.is_combining = true;
+        let select_shares = |is_verified| {
+            let shares = session.shares.iter().filter(|(_, held)| held.is_verified == is_verified);
+            shares.map(|(&member, share)| (member, share.signature)).collect()
+        };
+        Some(CombineJob {
+            subject,
+            message,
+            group: group.clone(),
+            verified_shares: select_shares(true),
+            unverified_shares: select_shares(false),
+        })
+    }
+
+    pub fn finish_job(&mut self, result: &CombineResult) {
+        for session in self.sessions.values_mut() {
+            session.shares.retain(|_, share| !result.invalid_senders.contains(&share.sender));
+        }
+        let Some(session) = self.sessions.get_mut(&result.subject) else { return };
+        session.is_combining = false;
+        for member in &result.valid_members {
+            session.shares.entry(*member).and_modify(|share| share.is_verified = true);
+        }
+    }
+
+    /// Drops the notarization shares of the view that has ended.
+    pub fn end_view(&mut self) {
+        self.sessions.retain(|subject, _| !matches!(subject, Subject::Notarization(..)));
+        self.notarization_counts.clear();
+    }
+}

@@ -1,0 +1,89 @@
+//! Every delay of the protocol, as a multiple of the chain's network delay.
+
+use std::time::Duration;
+
+use dervanta_types::{Parameters, View};
+
+use crate::roles::RANK_COUNT;
+
+/// Delays that are the same in every view.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Timing {
+    pub round_interval: Duration,
+    /// Time within which a broadcast normally reaches every node.
+    pub network_delay: Duration,
+    /// How far a timestamp may be ahead of the local clock.
+    pub clock_tolerance: Duration,
+    /// Time without a final block after which an unfenced node falls back on its safety log.
+    pub stall_timeout: Duration,
+    /// Time between two sends of a vote, an aggregate, a share or a transaction.
+    pub retry_interval: Duration,
+    /// Time between two updates of a stream.
+    pub stream_interval: Duration,
+    /// Time between two status messages.
+    pub status_interval: Duration,
+    /// Time for which an entry node gathers transactions into one message.
+    pub forward_interval: Duration,
+    /// Time for which an aggregator gathers votes into one pairing check.
+    pub aggregation_interval: Duration,
+}
+
+impl Timing {
+    pub fn new(parameters: &Parameters) -> Self {
+        let round_interval = Duration::from_millis(parameters.round_interval_ms);
+        let network_delay = Duration::from_millis(parameters.network_delay_ms);
+        Self {
+            round_interval,
+            network_delay,
+            clock_tolerance: 2 * network_delay,
+            stall_timeout: 2 * round_interval + 10 * network_delay,
+            retry_interval: 3 * network_delay,
+            stream_interval: 4 * network_delay / 5,
+            status_interval: network_delay / 2,
+            forward_interval: network_delay / 12,
+            aggregation_interval: network_delay / 16,
+        }
+    }
+}
+
+/// The deadlines of one view, on the monotonic clock.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct ViewSchedule {
+    /// Time between consecutive ranks. It grows with the view, up to three network delays.
+    pub rank_delay: Duration,
+    /// A stream that is silent for this long no longer holds back worse ranks.
+    pub silence_timeout: Duration,
+    /// Turn of rank 0.
+    pub start: Duration,
+    /// The round's end, when a proposer seals its block.
+    pub seal_time: Duration,
+    /// No stream holds back worse ranks beyond this.
+    pub hold_deadline: Duration,
+    /// Expiry of the view timer. It leaves the worst rank time to reach finality.
+    pub skip_deadline: Duration,
+}
+
+impl ViewSchedule {
+    /// `follows_prepare` delays the proposers, since a commit certificate is then likely.
+    pub fn new(
+        timing: &Timing,
+        view: View,
+        entry_time: Duration,
+        round_end: Duration,
+        follows_prepare: bool,
+    ) -> Self {
+        let rank_delay = timing.network_delay * (2 + view.0.min(4)) / 2;
+        let start = entry_time + if follows_prepare { 4 * rank_delay } else { Duration::ZERO };
+        // A late view still leaves time for transactions to reach the proposer.
+        let seal_time = round_end.max(start + 2 * rank_delay);
+        let hold_deadline = seal_time + 3 * rank_delay;
+        let skip_deadline = hold_deadline + (RANK_COUNT as u32 + 6) * rank_delay;
+        let silence_timeout = 3 * rank_delay;
+        Self { rank_delay, silence_timeout, start, seal_time, hold_deadline, skip_deadline }
+    }
+
+    /// Shortens the view timer, because two notarizations may have split the prepare votes.
+    pub fn shorten_timer(&mut self, now: Duration) {
+        self.skip_deadline = self.skip_deadline.min(now + 4 * self.rank_delay);
+    }
+}
