@@ -1,0 +1,57 @@
+//! The keys with which the load generator signs.
+
+use std::collections::HashMap;
+
+use dervanta_crypto::ed25519::SigningKey;
+use dervanta_crypto::{Ed25519PublicKey, Hash, hash_parts};
+use dervanta_types::AccountId;
+
+use crate::devnet::derive_account_seed;
+use crate::replay::Model;
+
+/// Number of keys that created accounts share. The keys depend only on the devnet's account seed,
+/// so a later run can sign for the accounts of an earlier one.
+const CREATED_KEY_COUNT: u32 = 1024;
+
+/// Signing key seeds of the genesis accounts and of the accounts that the workload creates.
+pub struct Keyring {
+    account_seed: Hash,
+    genesis_account_count: u32,
+    created_keys: Vec<Ed25519PublicKey>,
+    created_seeds: HashMap<Ed25519PublicKey, [u8; 32]>,
+}
+
+impl Keyring {
+    /// Takes the seed and the number of the devnet's funded accounts.
+    pub fn new(account_seed: Hash, genesis_account_count: u32) -> Self {
+        let derive_key = |index: u32| {
+            let seed = hash_parts("dervanta/bench-key", &[&account_seed.0, &index.to_be_bytes()]).0;
+            (SigningKey::from_seed(&seed).get_public_key(), seed)
+        };
+        let keys: Vec<_> = (0..CREATED_KEY_COUNT).map(derive_key).collect();
+        Self {
+            account_seed,
+            genesis_account_count,
+            created_keys: keys.iter().map(|(public_key, _)| *public_key).collect(),
+            created_seeds: keys.into_iter().collect(),
+        }
+    }
+
+    /// Returns the number of funded genesis accounts, whose IDs start at 0.
+    pub fn get_genesis_account_count(&self) -> u32 {
+        self.genesis_account_count
+    }
+
+    /// Returns the public keys that a new account may have.
+    pub fn get_created_keys(&self) -> &[Ed25519PublicKey] {
+        &self.created_keys
+    }
+
+    /// Returns the seed of the signing key of `account`, if the keyring holds it.
+    pub fn find_seed(&self, model: &Model, account: AccountId) -> Option<[u8; 32]> {
+        if account.0 < self.genesis_account_count {
+            return Some(derive_account_seed(&self.account_seed, account));
+        }
+        self.created_seeds.get(&model.accounts.get_record(account.to_index())?.public_key).copied()
+    }
+}

@@ -1,0 +1,95 @@
+//! The open-loop schedule: send times never depend on responses.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::sender::{Sender, SharedRecords};
+use super::{OutcomeCounts, Request, TraceEntry, Workload};
+use crate::history::{History, get_unix_time_ms};
+
+/// Time between batches.
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// Each pending batch holds a connection. During a pause the batch interval doubles each time that
+/// this many more are pending, which bounds the connections and leaves the offered rate unchanged.
+const PENDING_BATCHES_PER_DOUBLING: usize = 800;
+const MAX_DOUBLING_COUNT: usize = 10;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+
+/// The workload, once the replay has caught up. It is locked after the model.
+pub(super) type SharedWorkload = Arc<Mutex<Option<Workload>>>;
+
+/// The source of requests and of their send times.
+pub(super) enum Schedule {
+    /// `request_count` requests of the default mix, at equal intervals.
+    Generated { workload: SharedWorkload, rate: u32, request_count: u64 },
+    /// A trace in order of send time.
+    Trace(Vec<TraceEntry>),
+}
+
+impl Schedule {
+    /// Returns the send time of request `index` after the start, or `None` past the last request.
+    fn get_offset(&self, index: u64) -> Option<Duration> {
+        match self {
+            Self::Generated { rate, request_count, .. } => {
+                (index < *request_count).then(|| Duration::from_secs(index) / *rate)
+            }
+            Self::Trace(entries) => {
+                Some(Duration::from_millis(entries.get(index as usize)?.offset_ms))
+            }
+        }
+    }
+
+    fn create_request(&self, index: u64, history: &History) -> Request {
+        match self {
+            Self::Generated { workload, .. } => {
+                let model = history.read_model();
+                let mut workload = workload.lock();
+                let workload = workload.as_mut().expect("the setup creates the workload");
+                workload.generate_request(&model, get_unix_time_ms())
+            }
+            Self::Trace(entries) => entries[index as usize].request.clone(),
+        }
+    }
+
+    /// Sends every request at its time, or until `stop` is cancelled.
+    pub async fn offer_load(
+        &self,
+        sender: &mut Sender,
+        history: &History,
+        stop: &CancellationToken,
+    ) {
+        let start = Instant::now();
+        let mut index = 0;
+        loop {
+            let elapsed = start.elapsed();
+            let mut requests = Vec::new();
+            while let Some(offset) = self.get_offset(index).filter(|&offset| offset <= elapsed) {
+                requests.push((start + offset, self.create_request(index, history)));
+                index += 1;
+            }
+            sender.send_requests(requests);
+            if stop.is_cancelled() || self.get_offset(index).is_none() {
+                return;
+            }
+            let doubling_count = sender.count_pending_batches() / PENDING_BATCHES_PER_DOUBLING;
+            let interval = BATCH_INTERVAL * (1 << doubling_count.min(MAX_DOUBLING_COUNT));
+            stop.run_until_cancelled(sleep(interval)).await;
+        }
+    }
+}
+
+/// Prints a line to stderr at each [`PROGRESS_INTERVAL`], until it is dropped.
+pub(super) async fn print_progress(history: Arc<History>, records: SharedRecords) {
+    let start = Instant::now();
+    loop {
+        sleep(PROGRESS_INTERVAL).await;
+        let counts = OutcomeCounts::count_outcomes(&records.lock());
+        let (seconds, height) = (start.elapsed().as_secs(), history.get_replayed_height());
+        let violation_count = history.lock_checker().get_violation_count();
+        eprintln!("{seconds:>4} s, height {height}: {counts}; {violation_count} violations");
+    }
+}

@@ -1,0 +1,48 @@
+//! Parameters of a run.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tokio_util::sync::CancellationToken;
+
+/// Maximum value of `--rate`.
+const MAX_RATE: i64 = 100_000;
+
+/// Sends open-loop marketplace load to a devnet, and checks the history.
+#[derive(Debug, Clone, clap::Args)]
+pub struct BenchOptions {
+    /// Path of the devnet's devnet.json
+    #[arg(long, value_name = "FILE")]
+    pub devnet: PathBuf,
+    /// Transactions to offer each second
+    #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..=MAX_RATE))]
+    pub rate: u32,
+    /// Time for which to offer load; a trace runs to its end instead
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+    /// Time to wait for outcomes after the last transaction, and for each step of the setup and of
+    /// the final checks
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    pub drain_timeout: Duration,
+    /// Seed of the workload [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Record each request and response in this file, as JSON Lines
+    #[arg(long, value_name = "FILE")]
+    pub history: Option<PathBuf>,
+    /// Replay this JSON Lines workload instead of the default mix
+    #[arg(long, value_name = "FILE")]
+    pub trace: Option<PathBuf>,
+}
+
+/// The interface between a run and a caller that injects faults.
+#[derive(Debug, Clone, Default)]
+pub struct BenchControl {
+    /// Indices of the nodes whose raw answers are allowed to be false.
+    pub untrusted_nodes: BTreeSet<usize>,
+    /// The run cancels this token when the setup is done and the load starts.
+    pub load_started: CancellationToken,
+    /// The caller cancels this token to end the load early. The drain and the checks follow.
+    pub stop_load: CancellationToken,
+}

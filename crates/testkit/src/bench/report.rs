@@ -1,0 +1,177 @@
+//! The result of a run.
+
+use std::fmt;
+use std::time::Duration;
+
+use dervanta_client::SendOutcome;
+use dervanta_types::Outcome;
+use serde::Serialize;
+
+use super::{NodeStatistic, ResourceUsage};
+use crate::history::{BlockStatistics, Timeline, TransactionRecord, Violation};
+
+/// Number of transactions with each outcome. The last five fields sum to the first.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct OutcomeCounts {
+    /// Sent by the schedule.
+    pub offered: u64,
+    /// Final, and took effect.
+    pub applied: u64,
+    /// Final, with a failure receipt.
+    pub failed: u64,
+    /// Not accepted by the nodes.
+    pub refused: u64,
+    /// Proven never to be included.
+    pub expired: u64,
+    /// Without an outcome.
+    pub unknown: u64,
+}
+
+impl OutcomeCounts {
+    /// Counts the outcomes of `records`.
+    pub fn count_outcomes(records: &[TransactionRecord]) -> Self {
+        let mut counts = Self { offered: records.len() as u64, ..Self::default() };
+        for record in records {
+            *match record.outcome {
+                SendOutcome::Final { outcome: Outcome::Applied(_), .. } => &mut counts.applied,
+                SendOutcome::Final { outcome: Outcome::Failed(_), .. } => &mut counts.failed,
+                SendOutcome::Refused(_) => &mut counts.refused,
+                SendOutcome::Expired => &mut counts.expired,
+                SendOutcome::Unknown => &mut counts.unknown,
+            } += 1;
+        }
+        counts
+    }
+}
+
+impl fmt::Display for OutcomeCounts {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { offered, applied, failed, refused, expired, unknown } = self;
+        write!(formatter, "{offered} offered: {applied} applied, {failed} failed, ")?;
+        write!(formatter, "{refused} refused, {expired} expired, {unknown} unknown")
+    }
+}
+
+/// Nearest-rank percentiles over all offered transactions, in milliseconds rounded up. A
+/// transaction without a receipt is infinitely late, and an infinite percentile is `None`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct LatencyPercentiles {
+    /// The median.
+    pub p50: Option<u64>,
+    /// The 99th percentile.
+    pub p99: Option<u64>,
+    /// The maximum.
+    pub max: Option<u64>,
+}
+
+impl LatencyPercentiles {
+    /// Computes the percentiles of `records`.
+    pub fn compute_percentiles(records: &[TransactionRecord]) -> Self {
+        let mut latencies: Vec<Duration> = records.iter().filter_map(|r| r.latency).collect();
+        latencies.sort_unstable();
+        let get_percentile = |percent: usize| {
+            let index = (records.len() * percent).div_ceil(100).checked_sub(1)?;
+            Some(latencies.get(index)?.as_micros().div_ceil(1000) as u64)
+        };
+        Self { p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
+    }
+}
+
+/// The blocks that became final between the start of the load and the end of the drain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct BlockSummary {
+    /// Number of blocks.
+    pub count: u64,
+    /// Mean size of a block's batches.
+    pub mean_bytes: u64,
+    /// Number of blocks whose commit certificate is from view 0.
+    pub view_zero_count: u64,
+}
+
+impl BlockSummary {
+    pub(super) fn summarize_blocks(blocks: &[BlockStatistics]) -> Self {
+        let count = blocks.len() as u64;
+        Self {
+            count,
+            mean_bytes: blocks.iter().map(|block| block.size_bytes).sum::<u64>() / count.max(1),
+            view_zero_count: blocks.iter().filter(|block| block.view.0 == 0).count() as u64,
+        }
+    }
+}
+
+/// The result of a run whose checks were all completed.
+#[derive(Debug, Clone, Serialize)]
+pub struct BenchReport {
+    /// Version of the report format.
+    pub version: u32,
+    /// Seed of the workload.
+    pub seed: u64,
+    /// Outcomes of the offered transactions. The setup is not counted.
+    #[serde(flatten)]
+    pub counts: OutcomeCounts,
+    /// Number of violations.
+    pub violations: u64,
+    /// Time from the scheduled send time to the verified receipt.
+    pub latency_ms: LatencyPercentiles,
+    /// Receipts divided by the time from the start of the load to the last receipt.
+    pub finalized_per_second: f64,
+    /// The blocks of the run.
+    pub blocks: BlockSummary,
+    /// Resource use of the nodes.
+    pub nodes: ResourceUsage,
+    /// Number of transactions that were sent before the clock started.
+    pub setup_transaction_count: u64,
+    /// Number of raw and verified answers that were checked.
+    pub checked_answer_count: u64,
+    /// The first violations.
+    #[serde(skip)]
+    pub violation_details: Vec<Violation>,
+    /// When heights and outcomes were seen.
+    #[serde(skip)]
+    pub timeline: Timeline,
+}
+
+impl BenchReport {
+    pub(super) const VERSION: u32 = 1;
+}
+
+/// Returns the number of receipts for each second between the first send and the last receipt.
+pub(super) fn compute_finalized_rate(records: &[TransactionRecord]) -> f64 {
+    let start_ms = records.first().map_or(0, |record| record.scheduled_ms);
+    let receipt_times = records.iter().filter_map(|record| {
+        Some(Duration::from_millis(record.scheduled_ms.saturating_sub(start_ms)) + record.latency?)
+    });
+    let last_time = receipt_times.clone().max();
+    last_time.map_or(0.0, |time| receipt_times.count() as f64 / time.as_secs_f64())
+}
+
+impl fmt::Display for BenchReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let LatencyPercentiles { p50, p99, max } = self.latency_ms;
+        let [p50, p99, max] = [p50, p99, max]
+            .map(|latency| latency.map_or("infinite".to_owned(), |ms| format!("{ms} ms")));
+        let BlockSummary { count, mean_bytes, view_zero_count } = self.blocks;
+        writeln!(formatter, "Transactions    {}", self.counts)?;
+        writeln!(formatter, "Latency         p50 {p50}, p99 {p99}, max {max}")?;
+        writeln!(formatter, "Finalized       {:.0} tx/s", self.finalized_per_second)?;
+        writeln!(
+            formatter,
+            "Blocks          {count}, mean {mean_bytes} bytes, {view_zero_count} in view 0"
+        )?;
+        for (label, statistic, precision, unit) in [
+            ("Node CPU", self.nodes.cpu_cores, 3, "cores"),
+            ("Node memory", self.nodes.resident_mib, 1, "MiB"),
+            ("Node sent", self.nodes.sent_bytes_per_block, 0, "bytes/block"),
+            ("Node received", self.nodes.received_bytes_per_block, 0, "bytes/block"),
+        ] {
+            let Some(NodeStatistic { mean, max, node_count }) = statistic else { continue };
+            writeln!(
+                formatter,
+                "{label:<16}mean {mean:.precision$}, max {max:.precision$} {unit} ({node_count} nodes)"
+            )?;
+        }
+        writeln!(formatter, "Seed            {}", self.seed)?;
+        let Self { violations, checked_answer_count, .. } = self;
+        write!(formatter, "Violations      {violations} ({checked_answer_count} answers checked)")
+    }
+}

@@ -1,0 +1,152 @@
+//! The replay and the checker of a running chain.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use dervanta_node::genesis::Genesis;
+use dervanta_types::*;
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
+use tokio::sync::watch;
+
+use super::{Checker, Observation, Sample, Source, ViolationKind, get_unix_time_ms};
+use crate::replay::{BlockInput, BlockSource, BlockVerifier, Model, ReplayedBlock};
+
+/// Figures of one final block.
+#[derive(Debug, Clone, Copy)]
+pub struct BlockStatistics {
+    /// Total size of its batches.
+    pub size_bytes: u64,
+    /// View of the commit certificate that was fetched with it.
+    pub view: View,
+}
+
+/// State that the replay, the monitor and the load share. The model is locked before the checker.
+pub struct History {
+    model: RwLock<Model>,
+    checker: Mutex<Checker>,
+    blocks: Mutex<Vec<BlockStatistics>>,
+    replayed_height: watch::Sender<Height>,
+}
+
+impl History {
+    /// Loads the allocation and the validators of `genesis`. Raw answers of `untrusted_nodes` are
+    /// allowed to be false.
+    pub fn load_genesis(
+        genesis: &Genesis,
+        untrusted_nodes: BTreeSet<usize>,
+    ) -> Result<(Arc<Self>, BlockVerifier)> {
+        let (ledger, membership) = genesis.load_state().context("cannot load the genesis state")?;
+        let accounts = (0..).map_while(|index| ledger.get_account(AccountId(index))).collect();
+        let items = (0..).map_while(|index| ledger.get_item(ItemId(index))).collect();
+        let model = Model::new(&genesis.header, accounts, items);
+
+        let validators = membership.get_validators();
+        let validator_set = membership.get_validator_set(Height(1));
+        let vote_keys: Vec<_> =
+            validator_set.iter().map(|id| validators[id.to_index()].vote_key).collect();
+        let owners = validators.iter().map(|validator| validator.owner).collect();
+        let history = Self {
+            checker: Mutex::new(Checker::new(&genesis.header, &model, untrusted_nodes)),
+            model: RwLock::new(model),
+            blocks: Mutex::default(),
+            replayed_height: watch::Sender::default(),
+        };
+        Ok((Arc::new(history), BlockVerifier::new(genesis.chain_id, &vote_keys, owners)?))
+    }
+
+    /// Returns the replayed state.
+    pub fn read_model(&self) -> RwLockReadGuard<'_, Model> {
+        self.model.read()
+    }
+
+    /// Returns the checker.
+    pub fn lock_checker(&self) -> MutexGuard<'_, Checker> {
+        self.checker.lock()
+    }
+
+    /// Returns the height of the last replayed block.
+    pub fn get_replayed_height(&self) -> Height {
+        *self.replayed_height.borrow()
+    }
+
+    /// Returns the figures of the replayed blocks above `height`.
+    pub fn get_blocks_after(&self, height: Height) -> Vec<BlockStatistics> {
+        self.blocks.lock().iter().skip(height.to_index()).copied().collect()
+    }
+
+    /// Replays final blocks until it is dropped. Calls `on_block` with the state after each.
+    pub async fn follow_blocks(
+        self: Arc<Self>,
+        mut source: BlockSource,
+        on_block: impl Fn(&Model, &ReplayedBlock<'_>) + Send + Sync + 'static,
+    ) {
+        let on_block = Arc::new(on_block);
+        loop {
+            let height = self.get_replayed_height().get_next();
+            let report_invalid_block = |index, error| {
+                let (kind, detail) =
+                    (ViolationKind::InvalidBlock, format!("block {height}: {error}"));
+                self.lock_checker().report_violation(Source::Node(index), kind, detail);
+            };
+            let (final_block, input) = source.fetch_block(height, report_invalid_block).await;
+            let (history, on_block) = (self.clone(), on_block.clone());
+            let replay = move || history.replay_block(&final_block, &input, &*on_block);
+            if tokio::task::spawn_blocking(replay).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Waits until the replay has `height`. Fails if `stall_timeout` passes without a new block.
+    pub async fn wait_for_height(&self, height: Height, stall_timeout: Duration) -> Result<()> {
+        let mut receiver = self.replayed_height.subscribe();
+        loop {
+            let replayed_height = *receiver.borrow_and_update();
+            if replayed_height >= height {
+                return Ok(());
+            }
+            tokio::time::timeout(stall_timeout, receiver.changed()).await.with_context(
+                || {
+                    let next_height = replayed_height.get_next();
+                    format!("no node returned final block {next_height} within {stall_timeout:?}")
+                },
+            )??;
+        }
+    }
+
+    /// Checks an answer that has just arrived, to a request made at `start_ms`.
+    pub fn record_answer(
+        &self,
+        source: Source,
+        start_ms: u64,
+        min_height: Height,
+        observation: Observation,
+    ) {
+        let sample =
+            Sample { source, start_ms, end_ms: get_unix_time_ms(), min_height, observation };
+        let model = self.read_model();
+        self.lock_checker().check_sample(&model, sample);
+    }
+
+    fn replay_block(
+        &self,
+        final_block: &FinalBlock,
+        input: &BlockInput,
+        on_block: &impl Fn(&Model, &ReplayedBlock<'_>),
+    ) {
+        let (header, now_ms) = (&final_block.block.header, get_unix_time_ms());
+        let bodies = final_block.block.iter_transactions().map(|transaction| &transaction.body);
+        let mut model = self.model.write();
+        let block = model.apply_block(input, bodies);
+        on_block(&model, &block);
+        let model = parking_lot::RwLockWriteGuard::downgrade(model);
+        self.lock_checker().check_replayed_block(&model, header, &block, now_ms);
+        self.blocks.lock().push(BlockStatistics {
+            size_bytes: header.batches.iter().map(|batch| u64::from(batch.size_bytes)).sum(),
+            view: final_block.certificate.vote.view,
+        });
+        self.replayed_height.send_replace(header.height);
+    }
+}

@@ -1,0 +1,18 @@
+//! The record of what clients sent and got back, and its comparison with the replay.
+//!
+//! [`Checker`] holds the rules and performs no I/O. [`History`] feeds it from a running chain.
+
+mod checker;
+mod exchange_log;
+mod final_check;
+mod live;
+mod monitor;
+mod record;
+mod violation;
+
+pub use checker::Checker;
+pub use exchange_log::ExchangeLog;
+pub use final_check::MAX_FINAL_READ_COUNT;
+pub use live::{BlockStatistics, History};
+pub use record::{Observation, Sample, Source, Timeline, TransactionRecord, get_unix_time_ms};
+pub use violation::{Violation, ViolationKind};

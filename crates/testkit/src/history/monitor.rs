@@ -1,0 +1,69 @@
+//! Samples raw answers from all nodes during a run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_client::NodeClient;
+use dervanta_types::api::ReadOptions;
+use dervanta_types::{AccountId, Height};
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use super::{History, Observation, Source, get_unix_time_ms};
+
+/// Time between requests, over all nodes together.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// Time after which a request is abandoned. With the interval, it bounds the requests in flight.
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Half of the account reads go to this many accounts with the lowest IDs, which change most often.
+const BUSY_ACCOUNT_COUNT: usize = 16;
+
+impl History {
+    /// Reads from each of `nodes` in turn until it is dropped. An error response is not a violation.
+    pub async fn monitor_nodes(self: Arc<Self>, nodes: Vec<NodeClient>) {
+        let mut timer = interval(SAMPLE_INTERVAL);
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut requests = JoinSet::new();
+        for (index, node) in nodes.iter().enumerate().cycle() {
+            timer.tick().await;
+            while requests.try_join_next().is_some() {}
+            let (history, node) = (self.clone(), node.clone());
+            requests.spawn(timeout(SAMPLE_TIMEOUT, async move {
+                history.sample_node(index, &node).await;
+            }));
+        }
+    }
+
+    async fn sample_node(&self, index: usize, node: &NodeClient) -> Option<()> {
+        let start_ms = get_unix_time_ms();
+        let tip = self.get_replayed_height().0;
+        // Heights above the tip find answers that a node gives before it may.
+        let height = Height(if rand::random_bool(0.8) {
+            rand::random_range(tip.max(1)..=tip + 2)
+        } else {
+            rand::random_range(1..=tip + 1)
+        });
+        let mut min_height = Height(0);
+        let observation = match rand::random_range(0..4) {
+            0 => Observation::Status(node.get_status().await.ok()?),
+            1 => Observation::Block(Box::new(node.get_block(height).await.ok()?)),
+            2 => Observation::Beacon(node.get_beacon(height).await.ok()?),
+            _ => {
+                min_height = Height([0, 0, tip, tip + 1][rand::random_range(0..4)]);
+                let id = self.sample_account();
+                let options = ReadOptions { min_height, ..ReadOptions::default() };
+                let response = node.get_account(id, options).await.ok()?;
+                Observation::Account(response.height, id, response.record)
+            }
+        };
+        self.record_answer(Source::Node(index), start_ms, min_height, observation);
+        Some(())
+    }
+
+    fn sample_account(&self) -> AccountId {
+        let account_count = self.read_model().accounts.get_records().len();
+        let bound =
+            if rand::random() { account_count } else { account_count.min(BUSY_ACCOUNT_COUNT) };
+        AccountId(rand::random_range(0..bound.max(1)) as u32)
+    }
+}

@@ -1,0 +1,147 @@
+//! Fetches final blocks from untrusted nodes and verifies them against genesis.
+
+use std::time::Duration;
+
+use dervanta_client::NodeClient;
+use dervanta_crypto::bls::KeySet;
+use dervanta_crypto::{BlsPublicKey, CryptoError};
+use dervanta_types::*;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{sleep, timeout};
+
+use super::BlockInput;
+
+/// Nodes below this index are archives, which hold every block.
+const ARCHIVE_NODE_COUNT: usize = 2;
+/// Time between requests for a block that no node has returned yet.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Time after which a request for a block body is abandoned.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Reason that a block is not the final block of the requested height.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BlockError {
+    /// The header has another height.
+    #[error("header has height {0}")]
+    WrongHeight(Height),
+    /// The batches do not hash to the header's references.
+    #[error("body does not match the header")]
+    InconsistentBody,
+    /// The certificate is for another vote.
+    #[error("certificate is not a commit of block {0}")]
+    WrongVote(BlockId),
+    /// The certificate has too few signers or an invalid signature.
+    #[error("certificate with {0} signers is not a valid quorum")]
+    InvalidQuorum(usize),
+    /// The proposer is not a validator.
+    #[error("proposer {0} is not a genesis validator")]
+    UnknownProposer(ValidatorId),
+}
+
+/// Checks commit certificates with the vote keys of genesis.
+pub struct BlockVerifier {
+    chain_id: ChainId,
+    vote_keys: KeySet,
+    quorum: usize,
+    owners: Vec<AccountId>,
+}
+
+impl BlockVerifier {
+    /// Takes `vote_keys` in order of position, and `owners` in order of [`ValidatorId`].
+    pub fn new(
+        chain_id: ChainId,
+        vote_keys: &[BlsPublicKey],
+        owners: Vec<AccountId>,
+    ) -> Result<Self, CryptoError> {
+        let quorum = compute_quorum(vote_keys.len());
+        Ok(Self { chain_id, vote_keys: KeySet::decode_trusted(vote_keys)?, quorum, owners })
+    }
+
+    /// Checks that a quorum committed `final_block` at `height`, and returns its execution input.
+    pub fn verify_block(
+        &self,
+        height: Height,
+        final_block: &FinalBlock,
+    ) -> Result<BlockInput, BlockError> {
+        let FinalBlock { block, certificate } = final_block;
+        let (header, vote) = (&block.header, &certificate.vote);
+        if header.height != height {
+            return Err(BlockError::WrongHeight(header.height));
+        }
+        if !block.is_body_consistent() {
+            return Err(BlockError::InconsistentBody);
+        }
+        let block_id = header.compute_id();
+        if vote.height != height || vote.kind != VoteKind::Commit(block_id) {
+            return Err(BlockError::WrongVote(block_id));
+        }
+        let signers: Vec<usize> = certificate.signers.iter_positions().collect();
+        let message = vote.compute_message(&self.chain_id);
+        if signers.len() < self.quorum
+            || !self.vote_keys.verify_aggregate(&signers, &message.0, &certificate.signature)
+        {
+            return Err(BlockError::InvalidQuorum(signers.len()));
+        }
+        let owner = self.owners.get(header.proposer.to_index());
+        Ok(BlockInput {
+            timestamp_ms: header.timestamp_ms,
+            randomness: compute_randomness(&self.chain_id, Some(&header.beacon)),
+            fee_recipient: *owner.ok_or(BlockError::UnknownProposer(header.proposer))?,
+        })
+    }
+}
+
+/// Obtains each final block from whichever node returns it first.
+pub struct BlockSource {
+    nodes: Vec<NodeClient>,
+    verifier: BlockVerifier,
+    /// The node that returned the previous block.
+    preferred_index: usize,
+}
+
+impl BlockSource {
+    /// Takes the nodes in order of index. `nodes` must not be empty.
+    pub fn new(nodes: Vec<NodeClient>, verifier: BlockVerifier) -> Self {
+        Self { nodes, verifier, preferred_index: 0 }
+    }
+
+    /// Waits for the final block of `height`. Calls `on_invalid` with the index of each node that
+    /// returns a block that does not verify.
+    ///
+    /// Requests overlap, so a node that does not respond costs one [`POLL_INTERVAL`].
+    pub async fn fetch_block(
+        &mut self,
+        height: Height,
+        mut on_invalid: impl FnMut(usize, BlockError),
+    ) -> (FinalBlock, BlockInput) {
+        let mut requests = FuturesUnordered::new();
+        let mut attempt = 0;
+        loop {
+            let index = match attempt % 4 {
+                0 => self.preferred_index,
+                2 => attempt / 4 % ARCHIVE_NODE_COUNT.min(self.nodes.len()),
+                _ => rand::random_range(0..self.nodes.len()),
+            };
+            attempt += 1;
+            let request = timeout(FETCH_TIMEOUT, self.nodes[index].get_block_body(height));
+            requests.push(async move { (index, request.await) });
+
+            let mut poll_timer = std::pin::pin!(sleep(POLL_INTERVAL));
+            loop {
+                let (index, response) = tokio::select! {
+                    Some(completion) = requests.next() => completion,
+                    () = &mut poll_timer => break,
+                };
+                let Ok(Ok(final_block)) = response else { continue };
+                match self.verifier.verify_block(height, &final_block) {
+                    Ok(input) => {
+                        self.preferred_index = index;
+                        return (final_block, input);
+                    }
+                    Err(error) => on_invalid(index, error),
+                }
+            }
+        }
+    }
+}

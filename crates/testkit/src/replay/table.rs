@@ -1,0 +1,107 @@
+//! A list of records that can also be read as of a recent height.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
+use dervanta_types::{Height, Record, hash_leaf_value};
+
+/// Number of blocks that a [`Table`] can look back.
+pub const MAX_UNDO_DEPTH: usize = 256;
+
+/// What one block overwrote.
+struct UndoEntry<R> {
+    previous_length: usize,
+    previous_records: BTreeMap<usize, R>,
+}
+
+/// A dense table with an undo log.
+pub struct Table<R> {
+    records: Vec<R>,
+    height: Height,
+    /// One entry for each recent block, the newest last.
+    undo_log: VecDeque<UndoEntry<R>>,
+    changed_indices: BTreeSet<usize>,
+}
+
+impl<R: Record + Clone> Table<R> {
+    pub(super) fn new(records: Vec<R>) -> Self {
+        let changed_indices = BTreeSet::new();
+        Self { records, height: Height(0), undo_log: VecDeque::new(), changed_indices }
+    }
+
+    /// Returns the current records.
+    pub fn get_records(&self) -> &[R] {
+        &self.records
+    }
+
+    /// Returns the current record at `index`.
+    pub fn get_record(&self, index: usize) -> Option<&R> {
+        self.records.get(index)
+    }
+
+    /// Returns the indices of all records that any block created or wrote.
+    pub fn get_changed_indices(&self) -> &BTreeSet<usize> {
+        &self.changed_indices
+    }
+
+    /// Returns whether `height` is replayed and within [`MAX_UNDO_DEPTH`].
+    pub fn is_retained(&self, height: Height) -> bool {
+        height <= self.height && self.height.0 - height.0 <= self.undo_log.len() as u64
+    }
+
+    /// Returns the record at `index` as it was after block `height`, which must be retained.
+    pub fn get_record_at(&self, index: usize, height: Height) -> Option<&R> {
+        if index >= self.get_length_at(height) {
+            return None;
+        }
+        (self.iter_entries_after(height))
+            .find_map(|entry| entry.previous_records.get(&index))
+            .or(self.records.get(index))
+    }
+
+    /// Returns the Merkle root of the table after block `height`, which must be retained.
+    pub fn compute_root_at(&self, height: Height) -> MerkleRoot {
+        let records: Vec<&R> = (0..).map_while(|index| self.get_record_at(index, height)).collect();
+        MerkleTree::from_leaves(records.chunks(R::RECORDS_PER_LEAF).map(hash_leaf_value)).get_root()
+    }
+
+    pub(super) fn begin_block(&mut self) {
+        if self.undo_log.len() == MAX_UNDO_DEPTH {
+            self.undo_log.pop_front();
+        }
+        self.height = self.height.get_next();
+        let previous_length = self.records.len();
+        self.undo_log.push_back(UndoEntry { previous_length, previous_records: BTreeMap::new() });
+    }
+
+    /// Appends `record` and returns its index.
+    pub(super) fn push_record(&mut self, record: R) -> u32 {
+        self.records.push(record);
+        let index = self.records.len() - 1;
+        self.edit_record(index);
+        index as u32
+    }
+
+    /// Returns the existing record at `index` for modification in the current block.
+    pub(super) fn edit_record(&mut self, index: usize) -> &mut R {
+        let entry = self.undo_log.back_mut().expect("begin_block precedes every write");
+        entry.previous_records.entry(index).or_insert_with(|| self.records[index].clone());
+        self.changed_indices.insert(index);
+        &mut self.records[index]
+    }
+
+    /// Returns the indices that the newest block created or wrote, in ascending order.
+    pub fn iter_last_changes(&self) -> impl Iterator<Item = usize> {
+        self.undo_log.back().into_iter().flat_map(|entry| entry.previous_records.keys().copied())
+    }
+
+    fn get_length_at(&self, height: Height) -> usize {
+        let next_entry = self.iter_entries_after(height).next();
+        next_entry.map_or(self.records.len(), |entry| entry.previous_length)
+    }
+
+    fn iter_entries_after(&self, height: Height) -> impl Iterator<Item = &UndoEntry<R>> {
+        assert!(self.is_retained(height), "height {height} is not retained at {}", self.height);
+        self.undo_log.range(self.undo_log.len() - (self.height.0 - height.0) as usize..)
+    }
+}

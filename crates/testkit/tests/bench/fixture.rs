@@ -1,0 +1,111 @@
+//! A chain without consensus, on which the ledger and the model execute the same blocks.
+
+use dervanta_crypto::{BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, bls, hash_bytes};
+use dervanta_ledger::{BlockContext, Ledger, LedgerBuilder};
+use dervanta_testkit::replay::{BlockInput, Model, ReplayedBlock};
+use dervanta_types::*;
+
+pub const GENESIS_TIME_MS: u64 = 1_000_000;
+
+pub struct TestChain {
+    pub header: GenesisHeader,
+    pub group_key: bls::SecretKey,
+    pub ledger: Ledger,
+    pub model: Model,
+}
+
+impl TestChain {
+    pub fn new(account_count: u32, item_count: u32, balance: u64) -> Self {
+        let account = Account { public_key: Ed25519PublicKey([9; 32]), balance: Amount(balance) };
+        let accounts = vec![account; account_count as usize];
+        let create_item = |index| {
+            let issuer = AccountId(index % account_count);
+            Item { owner: Owner::Account(issuer), issuer, price: None, name: "Item".to_owned() }
+        };
+        let items: Vec<_> = (0..item_count).map(create_item).collect();
+        let mut builder = LedgerBuilder::new();
+        accounts.iter().for_each(|account| builder.add_account(*account));
+        items.iter().for_each(|item| builder.add_item(item.clone()));
+        let ledger = builder.build().unwrap();
+
+        let group_key = bls::SecretKey::from_seed(&[1; 32]);
+        let group_keys =
+            vec![GroupKey { group_id: GroupId(0), public_key: group_key.get_public_key() }];
+        let header = GenesisHeader {
+            version: PROTOCOL_VERSION,
+            parameters: Parameters { transaction_fee: Amount(2), ..Parameters::default() },
+            timestamp_ms: GENESIS_TIME_MS,
+            genesis_dealer_count: 1,
+            state: StateSummary {
+                ledger: ledger.get_summary(),
+                group_keys_hash: hash_group_keys(&group_keys),
+                membership_hash: Hash::ZERO,
+            },
+            group_keys,
+        };
+        Self { model: Model::new(&header, accounts, items), header, group_key, ledger }
+    }
+
+    /// Executes a block on both implementations, and asserts that receipts and tables are equal.
+    pub fn execute_block<'a>(
+        &mut self,
+        timestamp_ms: u64,
+        bodies: &'a [TransactionBody],
+    ) -> ReplayedBlock<'a> {
+        let height = self.model.get_height().get_next();
+        let (randomness, fee_recipient) = (hash_bytes(&[&height.0.to_be_bytes()]), AccountId(0));
+        let context = BlockContext {
+            chain_id: self.header.compute_chain_id(),
+            transaction_fee: self.header.parameters.transaction_fee,
+            height,
+            timestamp_ms,
+            randomness,
+            fee_recipient,
+        };
+        let transactions: Vec<_> = bodies.iter().cloned().map(add_signature).collect();
+        let expected_receipts =
+            self.ledger.execute_block(&context, transactions.iter()).results.receipts;
+        let block =
+            self.model.apply_block(&BlockInput { timestamp_ms, randomness, fee_recipient }, bodies);
+
+        assert_eq!(block.executions.len(), expected_receipts.len(), "height {height}");
+        for ((body, receipt), expected) in block.executions.iter().zip(&expected_receipts) {
+            assert_eq!(receipt, expected, "height {height}: {body:?}");
+        }
+        let summary = self.ledger.get_summary();
+        assert_eq!(
+            self.model.accounts.compute_root_at(height),
+            summary.accounts,
+            "height {height}"
+        );
+        assert_eq!(self.model.items.compute_root_at(height), summary.items, "height {height}");
+        assert_eq!(self.model.draws.compute_root_at(height), summary.draws, "height {height}");
+        assert_eq!(self.model.compute_total_coins(), self.ledger.compute_total_coins());
+        block
+    }
+}
+
+/// Execution does not check signatures.
+pub fn add_signature(body: TransactionBody) -> Transaction {
+    Transaction { body, signature: Ed25519Signature([0; 64]) }
+}
+
+pub fn create_transfer(salt: u32) -> TransactionBody {
+    let operation = Operation::Transfer { recipient: AccountId(2), amount: Amount(10) };
+    TransactionBody { sender: AccountId(1), expiry: Height(50), salt, operation }
+}
+
+/// Returns a header of height 1 with an empty body.
+pub fn create_first_header(genesis: &GenesisHeader, beacon: BlsSignature) -> Header {
+    Header {
+        height: Height(1),
+        parent_id: BlockId(genesis.compute_chain_id().0),
+        timestamp_ms: genesis.timestamp_ms + genesis.parameters.round_interval_ms,
+        proposer: ValidatorId(0),
+        beacon,
+        parent_certificate: None,
+        parent_state_root: genesis.state.compute_root(),
+        parent_receipt_root: dervanta_crypto::merkle::MerkleTree::from_leaves([]).get_root(),
+        batches: Vec::new(),
+    }
+}

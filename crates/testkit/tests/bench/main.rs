@@ -1,0 +1,10 @@
+//! Tests of the load generator, the replay and the history checker.
+
+mod block_verifier;
+mod checker;
+mod differential;
+mod exchange_log;
+mod fixture;
+mod report;
+mod trace;
+mod workload;
