@@ -1,0 +1,124 @@
+//! The life cycle of draws, and the distribution of their winners.
+
+use std::collections::BTreeSet;
+
+use dervanta_types::*;
+
+use crate::fixture::*;
+
+const COIN_PRIZE: Prize = Prize::Coins(Amount(100));
+const ITEM_PRIZE: Prize = Prize::Item(ItemId(0));
+
+fn build_ticket_outcome(first_ticket: u32) -> Outcome {
+    Outcome::Applied(Created::Tickets { first_ticket })
+}
+
+#[test]
+fn sold_out_draw_closes_at_once_and_settles_with_next_randomness() {
+    let mut fixture = Fixture::new();
+    let outcomes = fixture.execute_operations(&[
+        (0, build_draw(10, 5, 9, &[ITEM_PRIZE])),
+        (1, build_ticket_purchase(0, 2)),
+        (2, build_ticket_purchase(0, 3)),
+        (3, build_ticket_purchase(0, 1)),
+    ]);
+    let sold_out = Outcome::Failed(Failure::SoldOut);
+    assert_eq!(outcomes[1..], [build_ticket_outcome(0), build_ticket_outcome(2), sold_out]);
+    assert_eq!(fixture.get_status(0), DrawStatus::Closed { closing_height: Height(1) });
+    assert_eq!(fixture.get_balance(2), INITIAL_BALANCE - FEE - 30);
+
+    let purchases = fixture.ledger.get_purchases(DrawId(0)).unwrap().to_vec();
+    let winners = select_winners(&derive_randomness(Height(2)), DrawId(0), &purchases, 1);
+    let settled_draws = fixture.execute_block(&[]).results.settled_draws;
+    assert_eq!(settled_draws, [SettledDraw { draw: DrawId(0), purchases }]);
+    assert_eq!(fixture.ledger.get_purchases(DrawId(0)), None);
+    assert_eq!(fixture.get_item(0).owner, Owner::Account(winners[0].account));
+    assert_eq!(fixture.get_status(0), DrawStatus::Settled { closing_height: Height(1), winners });
+    assert_eq!(fixture.get_balance(0), INITIAL_BALANCE - FEE + 50);
+    assert_eq!(fixture.execute_operations(&[(3, build_ticket_purchase(0, 1))]), [sold_out]);
+}
+
+#[test]
+fn counts_purchase_in_closing_block_and_settles_before_transactions() {
+    let mut fixture = Fixture::new();
+    fixture.execute_operations(&[(0, build_draw(10, 5, 2, &[ITEM_PRIZE, COIN_PRIZE]))]);
+    assert_eq!(fixture.get_status(0), DrawStatus::Open);
+    let purchase = (1, build_ticket_purchase(0, 1));
+    let outcomes = fixture.execute_operations(std::slice::from_ref(&purchase));
+    assert_eq!(outcomes, [build_ticket_outcome(0)]);
+    assert_eq!(fixture.get_status(0), DrawStatus::Closed { closing_height: Height(2) });
+
+    let outcomes = fixture.execute_operations(&[(1, build_listing(0, 1)), purchase]);
+    assert_eq!(outcomes, [APPLIED, Outcome::Failed(Failure::DrawNotOpen)]);
+    // The coin prize has no winner, so it returns to the creator.
+    assert_eq!(fixture.get_balance(0), INITIAL_BALANCE - FEE + 10);
+}
+
+#[test]
+fn cancelled_draw_returns_prizes_and_never_closes() {
+    let mut fixture = Fixture::new();
+    fixture.execute_operations(&[(0, build_draw(10, 5, 2, &[ITEM_PRIZE, COIN_PRIZE]))]);
+    assert_eq!(fixture.get_balance(0), INITIAL_BALANCE - FEE - 100);
+    fixture.execute_operations(&[(0, Operation::CancelDraw { draw: DrawId(0) })]);
+    assert_eq!(fixture.execute_block(&[]).results.settled_draws, []);
+    assert_eq!(fixture.get_status(0), DrawStatus::Cancelled);
+    assert_eq!(fixture.get_balance(0), INITIAL_BALANCE - 2 * FEE);
+    assert_eq!(fixture.get_item(0), build_item(0));
+}
+
+#[test]
+fn settles_in_order_of_id_and_not_of_closing() {
+    let mut fixture = Fixture::new();
+    let creation = (0, build_draw(0, 1, 2, &[COIN_PRIZE]));
+    fixture.execute_operations(&[creation.clone(), creation]);
+    fixture.execute_operations(&[(1, build_ticket_purchase(1, 1))]);
+    let settled_draws = fixture.execute_block(&[]).results.settled_draws;
+    let ids: Vec<_> = settled_draws.iter().map(|settled| settled.draw).collect();
+    assert_eq!(ids, [DrawId(0), DrawId(1)]);
+    assert_eq!(fixture.get_balance(1), INITIAL_BALANCE - FEE + 100);
+}
+
+/// Tests all 20 ordered pairs of 5 tickets, which also detects dependence between prizes.
+#[test]
+fn winners_are_uniform_and_without_replacement() {
+    const DRAWS_PER_BLOCK: u32 = 100;
+    const BLOCK_COUNT: u32 = 60;
+    /// The 0.999 quantile of the chi-square distribution with 19 degrees of freedom.
+    const CRITICAL_VALUE: f64 = 43.82;
+    let ticket_holders = [1, 2, 2, 2, 3].map(AccountId);
+
+    let mut pair_counts = [[0_u32; 5]; 5];
+    for block_index in 0..BLOCK_COUNT {
+        // A new ledger restores the balances, and a different height gives different randomness.
+        let mut fixture = Fixture::new();
+        (0..block_index).for_each(|_| drop(fixture.execute_block(&[])));
+        let operations = (0..DRAWS_PER_BLOCK).flat_map(|draw| {
+            let creation = (0, build_draw(0, 5, 999, &[Prize::Coins(Amount(1)); 2]));
+            let purchases = [(1, 1), (2, 3), (3, 1)]
+                .map(|(buyer, ticket_count)| (buyer, build_ticket_purchase(draw, ticket_count)));
+            [creation].into_iter().chain(purchases)
+        });
+        fixture.execute_operations(&operations.collect::<Vec<_>>());
+        fixture.execute_block(&[]);
+        for draw in 0..DRAWS_PER_BLOCK {
+            let DrawStatus::Settled { winners, .. } = fixture.get_status(draw) else {
+                panic!("draw {draw} is not settled");
+            };
+            let tickets: BTreeSet<_> = winners.iter().map(|winner| winner.ticket).collect();
+            assert_eq!(tickets.len(), 2);
+            for winner in &winners {
+                assert_eq!(winner.account, ticket_holders[winner.ticket as usize]);
+            }
+            pair_counts[winners[0].ticket as usize][winners[1].ticket as usize] += 1;
+        }
+    }
+
+    let expected_count = f64::from(DRAWS_PER_BLOCK * BLOCK_COUNT) / 20.0;
+    let statistic: f64 = (0..5)
+        .flat_map(|first| (0..5).map(move |second| (first, second)))
+        .filter(|(first, second)| first != second)
+        .map(|(first, second)| (f64::from(pair_counts[first][second]) - expected_count).powi(2))
+        .sum::<f64>()
+        / expected_count;
+    assert!(statistic < CRITICAL_VALUE, "statistic {statistic} for pair_counts {pair_counts:?}");
+}

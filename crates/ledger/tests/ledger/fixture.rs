@@ -1,0 +1,119 @@
+//! A small ledger, and constructors for its transactions.
+
+use dervanta_crypto::ed25519::SigningKey;
+use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature, Hash, hash_bytes};
+use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger, LedgerBuilder};
+use dervanta_types::*;
+
+pub const CHAIN_ID: ChainId = ChainId([7; 32]);
+pub const ROUND_INTERVAL_MS: u64 = 1_000;
+pub const FEE: u64 = 2;
+pub const INITIAL_BALANCE: u64 = 1_000;
+pub const ACCOUNT_COUNT: u32 = 20;
+/// Item `i` belongs to account `i % ACCOUNT_COUNT`.
+pub const ITEM_COUNT: u32 = 40;
+pub const FEE_RECIPIENT: u32 = ACCOUNT_COUNT - 1;
+pub const APPLIED: Outcome = Outcome::Applied(Created::Nothing);
+
+pub fn get_public_key() -> Ed25519PublicKey {
+    SigningKey::from_seed(&[1; 32]).get_public_key()
+}
+
+pub fn build_item(owner: u32) -> Item {
+    let issuer = AccountId(owner);
+    Item { owner: Owner::Account(issuer), issuer, price: None, name: String::new() }
+}
+
+pub fn build_allocation() -> LedgerBuilder {
+    let mut builder = LedgerBuilder::new();
+    let account = Account { public_key: get_public_key(), balance: Amount(INITIAL_BALANCE) };
+    (0..ACCOUNT_COUNT).for_each(|_| builder.add_account(account));
+    (0..ITEM_COUNT).for_each(|index| builder.add_item(build_item(index % ACCOUNT_COUNT)));
+    builder
+}
+
+pub fn derive_randomness(height: Height) -> Hash {
+    hash_bytes(&[&height.0.to_le_bytes()])
+}
+
+pub fn encode_snapshot(ledger: &Ledger) -> Vec<u8> {
+    let mut snapshot = Vec::new();
+    ledger.write_snapshot(&mut snapshot).unwrap();
+    snapshot
+}
+
+/// The signature is invalid, since the ledger does not check it.
+pub fn build_transaction(sender: u32, expiry: u64, salt: u32, operation: Operation) -> Transaction {
+    let body =
+        TransactionBody { sender: AccountId(sender), expiry: Height(expiry), salt, operation };
+    Transaction { body, signature: Ed25519Signature([0; 64]) }
+}
+
+pub fn build_transfer(recipient: u32, amount: u64) -> Operation {
+    Operation::Transfer { recipient: AccountId(recipient), amount: Amount(amount) }
+}
+
+pub fn build_listing(item: u32, price: u64) -> Operation {
+    Operation::ListItem { item: ItemId(item), price: Amount(price) }
+}
+
+/// The draw closes at `close_height` unless it sells out earlier.
+pub fn build_draw(price: u64, ticket_cap: u32, close_height: u64, prizes: &[Prize]) -> Operation {
+    Operation::CreateDraw(Box::new(DrawTerms {
+        name: "draw".to_owned(),
+        ticket_price: Amount(price),
+        ticket_cap,
+        close_time_ms: close_height * ROUND_INTERVAL_MS,
+        prizes: prizes.to_vec(),
+    }))
+}
+
+pub fn build_ticket_purchase(draw: u32, ticket_count: u32) -> Operation {
+    Operation::BuyTickets { draw: DrawId(draw), ticket_count }
+}
+
+#[derive(Clone)]
+pub struct Fixture {
+    pub ledger: Ledger,
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        Self { ledger: build_allocation().build().unwrap() }
+    }
+
+    pub fn execute_block(&mut self, transactions: &[Transaction]) -> ExecutedBlock {
+        let height = self.ledger.get_height().get_next();
+        let context = BlockContext {
+            chain_id: CHAIN_ID,
+            height,
+            timestamp_ms: height.0 * ROUND_INTERVAL_MS,
+            randomness: derive_randomness(height),
+            fee_recipient: AccountId(FEE_RECIPIENT),
+            transaction_fee: Amount(FEE),
+        };
+        self.ledger.execute_block(&context, transactions.iter())
+    }
+
+    /// Executes one block of senders' operations, and returns their outcomes.
+    pub fn execute_operations(&mut self, operations: &[(u32, Operation)]) -> Vec<Outcome> {
+        let expiry = self.ledger.get_height().0 + 1;
+        let transactions: Vec<_> = (operations.iter().cloned().zip(0..))
+            .map(|((sender, operation), salt)| build_transaction(sender, expiry, salt, operation))
+            .collect();
+        let receipts = self.execute_block(&transactions).results.receipts;
+        receipts.iter().map(|receipt| receipt.outcome).collect()
+    }
+
+    pub fn get_balance(&self, account: u32) -> u64 {
+        self.ledger.get_account(AccountId(account)).unwrap().balance.0
+    }
+
+    pub fn get_item(&self, item: u32) -> Item {
+        self.ledger.get_item(ItemId(item)).unwrap()
+    }
+
+    pub fn get_status(&self, draw: u32) -> DrawStatus {
+        self.ledger.get_draw(DrawId(draw)).unwrap().status
+    }
+}

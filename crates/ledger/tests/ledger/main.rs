@@ -1,0 +1,9 @@
+//! Tests of the ledger through its public API.
+
+mod draws;
+mod fixture;
+mod operations;
+mod properties;
+mod replay;
+mod snapshots;
+mod workload;

@@ -1,0 +1,152 @@
+//! Fees, and the effect and failure order of each operation.
+
+use dervanta_crypto::Ed25519PublicKey;
+use dervanta_types::*;
+
+use crate::fixture::*;
+
+fn build_item_transfer(item: u32, recipient: u32) -> Operation {
+    Operation::TransferItem { item: ItemId(item), recipient: AccountId(recipient) }
+}
+
+fn build_item_purchase(item: u32, price: u64) -> Operation {
+    Operation::BuyItem { item: ItemId(item), price: Amount(price) }
+}
+
+/// Where possible a case also fails the later checks, which fixes the order of the checks.
+#[test]
+fn failed_operation_reports_first_failed_check_and_only_pays_fee() {
+    use Failure::*;
+    const UNKNOWN: u32 = u32::MAX;
+    let [own_item, other_item, unknown_item] = [0, 1, UNKNOWN].map(|id| Prize::Item(ItemId(id)));
+    let [one_coin, max_coins] = [1, u64::MAX].map(|amount| Prize::Coins(Amount(amount)));
+    let create_account =
+        |public_key| Operation::CreateAccount { public_key, amount: Amount(INITIAL_BALANCE) };
+    let cancel_listing = |item| Operation::CancelListing { item: ItemId(item) };
+    let cancel_draw = |draw| Operation::CancelDraw { draw: DrawId(draw) };
+
+    let mut initial = Fixture::new();
+    initial.execute_operations(&[
+        (1, build_listing(1, 5_000)),
+        (1, build_draw(1 << 63, 5, 9, &[one_coin])),
+        (0, build_draw(1, 5, 9, &[Prize::Item(ItemId(20))])),
+        (2, build_ticket_purchase(1, 1)),
+        (0, build_draw(1, 5, 9, &[one_coin])),
+        (0, cancel_draw(2)),
+    ]);
+    let mut fee_only = initial.clone();
+    fee_only.execute_operations(&[(0, build_transfer(0, 0))]);
+    let get_roots = |fixture: &Fixture| {
+        let summary = fixture.ledger.get_summary();
+        (summary.accounts, summary.items, summary.draws)
+    };
+
+    for (operation, expected_failure) in [
+        (create_account(Ed25519PublicKey([0; 32])), WeakPublicKey),
+        (create_account(get_public_key()), InsufficientBalance),
+        (build_transfer(UNKNOWN, u64::MAX), UnknownAccount),
+        (build_transfer(0, initial.get_balance(0) - FEE + 1), InsufficientBalance),
+        (build_item_transfer(UNKNOWN, UNKNOWN), UnknownItem),
+        (build_item_transfer(1, UNKNOWN), NotItemOwner),
+        (build_item_transfer(20, 1), NotItemOwner),
+        (build_item_transfer(0, UNKNOWN), UnknownAccount),
+        (build_listing(UNKNOWN, 1), UnknownItem),
+        (build_listing(20, 1), NotItemOwner),
+        (cancel_listing(UNKNOWN), UnknownItem),
+        (cancel_listing(2), NotItemOwner),
+        (cancel_listing(0), ItemNotListed),
+        (build_item_purchase(UNKNOWN, u64::MAX), UnknownItem),
+        (build_item_purchase(2, 0), ItemNotListed),
+        (build_item_purchase(1, 5_001), PriceMismatch),
+        (build_item_purchase(1, 5_000), InsufficientBalance),
+        (build_draw(1, 1, 2, &[max_coins, unknown_item]), CloseTimePassed),
+        (build_draw(1, 1, 3, &[max_coins, unknown_item, other_item]), UnknownItem),
+        (build_draw(1, 1, 3, &[max_coins, other_item, unknown_item]), NotItemOwner),
+        (build_draw(1, 1, 3, &[own_item, own_item, unknown_item]), NotItemOwner),
+        (build_draw(1, 1, 3, &[own_item, max_coins, one_coin]), InsufficientBalance),
+        (build_ticket_purchase(UNKNOWN, 1), UnknownDraw),
+        (build_ticket_purchase(2, 6), DrawNotOpen),
+        (build_ticket_purchase(0, 6), SoldOut),
+        (build_ticket_purchase(0, 2), InsufficientBalance),
+        (cancel_draw(UNKNOWN), UnknownDraw),
+        (cancel_draw(0), NotDrawCreator),
+        (cancel_draw(2), DrawNotOpen),
+        (cancel_draw(1), DrawHasTickets),
+    ] {
+        let mut fixture = initial.clone();
+        let outcomes = fixture.execute_operations(&[(0, operation.clone())]);
+        assert_eq!(outcomes, [Outcome::Failed(expected_failure)], "{operation:?}");
+        assert_eq!(get_roots(&fixture), get_roots(&fee_only), "{operation:?}");
+    }
+}
+
+#[test]
+fn sender_below_fee_pays_remaining_balance() {
+    let mut fixture = Fixture::new();
+    let outcomes = fixture.execute_operations(&[
+        (0, build_transfer(1, INITIAL_BALANCE - FEE - 1)),
+        (0, build_listing(0, 1)),
+    ]);
+    assert_eq!(outcomes, [APPLIED, Outcome::Failed(Failure::InsufficientFee)]);
+    assert_eq!(fixture.get_balance(0), 0);
+    assert_eq!(fixture.get_balance(FEE_RECIPIENT), INITIAL_BALANCE + FEE + 1);
+    assert_eq!(fixture.get_item(0).price, None);
+}
+
+#[test]
+fn credits_fees_after_last_transaction() {
+    let outcomes = Fixture::new().execute_operations(&[
+        (0, build_transfer(1, 1)),
+        (FEE_RECIPIENT, build_transfer(1, INITIAL_BALANCE - FEE + 1)),
+    ]);
+    assert_eq!(outcomes, [APPLIED, Outcome::Failed(Failure::InsufficientBalance)]);
+}
+
+#[test]
+fn creates_accounts_and_items_with_consecutive_ids() {
+    let mut fixture = Fixture::new();
+    let mint_item = |name: &str| (3, Operation::MintItem { name: name.to_owned() });
+    let names = ["sword", "", "盾"];
+    let account = Account { public_key: get_public_key(), balance: Amount(30) };
+    let creation = Operation::CreateAccount { public_key: account.public_key, amount: Amount(30) };
+
+    let outcomes = fixture.execute_operations(&[(0, creation)]);
+    assert_eq!(outcomes, [Outcome::Applied(Created::Account(AccountId(ACCOUNT_COUNT)))]);
+    assert_eq!(fixture.ledger.get_account(AccountId(ACCOUNT_COUNT)), Some(account));
+    assert_eq!(fixture.get_balance(0), INITIAL_BALANCE - FEE - 30);
+
+    let outcomes = fixture.execute_operations(&names.map(mint_item));
+    for ((name, outcome), id) in names.into_iter().zip(outcomes).zip(ITEM_COUNT..) {
+        assert_eq!(outcome, Outcome::Applied(Created::Item(ItemId(id))));
+        assert_eq!(fixture.get_item(id), Item { name: name.to_owned(), ..build_item(3) });
+    }
+}
+
+#[test]
+fn purchase_exchanges_item_and_coins_once() {
+    let mut fixture = Fixture::new();
+    let outcomes = fixture.execute_operations(&[
+        (0, build_listing(0, 50)),
+        (1, build_item_purchase(0, 50)),
+        (2, build_item_purchase(0, 50)),
+    ]);
+    assert_eq!(outcomes, [APPLIED, APPLIED, Outcome::Failed(Failure::ItemNotListed)]);
+    assert_eq!(fixture.get_item(0), Item { issuer: AccountId(0), ..build_item(1) });
+    assert_eq!(fixture.get_balance(0), INITIAL_BALANCE - FEE + 50);
+    assert_eq!(fixture.get_balance(1), INITIAL_BALANCE - FEE - 50);
+}
+
+#[test]
+fn transfer_escrow_and_cancellation_clear_listing() {
+    for (operation, expected_owner) in [
+        (build_item_transfer(0, 1), Owner::Account(AccountId(1))),
+        (build_draw(1, 1, 9, &[Prize::Item(ItemId(0))]), Owner::Draw(DrawId(0))),
+        (Operation::CancelListing { item: ItemId(0) }, Owner::Account(AccountId(0))),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.execute_operations(&[(0, build_listing(0, 0))]);
+        assert_eq!(fixture.get_item(0).price, Some(Amount(0)));
+        fixture.execute_operations(&[(0, operation)]);
+        assert_eq!(fixture.get_item(0), Item { owner: expected_owner, ..build_item(0) });
+    }
+}

@@ -1,0 +1,145 @@
+//! Invariants that hold after every block of a seeded workload.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::fmt::Debug;
+use std::mem::discriminant;
+
+use dervanta_ledger::{ExecutedBlock, Ledger};
+use dervanta_types::*;
+
+use crate::fixture::*;
+use crate::workload::Workload;
+
+/// Exceeds the validity window, so that IDs retire and duplicates expire.
+const BLOCK_COUNT: usize = 90;
+const SEEDS: std::ops::Range<u64> = 0..4;
+
+fn run_workload(seed: u64, mut check_block: impl FnMut(&Ledger, &[Transaction], &ExecutedBlock)) {
+    println!("seed {seed}");
+    let (mut fixture, mut workload) = (Fixture::new(), Workload::new(seed));
+    for _ in 0..BLOCK_COUNT {
+        let block = workload.generate_block(&fixture.ledger);
+        let executed_block = fixture.execute_block(&block);
+        check_block(&fixture.ledger, &block, &executed_block);
+    }
+}
+
+#[test]
+fn conserves_coins_and_keeps_one_owner_for_each_item() {
+    for seed in SEEDS {
+        run_workload(seed, |ledger, _, _| {
+            assert_eq!(ledger.check_invariants(), Ok(()));
+            let supply = u128::from(ACCOUNT_COUNT) * u128::from(INITIAL_BALANCE);
+            assert_eq!(ledger.compute_total_coins(), supply);
+
+            let mut prize_owners = BTreeMap::new();
+            for id in (0..ledger.get_summary().draw_count).map(DrawId) {
+                let prizes = ledger.get_draw(id).unwrap().terms.prizes;
+                for prize in prizes.into_iter().filter(|_| ledger.get_purchases(id).is_some()) {
+                    let Prize::Item(item) = prize else { continue };
+                    assert_eq!(prize_owners.insert(item, id), None);
+                }
+            }
+            for id in (0..ledger.get_summary().item_count).map(ItemId) {
+                match ledger.get_item(id).unwrap().owner {
+                    Owner::Draw(draw) => assert_eq!(prize_owners.get(&id), Some(&draw)),
+                    Owner::Account(_) => assert_eq!(prize_owners.get(&id), None),
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn receipts_and_retired_ids_match_replay_model() {
+    let mut applied_operations = HashSet::new();
+    for seed in SEEDS {
+        let mut included_ids = BTreeSet::new();
+        run_workload(seed, |ledger, block, ExecutedBlock { results, .. }| {
+            let mut bodies: BTreeMap<_, _> =
+                block.iter().map(|entry| (entry.body.compute_id(&CHAIN_ID), &entry.body)).collect();
+            for receipt in &results.receipts {
+                let body = bodies.remove(&receipt.transaction_id).expect("one receipt for an ID");
+                assert!(is_within_validity_window(body.expiry, results.height));
+                assert!(included_ids.insert((body.expiry, receipt.transaction_id)));
+                if let Outcome::Applied(_) = receipt.outcome {
+                    applied_operations.insert(discriminant(&body.operation));
+                }
+            }
+            for (id, body) in bodies {
+                // A sender below `ACCOUNT_COUNT` has existed since genesis.
+                let is_executable = body.sender.0 < ACCOUNT_COUNT
+                    && is_within_validity_window(body.expiry, results.height);
+                assert!(!is_executable || included_ids.contains(&(body.expiry, id)));
+            }
+            let expiring_entries = included_ids.iter().filter(|entry| entry.0 == results.height);
+            let expected_ids: Vec<_> = expiring_entries.map(|entry| entry.1).collect();
+            assert_eq!(results.retired_ids, expected_ids);
+            for (expiry, id) in &included_ids {
+                assert_eq!(ledger.is_included(id, *expiry), *expiry > results.height);
+            }
+        });
+    }
+    assert_eq!(applied_operations.len(), 10, "the workload must apply every kind of operation");
+}
+
+fn verify_table<R: Record + PartialEq + Debug>(
+    summary: &LedgerSummary,
+    record_count: u32,
+    read_record: impl Fn(u32) -> (Option<R>, Option<RecordProof<R>>),
+) {
+    assert_eq!(read_record(record_count), (None, None));
+    for index in 0..record_count as usize {
+        let (Some(record), Some(proof)) = read_record(index as u32) else {
+            panic!("record {index} or its proof is missing");
+        };
+        assert_eq!(proof.path.leaf_index as usize, index / R::RECORDS_PER_LEAF);
+        assert_eq!(proof.leaf[index % R::RECORDS_PER_LEAF], record);
+        assert!(proof.path.verify_leaf(hash_leaf_value(&proof.leaf), R::get_table_root(summary)));
+    }
+}
+
+#[test]
+fn proofs_verify_against_summary() {
+    let mut expected_entries = Vec::new();
+    run_workload(9, |ledger, _, executed_block| {
+        let summary = ledger.get_summary();
+        verify_table(&summary, summary.account_count, |id| {
+            (ledger.get_account(AccountId(id)), ledger.prove_account(AccountId(id)))
+        });
+        verify_table(&summary, summary.item_count, |id| {
+            (ledger.get_item(ItemId(id)), ledger.prove_item(ItemId(id)))
+        });
+        verify_table(&summary, summary.draw_count, |id| {
+            (ledger.get_draw(DrawId(id)), ledger.prove_draw(DrawId(id)))
+        });
+
+        assert_eq!(executed_block.receipt_tree, executed_block.results.build_receipt_tree());
+        assert_eq!(executed_block.retired_tree, executed_block.results.build_retired_tree());
+        expected_entries.push(HistoryEntry {
+            receipt_root: executed_block.receipt_tree.get_root(),
+            retired_root: executed_block.retired_tree.get_root(),
+        });
+        for (expected_entry, index) in expected_entries.iter().zip(0..) {
+            let proof = ledger.prove_history(Height(index + 1)).unwrap();
+            assert_eq!((proof.leaf, proof.path.leaf_index), (*expected_entry, index));
+            assert!(proof.path.verify_leaf(hash_leaf_value(&proof.leaf), &summary.history));
+        }
+        assert_eq!(ledger.prove_history(Height(0)), None);
+        assert_eq!(ledger.prove_history(ledger.get_height().get_next()), None);
+    });
+}
+
+#[test]
+fn ledger_restored_before_every_block_matches_continuous_ledger() {
+    for seed in SEEDS {
+        let mut restored = Fixture::new();
+        run_workload(seed, |ledger, block, executed_block| {
+            assert_eq!(&restored.execute_block(block), executed_block);
+            assert_eq!(restored.ledger.get_summary(), ledger.get_summary());
+            let snapshot = encode_snapshot(&restored.ledger);
+            assert_eq!(snapshot, encode_snapshot(ledger));
+            restored.ledger = Ledger::read_snapshot(snapshot.as_slice()).unwrap();
+        });
+    }
+}
