@@ -1,1 +1,6 @@
 //! Devnet, load generator, history checker and simulator.
+
+pub mod bench;
+pub mod devnet;
+pub mod history;
+pub mod replay;

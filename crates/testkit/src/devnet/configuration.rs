@@ -1,0 +1,188 @@
+//! The stored settings of a devnet: their defaults, their limits and conflicts with flags.
+
+use std::fmt::Debug;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use dervanta_crypto::Hash;
+use dervanta_membership::{MAX_DEALER_COUNT, validate_parameters};
+use dervanta_types::Parameters;
+use serde::{Deserialize, Serialize};
+
+use super::ChainFlags;
+
+pub(super) const CONFIGURATION_VERSION: u32 = 1;
+/// With this many accounts and an owner account for each node, the coin supply fits in 64 bits.
+const MAX_ACCOUNT_COUNT: u32 = 16_000_000;
+const MAX_ITEM_COUNT: u32 = 100_000_000;
+/// The default group count gives each validator this many memberships on average.
+const MEMBERSHIPS_PER_VALIDATOR: u32 = 8;
+
+/// The content of `config.json`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Configuration {
+    pub version: u32,
+    pub node_count: u32,
+    pub base_port: u16,
+    pub account_count: u32,
+    pub item_count: u32,
+    pub account_seed: Hash,
+    pub dealer_count: u16,
+    pub is_wan: bool,
+    pub parameters: Parameters,
+}
+
+impl Configuration {
+    /// Applies the defaults to `flags`, checks the result and draws the account seed.
+    pub fn resolve_flags(flags: &ChainFlags) -> Result<Self> {
+        let node_count = flags.nodes.unwrap_or(4);
+        ensure!(node_count > 0, "--nodes is 0; expected at least 1");
+        let defaults = Parameters::default();
+        let round_interval_ms =
+            flags.round_interval.map_or(defaults.round_interval_ms, convert_to_milliseconds);
+        let default_delay_ms = if flags.wan {
+            defaults.network_delay_ms
+        } else {
+            (round_interval_ms / 5).clamp(1, defaults.network_delay_ms)
+        };
+        let group_size = flags.group_size.unwrap_or(defaults.group_size);
+        let member_count = u32::from(group_size).clamp(1, node_count);
+        let default_group_count =
+            node_count.saturating_mul(MEMBERSHIPS_PER_VALIDATOR) / member_count;
+        let configuration = Self {
+            version: CONFIGURATION_VERSION,
+            node_count,
+            base_port: flags.base_port.unwrap_or(7000),
+            account_count: flags.accounts.unwrap_or(10_000),
+            item_count: flags.items.unwrap_or(20_000),
+            account_seed: Hash(rand::random()),
+            dealer_count: flags.genesis_dealers.unwrap_or(MAX_DEALER_COUNT),
+            is_wan: flags.wan,
+            parameters: Parameters {
+                round_interval_ms,
+                network_delay_ms: (flags.network_delay)
+                    .map_or(default_delay_ms, convert_to_milliseconds),
+                group_size,
+                group_count: flags.group_count.unwrap_or(default_group_count),
+                epoch_length: flags.epoch_length.unwrap_or(defaults.epoch_length),
+                group_lifetime: flags.group_lifetime.unwrap_or(defaults.group_lifetime),
+                activation_delay: flags.activation_delay.unwrap_or(defaults.activation_delay),
+                dkg_phase_length: flags.dkg_phase_length.unwrap_or(defaults.dkg_phase_length),
+                ..defaults
+            },
+        };
+        configuration.check_limits()?;
+        Ok(configuration)
+    }
+
+    /// Checks each value against its range.
+    pub fn check_limits(&self) -> Result<()> {
+        let Self { node_count, base_port, .. } = self;
+        let end_port = u64::from(*base_port) + 2 * u64::from(*node_count);
+        ensure!(
+            *base_port > 0 && *node_count > 0 && end_port <= 1 << 16,
+            "--base-port {base_port} with --nodes {node_count} needs ports outside 1 to 65535"
+        );
+        for (flag, value, range) in [
+            ("--accounts", self.account_count, 1..=MAX_ACCOUNT_COUNT),
+            ("--items", self.item_count, 0..=MAX_ITEM_COUNT),
+            ("--genesis-dealers", self.dealer_count.into(), 1..=MAX_DEALER_COUNT.into()),
+        ] {
+            let (minimum, maximum) = (range.start(), range.end());
+            ensure!(range.contains(&value), "{flag} is {value}; expected {minimum} to {maximum}");
+        }
+        Ok(validate_parameters(&self.parameters)?)
+    }
+
+    /// Fails if one of `flags` is present and differs from the stored value.
+    pub fn check_flags(&self, flags: &ChainFlags) -> Result<()> {
+        let parameters = &self.parameters;
+        let round_interval = Duration::from_millis(parameters.round_interval_ms);
+        let network_delay = Duration::from_millis(parameters.network_delay_ms);
+        check_flag("--nodes", flags.nodes, self.node_count)?;
+        check_flag("--base-port", flags.base_port, self.base_port)?;
+        check_flag("--accounts", flags.accounts, self.account_count)?;
+        check_flag("--items", flags.items, self.item_count)?;
+        check_flag("--round-interval", flags.round_interval, round_interval)?;
+        check_flag("--network-delay", flags.network_delay, network_delay)?;
+        check_flag("--group-size", flags.group_size, parameters.group_size)?;
+        check_flag("--group-count", flags.group_count, parameters.group_count)?;
+        check_flag("--genesis-dealers", flags.genesis_dealers, self.dealer_count)?;
+        check_flag("--epoch-length", flags.epoch_length, parameters.epoch_length)?;
+        check_flag("--group-lifetime", flags.group_lifetime, parameters.group_lifetime)?;
+        check_flag("--activation-delay", flags.activation_delay, parameters.activation_delay)?;
+        check_flag("--dkg-phase-length", flags.dkg_phase_length, parameters.dkg_phase_length)?;
+        check_flag("--wan", flags.wan.then_some(true), self.is_wan)
+    }
+
+    pub fn get_node_count(&self) -> usize {
+        self.node_count as usize
+    }
+
+    pub fn get_api_address(&self, index: usize) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.base_port + 2 * index as u16).into()
+    }
+
+    pub fn get_peer_address(&self, index: usize) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.get_api_address(index).port() + 1).into()
+    }
+}
+
+fn convert_to_milliseconds(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+fn check_flag<T: PartialEq + Debug>(flag: &str, requested: Option<T>, stored: T) -> Result<()> {
+    match requested {
+        Some(requested) if requested != stored => bail!(
+            "{flag} is {requested:?}, but the existing devnet has {stored:?}; \
+             omit the flag or choose another --directory"
+        ),
+        _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn resolve_parameters(flags: ChainFlags) -> Parameters {
+        Configuration::resolve_flags(&flags).unwrap().parameters
+    }
+
+    #[test]
+    fn default_group_count_gives_eight_memberships_per_validator() {
+        for (node_count, group_size, expected_count) in
+            [(4, None, 8), (600, None, 12), (1000, None, 20), (16, Some(8), 16)]
+        {
+            let flags = ChainFlags { nodes: Some(node_count), group_size, ..Default::default() };
+            assert_eq!(resolve_parameters(flags).group_count, expected_count);
+        }
+    }
+
+    #[test]
+    fn default_network_delay_follows_round_interval_except_with_wan() {
+        for (seconds, wan, expected_ms) in [(1, false, 200), (5, false, 500), (1, true, 500)] {
+            let round_interval = Some(Duration::from_secs(seconds));
+            let flags = ChainFlags { round_interval, wan, ..Default::default() };
+            assert_eq!(resolve_parameters(flags).network_delay_ms, expected_ms);
+        }
+    }
+
+    #[test]
+    fn rejects_out_of_range_flags_by_name() {
+        let defaults = ChainFlags::default;
+        for (flags, expected_name) in [
+            (ChainFlags { nodes: Some(0), ..defaults() }, "--nodes"),
+            (ChainFlags { base_port: Some(65_529), ..defaults() }, "--base-port"),
+            (ChainFlags { accounts: Some(0), ..defaults() }, "--accounts"),
+            (ChainFlags { genesis_dealers: Some(129), ..defaults() }, "--genesis-dealers"),
+            (ChainFlags { group_size: Some(0), ..defaults() }, "group_size"),
+            (ChainFlags { round_interval: Some(Duration::ZERO), ..defaults() }, "round_interval"),
+        ] {
+            let message = Configuration::resolve_flags(&flags).unwrap_err().to_string();
+            assert!(message.contains(expected_name), "{message}");
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Creation of a devnet directory: keys, the genesis ceremony, the ledger and wallets.
+
+use std::path::Path;
+use std::time::{Instant, SystemTime};
+use std::{fs, io};
+
+use anyhow::{Context, Result, ensure};
+use dervanta_client::Wallet;
+use dervanta_crypto::ed25519::SigningKey;
+use dervanta_crypto::{Hash, hash_parts};
+use dervanta_ledger::{Ledger, LedgerBuilder};
+use dervanta_membership::ceremony::{Ceremony, CeremonyOutput};
+use dervanta_membership::local_ceremony::{Progress, run_local_ceremony};
+use dervanta_node::genesis::Genesis;
+use dervanta_node::keys::KeyDirectory;
+use dervanta_types::{Account, AccountId, Amount, Item, Owner};
+use rayon::prelude::*;
+
+use super::configuration::Configuration;
+use super::layout::Layout;
+use super::manifest::write_json_file;
+
+const ACCOUNT_BALANCE: Amount = Amount(1_000_000_000_000);
+/// The first accounts, up to this number, get wallet files.
+const WALLET_COUNT: u32 = 4;
+/// A ceremony with fewer steps is over too soon for progress messages to be useful.
+const MIN_REPORTED_STEP_COUNT: usize = 1000;
+
+/// Returns the Ed25519 seed of the genesis account `account`.
+pub fn derive_account_seed(account_seed: &Hash, account: AccountId) -> [u8; 32] {
+    hash_parts("dervanta/devnet-account", &[&account_seed.0, &account.0.to_be_bytes()]).0
+}
+
+/// Fills a locked directory that has no configuration file.
+///
+/// That file appears last, and no node starts before it does. So the keys of an interrupted
+/// creation have never signed anything, and the next call deletes them.
+pub(super) fn create_devnet(layout: &Layout, configuration: &Configuration) -> Result<()> {
+    let pending_path = layout.get_pending_configuration_path();
+    for directory in [
+        layout.get_genesis_directory(),
+        layout.get_nodes_directory(),
+        layout.get_wallets_directory(),
+    ] {
+        ensure!(
+            !directory.exists() || pending_path.exists(),
+            "{} exists, but is not part of a devnet; choose another --directory",
+            directory.display()
+        );
+        ignore_missing(&directory, fs::remove_dir_all(&directory))?;
+    }
+    write_json_file(&pending_path, configuration)?;
+
+    let ceremony = run_ceremony(layout, configuration)?;
+    let ledger = build_ledger(configuration)?;
+    let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
+    Genesis::write(&layout.get_genesis_directory(), &ceremony, &ledger, timestamp_ms)?;
+    write_wallets(layout, configuration)?;
+
+    write_json_file(&layout.get_configuration_path(), configuration)?;
+    ignore_missing(&pending_path, fs::remove_file(&pending_path))
+}
+
+/// Returns `result`, that of removing `path`, except that a missing `path` is a success.
+pub(super) fn ignore_missing(path: &Path, result: io::Result<()>) -> Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
+fn run_ceremony(layout: &Layout, configuration: &Configuration) -> Result<CeremonyOutput> {
+    let Configuration { node_count, account_count, dealer_count, parameters, .. } = configuration;
+    let start_time = Instant::now();
+    eprintln!("Genesis ceremony: {node_count} validators, {} groups", parameters.group_count);
+    let (identities, registrations): (Vec<_>, _) = (0..configuration.get_node_count())
+        .into_par_iter()
+        .map(|index| {
+            let keys = KeyDirectory::create(&layout.get_key_directory(index))?;
+            let address = configuration.get_peer_address(index).to_string();
+            let owner = AccountId(account_count + index as u32);
+            let identity = keys.get_identity();
+            Ok((identity.clone(), identity.create_registration(address, owner)))
+        })
+        .collect::<Result<_>>()?;
+    let ceremony = Ceremony::new(parameters.clone(), registrations, *dealer_count)?;
+    let output = run_local_ceremony(ceremony, &identities, print_progress)?;
+    eprintln!("Genesis ceremony: done in {:.1?}", start_time.elapsed());
+    Ok(output)
+}
+
+/// Prints one line for each tenth of a long ceremony.
+fn print_progress(Progress { completed_step_count, total_step_count }: Progress) {
+    let count_tenths = |step_count| 10 * step_count / total_step_count;
+    if total_step_count >= MIN_REPORTED_STEP_COUNT
+        && count_tenths(completed_step_count) > count_tenths(completed_step_count - 1)
+    {
+        eprintln!(
+            "Genesis ceremony: {completed_step_count} of {total_step_count} dealings and reports"
+        );
+    }
+}
+
+fn build_ledger(configuration: &Configuration) -> Result<Ledger> {
+    let Configuration { node_count, account_count, item_count, account_seed, .. } = configuration;
+    eprintln!("Genesis ledger: {account_count} accounts, {item_count} items");
+    let public_keys: Vec<_> = (0..account_count + node_count)
+        .into_par_iter()
+        .map(|index| derive_account_seed(account_seed, AccountId(index)))
+        .map(|seed| SigningKey::from_seed(&seed).get_public_key())
+        .collect();
+    let mut builder = LedgerBuilder::new();
+    for public_key in public_keys {
+        builder.add_account(Account { public_key, balance: ACCOUNT_BALANCE });
+    }
+    for index in 0..*item_count {
+        let issuer = AccountId(index % account_count);
+        let name = format!("Item {index}");
+        builder.add_item(Item { owner: Owner::Account(issuer), issuer, price: None, name });
+    }
+    Ok(builder.build()?)
+}
+
+fn write_wallets(layout: &Layout, configuration: &Configuration) -> Result<()> {
+    let directory = layout.get_wallets_directory();
+    fs::create_dir(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    for account in (0..configuration.account_count.min(WALLET_COUNT)).map(AccountId) {
+        let seed = derive_account_seed(&configuration.account_seed, account);
+        Wallet::from_seed(seed, Some(account)).save(&layout.get_wallet_path(account))?;
+    }
+    Ok(())
+}

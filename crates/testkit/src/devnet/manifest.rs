@@ -1,0 +1,87 @@
+//! `devnet.json`, which tells other programs how to reach and restart the nodes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use dervanta_crypto::Hash;
+use dervanta_storage::write_file_atomically;
+use dervanta_types::ChainId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub(super) const MANIFEST_VERSION: u32 = 1;
+
+/// The content of `devnet.json`. Its paths are absolute.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DevnetManifest {
+    /// Version of this format.
+    #[serde(default = "get_manifest_version")]
+    pub version: u32,
+    /// The chain.
+    pub chain_id: ChainId,
+    /// The genesis directory that all nodes share.
+    pub genesis_directory: PathBuf,
+    /// Determines the key of every genesis account; see [`super::derive_account_seed`].
+    pub account_seed: Hash,
+    /// Number of genesis accounts, without the validators' owner accounts that follow them.
+    pub account_count: u32,
+    /// Number of genesis items. Item `i` belongs to account `i % account_count`.
+    pub item_count: u32,
+    /// The nodes, in order of index.
+    pub nodes: Vec<NodeManifest>,
+}
+
+/// One node of a devnet.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeManifest {
+    /// Index of the node, which is also its validator ID.
+    pub index: usize,
+    /// Base URL of the HTTP API.
+    pub api_url: String,
+    /// ID of the process that the devnet started last for this node; 0 before the first.
+    pub pid: u32,
+    /// Holds blocks and snapshots, and may be deleted while the node is down.
+    pub data_directory: PathBuf,
+    /// Holds the identity key and the safety log.
+    pub key_directory: PathBuf,
+    /// The program and arguments that start the node.
+    pub command: Vec<String>,
+}
+
+impl DevnetManifest {
+    /// Reads the `devnet.json` at `path`.
+    pub fn read(path: &Path) -> Result<Self> {
+        let manifest: Self = read_json_file(path)?;
+        check_version(path, manifest.version, MANIFEST_VERSION)?;
+        Ok(manifest)
+    }
+
+    /// Returns the API URL of every node.
+    pub fn list_api_urls(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.api_url.clone()).collect()
+    }
+}
+
+fn get_manifest_version() -> u32 {
+    MANIFEST_VERSION
+}
+
+pub(super) fn check_version(path: &Path, version: u32, expected_version: u32) -> Result<()> {
+    let path = path.display();
+    ensure!(
+        version == expected_version,
+        "{path} has version {version}; expected {expected_version}"
+    );
+    Ok(())
+}
+
+pub(super) fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))
+}
+
+/// Replaces the file atomically. It is private, because some of these files hold the account seed.
+pub(super) fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    Ok(write_file_atomically(path, &serde_json::to_vec_pretty(value)?, 0o600)?)
+}

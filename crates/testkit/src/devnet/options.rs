@@ -1,0 +1,130 @@
+//! The flags of the `devnet` command.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+use clap::builder::RangedU64ValueParser;
+use humantime::parse_duration;
+
+const DEFAULT_DIRECTORY: &str = "devnet";
+
+/// The settings of one run of a devnet.
+#[derive(Debug, Clone, Args)]
+pub struct DevnetOptions {
+    /// Directory for genesis, keys, data and logs. An existing devnet in it is resumed
+    #[arg(long, value_name = "D", default_value = DEFAULT_DIRECTORY)]
+    pub directory: PathBuf,
+
+    /// The settings that are fixed when the directory is created.
+    #[command(flatten)]
+    pub chain: ChainFlags,
+
+    /// Heights between each node's snapshots [default: that of the node command]
+    #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<u64>::new().range(1..))]
+    pub snapshot_interval: Option<u64>,
+
+    /// Blocks that each non-archive node keeps [default: that of the node command]
+    #[arg(long, value_name = "N")]
+    pub retained_blocks: Option<u64>,
+
+    /// Time for every node to be synced and voting [default: 10m, plus 1s for each node]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub startup_timeout: Option<Duration>,
+
+    /// Plays a prize draw and an item trade once the devnet is up
+    #[arg(long)]
+    pub demo: bool,
+
+    /// The program that takes the `node` command. `None` is the current executable.
+    #[arg(skip)]
+    pub node_executable: Option<PathBuf>,
+
+    /// Replacements of `node_executable`, by node index.
+    #[arg(skip)]
+    pub node_executable_overrides: BTreeMap<usize, PathBuf>,
+
+    /// Gives each node a partition file, which [`Devnet::set_partition`] requires.
+    ///
+    /// [`Devnet::set_partition`]: super::Devnet::set_partition
+    #[arg(skip)]
+    pub has_partition_files: bool,
+}
+
+impl Default for DevnetOptions {
+    fn default() -> Self {
+        Self {
+            directory: DEFAULT_DIRECTORY.into(),
+            chain: ChainFlags::default(),
+            snapshot_interval: None,
+            retained_blocks: None,
+            startup_timeout: None,
+            demo: false,
+            node_executable: None,
+            node_executable_overrides: BTreeMap::new(),
+            has_partition_files: false,
+        }
+    }
+}
+
+/// The settings that define a chain. An absent one takes its default in a new directory, and its
+/// stored value in an existing one.
+#[derive(Debug, Clone, Default, Args)]
+pub struct ChainFlags {
+    /// Number of validators [default: 4]
+    #[arg(long, value_name = "N")]
+    pub nodes: Option<u32>,
+
+    /// Node i serves its API on port P + 2i and its peers on P + 2i + 1 [default: 7000]
+    #[arg(long, value_name = "P")]
+    pub base_port: Option<u16>,
+
+    /// Number of funded genesis accounts [default: 10000]
+    #[arg(long, value_name = "N")]
+    pub accounts: Option<u32>,
+
+    /// Number of genesis items [default: 20000]
+    #[arg(long, value_name = "N")]
+    pub items: Option<u32>,
+
+    /// Minimum time between blocks [default: 5s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub round_interval: Option<Duration>,
+
+    /// Unit of the consensus timeouts [default: 500ms; without --wan, at most 1/5 of a round]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    pub network_delay: Option<Duration>,
+
+    /// Members of each group, if there are that many validators [default: 400]
+    #[arg(long, value_name = "N")]
+    pub group_size: Option<u16>,
+
+    /// Number of groups [default: 8 * nodes / members of a group]
+    #[arg(long, value_name = "N")]
+    pub group_count: Option<u32>,
+
+    /// Dealers in each genesis group, if it has that many members [default: 128]
+    #[arg(long, value_name = "N")]
+    pub genesis_dealers: Option<u16>,
+
+    /// Heights in an epoch [default: 60]
+    #[arg(long, value_name = "N")]
+    pub epoch_length: Option<u64>,
+
+    /// Heights for which a group stays active [default: 8640]
+    #[arg(long, value_name = "N")]
+    pub group_lifetime: Option<u64>,
+
+    /// Heights between a group's qualification and its activation [default: 720]
+    #[arg(long, value_name = "N")]
+    pub activation_delay: Option<u64>,
+
+    /// Heights in each phase of a DKG [default: 30]
+    #[arg(long, value_name = "N")]
+    pub dkg_phase_length: Option<u64>,
+
+    /// Injects the delays and bandwidth limits of a network over eight regions
+    #[arg(long)]
+    pub wan: bool,
+}
