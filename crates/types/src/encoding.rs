@@ -29,12 +29,14 @@ pub enum DecodeError {
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn append_encoding<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("every protocol type has a postcard encoding");
+    *buffer = postcard::to_extend(value, std::mem::take(buffer))
+        .expect("every protocol type has a postcard encoding");
 }
 
 /// Returns the encoding of `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut buffer = Vec::new();
+    // Most values are Merkle leaves or transactions, which then need one allocation.
+    let mut buffer = Vec::with_capacity(128);
     append_encoding(value, &mut buffer);
     buffer
 }
