@@ -117,7 +117,7 @@ pub struct ParentBlock {
     pub statement: StateStatement,
     /// Its beacon; `None` for genesis.
     pub beacon: Option<BlsSignature>,
-    /// A commit certificate for it; `None` for genesis.
+    /// A commit certificate for it; `None` for genesis, or if the host has lost it.
     pub certificate: Option<Certificate>,
     /// Root of its receipts.
     pub receipt_root: MerkleRoot,

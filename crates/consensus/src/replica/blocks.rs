@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use dervanta_types::{
-    Block, BlockId, Certificate, FinalBlock, Header, ValidatorId, VoteKind, is_within_block_limits,
+    Block, BlockId, Certificate, FinalBlock, Header, Height, ValidatorId, VoteKind,
+    is_within_block_limits,
 };
 
 use super::Replica;
@@ -35,8 +36,12 @@ impl Replica {
             && header.parent_state_root == parent.statement.state_root
             && header.parent_receipt_root == parent.receipt_root
             && is_within_block_limits(&header.batches, self.env.parameters.max_block_bytes)
-            && (header.parent_certificate == parent.certificate
-                || header.parent_certificate.as_ref().is_some_and(is_parent_certificate))
+            && match &header.parent_certificate {
+                None => parent.statement.height == Height(0),
+                Some(held) => {
+                    parent.certificate.as_ref() == Some(held) || is_parent_certificate(held)
+                }
+            }
     }
 
     /// Returns whether the block's header and whole body are valid, and its time has come.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dervanta_crypto::{Ed25519Signature, Hash};
-use dervanta_types::{Entry, Header, ValidatorId, View, is_within_block_limits};
+use dervanta_types::{Entry, Header, Height, ValidatorId, View, is_within_block_limits};
 
 use super::Replica;
 use super::dispatch::Verdict;
@@ -73,6 +73,10 @@ impl Replica {
     fn build_block(&mut self, rank: usize) -> Option<Arc<Header>> {
         let min_timestamp_ms = self.round.get_min_timestamp_ms(&self.env);
         let (env, round) = (&mut self.env, &mut self.round);
+        let parent = &round.context.parent;
+        if parent.certificate.is_none() && parent.statement.height > Height(0) {
+            return None;
+        }
         let selection = round.selection.as_mut()?;
         let slots = &mut selection.slots;
         let builder = round.builder.get_or_insert_with(|| {
@@ -84,7 +88,6 @@ impl Replica {
         });
         if env.clock.has_reached(slots.schedule.seal_time) {
             builder.publish_batches(env, &mut round.bodies);
-            let parent = &round.context.parent;
             return Some(Arc::new(Header {
                 height: round.height,
                 parent_id: parent.statement.block_id,
