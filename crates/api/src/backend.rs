@@ -102,6 +102,11 @@ pub trait Backend: Send + Sync + 'static {
         access: Access,
     ) -> ReadResult<ReceiptsResponse>;
 
-    /// Checks `transactions`, and hands the new, valid ones to consensus.
-    fn submit_transactions(&self, transactions: &[EncodedTransaction]) -> SubmitResponse;
+    /// Checks `transactions`, and hands the new, valid ones to consensus. Repeating the call is
+    /// harmless. Only the status of an old transaction can require the disk.
+    fn submit_transactions(
+        &self,
+        transactions: &[EncodedTransaction],
+        access: Access,
+    ) -> ReadResult<SubmitResponse>;
 }

@@ -81,9 +81,17 @@ impl Context {
         &self,
         read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
+        self.run_read_on(&self.memory_read_threads, read).await
+    }
+
+    async fn run_read_on<T: Send + 'static>(
+        &self,
+        memory_threads: &Arc<Semaphore>,
+        read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+    ) -> HttpResult<T> {
         let memory_read = read.clone();
         let memory_read = move |backend: &dyn Backend| memory_read(backend, Access::MemoryOnly);
-        let mut result = self.run_blocking(&self.memory_read_threads, memory_read).await?;
+        let mut result = self.run_blocking(memory_threads, memory_read).await?;
         if matches!(result, Err(ReadError::RequiresDisk)) {
             let _permit = self.reserve_quota(&self.queued_disk_reads, 1)?;
             let disk_read = move |backend: &dyn Backend| read(backend, Access::Disk);
@@ -99,11 +107,12 @@ impl Context {
 
     pub async fn submit_transactions(
         &self,
-        transactions: Vec<EncodedTransaction>,
+        transactions: Arc<[EncodedTransaction]>,
     ) -> HttpResult<SubmitResponse> {
         let _permit = self.reserve_quota(&self.queued_transactions, transactions.len())?;
-        let submit = move |backend: &dyn Backend| backend.submit_transactions(&transactions);
-        self.run_blocking(&self.admission_threads, submit).await
+        let submit =
+            move |backend: &dyn Backend, access| backend.submit_transactions(&transactions, access);
+        self.run_read_on(&self.admission_threads, submit).await
     }
 
     async fn run_blocking<T: Send + 'static>(

@@ -211,7 +211,7 @@ async fn submit_transactions(
         }
     };
     check_count(&context, "transaction count", transactions.len(), MAX_REQUEST_ENTRY_COUNT)?;
-    let response = context.submit_transactions(transactions).await?;
+    let response = context.submit_transactions(transactions.into()).await?;
     let is_refused = response.results.iter().all(|result| result.error.is_some());
     match response.results.first().and_then(|result| result.error.as_ref()) {
         Some(error) if is_refused => Err(HttpError(error.clone())),

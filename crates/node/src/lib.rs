@@ -1,4 +1,20 @@
 //! Wiring of the state machines to sockets, disks and clocks.
 
+pub mod chain;
+mod context;
+mod driver;
+mod executor;
 pub mod genesis;
+mod keyring;
 pub mod keys;
+mod mailbox;
+mod metrics;
+mod options;
+mod peers;
+mod run;
+mod safety_log;
+mod wire;
+
+pub use options::NodeOptions;
+pub use run::run_node;
+pub use safety_log::recover_safety_log;

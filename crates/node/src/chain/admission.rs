@@ -1,0 +1,170 @@
+//! Admission of the transactions that clients submit.
+
+use dervanta_api::{Access, ReadResult};
+use dervanta_types::api::*;
+use dervanta_types::encoding::decode_versioned;
+use dervanta_types::*;
+
+use super::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT, PendingSet};
+use super::{Chain, ChainState};
+
+/// The treatment of a correctly signed transaction that is not refused.
+enum Admission {
+    New,
+    AlreadyPending,
+    /// Included or past its expiry, so the history has its status.
+    Decided,
+}
+
+impl Chain {
+    pub(super) fn admit_transactions(
+        &self,
+        encoded_transactions: &[EncodedTransaction],
+        access: Access,
+    ) -> ReadResult<SubmitResponse> {
+        let mut results = Vec::new();
+        let (mut result_indices, mut entries) = (Vec::new(), Vec::new());
+        for (index, encoded) in encoded_transactions.iter().enumerate() {
+            let mut result =
+                SubmitResult { id: None, status: TransactionStatus::Refused, error: None };
+            match self.decode_transaction(&encoded.0, &mut result.id) {
+                Ok(transaction) => {
+                    result_indices.push(index);
+                    entries.push(Entry::Account(transaction));
+                }
+                Err(error) => result.error = Some(error),
+            }
+            results.push(result);
+        }
+        let signed_entries = self.resolve_signers(&entries);
+        let verified_ids = self.verify_entries(&signed_entries);
+
+        let mut new_transactions = Vec::new();
+        let (mut decided_indices, mut queries) = (Vec::new(), Vec::new());
+        // The writer updates the pending set under the write lock, so no block can include a
+        // transaction between its check against `state` and its insertion.
+        let state = self.read_state();
+        let mut pending = self.pending.lock();
+        for (entry_index, entry) in entries.iter().enumerate() {
+            let Entry::Account(transaction) = entry else { continue };
+            let result_index = result_indices[entry_index];
+            let result = &mut results[result_index];
+            let Some(id) = verified_ids[entry_index] else {
+                let is_sender_known = signed_entries[entry_index].is_some();
+                result.error = Some(self.create_signer_error(transaction, is_sender_known));
+                continue;
+            };
+            match self.admit_transaction(&state, &mut pending, id, transaction) {
+                Ok(Admission::New) => new_transactions.push((id, transaction.clone())),
+                Ok(Admission::AlreadyPending) => {}
+                Ok(Admission::Decided) => {
+                    decided_indices.push(result_index);
+                    queries.push(ReceiptQuery { id, expiry: Some(transaction.body.expiry) });
+                }
+                Err(error) => {
+                    result.error = Some(error);
+                    continue;
+                }
+            }
+            result.status = TransactionStatus::Pending;
+        }
+        drop((pending, state));
+
+        if !new_transactions.is_empty() {
+            (self.submit)(new_transactions);
+        }
+        for (index, finding) in
+            decided_indices.into_iter().zip(self.find_outcomes(&queries, access)?)
+        {
+            results[index].status = finding.get_status();
+        }
+        Ok(SubmitResponse { height: self.get_height(), results })
+    }
+
+    /// Decodes a well-formed transaction, and sets `id` as soon as it is known.
+    fn decode_transaction(
+        &self,
+        bytes: &[u8],
+        id: &mut Option<TransactionId>,
+    ) -> Result<Transaction, ApiError> {
+        let reject = |cause: String| {
+            self.create_error(
+                ErrorCode::MalformedTransaction,
+                format!("invalid transaction: {cause}"),
+            )
+        };
+        if bytes.len() > MAX_TRANSACTION_BYTES {
+            let size_bytes = bytes.len();
+            return Err(reject(format!("{size_bytes} bytes exceed {MAX_TRANSACTION_BYTES}")));
+        }
+        let transaction: Transaction =
+            decode_versioned(bytes).map_err(|error| reject(error.to_string()))?;
+        *id = Some(transaction.body.compute_id(&self.genesis.chain_id));
+        transaction.body.operation.check_form().map_err(|error| reject(error.to_string()))?;
+        Ok(transaction)
+    }
+
+    fn admit_transaction(
+        &self,
+        state: &ChainState,
+        pending: &mut PendingSet,
+        id: TransactionId,
+        transaction: &Transaction,
+    ) -> Result<Admission, ApiError> {
+        let TransactionBody { sender, expiry, .. } = transaction.body;
+        let next_height = state.tip.height.get_next();
+        if expiry < next_height || state.ledger.is_included(&id, expiry) {
+            return Ok(Admission::Decided);
+        }
+        if pending.contains_id(&id) {
+            return Ok(Admission::AlreadyPending);
+        }
+        if !is_within_validity_window(expiry, next_height) {
+            let message = format!(
+                "expiry {expiry} is more than {MAX_EXPIRY_DISTANCE} above the next height \
+                 {next_height}"
+            );
+            return Err(self.create_state_error(ErrorCode::ExpiryTooFar, message));
+        }
+        let count = pending.count_transactions(sender) + 1;
+        if !self.can_pay_fees(state, sender, count) {
+            let fee = self.genesis.header.parameters.transaction_fee;
+            let message = format!(
+                "the balance of sender {sender} does not cover {count} pending transactions at \
+                 transaction_fee {fee}"
+            );
+            return Err(self.create_state_error(ErrorCode::InsufficientFee, message));
+        }
+        if !pending.insert_transaction(id, transaction) {
+            let message = format!(
+                "the node is at its limit of {MAX_PENDING_COUNT} pending transactions or \
+                 {MAX_PENDING_BYTES} pending bytes"
+            );
+            return Err(self.create_error(ErrorCode::Overloaded, message));
+        }
+        Ok(Admission::New)
+    }
+
+    fn create_signer_error(&self, transaction: &Transaction, is_sender_known: bool) -> ApiError {
+        let (sender, chain_id) = (transaction.body.sender, self.genesis.chain_id);
+        if is_sender_known {
+            let message =
+                format!("the signature is not that of sender {sender} on chain {chain_id}");
+            self.create_error(ErrorCode::InvalidSignature, message)
+        } else {
+            self.create_state_error(
+                ErrorCode::UnknownSender,
+                format!("sender {sender} does not exist"),
+            )
+        }
+    }
+
+    /// Creates a refusal that depends on the state, which a node that lags cannot be sure of.
+    fn create_state_error(&self, code: ErrorCode, message: String) -> ApiError {
+        if self.is_synced() {
+            return self.create_error(code, message);
+        }
+        let message = format!("the node is not synced, and at its height {message}");
+        self.create_error(ErrorCode::NotSynced, message)
+    }
+}

@@ -1,0 +1,176 @@
+//! The chain as the data source of the HTTP API.
+
+use std::fmt::Display;
+
+use dervanta_api::{Access, Backend, Progress, ReadResult};
+use dervanta_ledger::Ledger;
+use dervanta_types::api::*;
+use dervanta_types::*;
+use tokio::sync::watch;
+
+use super::{Chain, ChainState};
+
+impl Backend for Chain {
+    fn get_status(&self) -> StatusResponse {
+        let oldest_height = self.get_oldest_height();
+        self.head.lock().get_status(&self.genesis, oldest_height)
+    }
+
+    fn get_genesis_header(&self) -> &GenesisHeader {
+        &self.genesis.header
+    }
+
+    fn subscribe_progress(&self) -> watch::Receiver<Progress> {
+        self.head.lock().subscribe_progress()
+    }
+
+    fn read_certified_state(&self) -> ReadResult<StateResponse> {
+        let state = self.read_state();
+        Ok(StateResponse { height: state.tip.height, state: self.get_certified_state(&state)? })
+    }
+
+    fn read_account(&self, id: AccountId, with_proof: bool) -> ReadResult<RecordResponse<Account>> {
+        self.read_record(
+            "account",
+            id,
+            Ledger::get_account,
+            with_proof.then_some(Ledger::prove_account),
+        )
+    }
+
+    fn read_item(&self, id: ItemId, with_proof: bool) -> ReadResult<RecordResponse<Item>> {
+        self.read_record("item", id, Ledger::get_item, with_proof.then_some(Ledger::prove_item))
+    }
+
+    fn read_draw(&self, id: DrawId, with_proof: bool) -> ReadResult<RecordResponse<Draw>> {
+        self.read_record("draw", id, Ledger::get_draw, with_proof.then_some(Ledger::prove_draw))
+    }
+
+    fn read_tickets(
+        &self,
+        id: DrawId,
+        cursor: u32,
+        limit: usize,
+        access: Access,
+    ) -> ReadResult<TicketPage> {
+        let state = self.read_state();
+        let height = state.tip.height;
+        let build_page = |purchases: &[Purchase]| {
+            let start = purchases.len().min(cursor as usize);
+            let end = purchases.len().min(start.saturating_add(limit));
+            let next_cursor = (end < purchases.len()).then_some(end as u32);
+            TicketPage { height, purchases: purchases[start..end].to_vec(), next_cursor }
+        };
+        let DrawStatus::Settled { closing_height, .. } = self.get_draw(&state, id)?.status else {
+            return Ok(build_page(state.ledger.get_purchases(id).unwrap_or_default()));
+        };
+        let (recent, settlement_height) = (state.recent.clone(), closing_height.get_next());
+        drop(state);
+        let results = self.load_results(&recent, settlement_height, access)?;
+        let mut settled_draws = results.iter().flat_map(|entry| &entry.results.settled_draws);
+        let settled_draw = settled_draws.find(|settled| settled.draw == id).ok_or_else(|| {
+            self.create_absence_error(&self.store.results, "ticket list", settlement_height)
+        })?;
+        Ok(build_page(&settled_draw.purchases))
+    }
+
+    fn read_winners(&self, id: DrawId) -> ReadResult<WinnersResponse> {
+        let state = self.read_state();
+        let draw = self.get_draw(&state, id)?;
+        let next_beacon = self.head.lock().get_next_beacon();
+        let reject =
+            |code, cause| Err(self.create_error(code, format!("draw {id} {cause}")).into());
+        let (closing_height, winners) = match (draw.status, next_beacon) {
+            (DrawStatus::Settled { closing_height, winners }, _) => (closing_height, winners),
+            // The next block settles a closed draw, so its `closing_height` is the tip's.
+            (DrawStatus::Closed { closing_height }, Some(beacon)) => {
+                let randomness = compute_randomness(&self.genesis.chain_id, Some(&beacon));
+                let purchases = state.ledger.get_purchases(id).unwrap_or_default();
+                (
+                    closing_height,
+                    select_winners(&randomness, id, purchases, draw.terms.prizes.len()),
+                )
+            }
+            (DrawStatus::Closed { .. }, None) => {
+                return reject(ErrorCode::NotFinal, "is closed, and awaits the next beacon");
+            }
+            (DrawStatus::Open, _) => return reject(ErrorCode::NotFinal, "is still open"),
+            (DrawStatus::Cancelled, _) => return reject(ErrorCode::NotFound, "was cancelled"),
+        };
+        let beacon_height = closing_height.get_next();
+        Ok(WinnersResponse { height: state.tip.height, beacon_height, winners })
+    }
+
+    fn read_beacon(&self, height: Height, access: Access) -> ReadResult<BeaconResponse> {
+        self.load_beacon_response(height, access)
+    }
+
+    fn read_block(&self, height: Height, access: Access) -> ReadResult<BlockResponse> {
+        self.load_block_response(height, access)
+    }
+
+    fn read_block_body(&self, height: Height, access: Access) -> ReadResult<Vec<u8>> {
+        self.load_block_record(height, access, || self.read_final_block(height))
+    }
+
+    fn read_receipts(
+        &self,
+        queries: &[ReceiptQuery],
+        access: Access,
+    ) -> ReadResult<ReceiptsResponse> {
+        self.prove_outcomes(queries, access)
+    }
+
+    fn submit_transactions(
+        &self,
+        transactions: &[EncodedTransaction],
+        access: Access,
+    ) -> ReadResult<SubmitResponse> {
+        self.admit_transactions(transactions, access)
+    }
+}
+
+impl Chain {
+    pub(super) fn create_error(&self, code: ErrorCode, message: String) -> ApiError {
+        ApiError { code, message, height: self.get_height() }
+    }
+
+    /// The head advances under the write lock, so its certificate is that of the locked `state`.
+    pub(super) fn get_certified_state(
+        &self,
+        state: &ChainState,
+    ) -> Result<CertifiedState, ApiError> {
+        let certificate = self.head.lock().get_certificate();
+        let certificate = certificate.ok_or_else(|| {
+            let message =
+                format!("the state certificate of height {} has not arrived", state.tip.height);
+            self.create_error(ErrorCode::Unavailable, message)
+        })?;
+        Ok(CertifiedState { certificate, summary: state.summary })
+    }
+
+    fn read_record<Id: Copy + Display, R>(
+        &self,
+        record_name: &str,
+        id: Id,
+        get_record: impl Fn(&Ledger, Id) -> Option<R>,
+        prove_record: Option<impl Fn(&Ledger, Id) -> Option<RecordProof<R>>>,
+    ) -> ReadResult<RecordResponse<R>> {
+        let state = self.read_state();
+        let record = get_record(&state.ledger, id);
+        let record = record.ok_or_else(|| self.create_not_found_error(record_name, id))?;
+        let proof = match prove_record.and_then(|prove| prove(&state.ledger, id)) {
+            Some(record) => Some(ProvenRecord { state: self.get_certified_state(&state)?, record }),
+            None => None,
+        };
+        Ok(RecordResponse { height: state.tip.height, record, proof })
+    }
+
+    fn get_draw(&self, state: &ChainState, id: DrawId) -> Result<Draw, ApiError> {
+        state.ledger.get_draw(id).ok_or_else(|| self.create_not_found_error("draw", id))
+    }
+
+    fn create_not_found_error(&self, record_name: &str, id: impl Display) -> ApiError {
+        self.create_error(ErrorCode::NotFound, format!("{record_name} {id} does not exist"))
+    }
+}

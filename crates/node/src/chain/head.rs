@@ -1,0 +1,144 @@
+//! What the node knows about its tip besides the state. It has its own lock, so that status
+//! requests and consensus never wait for the execution of a block.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant, SystemTime};
+
+use dervanta_api::Progress;
+use dervanta_crypto::BlsSignature;
+use dervanta_types::api::StatusResponse;
+use dervanta_types::{Height, StateCertificate, StateStatement};
+use tokio::sync::watch;
+
+use super::ChainState;
+use crate::genesis::Genesis;
+
+/// A node is not synced once its tip is older than this many round intervals.
+const MAX_TIP_AGE_ROUNDS: u64 = 3;
+/// Beacons and certificates may arrive this many heights before the writer applies their block.
+const MAX_LOOKAHEAD_HEIGHTS: u64 = 4;
+
+pub(super) struct Head {
+    statement: StateStatement,
+    validator_count: u32,
+    active_group_count: u32,
+    is_voting: bool,
+    start_time_ms: u64,
+    max_tip_age_ms: u64,
+    /// When the tip was applied; `None` until a block is at least as new as `start_time_ms`.
+    caught_up_tip_arrival: Option<Instant>,
+    beacons: BTreeMap<Height, BlsSignature>,
+    certificates: BTreeMap<Height, StateCertificate>,
+    progress: watch::Sender<Progress>,
+}
+
+impl Head {
+    pub fn new(genesis: &Genesis, state: &ChainState, start_time_ms: u64) -> Self {
+        let round_interval_ms = genesis.header.parameters.round_interval_ms;
+        let mut head = Self {
+            statement: state.get_statement(),
+            validator_count: 0,
+            active_group_count: 0,
+            is_voting: false,
+            start_time_ms,
+            max_tip_age_ms: round_interval_ms.saturating_mul(MAX_TIP_AGE_ROUNDS),
+            caught_up_tip_arrival: None,
+            beacons: BTreeMap::new(),
+            certificates: BTreeMap::new(),
+            progress: watch::Sender::default(),
+        };
+        head.set_state(state);
+        head
+    }
+
+    /// Records that a block has arrived and produced `state`.
+    pub fn advance_tip(&mut self, state: &ChainState) {
+        let is_caught_up = state.tip.timestamp_ms >= self.start_time_ms;
+        self.caught_up_tip_arrival = is_caught_up.then(Instant::now);
+        self.set_state(state);
+    }
+
+    pub fn set_voting(&mut self, is_voting: bool) {
+        self.is_voting = is_voting;
+    }
+
+    pub fn insert_beacon(&mut self, height: Height, beacon: BlsSignature) {
+        if self.is_within_lookahead(height) {
+            self.beacons.insert(height, beacon);
+        }
+    }
+
+    pub fn insert_certificate(&mut self, certificate: StateCertificate) {
+        if self.is_within_lookahead(certificate.statement.height) {
+            self.certificates.insert(certificate.statement.height, certificate);
+            self.publish_progress();
+        }
+    }
+
+    pub fn get_height(&self) -> Height {
+        self.statement.height
+    }
+
+    pub fn get_next_beacon(&self) -> Option<BlsSignature> {
+        self.beacons.get(&self.get_height().get_next()).copied()
+    }
+
+    /// Returns the certificate of exactly the current state.
+    pub fn get_certificate(&self) -> Option<StateCertificate> {
+        let certificate = self.certificates.get(&self.get_height())?;
+        (certificate.statement == self.statement).then_some(*certificate)
+    }
+
+    pub fn subscribe_progress(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
+    }
+
+    /// Both clocks must agree: the wall clock exposes an old block that has just arrived, and the
+    /// monotonic clock exposes a stall while the wall clock is behind.
+    pub fn is_synced(&self) -> bool {
+        let max_age = Duration::from_millis(self.max_tip_age_ms);
+        self.caught_up_tip_arrival.is_some_and(|arrival| arrival.elapsed() <= max_age)
+            && get_unix_time_ms().saturating_sub(self.statement.timestamp_ms) <= self.max_tip_age_ms
+    }
+
+    pub fn get_status(&self, genesis: &Genesis, oldest_height: Height) -> StatusResponse {
+        let StateStatement { height, block_id, timestamp_ms, state_root } = self.statement;
+        StatusResponse {
+            chain_id: genesis.chain_id,
+            height,
+            block_id,
+            timestamp_ms,
+            state_root,
+            synced: self.is_synced(),
+            voting: self.is_voting,
+            validator_count: self.validator_count,
+            active_group_count: self.active_group_count,
+            genesis_dealer_count: genesis.header.genesis_dealer_count,
+            oldest_height,
+        }
+    }
+
+    fn set_state(&mut self, state: &ChainState) {
+        let height = state.tip.height;
+        self.statement = state.get_statement();
+        self.validator_count = state.membership.get_validator_set(height.get_next()).len() as u32;
+        self.active_group_count = state.membership.get_active_groups().len() as u32;
+        self.beacons = self.beacons.split_off(&height);
+        self.certificates = self.certificates.split_off(&height);
+        self.publish_progress();
+    }
+
+    fn is_within_lookahead(&self, height: Height) -> bool {
+        height.0.checked_sub(self.get_height().0).is_some_and(|gap| gap <= MAX_LOOKAHEAD_HEIGHTS)
+    }
+
+    fn publish_progress(&self) {
+        let progress =
+            Progress { height: self.get_height(), is_certified: self.get_certificate().is_some() };
+        self.progress.send_if_modified(|current| std::mem::replace(current, progress) != progress);
+    }
+}
+
+pub(super) fn get_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
+}

@@ -1,0 +1,144 @@
+//! The durable, executed chain.
+//!
+//! [`open_chain`] returns two handles: the one [`ChainWriter`] that applies final blocks, and the
+//! shared [`Chain`] that consensus and the HTTP API read. A block is fsynced before it is executed,
+//! so everything that a reader sees is final and durable.
+//!
+//! Locks are taken in the order `state`, then `pending` or `head`. No signature check and no disk
+//! read happens under any of them.
+
+mod admission;
+mod backend;
+mod error;
+mod head;
+mod history;
+mod pending;
+mod receipts;
+mod recent;
+mod recovery;
+mod snapshot;
+mod state;
+mod store;
+mod verification;
+mod writer;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use dervanta_crypto::BlsSignature;
+use dervanta_types::{Height, StateCertificate, Transaction, TransactionId};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+
+pub use self::error::ChainError;
+use self::head::Head;
+use self::pending::PendingSet;
+pub use self::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT};
+pub use self::state::{ChainState, Tip};
+use self::store::Store;
+pub use self::writer::ChainWriter;
+use crate::genesis::Genesis;
+
+/// Settings of a [`Chain`].
+#[derive(Debug, Clone)]
+pub struct ChainOptions {
+    /// Directory of the logs and snapshots. It is created if necessary, and locked.
+    pub data_directory: PathBuf,
+    /// Whether to keep every block.
+    pub is_archive: bool,
+    /// A snapshot is written at each multiple of this height; 0 disables snapshots.
+    pub snapshot_interval: u64,
+    /// Minimum number of newest blocks that pruning keeps.
+    pub retained_block_count: u64,
+    /// Threads that verify transaction signatures.
+    pub verification_pool: Arc<rayon::ThreadPool>,
+}
+
+/// Hands newly admitted transactions to consensus.
+///
+/// It is called with no lock held, so a transaction may have become final in the meantime.
+/// [`Chain::filter_candidates`] rejects such a transaction, and consensus drops it at its expiry.
+pub type SubmitCallback = Box<dyn Fn(Vec<(TransactionId, Transaction)>) + Send + Sync>;
+
+/// The shared view of the chain.
+pub struct Chain {
+    genesis: Arc<Genesis>,
+    options: ChainOptions,
+    store: Store,
+    state: RwLock<ChainState>,
+    /// Holds no transaction that `state` has included or passed the expiry of.
+    pending: Mutex<PendingSet>,
+    head: Mutex<Head>,
+    submit: SubmitCallback,
+}
+
+/// Locks the data directory, loads the newest usable snapshot or genesis, and replays the block log.
+pub fn open_chain(
+    genesis: Arc<Genesis>,
+    options: ChainOptions,
+    submit: SubmitCallback,
+) -> Result<(Arc<Chain>, ChainWriter), ChainError> {
+    let start_time_ms = head::get_unix_time_ms();
+    let store = Store::open(&options.data_directory, &genesis.chain_id)?;
+    let state = recovery::recover_state(&genesis, &store)?;
+    let chain = Arc::new(Chain {
+        head: Mutex::new(Head::new(&genesis, &state, start_time_ms)),
+        state: RwLock::new(state),
+        pending: Mutex::default(),
+        genesis,
+        options,
+        store,
+        submit,
+    });
+    Ok((chain.clone(), ChainWriter::new(chain)))
+}
+
+impl Chain {
+    /// Locks the state for reading. The guard delays the next block, and is not reentrant: drop it
+    /// before calling a method that reads the state.
+    pub fn read_state(&self) -> RwLockReadGuard<'_, ChainState> {
+        self.state.read()
+    }
+
+    /// Serves the verified beacon of `height` as soon as the block before it is applied.
+    pub fn publish_beacon(&self, height: Height, beacon: BlsSignature) {
+        self.head.lock().insert_beacon(height, beacon);
+    }
+
+    /// Serves a verified state certificate while the state that it signs is current.
+    pub fn publish_state_certificate(&self, certificate: StateCertificate) {
+        self.head.lock().insert_certificate(certificate);
+    }
+
+    /// Sets the `voting` field of the status.
+    pub fn set_voting(&self, is_voting: bool) {
+        self.head.lock().set_voting(is_voting);
+    }
+
+    /// Returns whether the node has caught up since it started, and its newest block is recent.
+    pub fn is_synced(&self) -> bool {
+        self.head.lock().is_synced()
+    }
+
+    /// Returns the versioned encoding of a [`FinalBlock`](dervanta_types::FinalBlock), or `None` if
+    /// it is not final, pruned or damaged.
+    pub fn read_final_block(&self, height: Height) -> Option<Vec<u8>> {
+        (height <= self.get_height()).then(|| self.store.read_block_bytes(height))?
+    }
+
+    /// Returns the lowest height in the block log, or the next height if the log is empty.
+    pub fn get_oldest_height(&self) -> Height {
+        let range = self.store.blocks.get_range();
+        range.map_or_else(|| self.get_height().get_next(), |range| Height(*range.start()))
+    }
+
+    /// Returns the ascending heights whose blocks a read found damaged; see
+    /// [`ChainWriter::repair_block`].
+    pub fn get_damaged_heights(&self) -> Vec<Height> {
+        self.store.get_damaged_heights()
+    }
+
+    /// Returns the height of the tip without waiting for the state lock.
+    pub fn get_height(&self) -> Height {
+        self.head.lock().get_height()
+    }
+}

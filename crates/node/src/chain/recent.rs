@@ -1,0 +1,122 @@
+//! The in-memory index of the newest blocks.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use dervanta_crypto::merkle::MerkleTree;
+use dervanta_ledger::ExecutedBlock;
+use dervanta_types::api::{BeaconResponse, BlockResponse};
+use dervanta_types::{BlockResults, Height, LeafProof, Receipt, TransactionId};
+
+/// Number of newest blocks whose headers and receipt ID prefixes are in memory.
+pub(super) const RECENT_BLOCK_COUNT: usize = 128;
+/// Maximum number of receipts and retired IDs, at about 100 bytes each, in the results that stay
+/// in memory. The tip's results stay whatever their size.
+const MAX_CACHED_ID_COUNT: usize = 120_000;
+
+/// The neighbors of an ID in a block's retired IDs: its predecessor and its successor.
+pub(super) type RetiredNeighbors = [Option<LeafProof<TransactionId>>; 2];
+
+/// A block's results, with what it takes to find and prove their entries.
+pub(super) struct IndexedResults {
+    pub results: Arc<BlockResults>,
+    /// The ID prefix and the index of each receipt, ascending.
+    receipt_index: Vec<(u32, u32)>,
+    receipt_tree: OnceLock<MerkleTree>,
+    retired_tree: OnceLock<MerkleTree>,
+}
+
+impl From<BlockResults> for IndexedResults {
+    fn from(results: BlockResults) -> Self {
+        let prefixes = results.receipts.iter().map(|receipt| get_prefix(&receipt.transaction_id));
+        let mut receipt_index: Vec<_> = prefixes.zip(0..).collect();
+        receipt_index.sort_unstable();
+        let (receipt_tree, retired_tree) = Default::default();
+        Self { results: Arc::new(results), receipt_index, receipt_tree, retired_tree }
+    }
+}
+
+impl From<ExecutedBlock> for IndexedResults {
+    fn from(ExecutedBlock { results, receipt_tree, retired_tree }: ExecutedBlock) -> Self {
+        let (receipt_tree, retired_tree) = (receipt_tree.into(), retired_tree.into());
+        Self { receipt_tree, retired_tree, ..results.into() }
+    }
+}
+
+impl IndexedResults {
+    /// Proves the receipt of `id`, if the block has one.
+    pub fn prove_receipt(&self, id: &TransactionId) -> Option<LeafProof<Receipt>> {
+        let prefix = get_prefix(id);
+        let start = self.receipt_index.partition_point(|entry| entry.0 < prefix);
+        let index = (self.receipt_index[start..].iter())
+            .take_while(|entry| entry.0 == prefix)
+            .map(|entry| entry.1 as usize)
+            .find(|&index| self.results.receipts[index].transaction_id == *id)?;
+        let tree = self.receipt_tree.get_or_init(|| self.results.build_receipt_tree());
+        Some(LeafProof { leaf: self.results.receipts[index], path: tree.prove_leaf(index)? })
+    }
+
+    /// Proves that `id` is not among the retired IDs, or returns `None` if it is.
+    pub fn prove_not_retired(&self, id: &TransactionId) -> Option<RetiredNeighbors> {
+        let ids = &self.results.retired_ids;
+        let successor_index = ids.binary_search(id).err()?;
+        let tree = self.retired_tree.get_or_init(|| self.results.build_retired_tree());
+        Some([successor_index.checked_sub(1), Some(successor_index)].map(|index| {
+            Some(LeafProof { leaf: *ids.get(index?)?, path: tree.prove_leaf(index?)? })
+        }))
+    }
+
+    fn get_id_count(&self) -> usize {
+        self.results.receipts.len() + self.results.retired_ids.len()
+    }
+}
+
+/// Data of at most [`RECENT_BLOCK_COUNT`] blocks. Whatever is absent is read from the disk.
+#[derive(Clone, Default)]
+pub(super) struct RecentBlocks {
+    descriptions: BTreeMap<Height, Arc<(BlockResponse, BeaconResponse)>>,
+    /// The ascending ID prefixes of each block's receipts.
+    prefixes: BTreeMap<Height, Arc<[u32]>>,
+    results: BTreeMap<Height, Arc<IndexedResults>>,
+}
+
+impl RecentBlocks {
+    pub fn insert_description(&mut self, block: BlockResponse, beacon: BeaconResponse) {
+        insert_bounded(&mut self.descriptions, block.height, Arc::new((block, beacon)));
+    }
+
+    pub fn insert_results(&mut self, results: IndexedResults) {
+        let height = results.results.height;
+        let prefixes = results.receipt_index.iter().map(|entry| entry.0).collect();
+        insert_bounded(&mut self.prefixes, height, prefixes);
+        insert_bounded(&mut self.results, height, Arc::new(results));
+        let mut id_count: usize = self.results.values().map(|entry| entry.get_id_count()).sum();
+        while id_count > MAX_CACHED_ID_COUNT && self.results.len() > 1 {
+            id_count -= self.results.pop_first().map_or(0, |(_, entry)| entry.get_id_count());
+        }
+    }
+
+    pub fn get_description(&self, height: Height) -> Option<&(BlockResponse, BeaconResponse)> {
+        self.descriptions.get(&height).map(Arc::as_ref)
+    }
+
+    pub fn get_results(&self, height: Height) -> Option<&Arc<IndexedResults>> {
+        self.results.get(&height)
+    }
+
+    /// Returns whether the block may hold a receipt of `id`, or `None` if it is not indexed.
+    pub fn may_contain_receipt(&self, height: Height, id: &TransactionId) -> Option<bool> {
+        Some(self.prefixes.get(&height)?.binary_search(&get_prefix(id)).is_ok())
+    }
+}
+
+fn insert_bounded<T>(map: &mut BTreeMap<Height, T>, height: Height, value: T) {
+    map.insert(height, value);
+    if map.len() > RECENT_BLOCK_COUNT {
+        map.pop_first();
+    }
+}
+
+fn get_prefix(TransactionId([first, second, third, fourth, ..]): &TransactionId) -> u32 {
+    u32::from_be_bytes([*first, *second, *third, *fourth])
+}

@@ -1,0 +1,129 @@
+//! The data directory.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::{fs, io};
+
+use dervanta_crypto::hash_bytes;
+use dervanta_storage::{DirectoryLock, HeightLog, SnapshotStore, write_file_atomically};
+use dervanta_types::encoding::{decode_versioned, encode_versioned};
+use dervanta_types::{BlockResults, ChainId, FinalBlock, Height};
+use parking_lot::Mutex;
+
+use super::ChainError;
+
+/// Holds the format version and the chain ID, followed by their SHA-256.
+const MARKER_FILE_NAME: &str = "chain-id";
+/// Maximum number of damaged heights that await repair. Others are found again by later reads.
+const MAX_DAMAGED_HEIGHT_COUNT: usize = 4096;
+
+pub(super) struct Store {
+    /// One [`FinalBlock`] for each height, fsynced before it is executed.
+    pub blocks: HeightLog,
+    /// One [`BlockResults`] for each height. It is durable up to the newest snapshot, and recovery
+    /// recomputes the rest.
+    pub results: HeightLog,
+    pub snapshots: SnapshotStore,
+    damaged_heights: Mutex<BTreeSet<Height>>,
+    _lock: DirectoryLock,
+}
+
+impl Store {
+    pub fn open(directory: &Path, chain_id: &ChainId) -> Result<Self, ChainError> {
+        let lock = DirectoryLock::acquire(directory)?;
+        claim_directory(directory, chain_id)?;
+        Ok(Self {
+            blocks: HeightLog::open(directory.join("blocks"))?,
+            results: HeightLog::open(directory.join("results"))?,
+            snapshots: SnapshotStore::open(directory.join("snapshots"))?,
+            damaged_heights: Mutex::default(),
+            _lock: lock,
+        })
+    }
+
+    /// Returns the checksummed record of a block, and remembers `height` if it is damaged.
+    pub fn read_block_bytes(&self, height: Height) -> Option<Vec<u8>> {
+        self.blocks.read(height.0).unwrap_or_else(|error| {
+            if !error.is_corruption() || self.mark_damaged(height) {
+                tracing::warn!(%height, %error, "cannot read a block");
+            }
+            None
+        })
+    }
+
+    pub fn read_block(&self, height: Height) -> Option<FinalBlock> {
+        let block = decode_block(&self.read_block_bytes(height)?, height);
+        if block.is_none() {
+            self.mark_damaged(height);
+        }
+        block
+    }
+
+    pub fn read_results(&self, height: Height) -> Option<BlockResults> {
+        let record = self.results.read(height.0);
+        let record =
+            record.inspect_err(|error| tracing::debug!(%height, %error, "cannot read results"));
+        let results: BlockResults = decode_versioned(&record.ok()??).ok()?;
+        (results.height == height).then_some(results)
+    }
+
+    pub fn append_results(&self, results: &BlockResults) -> Result<(), ChainError> {
+        Ok(self.results.append(results.height.0, &encode_versioned(results))?)
+    }
+
+    /// Removes the segments of both logs that lie below `height`.
+    pub fn prune_before(&self, height: Height) -> Result<(), ChainError> {
+        self.blocks.prune_before(height.0)?;
+        self.results.prune_before(height.0)?;
+        if let Some(range) = self.blocks.get_range() {
+            self.damaged_heights.lock().retain(|height| height.0 >= *range.start());
+        }
+        Ok(())
+    }
+
+    /// Returns whether `height` was added.
+    pub fn mark_damaged(&self, height: Height) -> bool {
+        let mut heights = self.damaged_heights.lock();
+        heights.len() < MAX_DAMAGED_HEIGHT_COUNT && heights.insert(height)
+    }
+
+    pub fn mark_repaired(&self, height: Height) {
+        self.damaged_heights.lock().remove(&height);
+    }
+
+    pub fn get_damaged_heights(&self) -> Vec<Height> {
+        self.damaged_heights.lock().iter().copied().collect()
+    }
+}
+
+/// Decodes `record` if it is the block of `height`.
+pub(super) fn decode_block(record: &[u8], height: Height) -> Option<FinalBlock> {
+    decode_versioned(record).ok().filter(|block: &FinalBlock| block.get_height() == height)
+}
+
+/// Refuses the directory of another chain or format version.
+///
+/// A missing or damaged marker is rewritten. That is safe, because recovery accepts only snapshots
+/// and blocks that descend from this chain's genesis.
+fn claim_directory(directory: &Path, chain_id: &ChainId) -> Result<(), ChainError> {
+    let path = directory.join(MARKER_FILE_NAME);
+    let bytes = match fs::read(&path) {
+        Ok(bytes) => bytes,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        Err(cause) => return Err(ChainError::UnreadableMarker { path, cause }),
+    };
+    if let Some((payload, checksum)) = bytes.split_last_chunk()
+        && hash_bytes(&[payload]).0 == *checksum
+    {
+        let actual = decode_versioned(payload)
+            .map_err(|cause| ChainError::UnsupportedMarker { path, cause })?;
+        if actual == *chain_id {
+            return Ok(());
+        }
+        let directory = directory.to_owned();
+        return Err(ChainError::WrongChain { directory, actual, expected: *chain_id });
+    }
+    let mut marker = encode_versioned(chain_id);
+    marker.extend(hash_bytes(&[&marker]).0);
+    Ok(write_file_atomically(path, &marker, 0o644)?)
+}

@@ -1,0 +1,130 @@
+//! Checks of block entries, for proposers and voters.
+
+use std::collections::{HashMap, HashSet};
+
+use dervanta_crypto::Ed25519PublicKey;
+use dervanta_crypto::ed25519::{self, SignedMessage};
+use dervanta_types::*;
+use rayon::prelude::*;
+
+use super::{Chain, ChainState};
+
+/// Number of signatures that one thread verifies as a batch.
+const VERIFICATION_CHUNK_LENGTH: usize = 512;
+
+/// What it takes to verify an entry's signature without the state.
+pub(super) struct SignedEntry<'a> {
+    id: TransactionId,
+    public_key: Ed25519PublicKey,
+    entry: &'a Entry,
+}
+
+impl SignedEntry<'_> {
+    fn get_message(&self) -> SignedMessage<'_> {
+        let (namespace, signature) = match self.entry {
+            Entry::Account(transaction) => (TRANSACTION_NAMESPACE, &transaction.signature),
+            Entry::Validator(transaction) => {
+                (VALIDATOR_TRANSACTION_NAMESPACE, &transaction.signature)
+            }
+        };
+        SignedMessage { public_key: &self.public_key, namespace, payload: &self.id.0, signature }
+    }
+}
+
+impl Chain {
+    /// Returns the IDs of the entries, if every entry is well formed, has a signer that exists at
+    /// the tip, and has a valid signature.
+    pub fn verify_batch(&self, batch: &Batch) -> Option<Vec<TransactionId>> {
+        let entries: Vec<_> =
+            self.resolve_signers(&batch.entries).into_iter().collect::<Option<_>>()?;
+        let messages: Vec<_> = entries.iter().map(SignedEntry::get_message).collect();
+        let chunks = messages.par_chunks(VERIFICATION_CHUNK_LENGTH);
+        let is_valid = self.options.verification_pool.install(|| chunks.all(ed25519::verify_batch));
+        is_valid.then(|| entries.iter().map(|entry| entry.id).collect())
+    }
+
+    /// Keeps, once each and in order, the valid entries that the next block can execute: inside
+    /// their validity window, not yet included, and with a sender that can pay their fees.
+    ///
+    /// The state does not record the IDs of validator transactions, so only the window applies to
+    /// them. Repeating one is a no-op.
+    pub fn filter_candidates(&self, entries: Vec<Entry>) -> Vec<(TransactionId, Entry)> {
+        let ids = self.verify_entries(&self.resolve_signers(&entries));
+        let state = self.read_state();
+        let mut seen_ids = HashSet::new();
+        let mut counts_by_sender = HashMap::new();
+        let mut is_executable = |id: &TransactionId, transaction: &Transaction| {
+            let TransactionBody { sender, expiry, .. } = transaction.body;
+            !state.ledger.is_included(id, expiry) && {
+                let count = counts_by_sender.entry(sender).or_default();
+                *count += 1;
+                self.can_pay_fees(&state, sender, *count)
+            }
+        };
+        (ids.into_iter().zip(entries))
+            .filter_map(|(id, entry)| Some((id?, entry)))
+            .filter(|(_, entry)| {
+                is_within_validity_window(entry.get_expiry(), state.tip.height.get_next())
+            })
+            .filter(|(id, _)| seen_ids.insert(*id))
+            .filter(|(id, entry)| match entry {
+                Entry::Account(transaction) => is_executable(id, transaction),
+                Entry::Validator(_) => true,
+            })
+            .collect()
+    }
+
+    pub(super) fn can_pay_fees(&self, state: &ChainState, sender: AccountId, count: u32) -> bool {
+        let fee = self.genesis.header.parameters.transaction_fee;
+        let total_fee = u128::from(fee.0) * u128::from(count);
+        let account = state.ledger.get_account(sender);
+        account.is_some_and(|account| u128::from(account.balance.0) >= total_fee)
+    }
+
+    /// Returns `None` for each entry that is malformed or whose signer does not exist. A signer's
+    /// key never changes, so the result stays valid after the lock is released.
+    pub(super) fn resolve_signers<'a>(&self, entries: &'a [Entry]) -> Vec<Option<SignedEntry<'a>>> {
+        let public_keys: Vec<_> = {
+            let state = self.read_state();
+            entries.iter().map(|entry| get_signer_key(&state, entry)).collect()
+        };
+        let signed_entries = entries.iter().zip(public_keys).map(|(entry, public_key)| {
+            let public_key = public_key?;
+            Some(SignedEntry { id: entry.compute_id(&self.genesis.chain_id), public_key, entry })
+        });
+        signed_entries.collect()
+    }
+
+    /// Returns the ID of each entry that is present and has a valid signature.
+    pub(super) fn verify_entries(
+        &self,
+        entries: &[Option<SignedEntry<'_>>],
+    ) -> Vec<Option<TransactionId>> {
+        let chunks = entries.par_chunks(VERIFICATION_CHUNK_LENGTH);
+        self.options.verification_pool.install(|| chunks.flat_map_iter(verify_chunk).collect())
+    }
+}
+
+fn verify_chunk(entries: &[Option<SignedEntry<'_>>]) -> Vec<Option<TransactionId>> {
+    let (indices, messages): (Vec<_>, Vec<_>) = (entries.iter().enumerate())
+        .filter_map(|(index, entry)| Some((index, entry.as_ref()?.get_message())))
+        .unzip();
+    let mut ids: Vec<_> = entries.iter().map(|entry| Some(entry.as_ref()?.id)).collect();
+    for message_index in ed25519::find_invalid(&messages) {
+        ids[indices[message_index]] = None;
+    }
+    ids
+}
+
+fn get_signer_key(state: &ChainState, entry: &Entry) -> Option<Ed25519PublicKey> {
+    match entry {
+        Entry::Account(Transaction { body, .. }) => {
+            body.operation.check_form().ok()?;
+            Some(state.ledger.get_account(body.sender)?.public_key)
+        }
+        Entry::Validator(transaction) => {
+            let index = transaction.body.validator.to_index();
+            Some(state.membership.get_validators().get(index)?.identity_key)
+        }
+    }
+}
