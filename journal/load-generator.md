@@ -24,6 +24,10 @@ Measured in virtual time (5 s rounds, outcomes 1.8 to 6.8 s late), with the work
 
 The cost is that one item trades at most once in a block, apart from deliberate races.
 
+A release build offered 12,000 tx/s for 15 s to four API servers behind a single sequencer (no
+consensus) on a shared 32-core machine. It got all 180,000 receipts, 99.4% of them successes, and used
+21 s of CPU and 394 MiB, including the setup and the checks.
+
 ## Comparing reads with a moving chain
 
 The chain advances during the checks, so reads state different heights. All of this is reasoning.

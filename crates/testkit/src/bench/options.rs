@@ -8,6 +8,8 @@ use tokio_util::sync::CancellationToken;
 
 /// Maximum value of `--rate`.
 const MAX_RATE: i64 = 100_000;
+/// The setup and the checks get at least this time, however short `--drain-timeout` is.
+const MIN_STEP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Sends open-loop marketplace load to a devnet, and checks the history.
 #[derive(Debug, Clone, clap::Args)]
@@ -21,8 +23,7 @@ pub struct BenchOptions {
     /// Time for which to offer load; a trace runs to its end instead
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     pub duration: Duration,
-    /// Time to wait for outcomes after the last transaction, and for each step of the setup and of
-    /// the final checks
+    /// Time to wait for outcomes after the last transaction
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     pub drain_timeout: Duration,
     /// Seed of the workload [default: random]
@@ -34,6 +35,13 @@ pub struct BenchOptions {
     /// Replay this JSON Lines workload instead of the default mix
     #[arg(long, value_name = "FILE")]
     pub trace: Option<PathBuf>,
+}
+
+impl BenchOptions {
+    /// Returns the timeout of each step of the setup and of the checks.
+    pub(super) fn get_step_timeout(&self) -> Duration {
+        self.drain_timeout.max(MIN_STEP_TIMEOUT)
+    }
 }
 
 /// The interface between a run and a caller that injects faults.

@@ -105,7 +105,7 @@ impl Run {
                 workload.observe_block(model, block);
             }
         }));
-        history.catch_up_replay(&client, options.drain_timeout).await?;
+        history.catch_up_replay(&client, options.get_step_timeout()).await?;
         monitor_task.spawn(history.clone().monitor_nodes(nodes));
 
         let keyring = Arc::new(Keyring::new(manifest.account_seed, manifest.account_count));
@@ -159,13 +159,13 @@ impl Run {
         eprintln!("seed {}: sending {} setup transactions", self.seed, requests.len());
         let now = Instant::now();
         self.sender.send_requests(requests.into_iter().map(|request| (now, request)).collect());
-        let records = self.sender.drain_batches(self.options.drain_timeout).await;
+        let records = self.sender.drain_batches(self.options.get_step_timeout()).await;
         let counts = OutcomeCounts::count_outcomes(&records);
         if counts.applied < counts.offered {
             eprintln!("warning: the setup is incomplete ({counts}), which changes the mix");
         }
         let height = self.client.get_highest_height();
-        self.history.wait_for_height(height, self.options.drain_timeout).await?;
+        self.history.wait_for_height(height, self.options.get_step_timeout()).await?;
         Ok(records)
     }
 
@@ -175,7 +175,7 @@ impl Run {
         control: &BenchControl,
         setup_records: Vec<TransactionRecord>,
     ) -> Result<BenchReport> {
-        let (history, timeout) = (self.history.clone(), self.options.drain_timeout);
+        let (history, timeout) = (self.history.clone(), self.options.get_step_timeout());
         let start_height = history.get_replayed_height();
         let start_snapshot = ResourceSnapshot::read_sources(&self.resource_sources).await;
         self.monitor_task.spawn(print_progress(history.clone(), self.sender.get_records()));
@@ -183,7 +183,7 @@ impl Run {
         control.load_started.cancel();
         schedule.offer_load(&mut self.sender, &history, &control.stop_load).await;
 
-        let records = self.sender.drain_batches(timeout).await;
+        let records = self.sender.drain_batches(self.options.drain_timeout).await;
         let end_height = history.get_replayed_height().max(self.client.get_highest_height());
         let end_snapshot = ResourceSnapshot::read_sources(&self.resource_sources).await;
         self.monitor_task.shutdown().await;
