@@ -11,6 +11,7 @@ use dervanta_types::Parameters;
 use serde::{Deserialize, Serialize};
 
 use super::ChainFlags;
+use super::ports::PORTS_PER_NODE;
 
 pub(super) const CONFIGURATION_VERSION: u32 = 1;
 /// With this many accounts and an owner account for each node, the coin supply fits in 64 bits.
@@ -79,7 +80,7 @@ impl Configuration {
     /// Checks each value against its range.
     pub fn check_limits(&self) -> Result<()> {
         let Self { node_count, base_port, .. } = self;
-        let end_port = u64::from(*base_port) + 2 * u64::from(*node_count);
+        let end_port = u64::from(*base_port) + u64::from(PORTS_PER_NODE) * u64::from(*node_count);
         ensure!(
             *base_port > 0 && *node_count > 0 && end_port <= 1 << 16,
             "--base-port {base_port} with --nodes {node_count} needs ports outside 1 to 65535"
@@ -121,7 +122,7 @@ impl Configuration {
     }
 
     pub fn get_api_address(&self, index: usize) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.base_port + 2 * index as u16).into()
+        (Ipv4Addr::LOCALHOST, self.base_port + PORTS_PER_NODE * index as u16).into()
     }
 
     pub fn get_peer_address(&self, index: usize) -> SocketAddr {

@@ -11,7 +11,7 @@ use super::configuration::{CONFIGURATION_VERSION, Configuration};
 use super::creation::{create_devnet, ignore_missing};
 use super::layout::Layout;
 use super::manifest::{MANIFEST_VERSION, check_version, read_json_file};
-use super::process::check_port_available;
+use super::ports::check_ports_available;
 use super::{DevnetManifest, DevnetOptions, NodeManifest};
 
 /// The first nodes, up to this number, keep every block.
@@ -48,9 +48,8 @@ impl DevnetDirectory {
             Configuration::resolve_flags(&options.chain)?
         };
         // Genesis fixes the ports, so they are checked before it is created.
+        check_ports_available(configuration.base_port, configuration.get_node_count())?;
         for index in 0..configuration.get_node_count() {
-            check_port_available(configuration.get_api_address(index))?;
-            check_port_available(configuration.get_peer_address(index))?;
             let partition_path = layout.get_partition_path(index);
             ignore_missing(&partition_path, fs::remove_file(&partition_path))?;
         }

@@ -10,6 +10,7 @@ mod handle;
 mod layout;
 mod manifest;
 mod options;
+mod ports;
 mod process;
 
 use anyhow::Result;
@@ -19,6 +20,7 @@ pub use self::creation::derive_account_seed;
 pub use self::handle::Devnet;
 pub use self::manifest::{DevnetManifest, NodeManifest};
 pub use self::options::{ChainFlags, DevnetOptions};
+pub use self::ports::find_free_base_port;
 
 /// Creates or resumes a devnet, and runs it until SIGINT or SIGTERM.
 ///

@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
-use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
@@ -67,12 +66,6 @@ pub(super) fn raise_open_file_limit() -> nix::Result<()> {
     let (soft_limit, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
     let raised_limit = hard_limit.min(MAX_OPEN_FILE_LIMIT).max(soft_limit);
     setrlimit(Resource::RLIMIT_NOFILE, raised_limit, hard_limit)
-}
-
-pub(super) fn check_port_available(address: SocketAddr) -> Result<()> {
-    TcpListener::bind(address).map(drop).with_context(|| {
-        format!("cannot listen on {address}; stop the program that uses it, or create a devnet with another --base-port")
-    })
 }
 
 /// Returns the end of the log at `path`, or an empty string if it cannot be read.

@@ -1,0 +1,47 @@
+//! Creating and opening a key directory.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use dervanta_node::keys::{KeyDirectory, KeyError};
+use dervanta_storage::{OpenedSafetyLog, SafetyLog};
+use tempfile::tempdir;
+
+#[test]
+fn creates_private_key_with_empty_safety_log() {
+    let directory = tempdir().unwrap();
+    let created_keys = KeyDirectory::create(directory.path()).unwrap();
+    let opened_keys = KeyDirectory::open(directory.path()).unwrap();
+    assert_eq!(
+        created_keys.get_identity().network_secret,
+        opened_keys.get_identity().network_secret
+    );
+    let metadata = fs::metadata(directory.path().join("identity.key")).unwrap();
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+    let log = SafetyLog::open(opened_keys.get_safety_log_path()).unwrap();
+    assert!(matches!(log, OpenedSafetyLog::Intact { records, .. } if records.is_empty()));
+}
+
+/// An empty log beside an old key would claim that the key has never signed.
+#[test]
+fn refuses_creation_while_either_file_exists() {
+    for file_name in ["identity.key", "safety.log"] {
+        let directory = tempdir().unwrap();
+        KeyDirectory::create(directory.path()).unwrap();
+        let removed_path = directory.path().join(file_name);
+        fs::remove_file(&removed_path).unwrap();
+        let result = KeyDirectory::create(directory.path());
+        assert!(matches!(result, Err(KeyError::AlreadyExists { .. })));
+        assert!(!removed_path.exists());
+    }
+}
+
+#[test]
+fn rejects_unknown_version_and_malformed_seed() {
+    let directory = tempdir().unwrap();
+    for (version, seed) in [(2, "ab".repeat(32)), (1, "ab".repeat(31))] {
+        let text = format!(r#"{{"version": {version}, "seed": "{seed}"}}"#);
+        fs::write(directory.path().join("identity.key"), text).unwrap();
+        assert!(matches!(KeyDirectory::open(directory.path()), Err(KeyError::Malformed { .. })));
+    }
+}
