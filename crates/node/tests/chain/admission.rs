@@ -1,0 +1,165 @@
+//! Submission of transactions, and the checks that consensus calls.
+
+use dervanta_node::chain::MAX_PENDING_BYTES;
+use dervanta_types::api::ErrorCode::*;
+use dervanta_types::api::TransactionStatus::*;
+use dervanta_types::api::*;
+use dervanta_types::*;
+use serde_json::json;
+
+use crate::support::*;
+
+fn corrupt_signature(mut transaction: Transaction) -> Transaction {
+    transaction.signature.0[40] ^= 1;
+    transaction
+}
+
+#[tokio::test]
+async fn returns_the_current_status_for_a_resubmission() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let transactions = [1, u64::MAX, 3].map(|amount| fixture.sign_transfer(0, 3, amount));
+    let forged_copy = [corrupt_signature(transactions[0].clone())];
+    for _ in 0..2 {
+        assert_eq!(node.api.submit_transactions(&transactions).await, Ok(vec![Pending; 3]));
+        assert_eq!(node.api.submit_transactions(&forged_copy).await, Err((400, InvalidSignature)));
+    }
+    let expected_ids = transactions.each_ref().map(|entry| fixture.create_query(entry).id);
+    assert_eq!(*node.submitted_ids.lock(), expected_ids);
+
+    node.commit_transactions(&transactions[..2]);
+    assert_eq!(
+        node.api.submit_transactions(&transactions).await,
+        Ok(vec![Applied, Failed, Pending])
+    );
+    node.commit_empty_blocks(9);
+    node.stop_node().await;
+    let node = fixture.start_node().await;
+    assert_eq!(
+        node.api.submit_transactions(&transactions).await,
+        Ok(vec![Applied, Failed, Expired])
+    );
+    assert_eq!(node.api.submit_transactions(&forged_copy).await, Err((400, InvalidSignature)));
+    assert!(node.submitted_ids.lock().is_empty());
+}
+
+#[tokio::test]
+async fn refuses_with_not_synced_only_if_lag_could_be_the_cause() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let empty_purchase = Operation::BuyTickets { draw: DrawId(0), ticket_count: 0 };
+    let cases = [
+        (fixture.sign_operation(0, 5, empty_purchase), MalformedTransaction, false),
+        (corrupt_signature(fixture.sign_transfer(0, 5, 1)), InvalidSignature, false),
+        (fixture.sign_transfer(9, 5, 1), UnknownSender, true),
+        (fixture.sign_transfer(0, 63, 1), ExpiryTooFar, true),
+        (fixture.sign_transfer(3, 5, 0), InsufficientFee, true),
+    ];
+    for is_synced in [false, true] {
+        for (transaction, code, depends_on_state) in cases.clone() {
+            let expected =
+                if depends_on_state && !is_synced { (503, NotSynced) } else { (400, code) };
+            assert_eq!(node.api.submit_transactions(&[transaction]).await, Err(expected));
+        }
+        let mut batch: Vec<_> = cases.iter().map(|case| case.0.clone()).collect();
+        batch.push(fixture.sign_transfer(0, 61 + u64::from(is_synced), 1));
+        let expected_statuses = [vec![Refused; 5], vec![Pending]].concat();
+        assert_eq!(node.api.submit_transactions(&batch).await, Ok(expected_statuses));
+        node.commit_empty_blocks(1);
+    }
+}
+
+#[tokio::test]
+async fn reserves_fees_until_inclusion_or_expiry() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(1);
+    let transactions = [2, 3, 4].map(|expiry| fixture.sign_transfer(2, expiry, 0));
+    let statuses = node.api.submit_transactions(&transactions).await;
+    assert_eq!(statuses, Ok(vec![Pending, Pending, Refused]));
+    node.commit_empty_blocks(1);
+    let statuses = node.api.submit_transactions(&transactions).await;
+    assert_eq!(statuses, Ok(vec![Expired, Pending, Pending]));
+}
+
+#[tokio::test]
+async fn accepts_the_single_transaction_form() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node().await;
+    let transaction = fixture.sign_transfer(0, 5, 1);
+    let body = json!({ "transaction": EncodedTransaction::from(&transaction) });
+    let response: SubmitResponse =
+        send_request(node.api.build_post("/v1/transactions").json(&body)).await.unwrap();
+    assert_eq!(response.results[0].id, Some(fixture.create_query(&transaction).id));
+}
+
+#[tokio::test]
+async fn refuses_transactions_while_the_pending_set_is_full() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let sign_large_transaction = |index: usize, expiry| {
+        let terms = DrawTerms {
+            name: format!("{index:08}"),
+            ticket_price: Amount(1),
+            ticket_cap: 1,
+            close_time_ms: 0,
+            prizes: vec![Prize::Coins(Amount(u64::MAX)); MAX_PRIZE_COUNT],
+        };
+        fixture.sign_operation(0, expiry, Operation::CreateDraw(terms.into()))
+    };
+    let capacity = MAX_PENDING_BYTES / encoding::get_encoded_size(&sign_large_transaction(0, 1));
+    let transactions: Vec<_> =
+        (0..capacity).map(|index| sign_large_transaction(index, 1)).collect();
+    for chunk in transactions.chunks(300) {
+        assert_eq!(node.api.submit_transactions(chunk).await, Ok(vec![Pending; chunk.len()]));
+    }
+    let excess = [sign_large_transaction(0, 9)];
+    assert_eq!(node.api.submit_transactions(&excess).await, Err((429, Overloaded)));
+    node.commit_empty_blocks(1);
+    assert_eq!(node.api.submit_transactions(&excess).await, Ok(vec![Pending]));
+}
+
+#[tokio::test]
+async fn verifies_batches_and_filters_candidates() {
+    let fixture = Fixture::new();
+    let chain_id = &fixture.genesis.chain_id;
+    let mut node = fixture.start_node().await;
+    let included = fixture.sign_transfer(0, 5, 1);
+    node.commit_transactions(std::slice::from_ref(&included));
+    let sign_heartbeat = |signer_index| {
+        let operation = ValidatorOperation::Heartbeat { nonce: [7; 16] };
+        let body = ValidatorTransactionBody {
+            validator: ValidatorId(1),
+            signed_height: Height(2),
+            operation,
+        };
+        let signature = (get_identity(signer_index).signing_key)
+            .sign(VALIDATOR_TRANSACTION_NAMESPACE, &body.compute_id(chain_id).0);
+        Entry::Validator(ValidatorTransaction { body, signature }.into())
+    };
+    let sign_transfer = |sender, expiry| Entry::Account(fixture.sign_transfer(sender, expiry, 0));
+    let executable = [sign_heartbeat(1), sign_transfer(2, 2), sign_transfer(2, 62)];
+    let not_executable = [
+        executable[1].clone(),
+        Entry::Account(included),
+        sign_transfer(2, 3),
+        sign_transfer(0, 1),
+        sign_transfer(0, 63),
+    ];
+    let invalid = [
+        sign_heartbeat(2),
+        sign_transfer(9, 5),
+        Entry::Account(corrupt_signature(fixture.sign_transfer(0, 5, 2))),
+        Entry::Account(fixture.sign_operation(0, 5, Operation::MintItem { name: "x".repeat(129) })),
+    ];
+
+    let entries = [&executable[..], &not_executable].concat();
+    let expected_ids = entries.iter().map(|entry| entry.compute_id(chain_id)).collect();
+    assert_eq!(node.chain.verify_batch(&Batch { entries: entries.clone() }), Some(expected_ids));
+    for entry in invalid.clone() {
+        let entries = [entries.clone(), vec![entry]].concat();
+        assert_eq!(node.chain.verify_batch(&Batch { entries }), None);
+    }
+    let candidates = node.chain.filter_candidates([&invalid[..], &entries].concat());
+    assert_eq!(candidates, executable.map(|entry| (entry.compute_id(chain_id), entry)));
+}

@@ -1,0 +1,101 @@
+//! Malformed requests and resource limits.
+
+use std::time::Duration;
+
+use dervanta_types::api::ErrorCode::*;
+use dervanta_types::api::*;
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn answers_every_malformed_request_with_an_api_error() {
+    let mut fixture = Fixture::new();
+    fixture.limits.max_body_bytes = 4000;
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(1);
+    for (path, expected) in [
+        ("/v2/status", (404, NotFound)),
+        ("/v1/accounts/4", (404, NotFound)),
+        ("/v1/items/0?proof=true", (404, NotFound)),
+        ("/v1/draws/0/tickets", (404, NotFound)),
+        ("/v1/blocks/18446744073709551615/body", (404, NotFinal)),
+        ("/v1/transactions", (405, MethodNotAllowed)),
+        ("/v1/accounts/4294967296", (400, InvalidRequest)),
+        ("/v1/accounts/0?min_height=-1", (400, InvalidRequest)),
+        ("/v1/blocks/%ff", (400, InvalidRequest)),
+        ("/v1/receipts/abc", (400, InvalidRequest)),
+        ("/v1/draws/0/tickets?limit=10001", (400, InvalidRequest)),
+    ] {
+        assert_eq!(node.api.get_refusal(path).await, expected, "{path}");
+    }
+    for (body, expected) in [
+        ("{".to_owned(), (400, InvalidRequest)),
+        ("{}".to_owned(), (400, InvalidRequest)),
+        (json!({ "transactions": [] }).to_string(), (400, InvalidRequest)),
+        (json!({ "transactions": vec![""; 1001] }).to_string(), (400, InvalidRequest)),
+        (json!({ "transaction": "xyz" }).to_string(), (400, InvalidRequest)),
+        (json!({ "transaction": "0100" }).to_string(), (400, MalformedTransaction)),
+        (" ".repeat(4001), (413, BodyTooLarge)),
+    ] {
+        let request = node.api.build_post("/v1/transactions").body(body.clone());
+        assert_eq!(send_request::<Value>(request).await, Err(expected), "{body}");
+    }
+    let request = node.api.build_post("/v1/blocks/1");
+    assert_eq!(send_request::<Value>(request).await, Err((405, MethodNotAllowed)));
+    let path = format!("/v1/receipts/{}?expiry={}", "00".repeat(32), u64::MAX);
+    let response: ReceiptsResponse = node.api.get_json(&path).await;
+    assert_eq!(response.results[0].status, TransactionStatus::Unknown);
+}
+
+#[tokio::test]
+async fn refuses_requests_beyond_a_limit_but_serves_status() {
+    for (max_request_count, max_long_poll_count) in [(2, 100), (100, 2)] {
+        let mut fixture = Fixture::new();
+        fixture.limits.max_request_count = max_request_count;
+        fixture.limits.max_long_poll_count = max_long_poll_count;
+        let mut node = fixture.start_node().await;
+        let transaction = fixture.sign_transfer(0, 5, 1);
+        let path = format!("/v1/receipts/{}?wait_ms=30000", fixture.create_query(&transaction).id);
+        let mut polls: JoinSet<_> =
+            (0..3).map(|_| send_request::<ReceiptsResponse>(node.api.build_get(&path))).collect();
+        assert_eq!(polls.join_next().await.unwrap().unwrap(), Err((429, Overloaded)));
+        node.api.get_json::<StatusResponse>("/v1/status").await;
+        node.commit_transactions(&[transaction]);
+        assert!(polls.join_all().await.iter().all(Result::is_ok));
+    }
+}
+
+#[tokio::test]
+async fn refuses_submissions_beyond_the_verification_queue() {
+    let mut fixture = Fixture::new();
+    fixture.limits.max_queued_transaction_count = 2;
+    let node = fixture.start_node().await;
+    let transactions = [1, 2, 3].map(|amount| fixture.sign_transfer(0, 5, amount));
+    assert_eq!(node.api.submit_transactions(&transactions).await, Err((429, Overloaded)));
+    assert!(node.api.submit_transactions(&transactions[..2]).await.is_ok());
+}
+
+#[tokio::test]
+async fn closes_incomplete_requests_and_frees_their_connections() {
+    let mut fixture = Fixture::new();
+    fixture.limits.max_connection_count = 1;
+    fixture.limits.header_timeout = Duration::from_millis(500);
+    fixture.limits.body_timeout = Duration::from_millis(50);
+    let node = fixture.start_node().await;
+    let mut streams = Vec::new();
+    for request in ["GET /v1/sta", "POST /v1/receipts HTTP/1.1\r\ncontent-length: 9\r\n\r\n{"] {
+        let mut stream = TcpStream::connect(node.api.address).await.unwrap();
+        stream.write_all(request.as_bytes()).await.unwrap();
+        streams.push(stream);
+    }
+    let mut response = String::new();
+    streams[1].read_to_string(&mut response).await.unwrap();
+    assert!(response.contains("did not arrive within 50ms"), "{response}");
+    // The second connection was accepted only after the header timeout had closed the first.
+    assert_eq!(streams[0].try_read(&mut [0]).unwrap(), 0);
+    node.api.get_json::<StatusResponse>("/v1/status").await;
+}

@@ -1,0 +1,8 @@
+//! Tests of the chain and its HTTP API on loopback, with hand-built blocks.
+
+mod admission;
+mod limits;
+mod reads;
+mod receipts;
+mod recovery;
+mod support;

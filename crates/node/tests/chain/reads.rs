@@ -1,0 +1,156 @@
+//! Reads of state, blocks, beacons and draws.
+
+use std::time::Duration;
+
+use dervanta_types::api::ErrorCode::*;
+use dervanta_types::api::*;
+use dervanta_types::*;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn is_synced_only_after_a_block_from_after_the_start() {
+    let fixture = Fixture::new();
+    let earlier_time_ms = get_time_ms() - 1;
+    let mut node = fixture.start_node().await;
+    node.apply_block(&node.build_block(&[], earlier_time_ms));
+    assert_eq!(node.api.get_refusal("/v1/accounts/2").await, (503, NotSynced));
+    assert_eq!(node.api.get_refusal("/ready").await, (503, NotSynced));
+    node.api.get_json::<StatusResponse>("/health").await;
+    let account: serde_json::Value = node.api.get_json("/v1/accounts/2?allow_stale=true").await;
+    assert_eq!((&account["height"], &account["balance"]), (&1.into(), &"2".into()));
+
+    node.commit_empty_blocks(1);
+    node.chain.set_voting(true);
+    let status: StatusResponse = node.api.get_json("/ready").await;
+    assert!(status.synced && status.voting);
+    assert_eq!((status.validator_count, status.active_group_count), (4, 3));
+
+    node.stop_node().await;
+    assert!(!fixture.start_node().await.api.is_synced().await, "a replayed block does not count");
+}
+
+#[tokio::test]
+async fn becomes_stale_by_either_clock() {
+    let fixture = Fixture::with_round_interval(200);
+    let max_age = Duration::from_millis(650);
+    let mut node = fixture.start_node().await;
+    let delayed_block = node.build_block(&[], get_time_ms());
+    tokio::time::sleep(max_age).await;
+    node.apply_block(&delayed_block);
+    assert!(!node.api.is_synced().await, "the timestamp is too old");
+
+    node.apply_block(&node.build_block(&[], get_time_ms() + 3_600_000));
+    tokio::time::sleep(max_age).await;
+    assert!(!node.api.is_synced().await, "the arrival is too old");
+}
+
+#[tokio::test]
+async fn waits_for_min_height_and_then_for_the_certificate() {
+    let mut fixture = Fixture::new();
+    fixture.limits.read_wait_timeout = Duration::from_secs(60);
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(1);
+    let api = node.api.clone();
+    let path = "/v1/accounts/2?min_height=2&proof=true";
+    let read = tokio::spawn(async move { api.get_json::<RecordResponse<Account>>(path).await });
+    yield_to_requests().await;
+    node.apply_block(&node.build_block(&[fixture.sign_transfer(2, 5, 1)], get_time_ms()));
+    yield_to_requests().await;
+    assert!(!read.is_finished());
+    node.certify_state();
+
+    let response = read.await.unwrap();
+    assert_eq!((response.height, response.record.balance), (Height(2), Amount(0)));
+    let ProvenRecord { state, record } = response.proof.unwrap();
+    assert_eq!(state.certificate.statement.state_root, state.summary.compute_root());
+    assert_eq!(record.leaf[2], response.record);
+    assert!(record.path.verify_leaf(hash_leaf_value(&record.leaf), &state.summary.ledger.accounts));
+}
+
+#[tokio::test]
+async fn reports_each_wait_that_times_out() {
+    let mut fixture = Fixture::new();
+    fixture.limits.read_wait_timeout = Duration::from_millis(20);
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(1);
+    node.apply_block(&node.build_block(&[], get_time_ms()));
+    assert_eq!(node.api.get_refusal("/v1/accounts/0?min_height=3").await, (503, HeightNotReached));
+    assert_eq!(node.api.get_refusal("/v1/accounts/0?proof=true").await, (503, Unavailable));
+    assert_eq!(node.api.get_refusal("/v1/state").await, (503, Unavailable));
+    node.certify_state();
+    assert_eq!(node.api.get_json::<StateResponse>("/v1/state").await.height, Height(2));
+}
+
+#[tokio::test]
+async fn serves_the_same_blocks_and_beacons_from_memory_and_disk() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let block = node.commit_transactions(&[fixture.sign_transfer(0, 5, 1)]);
+    node.commit_empty_blocks(9);
+    let genesis_block: BlockResponse = node.api.get_json("/v1/blocks/0").await;
+    let first_block: BlockResponse = node.api.get_json("/v1/blocks/1").await;
+    assert_eq!(first_block.parent_id, genesis_block.block_id);
+    assert_eq!((first_block.transaction_count, first_block.fee_recipient), (1, Some(AccountId(3))));
+    assert_eq!(node.api.get_json::<GenesisHeader>("/v1/genesis").await, fixture.genesis.header);
+    let body = node.api.build_get("/v1/blocks/1/body").send().await.unwrap();
+    assert!(body.headers()["cache-control"].to_str().unwrap().contains("immutable"));
+    assert_eq!(body.bytes().await.unwrap(), encoding::encode_versioned(&block));
+
+    let mut beacons: Vec<BeaconResponse> = Vec::new();
+    for height in 1..=10 {
+        beacons.push(node.api.get_json(&format!("/v1/beacons/{height}")).await);
+    }
+    assert_eq!(beacons[0].previous_signature, fixture.genesis.chain_id.0);
+    for pair in beacons.windows(2) {
+        assert_eq!(pair[1].previous_signature, pair[0].signature.0);
+        assert_eq!(pair[1].group_id.to_index(), select_group_index(&pair[0].randomness, 3));
+    }
+
+    node.stop_node().await;
+    let api = fixture.start_node().await.api;
+    assert_eq!(api.get_json::<BlockResponse>("/v1/blocks/1").await, first_block);
+    for beacon in beacons {
+        let path = format!("/v1/beacons/{}", beacon.height);
+        assert_eq!(api.get_json::<BeaconResponse>(&path).await, beacon);
+    }
+    assert_eq!(api.get_refusal("/v1/blocks/11").await, (404, NotFinal));
+    assert_eq!(api.get_refusal("/v1/beacons/11").await, (404, NotFinal));
+    assert_eq!(api.get_refusal("/v1/beacons/0").await, (404, NotFound));
+}
+
+#[tokio::test]
+async fn serves_winners_with_the_beacon_and_tickets_after_settlement() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let terms = DrawTerms {
+        name: "draw".into(),
+        ticket_price: Amount(1),
+        ticket_cap: 600,
+        close_time_ms: u64::MAX,
+        prizes: vec![Prize::Coins(Amount(5)); 3],
+    };
+    node.commit_transactions(&[fixture.sign_operation(0, 9, Operation::CreateDraw(terms.into()))]);
+    assert_eq!(node.api.get_refusal("/v1/draws/0/winners").await, (404, NotFinal));
+    node.commit_transactions(&[100, 200, 300].map(|ticket_count| {
+        fixture.sign_operation(1, 9, Operation::BuyTickets { draw: DrawId(0), ticket_count })
+    }));
+    node.chain.publish_beacon(Height(4), create_beacon(4));
+    assert_eq!(node.api.get_refusal("/v1/beacons/4").await, (404, NotFinal));
+    assert_eq!(node.api.get_refusal("/v1/draws/0/winners").await, (404, NotFinal));
+
+    node.chain.publish_beacon(Height(3), create_beacon(3));
+    let early_beacon: BeaconResponse = node.api.get_json("/v1/beacons/3").await;
+    let early_winners: WinnersResponse = node.api.get_json("/v1/draws/0/winners").await;
+    let first_page: TicketPage = node.api.get_json("/v1/draws/0/tickets?limit=2").await;
+    assert_eq!((early_winners.beacon_height, early_winners.winners.len()), (Height(3), 3));
+    assert_eq!((first_page.purchases.len(), first_page.next_cursor), (2, Some(2)));
+
+    node.commit_empty_blocks(140);
+    assert_eq!(node.api.get_json::<BeaconResponse>("/v1/beacons/3").await, early_beacon);
+    let winners: WinnersResponse = node.api.get_json("/v1/draws/0/winners").await;
+    assert_eq!(winners.winners, early_winners.winners);
+    let last_page: TicketPage = node.api.get_json("/v1/draws/0/tickets?cursor=2").await;
+    assert_eq!(last_page.purchases, [Purchase { buyer: AccountId(1), ticket_count: 300 }]);
+    assert_eq!(last_page.next_cursor, None);
+}

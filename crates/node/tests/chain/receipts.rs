@@ -1,0 +1,112 @@
+//! Receipts, expiry proofs and long polls.
+
+use dervanta_types::api::TransactionStatus::*;
+use dervanta_types::api::*;
+use dervanta_types::*;
+use serde::Serialize;
+use tokio::task::JoinSet;
+
+use crate::support::*;
+
+fn check_leaf<T: Serialize>(proof: &LeafProof<T>, root: &dervanta_crypto::merkle::MerkleRoot) {
+    assert!(proof.path.verify_leaf(hash_leaf_value(&proof.leaf), root));
+}
+
+/// Checks every proof against the response's state, and returns the statuses.
+fn verify_response(response: &ReceiptsResponse) -> Vec<TransactionStatus> {
+    for ReceiptResult { id, status, receipt_proof, expiry_proof } in &response.results {
+        assert_eq!(receipt_proof.is_some(), matches!(status, Applied | Failed));
+        assert_eq!(expiry_proof.is_some(), *status == Expired);
+        if let Some(ReceiptProof { receipt, history }) = receipt_proof {
+            check_leaf(history, &response.state.unwrap().summary.ledger.history);
+            check_leaf(receipt, &history.leaf.receipt_root);
+            assert_eq!(receipt.leaf.transaction_id, *id);
+        }
+        if let Some(ExpiryProof { predecessor, successor, history }) = expiry_proof {
+            let root = &history.leaf.retired_root;
+            check_leaf(history, &response.state.unwrap().summary.ledger.history);
+            predecessor.iter().chain(successor).for_each(|proof| check_leaf(proof, root));
+            assert!(predecessor.as_ref().is_none_or(|proof| proof.leaf < *id));
+            assert!(successor.as_ref().is_none_or(|proof| proof.leaf > *id));
+            assert_eq!(
+                predecessor.as_ref().map_or(0, |proof| proof.path.leaf_index + 1),
+                successor.as_ref().map_or(root.leaf_count, |proof| proof.path.leaf_index),
+            );
+        }
+    }
+    response.results.iter().map(|result| result.status).collect()
+}
+
+#[tokio::test]
+async fn proves_outcomes_in_old_blocks_and_after_a_restart() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let transactions = [1, u64::MAX, 3].map(|amount| fixture.sign_transfer(0, 40, amount));
+    let queries = transactions.each_ref().map(|transaction| fixture.create_query(transaction));
+    let query_without_expiry = [ReceiptQuery { expiry: None, ..queries[0] }];
+    node.commit_transactions(&transactions[..2]);
+    assert_eq!(
+        verify_response(&node.api.get_receipts(&queries, 0).await),
+        [Applied, Failed, Unknown]
+    );
+    node.commit_empty_blocks(38);
+    assert_eq!(verify_response(&node.api.get_receipts(&queries[2..], 10).await), [Unknown]);
+
+    // The receipts are in the index at height 40, and only on the disk at height 140.
+    for (block_count, expected_without_expiry) in [(1, Applied), (100, Unknown)] {
+        node.commit_empty_blocks(block_count);
+        for _ in 0..2 {
+            let response = node.api.get_receipts(&queries, 0).await;
+            assert_eq!(verify_response(&response), [Applied, Failed, Expired]);
+            let response = node.api.get_receipts(&query_without_expiry, 0).await;
+            assert_eq!(verify_response(&response), [expected_without_expiry]);
+            node.stop_node().await;
+            node = fixture.start_node().await;
+            node.certify_state();
+        }
+    }
+    let path = format!("/v1/receipts/{}?expiry=40", queries[1].id);
+    assert_eq!(verify_response(&node.api.get_json(&path).await), [Failed]);
+}
+
+#[tokio::test]
+async fn reports_unknown_for_an_included_transaction_whose_receipt_is_lost() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let transaction = [fixture.sign_transfer(0, 15, 1)];
+    node.commit_transactions(&transaction);
+    node.commit_empty_blocks(9);
+    node.stop_node().await;
+    std::fs::remove_dir_all(fixture.get_data_path("results")).unwrap();
+
+    let mut node = fixture.start_node().await;
+    let query = [fixture.create_query(&transaction[0])];
+    for block_count in [1, 10] {
+        node.commit_empty_blocks(block_count);
+        assert_eq!(verify_response(&node.api.get_receipts(&query, 0).await), [Unknown]);
+        assert_eq!(node.api.submit_transactions(&transaction).await, Ok(vec![Unknown]));
+    }
+    assert!(node.submitted_ids.lock().is_empty());
+}
+
+#[tokio::test]
+async fn completes_concurrent_long_polls_when_the_certificate_arrives() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let transactions: Vec<_> =
+        (0..3000).map(|amount| fixture.sign_transfer(0, 9, amount)).collect();
+    let queries: Vec<_> = transactions.iter().map(|entry| fixture.create_query(entry)).collect();
+    let mut polls = JoinSet::new();
+    for queries in queries.chunks(30) {
+        let (api, queries) = (node.api.clone(), queries.to_vec());
+        polls.spawn(async move { api.get_receipts(&queries, MAX_WAIT_MS).await });
+    }
+    yield_to_requests().await;
+    node.apply_block(&node.build_block(&transactions, get_time_ms()));
+    assert_eq!(verify_response(&node.api.get_receipts(&queries[..1], 0).await), [Pending]);
+    assert!(polls.try_join_next().is_none());
+    node.certify_state();
+
+    let statuses: Vec<_> = polls.join_all().await.iter().flat_map(verify_response).collect();
+    assert_eq!(statuses.iter().filter(|status| matches!(status, Applied | Failed)).count(), 3000);
+}

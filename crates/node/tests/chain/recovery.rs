@@ -1,0 +1,242 @@
+//! Restarts, crashes between the stores' writes, damage and pruning.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use dervanta_crypto::Hash;
+use dervanta_node::chain::ChainError;
+use dervanta_storage::{HeightLog, SnapshotStore, StorageError};
+use dervanta_types::api::ErrorCode::*;
+use dervanta_types::api::*;
+use dervanta_types::encoding::encode_versioned;
+use dervanta_types::*;
+
+use crate::support::*;
+
+/// Blocks with one transfer each, and the state after each. Height `h` has index `h - 1`.
+struct History {
+    blocks: Vec<FinalBlock>,
+    statements: Vec<StateStatement>,
+}
+
+async fn write_history(fixture: &Fixture, block_count: u64) -> History {
+    let mut node = fixture.start_node().await;
+    let (blocks, statements) = (1..=block_count)
+        .map(|height| {
+            let block = node.commit_transactions(&[fixture.sign_transfer(0, height + 3, 1)]);
+            (block, node.get_statement())
+        })
+        .unzip();
+    node.stop_node().await;
+    History { blocks, statements }
+}
+
+/// Checks that a node restarts at `expected_height`, takes the missing blocks, and keeps them.
+async fn check_recovery(fixture: &Fixture, history: &History, expected_height: usize) -> Node {
+    let mut node = fixture.start_node().await;
+    assert_eq!(node.chain.get_height(), Height(expected_height as u64));
+    history.blocks[expected_height..].iter().for_each(|block| node.apply_block(block));
+    node.stop_node().await;
+    let node = fixture.start_node().await;
+    assert_eq!(Some(&node.get_statement()), history.statements.last());
+    node.certify_state();
+    node
+}
+
+async fn check_receipts(fixture: &Fixture, node: &Node, blocks: &[FinalBlock]) {
+    let transactions = blocks.iter().flat_map(|block| block.block.iter_transactions());
+    let queries: Vec<_> = transactions.map(|entry| fixture.create_query(entry)).collect();
+    let response = node.api.get_receipts(&queries, 0).await;
+    assert!(response.results.iter().all(|result| result.status == TransactionStatus::Applied));
+}
+
+fn list_files(fixture: &Fixture, store_name: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(fixture.get_data_path(store_name)).unwrap();
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+/// Flips a bit in the first occurrence of `pattern` in the file.
+fn corrupt_file(path: &Path, pattern: &[u8]) {
+    let mut bytes = fs::read(path).unwrap();
+    let offset = bytes.windows(pattern.len()).position(|window| window == pattern).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+fn corrupt_snapshot(fixture: &Fixture, index: usize) {
+    corrupt_file(&list_files(fixture, "snapshots")[index], &fixture.genesis.chain_id.0);
+}
+
+fn corrupt_block(fixture: &Fixture, block: &FinalBlock) {
+    corrupt_file(&list_files(fixture, "blocks")[0], &encode_versioned(block));
+}
+
+#[tokio::test]
+async fn recovers_from_a_crash_after_each_write() {
+    // Block 20 is followed by its results, and then by its snapshot.
+    for (last_result_height, has_snapshot) in [(10, false), (19, false), (20, false), (20, true)] {
+        let fixture = Fixture::new();
+        let history = write_history(&fixture, 20).await;
+        let results = HeightLog::open(fixture.get_data_path("results")).unwrap();
+        results.truncate_after(last_result_height).unwrap();
+        if !has_snapshot {
+            let snapshots = SnapshotStore::open(fixture.get_data_path("snapshots")).unwrap();
+            snapshots.remove_snapshot(20).unwrap();
+        }
+        let node = check_recovery(&fixture, &history, 20).await;
+        check_receipts(&fixture, &node, &history.blocks).await;
+        let expected_certificate = Some(history.blocks[19].certificate.clone());
+        assert_eq!(node.chain.read_state().tip.certificate, expected_certificate);
+    }
+}
+
+#[tokio::test]
+async fn falls_back_to_the_older_snapshot_or_genesis() {
+    for corrupt_indices in [&[1][..], &[1, 0]] {
+        let fixture = Fixture::new();
+        let history = write_history(&fixture, 25).await;
+        corrupt_indices.iter().for_each(|&index| corrupt_snapshot(&fixture, index));
+        let node = check_recovery(&fixture, &history, 25).await;
+        check_receipts(&fixture, &node, &history.blocks).await;
+        assert_eq!(list_files(&fixture, "snapshots").len(), 2 - corrupt_indices.len());
+    }
+}
+
+#[tokio::test]
+async fn truncates_the_log_at_a_corrupt_block_in_the_replay_range() {
+    let fixture = Fixture::new();
+    let history = write_history(&fixture, 15).await;
+    corrupt_block(&fixture, &history.blocks[12]);
+    let node = check_recovery(&fixture, &history, 12).await;
+    check_receipts(&fixture, &node, &history.blocks).await;
+}
+
+#[tokio::test]
+async fn prefers_a_state_that_a_shortened_log_connects_to() {
+    let fixture = Fixture::new();
+    let history = write_history(&fixture, 25).await;
+    HeightLog::open(fixture.get_data_path("blocks")).unwrap().truncate_after(15).unwrap();
+    assert_eq!(check_recovery(&fixture, &history, 15).await.chain.get_oldest_height(), Height(1));
+}
+
+#[tokio::test]
+async fn restarts_from_the_snapshot_if_the_log_is_lost() {
+    let fixture = Fixture::new();
+    let history = write_history(&fixture, 25).await;
+    fs::remove_dir_all(fixture.get_data_path("blocks")).unwrap();
+    let mut node = fixture.start_node().await;
+    assert_eq!(node.chain.get_damaged_heights(), [Height(20)]);
+    node.writer.repair_block(&history.blocks[19]).unwrap();
+    assert!(node.chain.read_state().tip.certificate.is_some());
+    node.stop_node().await;
+    assert_eq!(check_recovery(&fixture, &history, 20).await.chain.get_oldest_height(), Height(20));
+}
+
+#[tokio::test]
+async fn withholds_a_corrupt_old_block_until_it_is_repaired() {
+    let fixture = Fixture::new();
+    let history = write_history(&fixture, 12).await;
+    corrupt_block(&fixture, &history.blocks[2]);
+    let mut node = check_recovery(&fixture, &history, 12).await;
+    assert_eq!(node.chain.read_final_block(Height(3)), None);
+    for path in ["/v1/blocks/3", "/v1/blocks/3/body", "/v1/beacons/3", "/v1/beacons/4"] {
+        assert_eq!(node.api.get_refusal(path).await, (503, Unavailable));
+    }
+    assert_eq!(node.chain.get_damaged_heights(), [Height(3)]);
+    node.writer.repair_block(&history.blocks[2]).unwrap();
+    assert_eq!(node.chain.get_damaged_heights(), []);
+    assert_eq!(node.chain.read_final_block(Height(3)), Some(encode_versioned(&history.blocks[2])));
+}
+
+#[tokio::test]
+async fn prunes_only_below_the_older_snapshot() {
+    let mut fixture = Fixture::new();
+    fixture.options.is_archive = false;
+    fixture.options.snapshot_interval = 40;
+    let history = write_history(&fixture, 81).await;
+    corrupt_snapshot(&fixture, 1);
+    let node = check_recovery(&fixture, &history, 81).await;
+    assert_eq!(node.api.get_json::<StatusResponse>("/v1/status").await.oldest_height, Height(33));
+    assert_eq!(node.api.get_refusal("/v1/blocks/32").await, (410, Pruned));
+    check_receipts(&fixture, &node, &history.blocks[32..]).await;
+    let query = fixture.create_query(&fixture.sign_transfer(0, 4, 1));
+    let response = node.api.get_receipts(&[query], 0).await;
+    assert_eq!(response.results[0].status, TransactionStatus::Unknown);
+    node.stop_node().await;
+
+    // The pruned log does not connect to genesis.
+    corrupt_snapshot(&fixture, 0);
+    check_recovery(&fixture, &history, 0).await;
+}
+
+#[tokio::test]
+async fn writes_identical_snapshots_under_different_commit_certificates() {
+    let mut fixture = Fixture::new();
+    let mut history = write_history(&fixture, 10).await;
+    let expected_bytes = fs::read(&list_files(&fixture, "snapshots")[0]).unwrap();
+    fixture.options.data_directory.set_file_name("second-node");
+    history.blocks[9].certificate.signers = (1..4).collect();
+    check_recovery(&fixture, &history, 0).await;
+    assert_eq!(fs::read(&list_files(&fixture, "snapshots")[0]).unwrap(), expected_bytes);
+}
+
+#[tokio::test]
+async fn reports_a_failure_of_the_snapshot_thread() {
+    let fixture = Fixture::new();
+    write_history(&fixture, 10).await;
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(9);
+    // A directory under the name of the next snapshot makes its final rename fail.
+    let first_path = &list_files(&fixture, "snapshots")[0];
+    let blocked_name = first_path.file_name().unwrap().to_str().unwrap().replace("10", "20");
+    fs::create_dir(first_path.with_file_name(blocked_name)).unwrap();
+    node.writer.apply_block(&node.build_block(&[], get_time_ms())).unwrap();
+    let error = loop {
+        match node.writer.run_maintenance() {
+            Ok(()) => tokio::task::yield_now().await,
+            Err(error) => break error,
+        }
+    };
+    assert!(matches!(error, ChainError::Storage(StorageError::Io { .. })), "{error}");
+}
+
+#[tokio::test]
+async fn refuses_a_locked_directory_and_that_of_another_chain() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node().await;
+    assert!(matches!(fixture.get_open_error(), ChainError::Storage(StorageError::Locked { .. })));
+    node.stop_node().await;
+    // A damaged marker is rewritten, and is not mistaken for another chain's.
+    corrupt_file(&fixture.get_data_path("chain-id"), &fixture.genesis.chain_id.0);
+    fixture.start_node().await.stop_node().await;
+
+    let mut other_fixture = Fixture::with_round_interval(7);
+    other_fixture.options = fixture.options.clone();
+    assert!(matches!(other_fixture.get_open_error(), ChainError::WrongChain { .. }));
+}
+
+#[tokio::test]
+async fn does_not_store_a_block_that_does_not_extend_the_state() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let valid_block = node.build_block(&[], get_time_ms());
+    let edits: [fn(&mut Header); 5] = [
+        |header| header.height = Height(2),
+        |header| header.parent_id.0[0] ^= 1,
+        |header| header.parent_state_root = Hash::ZERO,
+        |header| header.parent_receipt_root.leaf_count = 1,
+        |header| header.proposer = ValidatorId(4),
+    ];
+    let fields = ["height", "parent_id", "parent_state_root", "parent_receipt_root", "proposer"];
+    for (edit_header, field) in edits.into_iter().zip(fields) {
+        let mut block = valid_block.clone();
+        edit_header(Arc::make_mut(&mut block.block.header));
+        let message = node.writer.apply_block(&block).unwrap_err().to_string();
+        assert!(message.contains(field), "{message}");
+    }
+    node.apply_block(&valid_block);
+    assert_eq!(node.chain.read_final_block(Height(1)), Some(encode_versioned(&valid_block)));
+}
