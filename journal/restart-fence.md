@@ -1,0 +1,35 @@
+# The restart fence
+
+## Problem
+
+Threshold relay (Hanke, Movahedi and Williams, arXiv 1805.04548) lets a member sign several blocks in a round, so it has no vote to remember. Our finality rule does: a validator that forgets a commit vote and then skips is Byzantine in effect. The model check finds a fork from one such validator plus one Byzantine validator out of four ([finality-model-check.md](finality-model-check.md)).
+
+A synced log covers a crash. It does not cover a disk that is empty or restored from a snapshot, and an old log looks exactly like a current one.
+
+## Options
+
+The comparison is reasoning.
+
+| Option | Result |
+| --- | --- |
+| Trust the log | A restored disk votes twice at the height in progress |
+| Ask peers for the height, and vote above it | Faulty or partitioned peers report a low height. Waiting for a quorum of answers needs thousands of links. |
+| Wait for some time, or for a block with a recent timestamp | Makes safety depend on clocks |
+| Wait until a fresh nonce is in a final block | Safe with no assumption on time, but deadlocks once a third of the validators restart together |
+| The nonce, with a fallback to the log during a stall | Chosen |
+
+A block that holds the nonce was built after the start. Nobody votes at `H+1` before block `H` is final, so all of the validator's earlier votes are at `H` or below.
+
+## The fallback
+
+The fallback brings back the risk that the fence removes, so it is narrowed in three ways:
+
+- It needs a stall, 15 s by default, and ends when the chain advances without the node.
+- A log that is missing or corrupt, or that the node's own signature in a certificate or block shows to be old, is marked incomplete. Such a log never supports a fallback. The mark is durable, or a second restart would erase the knowledge.
+- The log is kept with the key and not with the data, so the usual repair of deleting the data directory loses no vote.
+
+## What remains
+
+A validator with an old log that is cut off from all evidence falls back and may vote twice. No rule can separate it from a validator that crashed during a real stall, and the latter must vote for the chain to resume. It counts toward the 30%.
+
+The fence costs a restarted validator a height or two of voting, and one heartbeat in a block.
