@@ -1,0 +1,168 @@
+//! Breadth-first search over the states of one height.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::progress::can_progress;
+use crate::validator::{Log, Step, Variant};
+use crate::votes::VoteSet;
+
+const BYZANTINE_COUNT: usize = 1;
+const MAX_CORRECT_QUORUM: usize = 3;
+
+#[derive(Debug, Clone, Copy)]
+pub struct Model {
+    pub variant: Variant,
+    pub quorum: usize,
+    pub view_count: u32,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Violation {
+    /// Both blocks have a commit certificate.
+    Fork,
+    /// See [`can_progress`].
+    Deadlock,
+}
+
+#[derive(Debug)]
+pub struct Report {
+    pub state_count: usize,
+    pub violation: Option<Violation>,
+    /// A shortest path to the violation.
+    pub trace: Vec<String>,
+    /// The certificates that exist in some visited state.
+    pub reached_certificates: VoteSet,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct State<const CORRECT_COUNT: usize> {
+    logs: [Log; CORRECT_COUNT],
+    /// Entry `i` holds the votes that more than `i` correct validators have sent.
+    tallies: [VoteSet; MAX_CORRECT_QUORUM],
+}
+
+impl<const CORRECT_COUNT: usize> State<CORRECT_COUNT> {
+    /// Returns the representative under permutation of the validators and of the blocks.
+    fn canonicalize(mut self) -> Self {
+        let mut swapped = Self {
+            logs: self.logs.map(Log::swap_blocks),
+            tallies: self.tallies.map(VoteSet::swap_blocks),
+        };
+        self.logs.sort_unstable();
+        swapped.logs.sort_unstable();
+        self.min(swapped)
+    }
+}
+
+struct Search<const CORRECT_COUNT: usize> {
+    model: Model,
+    steps: FxHashMap<Log, Vec<Step>>,
+    progressing_logs: FxHashSet<[Log; CORRECT_COUNT]>,
+}
+
+impl<const CORRECT_COUNT: usize> Search<CORRECT_COUNT> {
+    /// The Byzantine validator signs every vote, so the correct ones need supply only the rest.
+    fn get_correct_quorum(&self) -> usize {
+        self.model.quorum - BYZANTINE_COUNT
+    }
+
+    fn get_certificates(&self, state: &State<CORRECT_COUNT>) -> VoteSet {
+        state.tallies[self.get_correct_quorum() - 1]
+    }
+
+    fn visit_successors(
+        &mut self,
+        state: &State<CORRECT_COUNT>,
+        mut visit: impl FnMut(usize, &Step, State<CORRECT_COUNT>),
+    ) {
+        let (certificates, correct_quorum) =
+            (self.get_certificates(state), self.get_correct_quorum());
+        let Model { variant, view_count, .. } = self.model;
+        for (index, log) in state.logs.iter().enumerate() {
+            let steps = (self.steps.entry(*log))
+                .or_insert_with(|| log.list_steps(variant, VoteSet::from_view_count(view_count)));
+            for step in
+                steps.iter().filter(|step| step.received_certificates.is_subset(certificates))
+            {
+                let mut successor = *state;
+                successor.logs[index] = step.next_log;
+                let mut tallies = successor.tallies[..correct_quorum].iter_mut();
+                if let Some(tally) = tallies.find(|tally| !step.vote.is_subset(**tally)) {
+                    *tally = *tally | step.vote;
+                }
+                visit(index, step, successor);
+            }
+        }
+    }
+
+    fn find_violation(&mut self, state: &State<CORRECT_COUNT>) -> Option<Violation> {
+        let certificates = self.get_certificates(state);
+        if (certificates & VoteSet::COMMITS).names_both_blocks() {
+            return Some(Violation::Fork);
+        }
+        // The correct validators exchange their certificates. One that is in no log may be in
+        // somebody's memory, or else withheld or lost in a restart: every case must progress.
+        let logged = state.logs.iter().fold(VoteSet::EMPTY, |union, log| union | log.certificates);
+        for unlogged in (certificates - VoteSet::COMMITS - logged).iter_subsets() {
+            let mut logs = state.logs;
+            logs.iter_mut().for_each(|log| log.certificates = logged | unlogged);
+            logs.sort_unstable();
+            if self.progressing_logs.insert(logs) && !can_progress(&self.model, &logs) {
+                return Some(Violation::Deadlock);
+            }
+        }
+        None
+    }
+
+    /// Turns a path of representatives into steps with consistent names.
+    fn describe_path(&mut self, path: &[State<CORRECT_COUNT>]) -> Vec<String> {
+        let mut state = path[0];
+        let describe_step = |representative: &State<CORRECT_COUNT>| {
+            let mut found = None;
+            self.visit_successors(&state, |index, step, successor| {
+                if successor.canonicalize() == *representative {
+                    found.get_or_insert((index, *step, successor));
+                }
+            });
+            let (index, Step { received_certificates, vote, .. }, successor) =
+                found.expect("the rules are symmetric in validators and blocks");
+            state = successor;
+            format!("validator {index} receives {received_certificates:?} and votes {vote:?}")
+        };
+        path[1..].iter().map(describe_step).collect()
+    }
+}
+
+/// Visits every reachable state of `CORRECT_COUNT` correct validators and a Byzantine one, up to
+/// the first violation.
+pub fn check_model<const CORRECT_COUNT: usize>(model: Model) -> Report {
+    let mut search =
+        Search { model, steps: FxHashMap::default(), progressing_logs: FxHashSet::default() };
+    let initial = State { logs: [Log::default(); CORRECT_COUNT], tallies: Default::default() };
+    let mut parents = FxHashMap::from_iter([(initial, initial)]);
+    let mut queue = VecDeque::from([initial]);
+    let mut reached_certificates = VoteSet::EMPTY;
+    let (mut violation, mut trace) = (None, Vec::new());
+    while let Some(state) = queue.pop_front() {
+        let certificates = search.get_certificates(&state);
+        reached_certificates = reached_certificates | certificates | certificates.swap_blocks();
+        violation = search.find_violation(&state);
+        if violation.is_some() {
+            let get_parent = |child: &_| (*child != initial).then(|| parents[child]);
+            let mut path: Vec<_> = std::iter::successors(Some(state), get_parent).collect();
+            path.reverse();
+            trace = search.describe_path(&path);
+            break;
+        }
+        search.visit_successors(&state, |_, _, successor| {
+            if let Entry::Vacant(entry) = parents.entry(successor.canonicalize()) {
+                queue.push_back(*entry.key());
+                entry.insert(state);
+            }
+        });
+    }
+    Report { state_count: parents.len(), violation, trace, reached_certificates }
+}
