@@ -167,8 +167,10 @@ impl NodeClient {
         draw: DrawId,
         cursor: u32,
         limit: usize,
+        options: ReadOptions,
     ) -> Result<TicketPage, NodeError> {
-        self.get_json(&format!("/v1/draws/{draw}/tickets?cursor={cursor}&limit={limit}")).await
+        let query = format!("cursor={cursor}&limit={limit}&{}", format_query(options));
+        self.get_json(&format!("/v1/draws/{draw}/tickets?{query}")).await
     }
 
     /// `GET /v1/draws/{index}/winners`

@@ -180,10 +180,12 @@ impl Client {
         draw_id: DrawId,
         draw: &Draw,
     ) -> Result<Vec<Purchase>, NodeError> {
+        // The list of a closed draw never changes, so a node that is not synced may serve it.
+        let options = ReadOptions { allow_stale: true, ..self.get_read_options() };
         let mut purchases = Vec::new();
         for cursor in (0..draw.purchase_count).step_by(MAX_PAGE_SIZE) {
             let expected = MAX_PAGE_SIZE.min((draw.purchase_count - cursor) as usize);
-            let page = node.get_tickets(draw_id, cursor, expected).await?.purchases;
+            let page = node.get_tickets(draw_id, cursor, expected, options).await?.purchases;
             check_entry_count(expected, page.len())?;
             purchases.extend(page);
         }

@@ -1,0 +1,8 @@
+//! Tests of the SDK against mock nodes on loopback.
+
+mod mock;
+mod read;
+mod send;
+mod throughput;
+mod verifier;
+mod wallet;

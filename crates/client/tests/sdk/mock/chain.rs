@@ -1,0 +1,201 @@
+//! A chain without consensus: one process holds every group's secret key.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use dervanta_client::Signer;
+use dervanta_crypto::bls::SecretKey;
+use dervanta_crypto::ed25519::SigningKey;
+use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger, LedgerBuilder};
+use dervanta_types::api::*;
+use dervanta_types::*;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+pub const ACCOUNT_COUNT: u8 = 20;
+pub const INITIAL_BALANCE: u64 = 1_000_000_000;
+pub const GROUP_COUNT: u8 = 4;
+
+pub type SharedChain = Arc<Mutex<MockChain>>;
+
+pub struct MockChain {
+    pub genesis: GenesisHeader,
+    pub chain_id: ChainId,
+    pub ledger: Ledger,
+    /// Like `beacons` and `blocks`, it has height `h` at index `h - 1`.
+    pub states: Vec<CertifiedState>,
+    pub beacons: Vec<BeaconResponse>,
+    pub pending: HashMap<TransactionId, Transaction>,
+    pub block_events: watch::Sender<()>,
+    /// Subtracted from the clock for the timestamps of new blocks.
+    pub clock_lag: Duration,
+    blocks: Vec<ExecutedBlock>,
+    receipt_positions: HashMap<TransactionId, (Height, usize)>,
+}
+
+/// The key of genesis account `index` has the seed `[index; 32]`.
+pub fn create_signer(index: u8) -> Signer {
+    Signer::new(AccountId(index.into()), SigningKey::from_seed(&[index; 32]))
+}
+
+pub fn derive_group_key(group_id: GroupId) -> SecretKey {
+    SecretKey::from_seed(&[group_id.0 as u8; 32])
+}
+
+/// Returns a chain at height 1 that advances only on request.
+pub fn create_chain(round_interval_ms: u64) -> SharedChain {
+    let mut builder = LedgerBuilder::new();
+    for index in 0..ACCOUNT_COUNT {
+        let public_key = SigningKey::from_seed(&[index; 32]).get_public_key();
+        builder.add_account(Account { public_key, balance: Amount(INITIAL_BALANCE) });
+    }
+    let ledger = builder.build().unwrap();
+    let group_keys: Vec<_> = (0..GROUP_COUNT.into())
+        .map(GroupId)
+        .map(|group_id| GroupKey {
+            group_id,
+            public_key: derive_group_key(group_id).get_public_key(),
+        })
+        .collect();
+    let genesis = GenesisHeader {
+        version: PROTOCOL_VERSION,
+        parameters: Parameters { round_interval_ms, network_delay_ms: 200, ..Default::default() },
+        timestamp_ms: 0,
+        genesis_dealer_count: 1,
+        state: StateSummary {
+            ledger: ledger.get_summary(),
+            group_keys_hash: hash_group_keys(&group_keys),
+            membership_hash: Hash::ZERO,
+        },
+        group_keys,
+    };
+    let mut chain = MockChain {
+        chain_id: genesis.compute_chain_id(),
+        genesis,
+        ledger,
+        states: Vec::new(),
+        beacons: Vec::new(),
+        pending: HashMap::new(),
+        block_events: watch::Sender::new(()),
+        clock_lag: Duration::ZERO,
+        blocks: Vec::new(),
+        receipt_positions: HashMap::new(),
+    };
+    chain.produce_block(&[]);
+    Arc::new(Mutex::new(chain))
+}
+
+/// Returns a chain that includes its pending transactions once in each round interval.
+pub fn start_chain(round_interval_ms: u64) -> SharedChain {
+    let chain = create_chain(round_interval_ms);
+    let weak_chain = Arc::downgrade(&chain);
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(Duration::from_millis(round_interval_ms));
+            let Some(chain) = weak_chain.upgrade() else { return };
+            let mut chain = chain.lock();
+            let transactions: Vec<_> = chain.pending.drain().map(|(_, value)| value).collect();
+            chain.produce_block(&transactions);
+        }
+    });
+    chain
+}
+
+impl MockChain {
+    pub fn get_height(&self) -> Height {
+        self.ledger.get_height()
+    }
+
+    pub fn get_state(&self) -> CertifiedState {
+        *self.states.last().unwrap()
+    }
+
+    /// Returns the beacon of `height` as `group_id` signs it, or else the selected group.
+    pub fn sign_beacon(&self, height: Height, group_id: Option<GroupId>) -> BeaconResponse {
+        let previous: Option<&BlsSignature> =
+            height.to_index().checked_sub(2).map(|index| &self.beacons[index].signature);
+        let randomness = compute_randomness(&self.chain_id, previous);
+        let selected_group = GroupId(select_group_index(&randomness, GROUP_COUNT.into()) as u32);
+        let group_id = group_id.unwrap_or(selected_group);
+        let message = compute_beacon_message(&self.chain_id, height, previous);
+        let signature = derive_group_key(group_id).sign(&message.0);
+        BeaconResponse {
+            height,
+            signature,
+            previous_signature: get_beacon_bytes(&self.chain_id, previous).to_vec(),
+            randomness: compute_randomness(&self.chain_id, Some(&signature)),
+            group_id,
+            group_public_key: self.genesis.group_keys[group_id.to_index()].public_key,
+        }
+    }
+
+    /// Publishes the beacon of the next height, unless it exists.
+    pub fn produce_beacon(&mut self) {
+        if self.beacons.len() == self.blocks.len() {
+            self.beacons.push(self.sign_beacon(self.get_height().get_next(), None));
+        }
+    }
+
+    pub fn produce_block(&mut self, transactions: &[Transaction]) {
+        self.produce_beacon();
+        let BeaconResponse { height, randomness, .. } = *self.beacons.last().unwrap();
+        let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap() - self.clock_lag;
+        let timestamp_ms = time.as_millis() as u64;
+        let context = BlockContext {
+            chain_id: self.chain_id,
+            height,
+            timestamp_ms,
+            randomness,
+            fee_recipient: AccountId(0),
+            transaction_fee: Amount(1),
+        };
+        let block = self.ledger.execute_block(&context, transactions.iter());
+        for (index, receipt) in block.results.receipts.iter().enumerate() {
+            self.receipt_positions.insert(receipt.transaction_id, (height, index));
+        }
+        self.blocks.push(block);
+        let summary = StateSummary { ledger: self.ledger.get_summary(), ..self.genesis.state };
+        let state_root = summary.compute_root();
+        let statement =
+            StateStatement { height, block_id: BlockId([0; 32]), timestamp_ms, state_root };
+        let group_id = GroupId(select_group_index(&randomness, GROUP_COUNT.into()) as u32);
+        let signature =
+            derive_group_key(group_id).sign(&statement.compute_message(&self.chain_id).0);
+        let certificate = StateCertificate { statement, group_id, signature };
+        self.states.push(CertifiedState { certificate, summary });
+        self.block_events.send_replace(());
+    }
+
+    pub fn get_purchases(&self, draw: DrawId) -> Vec<Purchase> {
+        let mut settled_draws = self.blocks.iter().flat_map(|block| &block.results.settled_draws);
+        match settled_draws.find(|settled| settled.draw == draw) {
+            Some(settled) => settled.purchases.clone(),
+            None => self.ledger.get_purchases(draw).unwrap().to_vec(),
+        }
+    }
+
+    pub fn prove_receipt(&self, id: &TransactionId) -> Option<ReceiptProof> {
+        let &(height, index) = self.receipt_positions.get(id)?;
+        let block = &self.blocks[height.to_index() - 1];
+        let path = block.receipt_tree.prove_leaf(index)?;
+        let receipt = LeafProof { leaf: block.results.receipts[index], path };
+        Some(ReceiptProof { receipt, history: self.ledger.prove_history(height)? })
+    }
+
+    /// Proves the IDs retired at `expiry` that surround `id`, whether or not it is itself retired.
+    pub fn prove_expiry(&self, id: &TransactionId, expiry: Height) -> Option<ExpiryProof> {
+        let history = self.ledger.prove_history(expiry)?;
+        let block = &self.blocks[expiry.to_index() - 1];
+        let ids = &block.results.retired_ids;
+        let prove_id = |index| {
+            Some(LeafProof { path: block.retired_tree.prove_leaf(index)?, leaf: ids[index] })
+        };
+        Some(ExpiryProof {
+            predecessor: ids.partition_point(|other| other < id).checked_sub(1).and_then(prove_id),
+            successor: prove_id(ids.partition_point(|other| other <= id)),
+            history,
+        })
+    }
+}

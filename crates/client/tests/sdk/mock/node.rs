@@ -1,0 +1,293 @@
+//! The HTTP routes of a mock node.
+
+use std::time::Duration;
+
+use axum::extract::{Path, Query, Request, State};
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use dervanta_types::api::*;
+use dervanta_types::*;
+use tokio::net::{TcpListener, TcpSocket};
+
+use super::{GROUP_COUNT, MockChain, SharedChain, derive_group_key};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fault {
+    Honest,
+    /// Refuses connections.
+    Dead,
+    /// Serves the genesis of another chain.
+    WrongGenesis,
+    // The following faults leave `/v1/genesis` intact.
+    Stall,
+    Overloaded,
+    NotSynced,
+    OversizedResponse,
+    /// Signs states with a key that is not a group's.
+    ForgedCertificate,
+    /// Changes a balance, an outcome and a ticket holder.
+    ForgedContent,
+    /// Answers with the valid proof of another leaf or transaction.
+    ProofOfOther,
+    /// Has a group sign the beacon that was not selected.
+    WrongGroup,
+    /// Answers `/v1/state` with the state at height 1.
+    StaleReplay,
+    FalseNotFound,
+    /// Drops transactions and proves that height 1 did not retire them.
+    FalseExpiry,
+    FalseRefusal,
+    /// Drops transactions and calls them pending.
+    DropPending,
+    /// Drops transactions and calls them unknown.
+    DropUnknown,
+}
+
+#[derive(Clone)]
+struct Node {
+    chain: SharedChain,
+    fault: Fault,
+}
+
+type NodeResult<T> = Result<Json<T>, (StatusCode, Json<ApiError>)>;
+
+/// Starts a node on the current runtime and returns its URL.
+pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
+    if fault == Fault::Dead {
+        // The socket never listens, and stays bound so that no other server gets its port.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let url = format!("http://{}", socket.local_addr().unwrap());
+        tokio::spawn(async move { (std::future::pending::<()>().await, socket) });
+        return url;
+    }
+    let node = Node { chain: chain.clone(), fault };
+    let router = Router::new()
+        .route("/v1/state", get(get_state))
+        .route("/v1/accounts/{index}", get(get_account))
+        .route("/v1/items/{index}", get(get_item))
+        .route("/v1/draws/{index}", get(get_draw))
+        .route("/v1/draws/{index}/tickets", get(get_tickets))
+        .route("/v1/beacons/{height}", get(get_beacon))
+        .route("/v1/transactions", post(submit_transactions))
+        .route("/v1/receipts", post(get_receipts))
+        .layer(from_fn_with_state(fault, inject_transport_fault))
+        .route("/v1/genesis", get(get_genesis))
+        .with_state(node);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+fn create_error(status: u16, code: ErrorCode) -> (StatusCode, Json<ApiError>) {
+    let error = ApiError { code, message: format!("{code:?}\u{1b}[2J"), height: Height(1) };
+    (StatusCode::from_u16(status).unwrap(), Json(error))
+}
+
+async fn inject_transport_fault(
+    State(fault): State<Fault>,
+    request: Request,
+    next: Next,
+) -> Response {
+    match fault {
+        Fault::Stall => std::future::pending().await,
+        Fault::Overloaded => {
+            ([("retry-after", "0")], create_error(429, ErrorCode::Overloaded)).into_response()
+        }
+        Fault::NotSynced => create_error(503, ErrorCode::NotSynced).into_response(),
+        Fault::OversizedResponse => vec![b' '; 9 << 20].into_response(),
+        _ => next.run(request).await,
+    }
+}
+
+impl Node {
+    fn get_state(&self, chain: &MockChain) -> CertifiedState {
+        let mut state = chain.get_state();
+        if self.fault == Fault::ForgedCertificate {
+            state.certificate.statement.height.0 += 1000;
+            let message = state.certificate.statement.compute_message(&chain.chain_id);
+            state.certificate.signature = derive_group_key(GroupId(99)).sign(&message.0);
+        }
+        state
+    }
+
+    fn read_record<R: Clone>(
+        &self,
+        prove_record: impl FnOnce(&MockChain) -> Option<RecordProof<R>>,
+    ) -> NodeResult<RecordResponse<R>> {
+        let chain = self.chain.lock();
+        let record = (prove_record(&chain).filter(|_| self.fault != Fault::FalseNotFound))
+            .ok_or(create_error(404, ErrorCode::NotFound))?;
+        // The unproven fields are those of the leaf's first record, so a client must not use them.
+        Ok(Json(RecordResponse {
+            height: Height(u64::MAX),
+            record: record.leaf[0].clone(),
+            proof: Some(ProvenRecord { state: self.get_state(&chain), record }),
+        }))
+    }
+
+    fn read_receipt(&self, chain: &MockChain, query: &ReceiptQuery) -> ReceiptResult {
+        let ReceiptQuery { id, expiry } = *query;
+        let mut receipt_proof = chain.prove_receipt(&id);
+        let expiry = if self.fault == Fault::FalseExpiry { Some(Height(1)) } else { expiry };
+        let expiry_proof = (expiry.filter(|_| receipt_proof.is_none()))
+            .and_then(|expiry| chain.prove_expiry(&id, expiry));
+        if let (Fault::ForgedContent, Some(proof)) = (self.fault, &mut receipt_proof) {
+            proof.receipt.leaf.outcome = Outcome::Failed(Failure::SoldOut);
+        }
+        let status = match (&receipt_proof, &expiry_proof) {
+            (Some(_), _) => TransactionStatus::Applied,
+            (_, Some(_)) => TransactionStatus::Expired,
+            _ if self.fault == Fault::DropUnknown => TransactionStatus::Unknown,
+            _ => TransactionStatus::Pending,
+        };
+        ReceiptResult { id, status, receipt_proof, expiry_proof }
+    }
+
+    fn read_receipts(&self, queries: &[ReceiptQuery]) -> ReceiptsResponse {
+        let chain = self.chain.lock();
+        let mut results: Vec<_> =
+            queries.iter().map(|query| self.read_receipt(&chain, query)).collect();
+        if self.fault == Fault::ProofOfOther {
+            results.rotate_left(1);
+            results.iter_mut().zip(queries).for_each(|(result, query)| result.id = query.id);
+        }
+        ReceiptsResponse {
+            height: chain.get_height(),
+            state: Some(self.get_state(&chain)),
+            results,
+        }
+    }
+
+    fn admit_transaction(&self, encoded: &EncodedTransaction) -> SubmitResult {
+        let transaction: Transaction = encoding::decode_versioned(&encoded.0).unwrap();
+        let mut chain = self.chain.lock();
+        let id = transaction.body.compute_id(&chain.chain_id);
+        let code = match chain.ledger.get_account(transaction.body.sender) {
+            _ if self.fault == Fault::FalseRefusal => Some(ErrorCode::InvalidSignature),
+            None => Some(ErrorCode::UnknownSender),
+            Some(_) if transaction.body.expiry.0 > chain.get_height().0 + MAX_EXPIRY_DISTANCE => {
+                Some(ErrorCode::ExpiryTooFar)
+            }
+            Some(_) => None,
+        };
+        if let Some(code) = code {
+            let error = Some(create_error(400, code).1.0);
+            return SubmitResult { id: Some(id), status: TransactionStatus::Refused, error };
+        }
+        if !matches!(self.fault, Fault::FalseExpiry | Fault::DropPending | Fault::DropUnknown) {
+            chain.pending.insert(id, transaction);
+        }
+        SubmitResult { id: Some(id), status: TransactionStatus::Pending, error: None }
+    }
+}
+
+async fn get_genesis(State(node): State<Node>) -> Json<GenesisHeader> {
+    let mut genesis = node.chain.lock().genesis.clone();
+    if node.fault == Fault::WrongGenesis {
+        genesis.group_keys[0].public_key = derive_group_key(GroupId(99)).get_public_key();
+    }
+    Json(genesis)
+}
+
+async fn get_state(State(node): State<Node>) -> Json<StateResponse> {
+    let chain = node.chain.lock();
+    let state =
+        if node.fault == Fault::StaleReplay { chain.states[0] } else { node.get_state(&chain) };
+    Json(StateResponse { height: chain.get_height(), state })
+}
+
+async fn get_account(
+    State(node): State<Node>,
+    Path(index): Path<u32>,
+) -> NodeResult<RecordResponse<Account>> {
+    let index = if node.fault == Fault::ProofOfOther { index + 8 } else { index };
+    node.read_record(|chain| {
+        let mut proof = chain.ledger.prove_account(AccountId(index))?;
+        if node.fault == Fault::ForgedContent {
+            proof.leaf[index as usize % 8].balance.0 += 1;
+        }
+        Some(proof)
+    })
+}
+
+async fn get_item(
+    State(node): State<Node>,
+    Path(id): Path<ItemId>,
+) -> NodeResult<RecordResponse<Item>> {
+    node.read_record(|chain| chain.ledger.prove_item(id))
+}
+
+async fn get_draw(
+    State(node): State<Node>,
+    Path(id): Path<DrawId>,
+) -> NodeResult<RecordResponse<Draw>> {
+    node.read_record(|chain| chain.ledger.prove_draw(id))
+}
+
+#[derive(serde::Deserialize)]
+struct PageQuery {
+    cursor: usize,
+    limit: usize,
+}
+
+async fn get_tickets(
+    State(node): State<Node>,
+    Path(id): Path<DrawId>,
+    Query(PageQuery { cursor, limit }): Query<PageQuery>,
+) -> Json<TicketPage> {
+    let chain = node.chain.lock();
+    let mut purchases: Vec<_> =
+        chain.get_purchases(id).into_iter().skip(cursor).take(limit).collect();
+    if node.fault == Fault::ForgedContent {
+        purchases[0].buyer.0 += 1;
+    }
+    Json(TicketPage { height: chain.get_height(), purchases, next_cursor: None })
+}
+
+async fn get_beacon(
+    State(node): State<Node>,
+    Path(height): Path<Height>,
+) -> NodeResult<BeaconResponse> {
+    let chain = node.chain.lock();
+    let beacon =
+        chain.beacons.get(height.to_index() - 1).ok_or(create_error(404, ErrorCode::NotFinal))?;
+    let other_group = GroupId((beacon.group_id.0 + 1) % u32::from(GROUP_COUNT));
+    Ok(Json(match node.fault {
+        Fault::WrongGroup => chain.sign_beacon(height, Some(other_group)),
+        Fault::ProofOfOther => chain.beacons[0].clone(),
+        _ => beacon.clone(),
+    }))
+}
+
+async fn submit_transactions(
+    State(node): State<Node>,
+    Json(request): Json<SubmitRequest>,
+) -> NodeResult<SubmitResponse> {
+    let results: Vec<_> =
+        request.transactions.iter().map(|value| node.admit_transaction(value)).collect();
+    if results.iter().all(|result| result.error.is_some()) {
+        return Err((StatusCode::BAD_REQUEST, Json(results[0].error.clone().unwrap())));
+    }
+    Ok(Json(SubmitResponse { height: node.chain.lock().get_height(), results }))
+}
+
+async fn get_receipts(
+    State(node): State<Node>,
+    Json(request): Json<ReceiptsRequest>,
+) -> Json<ReceiptsResponse> {
+    let deadline = tokio::time::Instant::now() + Duration::from_millis(request.wait_ms);
+    let mut block_events = node.chain.lock().block_events.subscribe();
+    loop {
+        let response = node.read_receipts(&request.queries);
+        if response.results.iter().any(|result| result.status != TransactionStatus::Pending)
+            || tokio::time::timeout_at(deadline, block_events.changed()).await.is_err()
+        {
+            return Json(response);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_client::*;
+use dervanta_types::api::ErrorCode;
+use dervanta_types::*;
+use parking_lot::Mutex;
+
+use crate::mock::Fault::*;
+use crate::mock::*;
+
+const LONG_TIMEOUT: Duration = Duration::from_secs(30);
+const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
+pub const TRANSFER: Operation = Operation::Transfer { recipient: AccountId(2), amount: Amount(10) };
+
+fn sign_transfers(client: &Client, sender: u8, expiry: u64, count: usize) -> Vec<Transaction> {
+    let signer = create_signer(sender);
+    (0..count)
+        .map(|_| signer.sign_operation(&client.get_chain_id(), Height(expiry), TRANSFER))
+        .collect()
+}
+
+/// Starts at endpoint 0, and asserts that each transaction gets exactly one outcome.
+async fn send_all(
+    client: &Client,
+    transactions: &[Transaction],
+    timeout: Duration,
+) -> Vec<SendOutcome> {
+    let mut outcomes = vec![None; transactions.len()];
+    let options = SendOptions { timeout, first_endpoint_index: Some(0) };
+    let on_outcome = |index: usize, outcome| assert_eq!(outcomes[index].replace(outcome), None);
+    client.send_transactions(transactions, options, on_outcome).await;
+    outcomes.into_iter().map(Option::unwrap).collect()
+}
+
+pub fn is_applied(outcome: &SendOutcome) -> bool {
+    matches!(outcome, SendOutcome::Final { outcome: Outcome::Applied(Created::Nothing), .. })
+}
+
+fn get_refusal_code(outcome: &SendOutcome) -> Option<ErrorCode> {
+    if let SendOutcome::Refused(error) = outcome { Some(error.code) } else { None }
+}
+
+async fn check_failover(fault: Fault) {
+    let chain = start_chain(200);
+    let mut config = create_config(&chain, &[fault, Honest]).await;
+    let (faulty_endpoint, exchanges) =
+        (config.endpoints[0].clone(), Arc::new(Mutex::new(Vec::new())));
+    let recorded = exchanges.clone();
+    config.observer =
+        Some(Arc::new(move |exchange: &Exchange| recorded.lock().push(exchange.clone())));
+    let client = Client::connect(config).await.unwrap();
+
+    let outcomes = send_all(&client, &sign_transfers(&client, 1, 60, 3), LONG_TIMEOUT).await;
+    assert!(outcomes.iter().all(is_applied), "{fault:?}: {outcomes:?}");
+    let balance = client.get_account(AccountId(2)).await.unwrap().value.balance;
+    assert_eq!(balance, Amount(INITIAL_BALANCE + 30), "{fault:?}");
+
+    // An answer of `unknown` is no failure, so that endpoint stays in use.
+    if fault != DropUnknown {
+        exchanges.lock().clear();
+        let outcomes = send_all(&client, &sign_transfers(&client, 1, 60, 1), LONG_TIMEOUT).await;
+        assert!(is_applied(&outcomes[0]), "{fault:?}: {outcomes:?}");
+        assert_ne!(*exchanges.lock()[0].endpoint, faulty_endpoint, "{fault:?} is not avoided");
+    }
+}
+
+/// Each transfer executes exactly once, whatever the first node does.
+#[tokio::test]
+async fn fails_over_from_each_fault_and_avoids_the_endpoint() {
+    let faults = [
+        Dead,
+        Stall,
+        Overloaded,
+        NotSynced,
+        OversizedResponse,
+        ForgedCertificate,
+        ForgedContent,
+        ProofOfOther,
+        FalseExpiry,
+        FalseRefusal,
+        DropPending,
+        DropUnknown,
+    ];
+    futures::future::join_all(faults.map(check_failover)).await;
+}
+
+#[tokio::test]
+async fn reports_unknown_when_no_proof_verifies() {
+    let chain = &start_chain(200);
+    let check_fault = async |fault| {
+        let client = connect_client(chain, &[fault]).await;
+        let outcomes = send_all(&client, &sign_transfers(&client, 1, 60, 2), SHORT_TIMEOUT).await;
+        assert_eq!(outcomes, [SendOutcome::Unknown, SendOutcome::Unknown], "{fault:?}");
+    };
+    let faults = [Stall, ForgedCertificate, ForgedContent, ProofOfOther, FalseExpiry, DropPending];
+    futures::future::join_all(faults.map(check_fault)).await;
+}
+
+#[tokio::test]
+async fn reports_proven_expiry() {
+    let client = connect_client(&start_chain(50), &[DropPending]).await;
+    let transactions =
+        [sign_transfers(&client, 1, 4, 1), sign_transfers(&client, 1, 0, 1)].concat();
+    let outcomes = send_all(&client, &transactions, LONG_TIMEOUT).await;
+    assert_eq!(outcomes, [SendOutcome::Expired, SendOutcome::Expired]);
+}
+
+/// A node that refuses a whole batch names only the first cause.
+#[tokio::test]
+async fn reports_confirmed_refusal_with_its_own_cause() {
+    let client = connect_client(&create_chain(200), &[Honest, Dead, Honest, Honest]).await;
+    let mut transactions =
+        [sign_transfers(&client, 99, 50, 1), sign_transfers(&client, 1, 9999, 2)].concat();
+    transactions[2].body.operation = Operation::BuyTickets { draw: DrawId(0), ticket_count: 0 };
+    let outcomes = send_all(&client, &transactions, LONG_TIMEOUT).await;
+    let expected_codes =
+        [ErrorCode::UnknownSender, ErrorCode::ExpiryTooFar, ErrorCode::MalformedTransaction];
+    assert_eq!(outcomes.iter().map(get_refusal_code).collect::<Vec<_>>(), expected_codes.map(Some));
+}
+
+#[tokio::test]
+async fn withholds_refusal_that_is_unconfirmed_or_follows_possible_acceptance() {
+    let chain = &create_chain(200);
+    let check_faults = async |faults: &[Fault]| {
+        let client = connect_client(chain, faults).await;
+        let outcomes = send_all(&client, &sign_transfers(&client, 1, 60, 1), SHORT_TIMEOUT).await;
+        assert_eq!(outcomes, [SendOutcome::Unknown], "{faults:?}");
+    };
+    futures::join!(
+        check_faults(&[FalseRefusal, Dead]),
+        check_faults(&[Stall, FalseRefusal, FalseRefusal]),
+        check_faults(&[DropUnknown, FalseRefusal, FalseRefusal]),
+    );
+}
+
+#[tokio::test]
+async fn resends_large_batch_without_second_execution() {
+    let chain = start_chain(200);
+    let client = connect_client(&chain, &[Honest]).await;
+    let transactions = sign_transfers(&client, 1, 60, 1500);
+    let outcomes = send_all(&client, &transactions, LONG_TIMEOUT).await;
+    assert!(outcomes.iter().all(is_applied));
+    assert_eq!(send_all(&client, &transactions, LONG_TIMEOUT).await, outcomes);
+    let balance = chain.lock().ledger.get_account(AccountId(2)).unwrap().balance;
+    assert_eq!(balance, Amount(INITIAL_BALANCE + 15_000));
+}
+
+#[tokio::test]
+async fn executes_operation_and_finds_its_failure_receipt() {
+    let client = connect_client(&start_chain(100), &[Honest]).await;
+    let operation = Operation::CancelDraw { draw: DrawId(7) };
+    let execution = client.execute_operation(&create_signer(1), operation).await.unwrap();
+    let Verified { height, value: outcome } = client.get_receipt(execution.id, None).await.unwrap();
+    assert_eq!(outcome, Outcome::Failed(Failure::UnknownDraw));
+    assert_eq!(execution.outcome, SendOutcome::Final { height, outcome });
+    assert!(client.get_highest_height() >= height);
+}

@@ -1,0 +1,64 @@
+use std::collections::HashSet;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use dervanta_client::{Wallet, WalletError, WalletFile};
+use dervanta_types::{AccountId, ChainId, Height};
+
+use crate::mock::create_signer;
+use crate::send::TRANSFER;
+
+#[test]
+fn saves_private_file_and_updates_only_its_own_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("wallet.json");
+    let mut wallet = Wallet::from_seed([1; 32], None);
+    wallet.save(&path).unwrap();
+    wallet.set_account(AccountId(7));
+    wallet.save(&path).unwrap();
+    assert!(matches!(Wallet::generate().save(&path), Err(WalletError::WouldOverwrite(_))));
+
+    let loaded = Wallet::load(&path).unwrap();
+    assert_eq!(loaded.get_public_key(), wallet.get_public_key());
+    assert_eq!(loaded.get_account(), Some(AccountId(7)));
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+}
+
+#[test]
+fn rejects_and_preserves_other_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("wallet.json");
+    fs::write(&path, r#"{"version": "secret"}"#).unwrap();
+    let error = Wallet::load(&path).err().unwrap();
+    assert!(
+        matches!(error, WalletError::Malformed { .. }) && !error.to_string().contains("secret")
+    );
+    fs::write(&path, r#"{"version": 2}"#).unwrap();
+    assert!(matches!(Wallet::load(&path), Err(WalletError::UnsupportedVersion { version: 2, .. })));
+    assert!(matches!(Wallet::generate().save(&path), Err(WalletError::WouldOverwrite(_))));
+    assert_eq!(fs::read_to_string(&path).unwrap(), r#"{"version": 2}"#);
+}
+
+#[test]
+fn unlocks_encrypted_wallet_only_with_its_password() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("wallet.json");
+    let wallet = Wallet::from_seed([0xab; 32], None);
+    wallet.save_encrypted(&path, "correct").unwrap();
+    assert!(!fs::read_to_string(&path).unwrap().contains(&"ab".repeat(32)));
+    assert!(matches!(Wallet::load(&path), Err(WalletError::PasswordRequired)));
+    let file = WalletFile::read(&path).unwrap();
+    assert!(matches!(file.unlock(Some("incorrect")), Err(WalletError::IncorrectPassword)));
+    assert_eq!(file.unlock(Some("correct")).unwrap().get_public_key(), wallet.get_public_key());
+}
+
+#[test]
+fn signs_with_distinct_three_byte_salts() {
+    let signer = create_signer(1);
+    let salts: HashSet<_> = (0..1000)
+        .map(|_| signer.sign_operation(&ChainId([0; 32]), Height(1), TRANSFER).body.salt)
+        .collect();
+    assert_eq!(salts.len(), 1000);
+    assert!(salts.iter().all(|&salt| salt < 1 << 21));
+}
