@@ -1,3 +1,153 @@
 //! The dervanta command.
 
-fn main() {}
+mod account;
+mod chain;
+mod draw;
+mod exit;
+mod item;
+mod operator;
+mod options;
+mod output;
+mod send;
+mod wallet;
+
+use std::io::{IsTerminal, Write};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{CommandFactory, Parser, Subcommand};
+use dervanta_node::{NodeOptions, run_node};
+use dervanta_testkit::bench::{BenchOptions, run_bench};
+use dervanta_testkit::devnet::{DevnetOptions, run_devnet};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+use crate::exit::Failure;
+use crate::options::GlobalOptions;
+
+/// A public ledger for prize draws and game items
+#[derive(Parser)]
+#[command(name = "dervanta", version, after_help = exit::HELP_TEXT)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    options: GlobalOptions,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Show a node's own, unverified report of its status
+    Status,
+    /// Create and inspect wallet files
+    #[command(subcommand)]
+    Wallet(wallet::WalletCommand),
+    /// Create and inspect accounts
+    #[command(subcommand)]
+    Account(account::AccountCommand),
+    /// Send coins to an account
+    Transfer(account::TransferOptions),
+    /// Mint, trade and inspect items
+    #[command(subcommand)]
+    Item(item::ItemCommand),
+    /// Run, enter and verify prize draws
+    #[command(subcommand)]
+    Draw(draw::DrawCommand),
+    /// Show and verify random beacons
+    #[command(subcommand)]
+    Beacon(chain::BeaconCommand),
+    /// Inspect final blocks
+    #[command(subcommand)]
+    Block(chain::BlockCommand),
+    /// Show the proven outcome of an included transaction
+    Receipt(send::ReceiptOptions),
+    /// Send a signed transaction again after a timeout; it executes at most once
+    Resend(send::ResendOptions),
+    /// Run a validator
+    Node(NodeOptions),
+    /// Let a stopped validator whose safety log is lost vote without a restart fence
+    Recover(operator::RecoverOptions),
+    /// Run a local network of validators in the foreground
+    Devnet(DevnetOptions),
+    /// Offer marketplace load to a devnet and check every answer
+    Bench(BenchOptions),
+    /// Print a shell completion script
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, options } = Arguments::parse();
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.from_env_lossy())
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_writer(std::io::stderr)
+        .init();
+    match run_command(command, &options) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => exit::report_error(&error, options.json),
+    }
+}
+
+fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
+    match command {
+        Command::Status => run_async(chain::show_status(options)),
+        Command::Wallet(command) => command.run_command(options),
+        Command::Account(command) => run_async(command.run_command(options)),
+        Command::Transfer(transfer) => run_async(transfer.run_command(options)),
+        Command::Item(command) => run_async(command.run_command(options)),
+        Command::Draw(command) => run_async(command.run_command(options)),
+        Command::Beacon(command) => run_async(command.run_command(options)),
+        Command::Block(command) => run_async(command.run_command(options)),
+        Command::Receipt(receipt) => run_async(receipt.run_command(options)),
+        Command::Resend(resend) => run_async(resend.run_command(options)),
+        Command::Node(node) => run_node(node),
+        Command::Recover(recover) => recover.run_command(options),
+        Command::Devnet(devnet) => run_parallel(run_devnet(devnet)),
+        Command::Bench(bench) => report_bench(bench, options),
+        Command::Completions { shell } => {
+            // The generator panics on a write error, such as a closed pipe.
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "dervanta", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
+        }
+    }
+}
+
+fn report_bench(bench: BenchOptions, options: &GlobalOptions) -> Result<()> {
+    let report = run_parallel(run_bench(bench))?;
+    if options.json {
+        options.print_result(&report)?;
+    } else {
+        writeln!(std::io::stdout(), "{report}")?;
+    }
+    match report.violations {
+        0 => Ok(()),
+        violation_count => Err(Failure::Violations(violation_count).into()),
+    }
+}
+
+/// Runs `future` on the current thread.
+fn run_async<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.context("cannot start the async runtime")?.block_on(future)
+}
+
+/// Runs `future` with one worker thread for each core.
+fn run_parallel<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Runtime::new().context("cannot start the async runtime")?.block_on(future)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Global options must not collide with those of `devnet`, `bench` or `node`.
+    #[test]
+    fn defines_consistent_arguments() {
+        Arguments::command().debug_assert();
+    }
+}

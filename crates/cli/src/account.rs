@@ -1,0 +1,64 @@
+//! The `account` and `transfer` commands.
+
+use anyhow::Result;
+use dervanta_crypto::Ed25519PublicKey;
+use dervanta_types::{AccountId, Amount, Operation};
+
+use crate::options::GlobalOptions;
+use crate::send::WaitOptions;
+use crate::wallet::resolve_account;
+
+#[derive(clap::Subcommand)]
+pub enum AccountCommand {
+    /// Create an account for a public key, funded from the wallet's account
+    Create {
+        /// Key of the new account, from its owner's `dervanta wallet show`
+        public_key: Ed25519PublicKey,
+        /// Initial balance
+        #[arg(long, default_value = "0")]
+        amount: Amount,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Show an account's key and balance
+    Show {
+        /// Index of the account; the default is the wallet's
+        account: Option<AccountId>,
+    },
+}
+
+impl AccountCommand {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        match self {
+            Self::Create { public_key, amount, wait } => {
+                wait.execute_operation(options, Operation::CreateAccount { public_key, amount })
+                    .await
+            }
+            Self::Show { account } => {
+                let client = options.connect_client().await?;
+                let account = match account {
+                    Some(account) => account,
+                    None => resolve_account(options, &client).await?,
+                };
+                options.print_record("account", account.0, &client.get_account(account).await?)
+            }
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct TransferOptions {
+    /// Index of the receiving account
+    recipient: AccountId,
+    /// Number of coins
+    amount: Amount,
+    #[command(flatten)]
+    wait: WaitOptions,
+}
+
+impl TransferOptions {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let Self { recipient, amount, wait } = self;
+        wait.execute_operation(options, Operation::Transfer { recipient, amount }).await
+    }
+}

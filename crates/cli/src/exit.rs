@@ -1,0 +1,63 @@
+//! Exit codes, and error reports on stderr.
+
+use std::process::ExitCode;
+
+use dervanta_client::{ClientError, VerificationError};
+use dervanta_types::api::ApiError;
+use serde_json::json;
+
+use crate::output::{escape_text, format_json};
+
+pub const HELP_TEXT: &str = "\
+Exit codes:
+  0  success               3  failure receipt       6  refused       9  bench violations
+  1  other error           4  timeout               7  expired
+  2  invalid arguments     5  failed verification   8  proven not to exist";
+
+/// An unsuccessful result, which the command has already printed on stdout.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("the transaction is final and failed: {0}")]
+    Receipt(dervanta_types::Failure),
+    #[error(
+        "the outcome is unknown, and the transaction may still execute. Do not repeat the command; \
+         run: dervanta resend {0}"
+    )]
+    Timeout(String),
+    #[error("the transaction was refused: {0}")]
+    Refused(ApiError),
+    #[error("the transaction expired without effect; it is safe to repeat the command")]
+    Expired,
+    #[error("the history has {0} violations")]
+    Violations(u64),
+}
+
+/// Prints `error` and returns its exit code.
+pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
+    let (exit_code, code) = classify_error(error);
+    let message = format!("{error:#}");
+    if is_json {
+        eprintln!("{}", format_json(&json!({ "code": code, "message": message })));
+    } else {
+        eprintln!("error: {}", escape_text(&message));
+    }
+    ExitCode::from(exit_code)
+}
+
+fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
+    let client_error = error.downcast_ref::<ClientError>();
+    let is_verification_error = error.is::<VerificationError>()
+        || client_error.and_then(ClientError::get_verification_error).is_some();
+    match (error.downcast_ref::<Failure>(), client_error) {
+        (Some(Failure::Receipt(_)), _) => (3, "failed"),
+        (Some(Failure::Timeout(_)), _) | (_, Some(ClientError::Timeout(_))) => (4, "timeout"),
+        _ if is_verification_error => (5, "verification_failed"),
+        (Some(Failure::Refused(_)), _) | (_, Some(ClientError::InvalidOperation(_))) => {
+            (6, "refused")
+        }
+        (Some(Failure::Expired), _) => (7, "expired"),
+        (_, Some(ClientError::NotFound { .. })) => (8, "not_found"),
+        (Some(Failure::Violations(_)), _) => (9, "violations"),
+        _ => (1, "error"),
+    }
+}

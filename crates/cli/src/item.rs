@@ -1,0 +1,78 @@
+//! The `item` commands.
+
+use anyhow::Result;
+use dervanta_types::{AccountId, Amount, ItemId, Operation};
+
+use crate::options::GlobalOptions;
+use crate::send::WaitOptions;
+
+#[derive(clap::Subcommand)]
+pub enum ItemCommand {
+    /// Create an item that the wallet's account issues and owns
+    Mint {
+        /// Display name, of at most 128 bytes
+        name: String,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Give an item to another account
+    Transfer {
+        /// Index of the item
+        item: ItemId,
+        /// Index of the receiving account
+        recipient: AccountId,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Offer an item for sale, or change its price
+    List {
+        /// Index of the item
+        item: ItemId,
+        /// Asking price
+        #[arg(long)]
+        price: Amount,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Withdraw an item from sale
+    Cancel {
+        /// Index of the item
+        item: ItemId,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Buy a listed item
+    Buy {
+        /// Index of the item
+        item: ItemId,
+        /// Price to pay; the purchase fails if the asking price differs
+        #[arg(long)]
+        price: Amount,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Show an item's owner, issuer, price and name
+    Show {
+        /// Index of the item
+        item: ItemId,
+    },
+}
+
+impl ItemCommand {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let (wait, operation) = match self {
+            Self::Mint { name, wait } => (wait, Operation::MintItem { name }),
+            Self::Transfer { item, recipient, wait } => {
+                (wait, Operation::TransferItem { item, recipient })
+            }
+            Self::List { item, price, wait } => (wait, Operation::ListItem { item, price }),
+            Self::Cancel { item, wait } => (wait, Operation::CancelListing { item }),
+            Self::Buy { item, price, wait } => (wait, Operation::BuyItem { item, price }),
+            Self::Show { item } => {
+                let record = options.connect_client().await?.get_item(item).await?;
+                return options.print_record("item", item.0, &record);
+            }
+        };
+        wait.execute_operation(options, operation).await
+    }
+}

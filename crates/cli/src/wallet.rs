@@ -1,0 +1,150 @@
+//! The `wallet` commands, and access to the wallet's key.
+
+use std::fs::File;
+use std::io::Read;
+
+use anyhow::{Context, Result, ensure};
+use dervanta_client::{Client, Signer, Wallet, WalletFile};
+use dervanta_testkit::devnet::derive_account_seed;
+use dervanta_types::AccountId;
+use serde_json::json;
+use zeroize::Zeroizing;
+
+use crate::options::GlobalOptions;
+
+/// Number of newest accounts that are searched for the wallet's key.
+const MAX_SEARCHED_ACCOUNT_COUNT: u32 = 4096;
+const MAX_PASSWORD_BYTES: usize = 1024;
+
+#[derive(clap::Subcommand)]
+pub enum WalletCommand {
+    /// Create the wallet file with a new key, encrypted with a password
+    New {
+        /// Store the key unencrypted
+        #[arg(long)]
+        no_password: bool,
+        /// Use the key of this funded genesis account of --devnet, unencrypted
+        #[arg(long, value_name = "INDEX")]
+        devnet_account: Option<AccountId>,
+    },
+    /// Show the wallet's public key and account index
+    Show,
+    /// Record the index of the account that has the wallet's key
+    Link {
+        /// Index of the account; the default is to search the newest 4096 accounts
+        account: Option<AccountId>,
+    },
+}
+
+impl WalletCommand {
+    pub fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        match self {
+            Self::New { no_password, devnet_account } => {
+                create_wallet(options, no_password, devnet_account)?;
+            }
+            Self::Show => {}
+            Self::Link { account } => {
+                let mut file = WalletFile::read(&options.wallet)?;
+                crate::run_async(async {
+                    link_account(options, &options.connect_client().await?, &mut file, account)
+                        .await
+                })?;
+            }
+        }
+        let file = WalletFile::read(&options.wallet)?;
+        options.print_result(&json!({
+            "path": options.wallet.to_string_lossy(),
+            "public_key": file.get_public_key(),
+            "account": file.account,
+            "encrypted": file.is_encrypted(),
+        }))
+    }
+}
+
+/// Returns the wallet's account, which it searches for and records if the file has none.
+pub async fn resolve_account(options: &GlobalOptions, client: &Client) -> Result<AccountId> {
+    let mut file = WalletFile::read(&options.wallet)?;
+    match file.account {
+        Some(account) => Ok(account),
+        None => link_account(options, client, &mut file, None).await,
+    }
+}
+
+/// Unlocks the wallet, after checking that its account has its key on this chain.
+pub async fn load_signer(options: &GlobalOptions, client: &Client) -> Result<Signer> {
+    let account = resolve_account(options, client).await?;
+    let file = WalletFile::read(&options.wallet)?;
+    check_account_key(client, &file, account).await?;
+    let password = file.is_encrypted().then(|| read_password(options, "Password: ")).transpose()?;
+    Ok(file.unlock(password.as_ref().map(|password| password.as_str()))?.create_signer()?)
+}
+
+fn create_wallet(
+    options: &GlobalOptions,
+    is_unencrypted: bool,
+    devnet_account: Option<AccountId>,
+) -> Result<()> {
+    let path = &options.wallet;
+    ensure!(!path.exists(), "{path:?} exists; pass another path as --wallet");
+    if let Some(account) = devnet_account {
+        let manifest = options.read_manifest()?.context("--devnet-account needs --devnet")?;
+        let account_count = manifest.account_count;
+        ensure!(
+            account.0 < account_count,
+            "--devnet-account is {account}; expected an index below {account_count}"
+        );
+        let seed = derive_account_seed(&manifest.account_seed, account);
+        return Ok(Wallet::from_seed(seed, Some(account)).save(path)?);
+    }
+    if is_unencrypted {
+        return Ok(Wallet::generate().save(path)?);
+    }
+    let password = read_password(options, "New password: ")?;
+    ensure!(!password.is_empty(), "the password is empty; pass --no-password for no encryption");
+    if options.password_file.is_none() {
+        ensure!(password == read_password(options, "Repeat password: ")?, "the passwords differ");
+    }
+    Ok(Wallet::generate().save_encrypted(path, &password)?)
+}
+
+async fn link_account(
+    options: &GlobalOptions,
+    client: &Client,
+    file: &mut WalletFile,
+    account: Option<AccountId>,
+) -> Result<AccountId> {
+    let key = file.get_public_key();
+    let account = match account {
+        Some(account) => check_account_key(client, file, account).await.map(|()| account)?,
+        None => client.find_account(&key, MAX_SEARCHED_ACCOUNT_COUNT).await?.with_context(|| {
+            format!(
+                "none of the newest {MAX_SEARCHED_ACCOUNT_COUNT} accounts has the wallet's key. \
+                 Have a funded account run `dervanta account create {key}`, or run \
+                 `dervanta wallet link INDEX` for an older account"
+            )
+        })?,
+    };
+    file.account = Some(account);
+    file.write(&options.wallet)?;
+    Ok(account)
+}
+
+async fn check_account_key(client: &Client, file: &WalletFile, account: AccountId) -> Result<()> {
+    let (actual, expected) =
+        (client.get_account(account).await?.value.public_key, file.get_public_key());
+    ensure!(actual == expected, "account {account} has key {actual}; the wallet has {expected}");
+    Ok(())
+}
+
+fn read_password(options: &GlobalOptions, prompt: &str) -> Result<Zeroizing<String>> {
+    let Some(path) = &options.password_file else {
+        return (rpassword::prompt_password(prompt).map(Zeroizing::new))
+            .context("cannot prompt for the wallet's password; pass --password-file");
+    };
+    let mut text = Zeroizing::new(String::with_capacity(MAX_PASSWORD_BYTES + 1));
+    File::open(path)
+        .and_then(|file| file.take(MAX_PASSWORD_BYTES as u64 + 1).read_to_string(&mut text))
+        .with_context(|| format!("cannot read --password-file {path:?}"))?;
+    ensure!(text.len() <= MAX_PASSWORD_BYTES, "{path:?} exceeds {MAX_PASSWORD_BYTES} bytes");
+    Ok(Zeroizing::new(text.lines().next().unwrap_or_default().to_owned()))
+}
