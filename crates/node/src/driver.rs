@@ -1,0 +1,155 @@
+//! The consensus thread: feeds the replica and carries out its actions.
+
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::Result;
+use dervanta_consensus::{Action, Input, Message, Now, Replica};
+use dervanta_network::Priority;
+use dervanta_types::encoding::decode_versioned;
+use dervanta_types::{FinalBlock, Height, ValidatorId};
+use rayon::ThreadPool;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tracing::{info, warn};
+
+use crate::chain::Chain;
+use crate::mailbox::{Event, Mailbox};
+use crate::peers::Peers;
+use crate::safety_log::SafetyJournal;
+use crate::wire::PeerMessage;
+
+const MALFORMED_MESSAGE_BAN: Duration = Duration::from_secs(600);
+/// Upper bound on a wait, in case the replica names no deadline.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+/// Requests for final blocks beyond this many are dropped; the peer asks another node.
+pub(crate) const MAX_QUEUED_BLOCK_READS: usize = 16;
+
+/// Reads both clocks; `origin` is the zero of the monotonic one.
+pub(crate) fn read_clocks(origin: Instant) -> Now {
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Now { monotonic: origin.elapsed(), unix_ms: unix_time.as_millis() as u64 }
+}
+
+pub(crate) struct Driver {
+    pub replica: Replica,
+    pub origin: Instant,
+    pub journal: SafetyJournal,
+    pub mailbox: Arc<Mailbox>,
+    pub peers: Peers,
+    pub chain: Arc<Chain>,
+    pub executor: Sender<FinalBlock>,
+    /// Runs only work that a vote may wait for. Clients have their own pool.
+    pub workers: ThreadPool,
+    pub disk_runtime: Handle,
+    pub block_read_permits: Arc<Semaphore>,
+}
+
+impl Driver {
+    /// Runs the replica until a write fails.
+    pub fn drive_replica(mut self) -> Result<()> {
+        let mut was_voting = false;
+        let mut was_incomplete = false;
+        loop {
+            for action in self.replica.poll_actions(read_clocks(self.origin)) {
+                self.perform_action(action)?;
+            }
+            self.journal.compact_records(self.replica.get_safety_state())?;
+            self.peers.metrics.height.set(self.replica.get_height().0 as i64);
+            self.peers.metrics.view.set(self.replica.get_view().0.into());
+            if self.replica.is_voting() && !was_voting {
+                info!("the restart fence is final; the node votes");
+                self.chain.set_voting(true);
+            }
+            let is_incomplete = self.replica.get_safety_state().is_incomplete();
+            if is_incomplete && !was_incomplete {
+                warn!("the safety log is incomplete; the node waits for its restart fence");
+            }
+            (was_voting, was_incomplete) = (self.replica.is_voting(), is_incomplete);
+
+            let deadline = self.replica.get_next_deadline();
+            let deadline = deadline.map_or(Instant::now() + MAX_WAIT, |time| self.origin + time);
+            for event in self.mailbox.wait_for_events(deadline) {
+                let input = match event {
+                    Event::Input(input) => Some(input),
+                    Event::Frame { peer, priority, bytes } => {
+                        self.decode_frame(peer, priority, &bytes)
+                    }
+                    Event::Failure(error) => return Err(error),
+                };
+                if let Some(input) = input {
+                    self.replica.handle_input(read_clocks(self.origin), input);
+                }
+            }
+        }
+    }
+
+    fn decode_frame(&self, peer: ValidatorId, priority: Priority, bytes: &[u8]) -> Option<Input> {
+        let message = PeerMessage::decode(bytes, priority)
+            .inspect_err(|error| {
+                self.peers.ban_peer(peer, MALFORMED_MESSAGE_BAN, &error.to_string())
+            })
+            .ok()?;
+        self.peers.metrics.record_received(message.get_kind(), bytes.len());
+        let PeerMessage::Consensus(message) = message;
+        Some(Input::Message(peer, message))
+    }
+
+    fn perform_action(&mut self, action: Action) -> Result<()> {
+        match action {
+            Action::Send { recipients, message } => {
+                self.peers.send_message(&recipients, &PeerMessage::Consensus(message));
+            }
+            Action::SendFinalBlock { recipient, height } => {
+                self.send_final_block(recipient, height)
+            }
+            Action::SetNeighbours(peers) => self.peers.set_neighbours(&peers),
+            Action::PrepareLinks(peers) => self.peers.prepare_links(&peers),
+            Action::BanPeer { peer, duration, cause } => self.peers.ban_peer(peer, duration, cause),
+            Action::AppendSafetyRecord(record) => self.journal.append_record(&record)?,
+            Action::SyncSafetyLog => self.journal.sync_records()?,
+            Action::VerifyBatch { height, reference, batch } => self.spawn_job(move |chain| {
+                Input::BatchVerified { height, reference, ids: chain.verify_batch(&batch) }
+            }),
+            Action::FilterCandidates { height, peer, entries } => self.spawn_job(move |chain| {
+                let requested_count = entries.len();
+                let entries = chain.filter_candidates(entries);
+                Input::CandidatesFiltered { height, peer, requested_count, entries }
+            }),
+            Action::CombineShares(job) => {
+                self.spawn_job(|_| Input::SharesCombined(job.combine_shares()));
+            }
+            Action::Execute(block) => {
+                // A failed executor posts its own error, which names the cause.
+                _ = self.executor.send(block);
+            }
+            Action::PublishBeacon(height, beacon) => self.chain.publish_beacon(height, beacon),
+            Action::PublishStateCertificate(certificate) => {
+                self.chain.publish_state_certificate(certificate);
+            }
+        }
+        Ok(())
+    }
+
+    fn spawn_job(&self, job: impl FnOnce(&Chain) -> Input + Send + 'static) {
+        let (chain, mailbox) = (self.chain.clone(), self.mailbox.clone());
+        self.workers.spawn_fifo(move || mailbox.post_input(job(&chain)));
+    }
+
+    fn send_final_block(&self, recipient: ValidatorId, height: Height) {
+        let Ok(permit) = self.block_read_permits.clone().try_acquire_owned() else { return };
+        let (chain, peers) = (self.chain.clone(), self.peers.clone());
+        self.disk_runtime.spawn_blocking(move || {
+            let block =
+                chain.read_final_block(height).and_then(|bytes| decode_versioned(&bytes).ok());
+            if let Some(block) = block {
+                peers.send_message(
+                    &[recipient],
+                    &PeerMessage::Consensus(Message::FinalBlock(block)),
+                );
+            }
+            drop(permit);
+        });
+    }
+}

@@ -1,0 +1,119 @@
+//! The real keys behind the consensus crate's key traits.
+
+use std::sync::{Arc, OnceLock};
+
+use dervanta_consensus::{GroupKeys, Signer, ValidatorKeys};
+use dervanta_crypto::bls::{self, KeySet, VerifyingKey};
+use dervanta_crypto::threshold::{PublicPolynomial, recover_signature};
+use dervanta_crypto::{
+    BlsPublicKey, BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, ed25519,
+};
+use dervanta_membership::{Group, Identity, Validator};
+use rayon::prelude::*;
+
+const KEYS_ARE_VALID: &str = "keys are validated before they enter the state";
+
+/// Signs with a node's identity.
+pub struct IdentitySigner(pub Arc<Identity>);
+
+impl Signer for IdentitySigner {
+    fn sign_vote(&self, message: &Hash) -> BlsSignature {
+        self.0.vote_key.sign(&message.0)
+    }
+
+    fn sign_identity(&self, namespace: &[u8], payload: &[u8]) -> Ed25519Signature {
+        self.0.signing_key.sign(namespace, payload)
+    }
+}
+
+/// The decoded keys of a validator set.
+pub(crate) struct BlsValidatorKeys {
+    identity_keys: Vec<Ed25519PublicKey>,
+    vote_keys: KeySet,
+}
+
+impl BlsValidatorKeys {
+    /// `validators` are in position order.
+    pub fn new(validators: &[&Validator]) -> Self {
+        let vote_keys = validators.iter().map(|validator| &validator.vote_key);
+        Self {
+            identity_keys: validators.iter().map(|validator| validator.identity_key).collect(),
+            vote_keys: KeySet::decode_trusted(vote_keys).expect(KEYS_ARE_VALID),
+        }
+    }
+}
+
+impl ValidatorKeys for BlsValidatorKeys {
+    fn verify_identity(
+        &self,
+        position: usize,
+        namespace: &[u8],
+        payload: &[u8],
+        signature: &Ed25519Signature,
+    ) -> bool {
+        ed25519::verify_signature(&self.identity_keys[position], namespace, payload, signature)
+    }
+
+    fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
+        bls::aggregate_signatures(signatures)
+    }
+
+    fn verify_votes(&self, positions: &[usize], message: &Hash, signature: &BlsSignature) -> bool {
+        self.vote_keys.verify_aggregate(positions, &message.0, signature)
+    }
+}
+
+/// What a member needs to sign for its group, and to find invalid shares as a collector.
+pub(crate) struct Seat {
+    pub secret_share: bls::SecretKey,
+    pub coefficients: Vec<BlsPublicKey>,
+}
+
+/// The keys of a group. What only the search for invalid shares needs is derived on first use.
+pub(crate) struct BlsGroupKeys {
+    group_key: VerifyingKey,
+    threshold: usize,
+    seat: Option<Seat>,
+    polynomial: OnceLock<PublicPolynomial>,
+    share_keys: Vec<OnceLock<Box<VerifyingKey>>>,
+}
+
+impl BlsGroupKeys {
+    pub fn new(group: &Group, seat: Option<Seat>) -> Self {
+        let share_key_count = if seat.is_some() { group.members.len() } else { 0 };
+        Self {
+            group_key: VerifyingKey::decode_trusted(&group.public_key).expect(KEYS_ARE_VALID),
+            threshold: group.get_threshold(),
+            seat,
+            polynomial: OnceLock::new(),
+            share_keys: vec![OnceLock::new(); share_key_count],
+        }
+    }
+}
+
+impl GroupKeys for BlsGroupKeys {
+    fn sign_share(&self, message: &Hash) -> Option<BlsSignature> {
+        Some(self.seat.as_ref()?.secret_share.sign(&message.0))
+    }
+
+    fn recover_signature(&self, shares: &[(u16, BlsSignature)]) -> Option<BlsSignature> {
+        recover_signature(shares, self.threshold).ok()
+    }
+
+    fn verify_signature(&self, message: &Hash, signature: &BlsSignature) -> bool {
+        self.group_key.verify(&message.0, signature)
+    }
+
+    fn find_invalid_shares(&self, message: &Hash, shares: &[(u16, BlsSignature)]) -> Vec<u16> {
+        let Some(seat) = &self.seat else { return Vec::new() };
+        let polynomial = (self.polynomial).get_or_init(|| {
+            PublicPolynomial::decode_trusted(&seat.coefficients).expect(KEYS_ARE_VALID)
+        });
+        let is_invalid = |&&(member_index, share): &&(u16, BlsSignature)| {
+            let share_key = self.share_keys[usize::from(member_index)]
+                .get_or_init(|| Box::new(polynomial.get_share_key(member_index)));
+            !share_key.verify(&message.0, &share)
+        };
+        shares.par_iter().filter(is_invalid).map(|&(member_index, _)| member_index).collect()
+    }
+}

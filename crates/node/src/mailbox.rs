@@ -1,0 +1,177 @@
+//! The replica's input queue: bounded, prioritized, and fair between peers.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+use std::time::Instant;
+
+use bytes::Bytes;
+use dervanta_consensus::Input;
+use dervanta_network::{Handler, PeerId, Priority};
+use dervanta_types::ValidatorId;
+use parking_lot::{Condvar, Mutex};
+
+const MIB: usize = 1024 * 1024;
+/// Charged for each message on top of its length.
+const MESSAGE_OVERHEAD_BYTES: usize = 256;
+
+/// Something for the driver to do.
+pub(crate) enum Event {
+    Input(Input),
+    /// Queued undecoded, so that the bounds count the memory that is really held.
+    Frame {
+        peer: ValidatorId,
+        priority: Priority,
+        bytes: Bytes,
+    },
+    /// Another thread failed, and the node must stop.
+    Failure(anyhow::Error),
+}
+
+/// The frames of one priority. Peers take turns, so a flood delays only its sender's messages.
+struct FairQueue {
+    priority: Priority,
+    max_peer_bytes: usize,
+    max_total_bytes: usize,
+    total_bytes: usize,
+    peers: HashMap<ValidatorId, (usize, VecDeque<Bytes>)>,
+    turns: VecDeque<ValidatorId>,
+}
+
+impl FairQueue {
+    fn new(priority: Priority, max_peer_bytes: usize, max_total_bytes: usize) -> Self {
+        let (peers, turns) = Default::default();
+        Self { priority, max_peer_bytes, max_total_bytes, total_bytes: 0, peers, turns }
+    }
+
+    fn push_frame(&mut self, peer: ValidatorId, bytes: Bytes) {
+        let size_bytes = bytes.len() + MESSAGE_OVERHEAD_BYTES;
+        let peer_bytes = self.peers.get(&peer).map_or(0, |queue| queue.0);
+        // Peers that already have frames queued cannot take the last half of the capacity.
+        let max_total_bytes = self.max_total_bytes / if peer_bytes > 0 { 2 } else { 1 };
+        if peer_bytes + size_bytes > self.max_peer_bytes
+            || self.total_bytes + size_bytes > max_total_bytes
+        {
+            return;
+        }
+        if peer_bytes == 0 {
+            self.turns.push_back(peer);
+        }
+        let queue = self.peers.entry(peer).or_default();
+        queue.0 += size_bytes;
+        queue.1.push_back(bytes);
+        self.total_bytes += size_bytes;
+    }
+
+    fn pop_frame(&mut self) -> Option<Event> {
+        let peer = self.turns.pop_front()?;
+        let Entry::Occupied(mut entry) = self.peers.entry(peer) else { return None };
+        let (peer_bytes, frames) = entry.get_mut();
+        let bytes = frames.pop_front()?;
+        *peer_bytes -= bytes.len() + MESSAGE_OVERHEAD_BYTES;
+        self.total_bytes -= bytes.len() + MESSAGE_OVERHEAD_BYTES;
+        if frames.is_empty() {
+            entry.remove();
+        } else {
+            self.turns.push_back(peer);
+        }
+        Some(Event::Frame { peer, priority: self.priority, bytes })
+    }
+}
+
+struct Queues {
+    /// Bounded by the requests that cause them, and by admission control.
+    local_events: Vec<Event>,
+    control: FairQueue,
+    normal: FairQueue,
+    bulk: FairQueue,
+}
+
+impl Queues {
+    /// Takes few enough frames that the rules are polled every few milliseconds, and some of each
+    /// priority, so that no priority starves another.
+    fn take_events(&mut self) -> Vec<Event> {
+        let mut events = std::mem::take(&mut self.local_events);
+        for (queue, count) in [(&mut self.control, 128), (&mut self.normal, 8), (&mut self.bulk, 1)]
+        {
+            events.extend(std::iter::from_fn(|| queue.pop_frame()).take(count));
+        }
+        events
+    }
+}
+
+pub(crate) struct Mailbox {
+    queues: Mutex<Queues>,
+    is_not_empty: Condvar,
+}
+
+impl Mailbox {
+    pub fn new() -> Self {
+        let queues = Queues {
+            local_events: Vec::new(),
+            control: FairQueue::new(Priority::Control, MIB / 4, 16 * MIB),
+            normal: FairQueue::new(Priority::Normal, 4 * MIB, 32 * MIB),
+            bulk: FairQueue::new(Priority::Bulk, 16 * MIB, 64 * MIB),
+        };
+        Self { queues: Mutex::new(queues), is_not_empty: Condvar::new() }
+    }
+
+    pub fn post_input(&self, input: Input) {
+        self.post_event(Event::Input(input));
+    }
+
+    pub fn post_event(&self, event: Event) {
+        self.queues.lock().local_events.push(event);
+        self.is_not_empty.notify_one();
+    }
+
+    /// Returns the next events, or none if `deadline` passes first.
+    pub fn wait_for_events(&self, deadline: Instant) -> Vec<Event> {
+        let mut queues = self.queues.lock();
+        loop {
+            let events = queues.take_events();
+            if !events.is_empty() || self.is_not_empty.wait_until(&mut queues, deadline).timed_out()
+            {
+                return events;
+            }
+        }
+    }
+}
+
+impl Handler for Mailbox {
+    fn handle_message(&self, from: PeerId, priority: Priority, message: Bytes) {
+        let mut queues = self.queues.lock();
+        let queue = match priority {
+            Priority::Control => &mut queues.control,
+            Priority::Normal => &mut queues.normal,
+            Priority::Bulk => &mut queues.bulk,
+        };
+        queue.push_frame(ValidatorId(from.0), message);
+        drop(queues);
+        self.is_not_empty.notify_one();
+    }
+
+    fn handle_link_change(&self, peer: PeerId, is_connected: bool) {
+        self.post_input(Input::LinkChanged { peer: ValidatorId(peer.0), is_connected });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One peer fills its own quota only, and another peer's frame is served second.
+    #[test]
+    fn bounds_a_flood_and_serves_other_peers_first() {
+        let mut queue = FairQueue::new(Priority::Control, 10 * MESSAGE_OVERHEAD_BYTES, MIB);
+        (0..1000).for_each(|_| queue.push_frame(ValidatorId(1), Bytes::new()));
+        queue.push_frame(ValidatorId(2), Bytes::new());
+
+        let senders: Vec<_> = std::iter::from_fn(|| match queue.pop_frame()? {
+            Event::Frame { peer, .. } => Some(peer.0),
+            _ => None,
+        })
+        .collect();
+        assert_eq!(senders, [1, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
+        assert_eq!((queue.total_bytes, queue.peers.len()), (0, 0));
+    }
+}

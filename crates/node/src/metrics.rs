@@ -1,0 +1,97 @@
+//! Prometheus metrics, on a port of their own.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::routing::get;
+use dervanta_network::Network;
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::{Metric, Registry};
+use tokio::net::TcpListener;
+
+type CounterByKind = Family<[(&'static str, &'static str); 1], Counter>;
+
+pub(crate) struct Metrics {
+    pub height: Gauge,
+    pub view: Gauge,
+    pub bans: Counter,
+    sent_messages: CounterByKind,
+    sent_bytes: CounterByKind,
+    received_messages: CounterByKind,
+    received_bytes: CounterByKind,
+    network_sent_bytes: Counter,
+    network_received_bytes: Counter,
+    connections: Gauge,
+    registry: Registry,
+}
+
+fn register_metric<M: Metric + Clone + Default>(
+    registry: &mut Registry,
+    name: &str,
+    help: &str,
+) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut registry = Registry::with_prefix("dervanta");
+        let target = &mut registry;
+        Self {
+            height: register_metric(target, "consensus_height", "Height in progress"),
+            view: register_metric(target, "consensus_view", "Current view"),
+            bans: register_metric(target, "peer_bans", "Peers cut off for invalid messages"),
+            sent_messages: register_metric(target, "sent_messages", "Messages sent"),
+            sent_bytes: register_metric(target, "sent_bytes", "Payload bytes sent"),
+            received_messages: register_metric(target, "received_messages", "Messages received"),
+            received_bytes: register_metric(target, "received_bytes", "Payload bytes received"),
+            network_sent_bytes: register_metric(target, "network_sent_bytes", "Socket bytes sent"),
+            network_received_bytes: register_metric(
+                target,
+                "network_received_bytes",
+                "Socket bytes received",
+            ),
+            connections: register_metric(target, "network_connections", "Open peer connections"),
+            registry,
+        }
+    }
+
+    pub fn record_sent(&self, kind: &'static str, size_bytes: usize, recipient_count: usize) {
+        self.sent_messages.get_or_create(&[("kind", kind)]).inc_by(recipient_count as u64);
+        self.sent_bytes
+            .get_or_create(&[("kind", kind)])
+            .inc_by((size_bytes * recipient_count) as u64);
+    }
+
+    pub fn record_received(&self, kind: &'static str, size_bytes: usize) {
+        self.received_messages.get_or_create(&[("kind", kind)]).inc();
+        self.received_bytes.get_or_create(&[("kind", kind)]).inc_by(size_bytes as u64);
+    }
+
+    /// Serves `GET /metrics`.
+    pub async fn serve_metrics(
+        self: Arc<Self>,
+        listener: TcpListener,
+        network: Network,
+    ) -> std::io::Result<()> {
+        let handler = move || std::future::ready(self.encode_text(&network));
+        axum::serve(listener, Router::new().route("/metrics", get(handler))).await
+    }
+
+    fn encode_text(&self, network: &Network) -> String {
+        use std::sync::atomic::Ordering::Relaxed;
+
+        let statistics = network.get_statistics();
+        self.network_sent_bytes.inner().store(statistics.bytes_sent, Relaxed);
+        self.network_received_bytes.inner().store(statistics.bytes_received, Relaxed);
+        self.connections.set(statistics.connection_count as i64);
+        let mut output = String::new();
+        text::encode(&mut output, &self.registry).expect("writing to a string does not fail");
+        output
+    }
+}

@@ -1,0 +1,68 @@
+//! Command-line options of a node.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU64, NonZeroUsize};
+use std::path::PathBuf;
+
+/// Options of `dervanta node`.
+#[derive(Debug, Clone, clap::Args)]
+pub struct NodeOptions {
+    /// Directory with genesis.json and the initial state.
+    #[arg(long, value_name = "DIRECTORY")]
+    pub genesis: PathBuf,
+    /// Directory with the identity key and the safety log. Never restore the log from a backup.
+    #[arg(long, value_name = "DIRECTORY")]
+    pub key_directory: PathBuf,
+    /// Directory for blocks and snapshots. The node refetches whatever is missing from it.
+    #[arg(long, value_name = "DIRECTORY")]
+    pub data_directory: PathBuf,
+    /// Address for connections from peers.
+    #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:7000")]
+    pub listen: SocketAddr,
+    /// Address of the HTTP API.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7001")]
+    pub api_listen: SocketAddr,
+    /// Address of the Prometheus metrics; off by default.
+    #[arg(long, value_name = "ADDRESS")]
+    pub metrics_listen: Option<SocketAddr>,
+    /// Worker threads, divided among four pools of at least one; by default one for each core.
+    #[arg(long, value_name = "COUNT")]
+    pub threads: Option<NonZeroUsize>,
+    /// Keep every block instead of pruning.
+    #[arg(long)]
+    pub archive: bool,
+    /// Heights between snapshots.
+    #[arg(long, value_name = "HEIGHTS", default_value = "120")]
+    pub snapshot_interval: NonZeroU64,
+    /// Minimum number of recent blocks to keep.
+    #[arg(long, value_name = "COUNT", default_value_t = 128)]
+    pub retained_blocks: u64,
+    /// For tests: inject wide-area delays and cap the uplink at 100 Mbit/s.
+    #[arg(long)]
+    pub wan: bool,
+    /// For tests: a file that is polled for a JSON array of unreachable validator IDs.
+    #[arg(long, value_name = "FILE")]
+    pub partition_file: Option<PathBuf>,
+}
+
+/// Number of threads in each pool.
+pub(crate) struct PoolSizes {
+    pub peers: usize,
+    pub consensus: usize,
+    pub clients: usize,
+    pub admission: usize,
+}
+
+impl NodeOptions {
+    pub(crate) fn get_pool_sizes(&self) -> PoolSizes {
+        let thread_count = self.threads.or_else(|| std::thread::available_parallelism().ok());
+        let get_share =
+            |divisor: usize| (thread_count.map_or(1, NonZeroUsize::get) / divisor).max(1);
+        PoolSizes {
+            peers: get_share(6).min(2),
+            consensus: get_share(3),
+            clients: get_share(3),
+            admission: get_share(6),
+        }
+    }
+}

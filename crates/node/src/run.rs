@@ -1,0 +1,160 @@
+//! Starts a node's threads and connects them.
+//!
+//! Peers and clients are served by separate runtimes and verification pools, so client load cannot
+//! delay a vote. Every store is crash-safe, so a node needs no shutdown procedure.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, mpsc};
+use std::time::Instant;
+
+use anyhow::{Context, Result, anyhow};
+use dervanta_consensus::{Input, Replica, ReplicaConfig};
+use dervanta_crypto::Hash;
+use dervanta_network::{Config, LinkConditions, Network, PeerId};
+use dervanta_types::{Entry, Transaction, TransactionId};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+use tracing::info;
+
+use crate::NodeOptions;
+use crate::chain::{ChainOptions, open_chain};
+use crate::context::ContextBuilder;
+use crate::driver::{Driver, MAX_QUEUED_BLOCK_READS, read_clocks};
+use crate::executor::Executor;
+use crate::genesis::Genesis;
+use crate::keyring::IdentitySigner;
+use crate::keys::KeyDirectory;
+use crate::mailbox::{Event, Mailbox};
+use crate::metrics::Metrics;
+use crate::peers::{Peers, list_peers};
+use crate::safety_log::SafetyJournal;
+
+/// Runs a node on the calling thread. It returns only with the error that stopped it.
+pub fn run_node(options: NodeOptions) -> Result<()> {
+    let origin = Instant::now();
+    let (_, max_file_count) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    _ = setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count);
+    let pool_sizes = options.get_pool_sizes();
+    let genesis = Arc::new(Genesis::open(&options.genesis)?);
+    let identity = Arc::new(KeyDirectory::open(&options.key_directory)?.get_identity().clone());
+    let (journal, safety) = SafetyJournal::open(&options.key_directory)?;
+    let mailbox = Arc::new(Mailbox::new());
+
+    let chain_options = ChainOptions {
+        data_directory: options.data_directory.clone(),
+        is_archive: options.archive,
+        snapshot_interval: options.snapshot_interval.get(),
+        retained_block_count: options.retained_blocks,
+        verification_pool: Arc::new(build_pool("admission", pool_sizes.admission)?),
+    };
+    let submit = create_submission_sink(mailbox.clone());
+    let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
+    let identity_key = identity.signing_key.get_public_key();
+    let local_id = chain.read_state().membership.find_validator(&identity_key);
+    let local_id =
+        local_id.ok_or_else(|| anyhow!("identity key {identity_key} is not a validator's"))?;
+    let mut contexts = ContextBuilder::new(genesis.clone(), identity.clone(), local_id);
+    let context = contexts.build_context(&chain)?;
+
+    let peer_runtime = build_runtime("peers", pool_sizes.peers)?;
+    let network_config = Config {
+        secret_key: identity.network_secret,
+        network_id: genesis.chain_id.0,
+        local_id: PeerId(local_id.0),
+        listen_address: options.listen,
+        peers: list_peers(&chain.read_state().membership),
+        conditions: if options.wan { LinkConditions::wan() } else { LinkConditions::default() },
+    };
+    let network = (peer_runtime.block_on(Network::start(network_config, mailbox.clone())))
+        .with_context(|| format!("cannot listen for peers on {}", options.listen))?;
+    let peers = Peers { network, metrics: Arc::new(Metrics::new()) };
+    if let Some(path) = options.partition_file {
+        peer_runtime.spawn(peers.clone().follow_partition_file(path));
+    }
+
+    let client_runtime = build_runtime("clients", pool_sizes.clients)?;
+    let listener = bind_listener(&client_runtime, options.api_listen)?;
+    client_runtime
+        .spawn(report_failure(dervanta_api::serve_api(listener, chain.clone()), &mailbox));
+    if let Some(address) = options.metrics_listen {
+        let listener = bind_listener(&client_runtime, address)?;
+        let server = peers.metrics.clone().serve_metrics(listener, peers.network.clone());
+        client_runtime.spawn(report_failure(server, &mailbox));
+    }
+
+    let (block_sender, block_receiver) = mpsc::channel();
+    let executor = Executor { chain: chain.clone(), writer, contexts, mailbox: mailbox.clone() };
+    let failure_mailbox = mailbox.clone();
+    std::thread::Builder::new().name("executor".into()).spawn(move || {
+        if let Err(error) = executor.execute_blocks(&block_receiver) {
+            failure_mailbox.post_event(Event::Failure(error));
+        }
+    })?;
+
+    info!(chain_id = %genesis.chain_id, validator = %local_id, height = %context.get_height(), "started");
+    let config = ReplicaConfig {
+        chain_id: genesis.chain_id,
+        parameters: genesis.header.parameters.clone(),
+        local_id,
+        signer: Box::new(IdentitySigner(identity)),
+        seed: Hash(rand::random()),
+    };
+    let driver = Driver {
+        replica: Replica::new(config, safety, context, read_clocks(origin)),
+        origin,
+        journal,
+        mailbox,
+        peers,
+        chain,
+        executor: block_sender,
+        workers: build_pool("consensus", pool_sizes.consensus)?,
+        disk_runtime: peer_runtime.handle().clone(),
+        block_read_permits: Arc::new(Semaphore::new(MAX_QUEUED_BLOCK_READS)),
+    };
+    let result = driver.drive_replica();
+    client_runtime.shutdown_background();
+    peer_runtime.shutdown_background();
+    result
+}
+
+type SubmissionSink = Box<dyn Fn(Vec<(TransactionId, Transaction)>) + Send + Sync>;
+
+fn create_submission_sink(mailbox: Arc<Mailbox>) -> SubmissionSink {
+    Box::new(move |transactions| {
+        let entries = transactions.into_iter().map(|(id, held)| (id, Entry::Account(held)));
+        mailbox.post_input(Input::Submitted(entries.collect()));
+    })
+}
+
+fn build_pool(name: &'static str, thread_count: usize) -> Result<ThreadPool> {
+    Ok(ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .thread_name(move |_| name.into())
+        .build()?)
+}
+
+fn build_runtime(name: &str, thread_count: usize) -> Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(thread_count).max_blocking_threads(2 * thread_count).thread_name(name);
+    Ok(builder.enable_all().build()?)
+}
+
+fn bind_listener(runtime: &Runtime, address: SocketAddr) -> Result<TcpListener> {
+    let listener = runtime.block_on(TcpListener::bind(address));
+    listener.with_context(|| format!("cannot listen on {address}"))
+}
+
+fn report_failure<F: Future<Output = std::io::Result<()>>>(
+    server: F,
+    mailbox: &Arc<Mailbox>,
+) -> impl Future<Output = ()> + use<F> {
+    let mailbox = mailbox.clone();
+    async move {
+        if let Err(error) = server.await {
+            mailbox.post_event(Event::Failure(anyhow!(error).context("an HTTP server failed")));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The envelope of peer messages, and the priority at which each travels.
+
+use bytes::Bytes;
+use dervanta_consensus::{Artifact, Message};
+use dervanta_network::Priority;
+use dervanta_types::encoding::{DecodeError, decode_versioned, encode_versioned};
+use serde::{Deserialize, Serialize};
+
+/// A message between two nodes.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// For the replica.
+    Consensus(Message),
+}
+
+/// Reason that a peer's bytes are not a message.
+#[derive(Debug, thiserror::Error)]
+pub enum WireError {
+    /// The bytes do not decode.
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    /// The priority also sets the size limit, so the sender may not choose it.
+    #[error("{kind} message arrived with priority {priority:?}")]
+    WrongPriority {
+        /// Kind of the message.
+        kind: &'static str,
+        /// Priority at which it arrived.
+        priority: Priority,
+    },
+}
+
+impl PeerMessage {
+    /// Returns the versioned encoding.
+    pub fn encode(&self) -> Bytes {
+        encode_versioned(self).into()
+    }
+
+    /// Decodes bytes that arrived with `priority`.
+    pub fn decode(bytes: &[u8], priority: Priority) -> Result<Self, WireError> {
+        let message: Self = decode_versioned(bytes)?;
+        if message.get_priority() != priority {
+            return Err(WireError::WrongPriority { kind: message.get_kind(), priority });
+        }
+        Ok(message)
+    }
+
+    /// Returns the priority: transactions yield to votes, and catching up yields to both.
+    pub fn get_priority(&self) -> Priority {
+        match self {
+            Self::Consensus(Message::FinalBlock(_)) => Priority::Bulk,
+            Self::Consensus(Message::Batch(_) | Message::Forward { .. }) => Priority::Normal,
+            Self::Consensus(_) => Priority::Control,
+        }
+    }
+
+    /// Returns the label of the message in metrics and logs.
+    pub fn get_kind(&self) -> &'static str {
+        let Self::Consensus(message) = self;
+        match message {
+            Message::Artifact(_, Artifact::Beacon(..)) => "beacon",
+            Message::Artifact(_, Artifact::State(..)) => "state_certificate",
+            Message::Artifact(_, Artifact::Stream(_)) => "stream",
+            Message::Artifact(_, Artifact::Proposal(_)) => "proposal",
+            Message::Artifact(_, Artifact::Notarization(_)) => "notarization",
+            Message::Artifact(_, Artifact::Certificate(_)) => "certificate",
+            Message::Share(..) => "share",
+            Message::Vote(..) => "vote",
+            Message::RowAggregate { .. } => "row_aggregate",
+            Message::Status(_) => "status",
+            Message::HeaderRequest(_) => "header_request",
+            Message::Header(_) => "header",
+            Message::BatchAnnouncement(..) => "batch_announcement",
+            Message::BatchRequest(_) => "batch_request",
+            Message::Batch(_) => "batch",
+            Message::Forward { .. } => "forward",
+            Message::FinalBlockRequest(_) => "final_block_request",
+            Message::FinalBlock(_) => "final_block",
+        }
+    }
+}
