@@ -1,6 +1,7 @@
 //! Devnet, load generator, history checker and simulator.
 
 pub mod bench;
+pub mod demo;
 pub mod devnet;
 pub mod history;
 pub mod replay;

@@ -121,12 +121,12 @@ impl Configuration {
         self.node_count as usize
     }
 
-    pub fn get_api_address(&self, index: usize) -> SocketAddr {
+    pub fn get_peer_address(&self, index: usize) -> SocketAddr {
         (Ipv4Addr::LOCALHOST, self.base_port + PORTS_PER_NODE * index as u16).into()
     }
 
-    pub fn get_peer_address(&self, index: usize) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.get_api_address(index).port() + 1).into()
+    pub fn get_api_address(&self, index: usize) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.get_peer_address(index).port() + 1).into()
     }
 }
 

@@ -21,6 +21,7 @@ pub use self::handle::Devnet;
 pub use self::manifest::{DevnetManifest, NodeManifest};
 pub use self::options::{ChainFlags, DevnetOptions};
 pub use self::ports::find_free_base_port;
+use crate::demo::{print_commands, run_demo};
 
 /// Creates or resumes a devnet, and runs it until SIGINT or SIGTERM.
 ///
@@ -54,6 +55,13 @@ async fn supervise_devnet(options: &DevnetOptions, slot: &mut Option<Devnet>) ->
     println!("  Chain ID  {}", manifest.chain_id);
     println!("  API       {}", manifest.nodes[0].api_url);
     println!("  Manifest  {}", devnet.get_manifest_path().display());
+    if options.demo {
+        // The network stays up after a failed demo, so that it can be inspected.
+        match run_demo(manifest).await {
+            Ok(result) => print_commands(devnet, &result)?,
+            Err(error) => eprintln!("The demo failed: {error:#}"),
+        }
+    }
 
     loop {
         for (index, status) in devnet.reap_nodes() {

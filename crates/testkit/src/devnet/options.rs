@@ -76,7 +76,7 @@ pub struct ChainFlags {
     #[arg(long, value_name = "N")]
     pub nodes: Option<u32>,
 
-    /// Node i serves its API on port P + 2i and its peers on P + 2i + 1 [default: 7000]
+    /// Node i serves its peers on port P + 2i and its API on P + 2i + 1 [default: 7000]
     #[arg(long, value_name = "P")]
     pub base_port: Option<u16>,
 

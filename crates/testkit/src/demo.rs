@@ -1,0 +1,200 @@
+//! A prize draw and an item trade on a devnet, through the SDK.
+//!
+//! The client trusts only the chain ID, so every printed result has been verified.
+
+use std::env;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use dervanta_client::{Client, ClientConfig, SendOutcome, Signer, VerifiedDraw};
+use dervanta_crypto::ed25519::SigningKey;
+use dervanta_node::genesis::Genesis;
+use dervanta_types::{
+    AccountId, Amount, Created, DrawId, DrawStatus, DrawTerms, Height, ItemId, Operation, Outcome,
+    Owner, Prize, Winner,
+};
+use futures::future::try_join_all;
+
+use crate::devnet::{Devnet, DevnetManifest, derive_account_seed};
+
+/// The account that creates the draw and sells the item.
+const SELLER: AccountId = AccountId(0);
+/// The buyers of the draw, each with its number of tickets. Together they sell it out.
+const TICKET_BUYERS: [(AccountId, u32); 3] =
+    [(AccountId(1), 5), (AccountId(2), 3), (AccountId(3), 2)];
+const ITEM_BUYER: AccountId = AccountId(1);
+const TICKET_PRICE: Amount = Amount(200);
+const COIN_PRIZES: [Amount; 2] = [Amount(1000), Amount(500)];
+const ITEM_PRICE: Amount = Amount(750);
+/// Limit for each step, in round intervals, in addition to the SDK's default timeout.
+const TIMEOUT_ROUND_COUNT: u32 = 10;
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The verified results of [`run_demo`].
+#[derive(Debug, Clone)]
+pub struct DemoResult {
+    /// The settled draw.
+    pub draw_id: DrawId,
+    /// Its ticket list, beacon and winners.
+    pub draw: VerifiedDraw,
+    /// The item that account 1 bought from account 0.
+    pub item_id: ItemId,
+}
+
+/// Plays a draw and a trade with accounts 0 to 3, and prints each step. It can be repeated.
+pub async fn run_demo(manifest: &DevnetManifest) -> Result<DemoResult> {
+    let account_count = manifest.account_count;
+    ensure!(account_count >= 4, "--accounts is {account_count}; the demo requires at least 4");
+    let demo = Demo::connect(manifest).await?;
+    println!("\nPrize draw");
+    let draw_id = demo.sell_out_draw().await?;
+    let draw = demo.verify_settlement(draw_id).await?;
+    println!("\nItem trade");
+    let item_id = demo.trade_item().await?;
+    Ok(DemoResult { draw_id, draw, item_id })
+}
+
+/// Prints shell commands that inspect `result` and continue from it.
+pub fn print_commands(devnet: &Devnet, result: &DemoResult) -> Result<()> {
+    let DemoResult { draw_id, draw, item_id } = result;
+    let program = quote_path(&env::current_exe()?)?;
+    let manifest_path = quote_path(&devnet.get_manifest_path())?;
+    let wallet_path = quote_path(&devnet.get_wallet_path(ITEM_BUYER))?;
+    println!("\nThe network runs until Ctrl-C. In another terminal:\n");
+    println!("  export DERVANTA_DEVNET={manifest_path}");
+    println!("  export DERVANTA_WALLET={wallet_path}");
+    for arguments in [
+        "status".to_owned(),
+        format!("draw verify {draw_id}"),
+        format!("beacon verify {}", draw.beacon.height),
+        format!("item show {item_id}"),
+        format!("item list {item_id} --price 900"),
+        "draw create Raffle --ticket-price 10 --ticket-cap 5 --duration 10m --prize coins:40"
+            .into(),
+    ] {
+        println!("  {program} {arguments}");
+    }
+    Ok(())
+}
+
+fn quote_path(path: &Path) -> Result<String> {
+    Ok(shlex::try_quote(&path.to_string_lossy())?.into_owned())
+}
+
+struct Demo<'a> {
+    manifest: &'a DevnetManifest,
+    client: Client,
+    step_timeout: Duration,
+}
+
+impl<'a> Demo<'a> {
+    async fn connect(manifest: &'a DevnetManifest) -> Result<Self> {
+        let mut config = ClientConfig::new(manifest.list_api_urls(), manifest.chain_id);
+        let genesis = Genesis::open(&manifest.genesis_directory)?;
+        let round_interval = Duration::from_millis(genesis.header.parameters.round_interval_ms);
+        config.send_timeout += round_interval * TIMEOUT_ROUND_COUNT;
+        let step_timeout = config.send_timeout;
+        Ok(Self { manifest, client: Client::connect(config).await?, step_timeout })
+    }
+
+    async fn sell_out_draw(&self) -> Result<DrawId> {
+        let ticket_cap = TICKET_BUYERS.iter().map(|(_, ticket_count)| ticket_count).sum();
+        let now_ms = self.client.get_state().await?.value.get_statement().timestamp_ms;
+        let terms = DrawTerms {
+            name: "Demo draw".to_owned(),
+            ticket_price: TICKET_PRICE,
+            ticket_cap,
+            close_time_ms: now_ms + u64::try_from((self.step_timeout * 3).as_millis())?,
+            prizes: COIN_PRIZES.map(Prize::Coins).to_vec(),
+        };
+        let operation = Operation::CreateDraw(Box::new(terms));
+        let (height, Created::Draw(draw)) = self.apply_operation(SELLER, operation).await? else {
+            bail!("the receipt of create_draw names no draw");
+        };
+        print_step(
+            height,
+            format!(
+                "account {SELLER} opened draw {draw}: {ticket_cap} tickets at {TICKET_PRICE} coins"
+            ),
+        );
+        try_join_all(TICKET_BUYERS.map(|(buyer, ticket_count)| async move {
+            let operation = Operation::BuyTickets { draw, ticket_count };
+            let (height, _) = self.apply_operation(buyer, operation).await?;
+            print_step(height, format!("account {buyer} bought {ticket_count} tickets"));
+            anyhow::Ok(())
+        }))
+        .await?;
+        Ok(draw)
+    }
+
+    async fn verify_settlement(&self, draw_id: DrawId) -> Result<VerifiedDraw> {
+        let deadline = Instant::now() + self.step_timeout;
+        while !matches!(
+            self.client.get_draw(draw_id).await?.value.status,
+            DrawStatus::Settled { .. }
+        ) {
+            let timeout = self.step_timeout;
+            ensure!(Instant::now() < deadline, "draw {draw_id} is not settled after {timeout:?}");
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        let draw = self.client.verify_draw(draw_id).await?;
+        let beacon = &draw.beacon;
+        print_step(beacon.height, format!("group {} signed the deciding beacon", beacon.group_id));
+        for (Winner { ticket, account }, prize) in draw.winners.iter().zip(COIN_PRIZES) {
+            print_step(
+                beacon.height,
+                format!("account {account} won {prize} coins with ticket {ticket}"),
+            );
+        }
+        println!(
+            "  Verified: the winners follow from the ticket list and randomness {}",
+            beacon.randomness
+        );
+        Ok(draw)
+    }
+
+    async fn trade_item(&self) -> Result<ItemId> {
+        let (name, price) = ("Obsidian sword", ITEM_PRICE);
+        let operation = Operation::MintItem { name: name.to_owned() };
+        let (height, Created::Item(item)) = self.apply_operation(SELLER, operation).await? else {
+            bail!("the receipt of mint_item names no item");
+        };
+        print_step(height, format!("account {SELLER} minted item {item}, {name:?}"));
+        let (height, _) = self.apply_operation(SELLER, Operation::ListItem { item, price }).await?;
+        print_step(height, format!("account {SELLER} listed it for {price} coins"));
+        let (height, _) =
+            self.apply_operation(ITEM_BUYER, Operation::BuyItem { item, price }).await?;
+        print_step(height, format!("account {ITEM_BUYER} bought it"));
+
+        let record = self.client.get_item(item).await?;
+        let owner = record.value.owner;
+        ensure!(
+            owner == Owner::Account(ITEM_BUYER),
+            "owner of item {item} is {owner:?}; expected account {ITEM_BUYER}"
+        );
+        println!("  Verified: account {ITEM_BUYER} owns item {item} at height {}", record.height);
+        Ok(item)
+    }
+
+    /// Returns the height and the result of `operation`, or an error unless it was applied.
+    async fn apply_operation(
+        &self,
+        sender: AccountId,
+        operation: Operation,
+    ) -> Result<(Height, Created)> {
+        let key = SigningKey::from_seed(&derive_account_seed(&self.manifest.account_seed, sender));
+        let execution = (self.client.execute_operation(&Signer::new(sender, key), operation).await)
+            .with_context(|| format!("cannot send a transaction of account {sender}"))?;
+        match execution.outcome {
+            SendOutcome::Final { height, outcome: Outcome::Applied(created) } => {
+                Ok((height, created))
+            }
+            outcome => bail!("{:?} has outcome {outcome:?}", execution.transaction.body),
+        }
+    }
+}
+
+fn print_step(height: Height, description: String) {
+    println!("  Height {height}: {description}");
+}
