@@ -1,0 +1,142 @@
+//! Tests of the client commands against the SDK's mock nodes.
+
+#[allow(dead_code, reason = "the SDK's own tests use the rest")]
+#[path = "../../client/tests/sdk/mock/mod.rs"]
+mod mock;
+
+use std::process::{Command, Output};
+
+use dervanta_client::Wallet;
+use dervanta_types::AccountId;
+use mock::{Fault, SharedChain};
+use serde_json::{Value, json};
+
+/// A chain, and a working directory whose `wallet.json` has account 1.
+struct Fixture {
+    chain: SharedChain,
+    endpoint: String,
+    directory: tempfile::TempDir,
+    runtime: tokio::runtime::Runtime,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (chain, directory) = (mock::start_chain(200), tempfile::tempdir().unwrap());
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let endpoint = runtime.block_on(mock::start_node(&chain, Fault::Honest));
+        let wallet = Wallet::from_seed([1; 32], Some(AccountId(1)));
+        wallet.save(&directory.path().join("wallet.json")).unwrap();
+        Self { chain, endpoint, directory, runtime }
+    }
+
+    fn start_node(&self, fault: Fault) -> String {
+        self.runtime.block_on(mock::start_node(&self.chain, fault))
+    }
+
+    fn write_file(&self, name: &str, content: &str) {
+        std::fs::write(self.directory.path().join(name), content).unwrap();
+    }
+
+    /// Runs the space-separated `arguments`, and checks the exit code and the escaping.
+    fn run_command(&self, arguments: &str, expected_exit_code: i32) -> Output {
+        let chain_id = self.chain.lock().chain_id;
+        let output = Command::new(env!("CARGO_BIN_EXE_dervanta"))
+            .args(arguments.split(' '))
+            .current_dir(&self.directory)
+            .env_clear()
+            .env("DERVANTA_ENDPOINT", &self.endpoint)
+            .env("DERVANTA_CHAIN_ID", chain_id.to_string())
+            .output()
+            .unwrap();
+        assert_eq!(output.status.code(), Some(expected_exit_code), "{arguments:?}: {output:?}");
+        assert!(!output.stdout.contains(&0x1b) && !output.stderr.contains(&0x1b), "{output:?}");
+        output
+    }
+
+    fn run_json(&self, arguments: &str, expected_exit_code: i32) -> Value {
+        let output = self.run_command(&format!("{arguments} --json"), expected_exit_code);
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+}
+
+#[test]
+fn trades_item_with_new_encrypted_wallet() {
+    let fixture = Fixture::new();
+    fixture.write_file("password", "secret\r\n");
+    let buyer = "--wallet buyer.json --password-file password";
+    let wallet = fixture.run_json(&format!("wallet new {buyer}"), 0);
+    assert_eq!((&wallet["encrypted"], &wallet["account"]), (&json!(true), &Value::Null));
+    fixture.run_command(&format!("wallet new {buyer}"), 1);
+    fixture.run_command(&format!("wallet link 1 {buyer}"), 1);
+
+    let public_key = wallet["public_key"].as_str().unwrap();
+    let created = fixture.run_json(&format!("account create {public_key} --amount 100"), 0);
+    assert_eq!(fixture.run_json("item mint sword\u{1b}[2J", 0)["item"], 0);
+    fixture.run_command("item list 0 --price 30", 0);
+    let receipt = fixture.run_json(&format!("item buy 0 --price 29 {buyer}"), 3);
+    assert_eq!(receipt["failure"], "price_mismatch");
+    fixture.run_command(&format!("receipt {}", receipt["id"].as_str().unwrap()), 3);
+    fixture.run_command(&format!("item buy 0 --price 30 {buyer}"), 0);
+
+    assert_eq!(
+        fixture.run_json("wallet show --wallet buyer.json", 0)["account"],
+        created["account"]
+    );
+    assert_eq!(fixture.run_json("account show --wallet buyer.json", 0)["balance"], "68");
+    assert_eq!(fixture.run_json("item show 0", 0)["owner"]["account"], created["account"]);
+    let text = String::from_utf8(fixture.run_command("item show 0", 0).stdout).unwrap();
+    assert!(text.contains(r"sword\u{1b}[2J"), "{text}");
+}
+
+#[test]
+fn runs_and_verifies_draw() {
+    let fixture = Fixture::new();
+    let terms = "--ticket-price 2 --ticket-cap 3 --duration 1h --prize coins:5";
+    assert_eq!(fixture.run_json(&format!("draw create raffle {terms}"), 0)["draw"], 0);
+    fixture.run_command("draw verify 0", 1);
+    assert_eq!(fixture.run_json("draw buy 0 --tickets 3", 0)["first_ticket"], 0);
+    // This receipt is from a later block than the purchase's, so the draw is settled.
+    fixture.run_command("draw cancel 0", 3);
+    let result = fixture.run_json("draw verify 0", 0);
+    let settled_winner = &fixture.run_json("draw show 0", 0)["status"]["settled"]["winners"][0];
+    assert_eq!(result["winners"][0]["ticket"], settled_winner["ticket"]);
+    assert_eq!(result["winners"][0]["account"], 1);
+}
+
+#[test]
+fn resends_after_timeout_and_executes_once() {
+    let fixture = Fixture::new();
+    let endpoint = fixture.start_node(Fault::DropPending);
+    let result =
+        fixture.run_json(&format!("transfer 2 10 --timeout 300ms --endpoint {endpoint}"), 4);
+    let resend = format!("resend {}", result["transaction"].as_str().unwrap());
+    let receipt = fixture.run_json(&resend, 0);
+    assert_eq!(receipt["id"], result["id"]);
+    assert_eq!(fixture.run_json(&resend, 0), receipt);
+    let expected_balance = (mock::INITIAL_BALANCE + 10).to_string();
+    assert_eq!(fixture.run_json("account show 2", 0)["balance"], expected_balance);
+}
+
+#[test]
+fn exits_with_distinct_codes() {
+    let fixture = Fixture::new();
+    let forging_endpoint = fixture.start_node(Fault::ForgedContent);
+    fixture.run_command(&format!("account show 1 --endpoint {forging_endpoint}"), 5);
+    let endpoints = format!("{forging_endpoint},{}", fixture.endpoint);
+    fixture.run_command(&format!("account show 1 --endpoint {endpoints}"), 0);
+    let refusing_endpoint = fixture.start_node(Fault::FalseRefusal);
+    fixture.run_command(&format!("transfer 2 1 --endpoint {refusing_endpoint}"), 6);
+    fixture.run_command("account show 999", 8);
+    fixture.run_command("resend 00", 2);
+}
+
+#[test]
+fn verifies_beacon_file() {
+    let fixture = Fixture::new();
+    let mut beacon = fixture.run_json("beacon show 1", 0);
+    fixture.write_file("beacon.json", &beacon.to_string());
+    assert_eq!(fixture.run_json("beacon verify --file beacon.json", 0)["verified"], true);
+    beacon["randomness"] = json!("00".repeat(32));
+    fixture.write_file("beacon.json", &beacon.to_string());
+    fixture.run_command("beacon verify --file beacon.json", 5);
+}
