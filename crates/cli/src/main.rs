@@ -70,6 +70,7 @@ enum Command {
     /// Run a local network of validators in the foreground
     Devnet(DevnetOptions),
     /// Offer marketplace load to a devnet and check every answer
+    #[command(mut_arg("devnet", |argument| argument.env("DERVANTA_DEVNET")))]
     Bench(BenchOptions),
     /// Print a shell completion script
     Completions {
