@@ -5,3 +5,4 @@ pub mod demo;
 pub mod devnet;
 pub mod history;
 pub mod replay;
+pub mod simulator;

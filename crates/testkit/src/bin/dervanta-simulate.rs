@@ -1,0 +1,44 @@
+//! Runs seeded fault schedules against the consensus and ledger state machines.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use dervanta_testkit::simulator::{run_schedule, run_schedules};
+
+/// Runs seeded fault schedules against the consensus and ledger state machines.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    /// Seed of the first schedule.
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// Number of schedules, with consecutive seeds.
+    #[arg(long, default_value_t = 1000)]
+    count: u64,
+    /// Number of threads [default: one for each core].
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Runs only this seed, and prints every event to standard error.
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["first_seed", "count", "threads"])]
+    trace: Option<u64>,
+}
+
+fn main() -> ExitCode {
+    let Arguments { first_seed, count, threads, trace } = Arguments::parse();
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0));
+    pool.build_global().expect("the thread pool starts");
+    let result = match trace {
+        Some(seed) => run_schedule(seed, true),
+        None => run_schedules(first_seed..first_seed.saturating_add(count)),
+    };
+    match result {
+        Ok(statistics) => {
+            println!("no violation: {statistics:#?}");
+            ExitCode::SUCCESS
+        }
+        Err(failure) => {
+            eprintln!("error: {failure}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! A synthetic membership: fixed validators and groups, and the [`HeightContext`] built from them.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use dervanta_consensus::{Group, HeightContext, ParentBlock, ValidatorSet, rank_proposers};
+use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_types::{
+    ChainId, GroupId, Height, Parameters, ValidatorId, View, compute_beacon_message,
+    compute_randomness, select_group_index,
+};
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::keys::{GroupSecret, MemberKeys, Secret, SetKeys};
+use super::{Random, SimulationConfig};
+
+/// The validators and groups of a simulation. It holds every key, so it can tell a scenario the
+/// roles of a height in advance.
+pub struct Membership {
+    pub(super) chain_id: ChainId,
+    pub(super) parameters: Parameters,
+    secrets: Vec<Secret>,
+    /// Two orders of the same validators. Epochs alternate, so positions and neighbours change.
+    validator_sets: [Arc<ValidatorSet>; 2],
+    groups: Vec<(Vec<ValidatorId>, Arc<GroupSecret>)>,
+    /// The beacons computed so far, by height.
+    beacons: RefCell<Vec<Option<BlsSignature>>>,
+}
+
+impl Membership {
+    /// Each group has a majority of validators without a faulty behaviour.
+    pub(super) fn generate(config: &SimulationConfig, random: &mut Random) -> Self {
+        let mut ids: Vec<_> = (0..config.validator_count as u32).map(ValidatorId).collect();
+        let secrets: Vec<_> = ids.iter().map(|_| Secret::generate(random)).collect();
+        let validator_sets = std::array::from_fn(|_| {
+            ids.shuffle(random);
+            let keys = SetKeys(ids.iter().map(|id| secrets[id.to_index()]).collect());
+            Arc::new(ValidatorSet::new(ids.clone().into(), Box::new(keys)))
+        });
+        let mut groups = Vec::new();
+        while groups.len() < config.parameters.group_count as usize {
+            let members: Vec<_> =
+                ids.sample(random, config.parameters.group_size.into()).copied().collect();
+            let is_faulty = |id: &&ValidatorId| config.behaviours.contains_key(&id.to_index());
+            if 2 * members.iter().filter(is_faulty).count() < members.len() {
+                let secret = Arc::new(GroupSecret::generate(members.len(), random));
+                groups.push((members, secret));
+            }
+        }
+        let (chain_id, parameters) = (ChainId(random.random()), config.parameters.clone());
+        let beacons = RefCell::new(vec![None]);
+        Self { chain_id, parameters, secrets, validator_sets, groups, beacons }
+    }
+
+    /// Returns the only valid beacon of `height`, or `None` for height 0.
+    pub fn get_beacon(&self, height: Height) -> Option<BlsSignature> {
+        let mut beacons = self.beacons.borrow_mut();
+        while beacons.len() <= height.to_index() {
+            let (next_height, previous) =
+                (Height(beacons.len() as u64), beacons[beacons.len() - 1]);
+            let message = compute_beacon_message(&self.chain_id, next_height, previous.as_ref());
+            let randomness = compute_randomness(&self.chain_id, previous.as_ref());
+            let (_, secret) = &self.groups[select_group_index(&randomness, self.groups.len())];
+            beacons.push(Some(secret.compute_signature(&message)));
+        }
+        beacons[height.to_index()]
+    }
+
+    /// Returns the members of the group that notarizes `height` and signs the next beacon.
+    pub fn get_group_members(&self, height: Height) -> &[ValidatorId] {
+        &self.groups[self.get_group_index(height)].0
+    }
+
+    /// Returns the ranked proposers of a view.
+    pub fn get_ranking(&self, height: Height, view: View) -> Vec<ValidatorId> {
+        rank_proposers(&self.get_randomness(height), view, self.get_validators(height).get_ids())
+    }
+
+    pub(super) fn get_group_index(&self, height: Height) -> usize {
+        select_group_index(&self.get_randomness(height), self.groups.len())
+    }
+
+    pub(super) fn get_validators(&self, height: Height) -> &Arc<ValidatorSet> {
+        &self.validator_sets[(height.0 / self.parameters.epoch_length % 2) as usize]
+    }
+
+    pub(super) fn get_secret(&self, id: ValidatorId) -> Secret {
+        self.secrets[id.to_index()]
+    }
+
+    /// Returns the groups with the shares of the validator `id`.
+    pub(super) fn create_groups(&self, id: ValidatorId) -> Arc<[Arc<Group>]> {
+        (self.groups.iter().zip((0..).map(GroupId)))
+            .map(|((members, secret), group_id)| {
+                let member_index = members.iter().zip(0..).find(|pair| *pair.0 == id);
+                let member_index = member_index.map(|pair| pair.1);
+                let keys = Box::new(MemberKeys { secret: secret.clone(), member_index });
+                Arc::new(Group { id: group_id, members: members.clone(), keys })
+            })
+            .collect()
+    }
+
+    /// Returns the context of the height after `parent`. `groups` is from `create_groups`.
+    pub(super) fn create_context(
+        &self,
+        parent: ParentBlock,
+        groups: &Arc<[Arc<Group>]>,
+    ) -> HeightContext {
+        let parent_height = parent.statement.height;
+        HeightContext {
+            parent,
+            parent_validators: self.get_validators(parent_height).clone(),
+            parent_group: groups[self.get_group_index(parent_height)].clone(),
+            validators: self.get_validators(parent_height.get_next()).clone(),
+            active_groups: groups.clone(),
+            oldest_height: Height(1),
+        }
+    }
+
+    fn get_randomness(&self, height: Height) -> Hash {
+        compute_randomness(&self.chain_id, self.get_beacon(height).as_ref())
+    }
+}

@@ -1,0 +1,32 @@
+//! A deterministic simulator that hosts the production `Replica` and `Ledger`.
+//!
+//! One seed determines every delay, fault and key, so a failure repeats exactly. [`run_schedule`]
+//! draws a whole schedule from a seed; [`Simulation`] runs a directed one. `docs/simulator.md`
+//! describes the host model and the checks.
+
+mod adversary;
+mod block_store;
+mod checker;
+mod fault;
+mod host;
+mod keys;
+mod membership;
+mod network;
+mod node;
+mod queue;
+mod safety_log;
+mod schedule;
+mod simulation;
+mod violation;
+mod workload;
+
+pub use adversary::Behaviour;
+pub use fault::Fault;
+pub use membership::Membership;
+pub use network::{Envelope, LinkQuality, MessageClass};
+pub use node::NodeIndex;
+pub use schedule::{ScheduleFailure, run_schedule, run_schedules};
+pub use simulation::{Simulation, SimulationConfig, Statistics};
+pub use violation::Violation;
+
+type Random = rand_chacha::ChaCha8Rng;
