@@ -5,17 +5,17 @@ use std::mem::discriminant;
 use std::time::Duration;
 
 use dervanta_crypto::BlsSignature;
-use dervanta_types::{Bitmap, Vote, VoteKind};
+use dervanta_types::{Bitmap, Conflict, Evidence, Vote, VoteKind};
 
 use crate::clock::Retry;
 use crate::environment::Environment;
 use crate::roles::Recipients;
-use crate::{Grid, Message, ValidatorSet};
+use crate::{Action, Grid, Message, ValidatorSet};
 
 #[derive(Default)]
 struct Tally {
-    /// Every position whose vote has arrived, valid or not.
-    positions: BTreeSet<usize>,
+    /// Every vote that has arrived, valid or not, by position.
+    signatures: BTreeMap<usize, BlsSignature>,
     unverified_votes: BTreeMap<usize, BlsSignature>,
     verification_deadline: Duration,
     verified_columns: Bitmap,
@@ -53,30 +53,37 @@ impl Tally {
 #[derive(Default)]
 pub(crate) struct Aggregator {
     tallies: BTreeMap<Vote, Tally>,
+    accused_positions: BTreeSet<usize>,
 }
 
 impl Aggregator {
     /// Holds a vote from the local row. A voter gets one vote of each kind in a view.
     pub fn add_vote(
         &mut self,
-        env: &Environment,
+        env: &mut Environment,
+        validators: &ValidatorSet,
         vote: Vote,
         position: usize,
         signature: BlsSignature,
     ) {
-        let is_repeated = self.tallies.iter().any(|(other, tally)| {
-            other.view == vote.view
-                && discriminant::<VoteKind>(&other.kind) == discriminant(&vote.kind)
-                && tally.positions.contains(&position)
-        });
-        if is_repeated {
+        let earlier_votes: Vec<_> = (self.tallies.iter())
+            .filter(|(other, _)| other.view == vote.view)
+            .filter_map(|(other, tally)| Some((other.kind, *tally.signatures.get(&position)?)))
+            .collect();
+        if let Some(&earlier) =
+            earlier_votes.iter().find(|(kind, _)| kind.conflicts_with(&vote.kind))
+            && self.accused_positions.insert(position)
+        {
+            report_conflict(env, validators, position, vote, [earlier, (vote.kind, signature)]);
+        }
+        if earlier_votes.iter().any(|(kind, _)| discriminant(kind) == discriminant(&vote.kind)) {
             return;
         }
         let tally = self.tallies.entry(vote).or_default();
         if tally.unverified_votes.is_empty() {
             tally.verification_deadline = env.clock.get_time() + env.timing.aggregation_interval;
         }
-        tally.positions.insert(position);
+        tally.signatures.insert(position, signature);
         tally.unverified_votes.insert(position, signature);
     }
 
@@ -96,7 +103,7 @@ impl Aggregator {
     ) {
         for (vote, tally) in self.tallies.iter_mut().filter(|(vote, _)| is_plausible(vote)) {
             let has_grown = !tally.unverified_votes.is_empty()
-                && (tally.positions.len() >= env.count_reachable_row_members()
+                && (tally.signatures.len() >= env.count_reachable_row_members()
                     || env.clock.has_reached(tally.verification_deadline));
             if has_grown {
                 tally.verify_votes(env, validators, vote);
@@ -111,5 +118,24 @@ impl Aggregator {
                 );
             }
         }
+    }
+}
+
+/// Reports two conflicting votes in the height and view of `vote`, if both signatures are valid.
+fn report_conflict(
+    env: &mut Environment,
+    validators: &ValidatorSet,
+    position: usize,
+    Vote { height, view, .. }: Vote,
+    votes: [(VoteKind, BlsSignature); 2],
+) {
+    let offender = validators.get_ids()[position];
+    let is_valid = |&(kind, signature): &(VoteKind, BlsSignature)| {
+        let message = Vote { height, view, kind }.compute_message(&env.chain_id);
+        validators.get_keys().verify_votes(&[position], &message, &signature)
+    };
+    if votes.iter().all(is_valid) {
+        let evidence = Evidence { offender, height, view, conflict: Conflict::Votes(votes) };
+        env.actions.push(Action::ReportEvidence(Box::new(evidence)));
     }
 }

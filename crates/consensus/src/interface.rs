@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_types::{
-    Batch, BatchReference, ChainId, Entry, FinalBlock, Height, Parameters, StateCertificate,
-    TransactionId, ValidatorId,
+    Batch, BatchReference, ChainId, Entry, Evidence, FinalBlock, Height, Parameters,
+    StateCertificate, TransactionId, ValidatorId,
 };
 
 use crate::{CombineJob, CombineResult, HeightContext, Message, SafetyRecord, Signer};
@@ -38,6 +38,8 @@ pub enum Input {
     },
     /// Clients submitted these transactions, and the host has checked them.
     Submitted(Vec<(TransactionId, Entry)>),
+    /// The chain has not seen the local validator for long, so it should send a heartbeat.
+    HeartbeatRequested,
     /// Answers [`Action::VerifyBatch`].
     BatchVerified {
         /// Height of the request.
@@ -128,6 +130,8 @@ pub enum Action {
     CombineShares(CombineJob),
     /// Stores a final block durably and executes it.
     Execute(FinalBlock),
+    /// Submits verified evidence against a validator.
+    ReportEvidence(Box<Evidence>),
     /// Shows clients the verified beacon of the height in progress.
     PublishBeacon(Height, BlsSignature),
     /// Shows clients the verified certificate of the newest state.

@@ -19,23 +19,8 @@ pub struct Proposal {
     pub signer: ValidatorId,
     /// The block.
     pub header: Arc<Header>,
-    /// Identity signature on [`Proposal::compute_payload`].
+    /// Identity signature on [`compute_proposal_payload`](dervanta_types::compute_proposal_payload).
     pub signature: Ed25519Signature,
-}
-
-impl Proposal {
-    /// Ed25519 namespace of proposals.
-    pub const NAMESPACE: &[u8] = b"dervanta/proposal";
-
-    /// Returns what the signer signs.
-    pub fn compute_payload(
-        chain_id: &ChainId,
-        height: Height,
-        view: View,
-        block_id: &BlockId,
-    ) -> Hash {
-        hash_value("dervanta/proposal", &(chain_id, height, view, block_id))
-    }
 }
 
 /// The batches that a proposer has published so far. Each update extends the one before.

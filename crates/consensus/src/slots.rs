@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_types::{BatchReference, BlockId, ValidatorId, View};
+use dervanta_types::{BatchReference, BlockId, Conflict, Evidence, ValidatorId, View};
 
 use crate::clock::Clock;
 use crate::timing::ViewSchedule;
@@ -28,6 +28,20 @@ impl Slot {
     /// Returns the proposal, unless there is none or the proposer has equivocated.
     pub fn get_proposal(&self) -> Option<&(BlockId, Proposal)> {
         self.proposals.first().filter(|_| !self.is_equivocating())
+    }
+
+    /// Returns the proof of equivocation, if the proposer has equivocated.
+    pub fn build_evidence(&self) -> Option<Box<Evidence>> {
+        let [(first_id, first), (second_id, second)] = &self.proposals[..] else { return None };
+        Some(Box::new(Evidence {
+            offender: self.proposer,
+            height: first.header.height,
+            view: first.view,
+            conflict: Conflict::Proposals([
+                (*first_id, first.signature),
+                (*second_id, second.signature),
+            ]),
+        }))
     }
 
     /// Returns the body as far as it is published.

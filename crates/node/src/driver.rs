@@ -124,6 +124,7 @@ impl Driver {
                 // A failed executor posts its own error, which names the cause.
                 _ = self.executor.send(block);
             }
+            Action::ReportEvidence(evidence) => warn!(?evidence, "a validator equivocated"),
             Action::PublishBeacon(height, beacon) => self.chain.publish_beacon(height, beacon),
             Action::PublishStateCertificate(certificate) => {
                 self.chain.publish_state_certificate(certificate);

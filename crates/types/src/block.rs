@@ -97,6 +97,9 @@ pub struct Header {
     pub parent_certificate: Option<Certificate>,
     /// State root after the parent.
     pub parent_state_root: Hash,
+    /// The group's signature on that state, if the proposer had it. It puts state certificates on
+    /// the chain, where light clients find those that announce new group keys.
+    pub parent_state_signature: Option<BlsSignature>,
     /// Root of the parent's receipts.
     pub parent_receipt_root: MerkleRoot,
     /// The body, in execution order.

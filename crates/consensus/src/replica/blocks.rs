@@ -34,6 +34,11 @@ impl Replica {
             && context.validators.get_position(header.proposer).is_some()
             && self.round.selection.as_ref().is_some_and(|held| held.beacon == header.beacon)
             && header.parent_state_root == parent.statement.state_root
+            && header.parent_state_signature.is_none_or(|signature| {
+                let message = parent.statement.compute_message(&self.env.chain_id);
+                self.round.state_signature == Some(signature)
+                    || context.parent_group.keys.verify_signature(&message, &signature)
+            })
             && header.parent_receipt_root == parent.receipt_root
             && is_within_block_limits(&header.batches, self.env.parameters.max_block_bytes)
             && match &header.parent_certificate {

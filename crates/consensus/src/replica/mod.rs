@@ -83,6 +83,7 @@ impl Replica {
             Input::Submitted(entries) => {
                 entries.into_iter().for_each(|(id, entry)| self.forwarder.hold_entry(id, entry));
             }
+            Input::HeartbeatRequested => self.submit_heartbeat(),
             Input::BatchVerified { height, reference, ids } => {
                 if height == self.round.height {
                     self.round.bodies.record_verdict(reference, ids);
@@ -157,7 +158,10 @@ impl Replica {
         self.send_aggregates();
         self.fetch_blocks(eligible_rank);
         self.execute_final_block();
-        self.submit_heartbeat();
+        // The restart fence is signed anew at each height, until it is final.
+        if !self.fence.is_final() && self.round.selection.is_some() {
+            self.submit_heartbeat();
+        }
         self.forward_entries();
         self.send_status();
     }

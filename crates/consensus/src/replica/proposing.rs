@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use dervanta_crypto::{Ed25519Signature, Hash};
-use dervanta_types::{Entry, Header, Height, ValidatorId, View, is_within_block_limits};
+use dervanta_types::{
+    Entry, Header, Height, PROPOSAL_NAMESPACE, ValidatorId, View, compute_proposal_payload,
+    is_within_block_limits,
+};
 
 use super::Replica;
 use super::dispatch::Verdict;
@@ -96,6 +99,7 @@ impl Replica {
                 beacon: selection.beacon,
                 parent_certificate: parent.certificate.clone(),
                 parent_state_root: parent.statement.state_root,
+                parent_state_signature: round.state_signature,
                 parent_receipt_root: parent.receipt_root,
                 batches: round.builder.take()?.batches,
             }));
@@ -123,8 +127,8 @@ impl Replica {
         self.fence.record_signature(height);
         self.persist_record(SafetyRecord::Proposal(height, view));
         let env = &mut self.env;
-        let payload = Proposal::compute_payload(&env.chain_id, height, view, &block_id);
-        let signature = env.signer.sign_identity(Proposal::NAMESPACE, &payload.0);
+        let payload = compute_proposal_payload(&env.chain_id, height, view, &block_id);
+        let signature = env.signer.sign_identity(PROPOSAL_NAMESPACE, &payload.0);
         let proposal = Proposal { view, signer: env.local_id, header: header.clone(), signature };
         env.broadcast_artifact(&Artifact::Proposal(proposal.clone()), PROPOSAL_RELAY_COUNT);
         self.round.headers.insert(block_id, header);
@@ -172,9 +176,8 @@ impl Replica {
         if !slots.ranks[rank].accepts_proposal(&block_id) {
             return Verdict::Ignored;
         }
-        let payload =
-            Proposal::compute_payload(&self.env.chain_id, header.height, *view, &block_id);
-        if !self.verify_identity(*signer, Proposal::NAMESPACE, &payload, signature)
+        let payload = compute_proposal_payload(&self.env.chain_id, header.height, *view, &block_id);
+        if !self.verify_identity(*signer, PROPOSAL_NAMESPACE, &payload, signature)
             || !self.accept_header(block_id, header)
         {
             return Verdict::Invalid("invalid proposal");
@@ -182,6 +185,11 @@ impl Replica {
         if let Some(selection) = &mut self.round.selection {
             let now = self.env.clock.get_time();
             selection.slots.add_proposal(rank, block_id, proposal.clone(), now);
+            // Every node sees the equivocation, and a few reports of it are enough.
+            if selection.vote_roles.collectors.is_primary(self.env.local_id) {
+                let evidence = selection.slots.ranks[rank].build_evidence();
+                self.env.actions.extend(evidence.map(Action::ReportEvidence));
+            }
         }
         Verdict::Accepted
     }

@@ -35,9 +35,9 @@ impl Replica {
             )
     }
 
-    /// Signs the restart fence anew at each height, until it is final.
+    /// Signs a heartbeat, at most once for each height.
     pub(super) fn submit_heartbeat(&mut self) {
-        if self.fence.is_final() || self.round.has_heartbeat || self.round.selection.is_none() {
+        if self.round.has_heartbeat {
             return;
         }
         self.round.has_heartbeat = true;
@@ -125,7 +125,7 @@ impl Replica {
             && let Some(local_position) = validators.get_position(self.env.local_id)
             && grid.get_row(position) == grid.get_row(local_position)
         {
-            self.round.aggregator.add_vote(&self.env, vote, position, signature);
+            self.round.aggregator.add_vote(&mut self.env, validators, vote, position, signature);
         }
     }
 

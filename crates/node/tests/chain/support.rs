@@ -130,6 +130,7 @@ impl Node {
             beacon: create_beacon(height.0),
             parent_certificate: tip.certificate.clone(),
             parent_state_root: summary.compute_root(),
+            parent_state_signature: None,
             parent_receipt_root: tip.receipt_root,
             batches: vec![batch.compute_reference()],
         };

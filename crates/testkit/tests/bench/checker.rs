@@ -51,6 +51,7 @@ impl TestHistory {
             timestamp_ms: BLOCK_TIME_MS + 5000,
             beacon: create_beacon(&self.chain, 2).signature,
             parent_state_root: Hash::ZERO,
+            parent_state_signature: None,
             parent_receipt_root: history_entry.receipt_root,
             ..self.header.clone()
         }

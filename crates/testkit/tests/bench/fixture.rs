@@ -105,6 +105,7 @@ pub fn create_first_header(genesis: &GenesisHeader, beacon: BlsSignature) -> Hea
         beacon,
         parent_certificate: None,
         parent_state_root: genesis.state.compute_root(),
+        parent_state_signature: None,
         parent_receipt_root: dervanta_crypto::merkle::MerkleTree::from_leaves([]).get_root(),
         batches: Vec::new(),
     }
