@@ -24,14 +24,14 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Serves the API with the default limits. Dropping the future closes every connection.
-pub async fn serve_api<B: Backend>(listener: TcpListener, backend: Arc<B>) -> io::Result<()> {
+pub async fn serve_api(listener: TcpListener, backend: Arc<dyn Backend>) -> io::Result<()> {
     serve_api_with_limits(listener, backend, ApiLimits::default()).await
 }
 
 /// Serves the API within `limits`. Dropping the future closes every connection.
-pub async fn serve_api_with_limits<B: Backend>(
+pub async fn serve_api_with_limits(
     listener: TcpListener,
-    backend: Arc<B>,
+    backend: Arc<dyn Backend>,
     limits: ApiLimits,
 ) -> io::Result<()> {
     tracing::info!(address = %listener.local_addr()?, "serving the HTTP API");

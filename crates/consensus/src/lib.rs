@@ -39,6 +39,6 @@ pub use grid::Grid;
 pub use interface::{Action, Input, ReplicaConfig};
 pub use message::{Artifact, Message, Notarization, Proposal, Route, Status, Stream, Subject};
 pub use replica::Replica;
-pub use roles::{RANK_COUNT, rank_proposers};
+pub use roles::{GroupRoles, RANK_COUNT, Recipients, VoteRoles, rank_proposers};
 pub use safety::{SafetyRecord, SafetyState};
 pub use shares::{CombineJob, CombineResult};

@@ -34,7 +34,7 @@ fn sample_validators(seed: Hash, population: &[ValidatorId], count: usize) -> Ve
 
 /// The holders of a role, in the order in which retries add them.
 #[derive(Debug, Clone)]
-pub(crate) struct Recipients {
+pub struct Recipients {
     ids: Vec<ValidatorId>,
     initial_count: usize,
 }
@@ -64,13 +64,16 @@ impl Recipients {
 
 /// A selected group with its share collectors. The same collectors serve all three of the group's
 /// signatures, so members dial them once.
-pub(crate) struct GroupRoles {
+pub struct GroupRoles {
+    /// The group.
     pub group: Arc<Group>,
+    /// Members that combine its shares.
     pub collectors: Recipients,
     member_indices: BTreeMap<ValidatorId, u16>,
 }
 
 impl GroupRoles {
+    /// Assigns the collectors of `group`, which `randomness` selected.
     pub fn new(group: Arc<Group>, randomness: &Hash) -> Self {
         let seed = hash_value("dervanta/share-collectors", randomness);
         let collectors = Recipients::sample(seed, &group.members, COLLECTOR_COUNT);
@@ -78,19 +81,22 @@ impl GroupRoles {
         Self { group, collectors, member_indices }
     }
 
+    /// Returns the member index of `id`, or `None` if it is not a member.
     pub fn get_member_index(&self, id: ValidatorId) -> Option<u16> {
         self.member_indices.get(&id).copied()
     }
 }
 
 /// The path of the local validator's votes.
-pub(crate) struct VoteRoles {
+pub struct VoteRoles {
     /// Aggregators in the local row; none for a node outside the validator set.
     pub aggregators: Recipients,
+    /// Validators that add row aggregates into certificates.
     pub collectors: Recipients,
 }
 
 impl VoteRoles {
+    /// Assigns the roles of the height that has `randomness`.
     pub fn new(validators: &ValidatorSet, local_id: ValidatorId, randomness: &Hash) -> Self {
         let ids = validators.get_ids();
         let grid = Grid::new(ids.len());

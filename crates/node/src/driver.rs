@@ -52,7 +52,9 @@ impl Driver {
         let mut was_voting = false;
         let mut was_incomplete = false;
         loop {
-            for action in self.replica.poll_actions(read_clocks(self.origin)) {
+            let now = read_clocks(self.origin);
+            let actions = self.replica.poll_actions(now);
+            for action in self.peers.extension.filter_actions(&self.replica, now, actions) {
                 self.perform_action(action)?;
             }
             self.journal.compact_records(self.replica.get_safety_state())?;
@@ -68,7 +70,7 @@ impl Driver {
             }
             (was_voting, was_incomplete) = (self.replica.is_voting(), is_incomplete);
 
-            let deadline = self.replica.get_next_deadline();
+            let deadline = self.peers.extension.filter_deadline(self.replica.get_next_deadline());
             let deadline = deadline.map_or(Instant::now() + MAX_WAIT, |time| self.origin + time);
             for event in self.mailbox.wait_for_events(deadline) {
                 let input = match event {
@@ -78,8 +80,9 @@ impl Driver {
                     }
                     Event::Failure(error) => return Err(error),
                 };
-                if let Some(input) = input {
-                    self.replica.handle_input(read_clocks(self.origin), input);
+                let now = read_clocks(self.origin);
+                if let Some(input) = input.and_then(|i| self.peers.extension.filter_input(now, i)) {
+                    self.replica.handle_input(now, input);
                 }
             }
         }

@@ -4,6 +4,7 @@ pub mod chain;
 mod context;
 mod driver;
 mod executor;
+mod extension;
 pub mod genesis;
 mod keyring;
 pub mod keys;
@@ -15,6 +16,8 @@ mod run;
 mod safety_log;
 mod wire;
 
+pub use extension::Extension;
 pub use options::NodeOptions;
-pub use run::run_node;
+pub use run::{run_node, run_node_with};
 pub use safety_log::recover_safety_log;
+pub use wire::PeerMessage;

@@ -9,6 +9,7 @@ use dervanta_network::{Network, Peer, PeerId, PeerKey};
 use dervanta_types::ValidatorId;
 use tracing::{info, warn};
 
+use crate::extension::Extension;
 use crate::metrics::Metrics;
 use crate::wire::PeerMessage;
 
@@ -30,10 +31,12 @@ fn to_peer_ids(validators: &[ValidatorId]) -> Vec<PeerId> {
 pub(crate) struct Peers {
     pub network: Network,
     pub metrics: Arc<Metrics>,
+    pub extension: Arc<dyn Extension>,
 }
 
 impl Peers {
     pub fn send_message(&self, recipients: &[ValidatorId], message: &PeerMessage) {
+        let Some(message) = self.extension.filter_message(message) else { return };
         let bytes = message.encode();
         self.metrics.record_sent(message.get_kind(), bytes.len(), recipients.len());
         for recipient in recipients {

@@ -24,6 +24,7 @@ use crate::chain::{ChainOptions, open_chain};
 use crate::context::ContextBuilder;
 use crate::driver::{Driver, MAX_QUEUED_BLOCK_READS, read_clocks};
 use crate::executor::Executor;
+use crate::extension::{Extension, NoExtension};
 use crate::genesis::Genesis;
 use crate::keyring::IdentitySigner;
 use crate::keys::KeyDirectory;
@@ -34,6 +35,11 @@ use crate::safety_log::SafetyJournal;
 
 /// Runs a node on the calling thread. It returns only with the error that stopped it.
 pub fn run_node(options: NodeOptions) -> Result<()> {
+    run_node_with(options, Arc::new(NoExtension))
+}
+
+/// Runs a node like [`run_node`], with the hooks of `extension`.
+pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Result<()> {
     let origin = Instant::now();
     let (_, max_file_count) = getrlimit(Resource::RLIMIT_NOFILE)?;
     _ = setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count);
@@ -70,15 +76,15 @@ pub fn run_node(options: NodeOptions) -> Result<()> {
     };
     let network = (peer_runtime.block_on(Network::start(network_config, mailbox.clone())))
         .with_context(|| format!("cannot listen for peers on {}", options.listen))?;
-    let peers = Peers { network, metrics: Arc::new(Metrics::new()) };
+    let peers = Peers { network, metrics: Arc::new(Metrics::new()), extension };
     if let Some(path) = options.partition_file {
         peer_runtime.spawn(peers.clone().follow_partition_file(path));
     }
 
     let client_runtime = build_runtime("clients", pool_sizes.clients)?;
     let listener = bind_listener(&client_runtime, options.api_listen)?;
-    client_runtime
-        .spawn(report_failure(dervanta_api::serve_api(listener, chain.clone()), &mailbox));
+    let backend = peers.extension.wrap_backend(chain.clone());
+    client_runtime.spawn(report_failure(dervanta_api::serve_api(listener, backend), &mailbox));
     if let Some(address) = options.metrics_listen {
         let listener = bind_listener(&client_runtime, address)?;
         let server = peers.metrics.clone().serve_metrics(listener, peers.network.clone());
@@ -102,6 +108,7 @@ pub fn run_node(options: NodeOptions) -> Result<()> {
         signer: Box::new(IdentitySigner(identity)),
         seed: Hash(rand::random()),
     };
+    peers.extension.start_replica(&config, &context);
     let driver = Driver {
         replica: Replica::new(config, safety, context, read_clocks(origin)),
         origin,

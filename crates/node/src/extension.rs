@@ -1,0 +1,46 @@
+//! The points at which another program can observe or change a node's behaviour.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_api::Backend;
+use dervanta_consensus::{Action, HeightContext, Input, Now, Replica, ReplicaConfig};
+
+use crate::wire::PeerMessage;
+
+/// Hooks for [`run_node_with`](crate::run_node_with). Each default changes nothing.
+pub trait Extension: Send + Sync {
+    /// Receives the arguments with which the replica starts.
+    fn start_replica(&self, _config: &ReplicaConfig, _context: &HeightContext) {}
+
+    /// Returns what the replica receives instead of `input`.
+    fn filter_input(&self, _now: Now, input: Input) -> Option<Input> {
+        Some(input)
+    }
+
+    /// Returns what the node carries out instead of `actions`, after each poll of `replica`.
+    fn filter_actions(&self, _replica: &Replica, _now: Now, actions: Vec<Action>) -> Vec<Action> {
+        actions
+    }
+
+    /// Returns the monotonic time of the next poll, given the replica's `deadline`.
+    fn filter_deadline(&self, deadline: Option<Duration>) -> Option<Duration> {
+        deadline
+    }
+
+    /// Returns what the node sends instead of `message`. Any thread may call it.
+    fn filter_message<'a>(&self, message: &'a PeerMessage) -> Option<Cow<'a, PeerMessage>> {
+        Some(Cow::Borrowed(message))
+    }
+
+    /// Returns the source of the HTTP API's data.
+    fn wrap_backend(&self, backend: Arc<dyn Backend>) -> Arc<dyn Backend> {
+        backend
+    }
+}
+
+/// The extension of a production node.
+pub(crate) struct NoExtension;
+
+impl Extension for NoExtension {}
