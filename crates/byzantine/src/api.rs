@@ -1,0 +1,218 @@
+//! False answers to clients. Each is well formed, so that only verification can expose it.
+
+use std::any::{Any, TypeId};
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_api::{Access, Backend, Progress, ReadResult};
+use dervanta_crypto::{Sampler, hash_bytes};
+use dervanta_types::api::*;
+use dervanta_types::*;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::behaviour::Behaviour;
+use crate::control::Control;
+
+const STALL_DURATION: Duration = Duration::from_secs(3);
+const STALL_PERCENT: u64 = 2;
+const REPLAY_PERCENT: u64 = 20;
+const FALSE_HEIGHT_LEAD: u64 = 1000;
+
+/// The type of a response, and the index of its record.
+type ReplayKey = (TypeId, u64);
+const MAX_REPLAY_COUNT: usize = 4096;
+
+pub struct FaultyBackend {
+    backend: Arc<dyn Backend>,
+    control: Arc<Control>,
+    sampler: Mutex<Sampler>,
+    /// The first true response for each key.
+    replays: Mutex<HashMap<ReplayKey, Box<dyn Any + Send>>>,
+}
+
+impl FaultyBackend {
+    pub fn new(backend: Arc<dyn Backend>, control: Arc<Control>) -> Self {
+        let sampler = Mutex::new(control.create_sampler(&"api"));
+        Self { backend, control, sampler, replays: Mutex::default() }
+    }
+
+    fn sample_event(&self, percent: u64) -> bool {
+        self.sampler.lock().sample_below(100) < percent
+    }
+
+    /// Replaces `result` with an old response for `index`, or changes it with `falsify`.
+    fn falsify_result<T: Clone + Send + 'static>(
+        &self,
+        index: u64,
+        result: ReadResult<T>,
+        falsify: impl FnOnce(&mut T),
+    ) -> ReadResult<T> {
+        let mut response = result?;
+        if !self.control.trigger_action(Behaviour::FalseApi) {
+            return Ok(response);
+        }
+        if self.sample_event(STALL_PERCENT) {
+            std::thread::sleep(STALL_DURATION);
+        }
+        let (mut replays, key) = (self.replays.lock(), (TypeId::of::<T>(), index));
+        if replays.len() < MAX_REPLAY_COUNT {
+            replays.entry(key).or_insert_with(|| Box::new(response.clone()));
+        }
+        let old_response = replays.get(&key).and_then(|held| held.downcast_ref::<T>());
+        if let Some(old_response) = old_response.filter(|_| self.sample_event(REPLAY_PERCENT)) {
+            return Ok(old_response.clone());
+        }
+        falsify(&mut response);
+        Ok(response)
+    }
+
+    /// Changes the record, and in half of the responses also the leaf of its proof.
+    fn falsify_record<R: Clone + Send + 'static>(
+        &self,
+        index: u32,
+        result: ReadResult<RecordResponse<R>>,
+        falsify: impl Fn(&mut R),
+    ) -> ReadResult<RecordResponse<R>> {
+        self.falsify_result(index.into(), result, |response| {
+            falsify(&mut response.record);
+            if let Some(proof) = response.proof.as_mut().filter(|_| self.sample_event(50)) {
+                proof.record.leaf.iter_mut().for_each(&falsify);
+            }
+        })
+    }
+
+    /// Inverts the outcome of an included transaction, or claims that it has expired.
+    fn falsify_receipt(&self, result: &mut ReceiptResult) {
+        let Some(mut proof) = result.receipt_proof.take() else { return };
+        if self.sample_event(50) {
+            result.status = TransactionStatus::Expired;
+            let history = proof.history;
+            result.expiry_proof = Some(ExpiryProof { predecessor: None, successor: None, history });
+            return;
+        }
+        let outcome = &mut proof.receipt.leaf.outcome;
+        (result.status, *outcome) = match outcome {
+            Outcome::Applied(_) => (TransactionStatus::Failed, Outcome::Failed(Failure::SoldOut)),
+            Outcome::Failed(_) => (TransactionStatus::Applied, Outcome::Applied(Created::Nothing)),
+        };
+        result.receipt_proof = Some(proof);
+    }
+}
+
+impl Backend for FaultyBackend {
+    fn get_status(&self) -> StatusResponse {
+        let mut status = self.backend.get_status();
+        if self.control.trigger_action(Behaviour::FalseApi) {
+            status.height.0 += FALSE_HEIGHT_LEAD;
+            status.block_id.0[0] ^= 1;
+            status.state_root.0[0] ^= 1;
+            status.synced = true;
+        }
+        status
+    }
+
+    fn get_genesis_header(&self) -> &GenesisHeader {
+        self.backend.get_genesis_header()
+    }
+
+    fn subscribe_progress(&self) -> watch::Receiver<Progress> {
+        self.backend.subscribe_progress()
+    }
+
+    fn read_certified_state(&self) -> ReadResult<StateResponse> {
+        self.falsify_result(0, self.backend.read_certified_state(), |response| {
+            response.height.0 += FALSE_HEIGHT_LEAD;
+            response.state.certificate.statement.height = response.height;
+        })
+    }
+
+    fn read_account(&self, id: AccountId, with_proof: bool) -> ReadResult<RecordResponse<Account>> {
+        self.falsify_record(id.0, self.backend.read_account(id, with_proof), |account| {
+            account.balance.0 ^= 1 << 20;
+        })
+    }
+
+    fn read_item(&self, id: ItemId, with_proof: bool) -> ReadResult<RecordResponse<Item>> {
+        self.falsify_record(id.0, self.backend.read_item(id, with_proof), |item| {
+            item.owner = match item.owner {
+                Owner::Account(owner) => Owner::Account(owner.get_next()),
+                Owner::Draw(_) => Owner::Account(item.issuer),
+            };
+        })
+    }
+
+    fn read_draw(&self, id: DrawId, with_proof: bool) -> ReadResult<RecordResponse<Draw>> {
+        self.falsify_record(id.0, self.backend.read_draw(id, with_proof), |draw| {
+            draw.ticket_count ^= 1;
+        })
+    }
+
+    fn read_tickets(
+        &self,
+        id: DrawId,
+        cursor: u32,
+        limit: usize,
+        access: Access,
+    ) -> ReadResult<TicketPage> {
+        let result = self.backend.read_tickets(id, cursor, limit, access);
+        self.falsify_result(id.0.into(), result, |page| {
+            page.purchases.iter_mut().for_each(|purchase| purchase.buyer.0 ^= 1);
+        })
+    }
+
+    fn read_winners(&self, id: DrawId) -> ReadResult<WinnersResponse> {
+        self.falsify_result(id.0.into(), self.backend.read_winners(id), |response| {
+            response.winners.iter_mut().for_each(|winner| winner.account.0 ^= 1);
+        })
+    }
+
+    fn read_beacon(&self, height: Height, access: Access) -> ReadResult<BeaconResponse> {
+        self.falsify_result(0, self.backend.read_beacon(height, access), |response| {
+            // The sign bit of a compressed point: the result is the negated, well-formed point.
+            response.signature.0[0] ^= 0x20;
+            response.randomness = hash_bytes(&[&response.signature.0]);
+        })
+    }
+
+    fn read_block(&self, height: Height, access: Access) -> ReadResult<BlockResponse> {
+        self.falsify_result(0, self.backend.read_block(height, access), |response| {
+            if let Some(header) = &mut response.header {
+                header.timestamp_ms += 1;
+                response.timestamp_ms = header.timestamp_ms;
+                response.block_id = header.compute_id();
+            }
+        })
+    }
+
+    fn read_block_body(&self, height: Height, access: Access) -> ReadResult<Vec<u8>> {
+        self.falsify_result(0, self.backend.read_block_body(height, access), |bytes| {
+            let middle_index = bytes.len() / 2;
+            bytes[middle_index] ^= 1;
+        })
+    }
+
+    fn read_receipts(
+        &self,
+        queries: &[ReceiptQuery],
+        access: Access,
+    ) -> ReadResult<ReceiptsResponse> {
+        self.falsify_result(0, self.backend.read_receipts(queries, access), |response| {
+            response.results.iter_mut().for_each(|result| self.falsify_receipt(result));
+        })
+    }
+
+    fn submit_transactions(
+        &self,
+        transactions: &[EncodedTransaction],
+        access: Access,
+    ) -> ReadResult<SubmitResponse> {
+        use TransactionStatus::{Applied, Expired};
+        self.falsify_result(0, self.backend.submit_transactions(transactions, access), |response| {
+            for result in &mut response.results {
+                result.status = if self.sample_event(50) { Applied } else { Expired };
+            }
+        })
+    }
+}

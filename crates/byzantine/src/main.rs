@@ -1,0 +1,61 @@
+//! A faulty validator for fault tests on local devnets; see `docs/byzantine-node.md`.
+//!
+//! It is the production node with an [`Extension`](dervanta_node::Extension) that drops, delays,
+//! changes and adds messages and API answers.
+
+mod api;
+mod behaviour;
+mod control;
+mod environment;
+mod extension;
+mod partition;
+mod proposals;
+mod relay;
+mod sign_everything;
+mod signatures;
+mod sync;
+
+use std::io::IsTerminal;
+use std::sync::Arc;
+
+use anyhow::Result;
+use clap::Parser;
+use dervanta_node::keys::KeyDirectory;
+use dervanta_node::{NodeOptions, run_node_with};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+use crate::behaviour::parse_behaviours;
+use crate::control::Control;
+use crate::extension::FaultyExtension;
+
+/// A faulty validator for fault tests on local devnets
+#[derive(Parser)]
+#[command(name = "dervanta-byzantine", version)]
+enum Command {
+    /// Run a validator
+    Node {
+        #[command(flatten)]
+        options: NodeOptions,
+        /// Comma-separated behaviours. The file `behaviours` in the key directory overrides them
+        #[arg(long, value_name = "NAMES", env = "DERVANTA_BEHAVIOURS", default_value = "none")]
+        behaviours: String,
+        /// Seed of every random choice that a behaviour makes
+        #[arg(long, env = "DERVANTA_BEHAVIOUR_SEED", default_value_t = 0)]
+        behaviour_seed: u64,
+    },
+}
+
+fn main() -> Result<()> {
+    let Command::Node { options, behaviours, behaviour_seed } = Command::parse();
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.from_env_lossy())
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_writer(std::io::stderr)
+        .init();
+    let default_behaviours = parse_behaviours(&behaviours)?;
+    let identity = KeyDirectory::open(&options.key_directory)?.get_identity().clone();
+    let control = Control::start(&options, default_behaviours, behaviour_seed)?;
+    run_node_with(options, Arc::new(FaultyExtension::new(control, identity)))
+}

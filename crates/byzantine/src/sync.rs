@@ -1,0 +1,58 @@
+//! False answers to a peer that is catching up.
+
+use std::sync::Arc;
+
+use dervanta_consensus::{Message, Status};
+use dervanta_node::PeerMessage;
+use dervanta_types::{FinalBlock, Height, ValidatorId, VoteKind};
+
+use crate::behaviour::Behaviour;
+use crate::control::Control;
+use crate::environment::Environment;
+use crate::proposals::create_invalid_batch;
+
+/// The claimed leads over the true height. A lead of 0 lets the node itself get repairs.
+const CLAIMED_LEADS: [u64; 4] = [0, 2, 1000, u64::MAX];
+
+/// Leaves half of the requests for final blocks unanswered, and returns whether this is one.
+pub fn intercept_message(env: &mut Environment, peer: ValidatorId, message: &Message) -> bool {
+    matches!(message, Message::FinalBlockRequest(height) if (height.0 ^ u64::from(peer.0)) % 2 == 0)
+        && env.control.trigger_action(Behaviour::FalseSync)
+}
+
+/// Returns the false replacement of `message`, if it has one.
+pub fn falsify_message(control: &Control, message: &PeerMessage) -> Option<PeerMessage> {
+    if !control.is_enabled(Behaviour::FalseSync) {
+        return None;
+    }
+    let sample_below = |bound| control.create_sampler(message).sample_below(bound) as usize;
+    let false_message = match message {
+        PeerMessage::Consensus(Message::Status(status)) => {
+            let lead = CLAIMED_LEADS[sample_below(CLAIMED_LEADS.len() as u64)];
+            let height = Height(status.height.0.saturating_add(lead));
+            let status = Status { height, oldest_height: Height(0), ..status.clone() };
+            PeerMessage::Consensus(Message::Status(status))
+        }
+        PeerMessage::Consensus(Message::FinalBlock(block)) => {
+            let block = falsify_block(block.clone(), sample_below(3));
+            PeerMessage::Consensus(Message::FinalBlock(block))
+        }
+        _ => return None,
+    };
+    control.record_action(Behaviour::FalseSync);
+    Some(false_message)
+}
+
+/// Changes the body, the header, or the header and the vote that the certificate names.
+fn falsify_block(mut final_block: FinalBlock, variant_index: usize) -> FinalBlock {
+    let FinalBlock { block, certificate } = &mut final_block;
+    if variant_index == 0 {
+        block.batches.push(Arc::new(create_invalid_batch(block.header.height)));
+    } else {
+        Arc::make_mut(&mut block.header).timestamp_ms += 1;
+    }
+    if variant_index == 2 {
+        certificate.vote.kind = VoteKind::Commit(block.header.compute_id());
+    }
+    final_block
+}

@@ -1,0 +1,47 @@
+//! Runs the faulty validator in a real devnet.
+
+mod support;
+
+use std::path::Path;
+use std::time::Duration;
+
+use dervanta_testkit::devnet::{ChainFlags, find_free_base_port};
+
+use crate::support::FaultyDevnet;
+
+const NODE_COUNT: u32 = 4;
+
+/// The behaviours of each phase act at every height, whichever validator proposes. The last
+/// phase comes last because its bans outlast the test.
+const PHASES: [&str; 2] =
+    ["sign-everything,share-flood,drop-relay,false-api,false-sync", "invalid-shares,invalid-votes"];
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finalizes_every_transaction_and_bans_only_the_faulty_validator() {
+    let executable = Path::new(env!("CARGO_BIN_EXE_dervanta-byzantine"));
+    let chain = ChainFlags {
+        nodes: Some(NODE_COUNT),
+        base_port: Some(find_free_base_port(NODE_COUNT as _).unwrap()),
+        accounts: Some(200),
+        items: Some(200),
+        round_interval: Some(Duration::from_secs(1)),
+        ..ChainFlags::default()
+    };
+    let mut network = FaultyDevnet::start(chain, executable, executable).await.unwrap();
+    assert!(network.read_action_counts().unwrap().is_empty());
+
+    for behaviours in PHASES {
+        network.set_behaviours(behaviours).unwrap();
+        let report = network.run_load(30, Duration::from_secs(4)).await.unwrap();
+        assert_eq!(report.violations, 0, "{behaviours}: {report}");
+        assert_eq!(report.counts.unknown, 0, "{behaviours}: {report}");
+        assert!(report.counts.applied > 0, "{behaviours}: {report}");
+        let counts = network.read_action_counts().unwrap();
+        assert!(behaviours.split(',').all(|name| counts.contains_key(name)), "{counts:?}");
+    }
+
+    let mut banned_indices = network.list_banned_indices().unwrap();
+    banned_indices.dedup();
+    assert_eq!(banned_indices, Vec::from_iter(network.faulty_indices.clone()));
+    assert_eq!(network.devnet.reap_nodes(), []);
+}
