@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use dervanta_consensus::{Artifact, Group, Message, Proposal, Route, Signer, Subject};
 use dervanta_types::{
-    BlockId, Header, Height, ValidatorId, View, Vote, VoteKind, compute_beacon_message,
-    compute_notarization_message,
+    BlockId, Header, Height, PROPOSAL_NAMESPACE, ValidatorId, View, Vote, VoteKind,
+    compute_beacon_message, compute_notarization_message, compute_proposal_payload,
 };
 use rand::RngExt;
 
@@ -42,10 +42,9 @@ pub(super) struct AdversaryContext<'a> {
 impl AdversaryContext<'_> {
     fn sign_proposal(&self, view: View, header: Header) -> Message {
         let chain_id = &self.membership.chain_id;
-        let payload =
-            Proposal::compute_payload(chain_id, header.height, view, &header.compute_id());
+        let payload = compute_proposal_payload(chain_id, header.height, view, &header.compute_id());
         let signer = self.membership.get_secret(self.id);
-        let signature = signer.sign_identity(Proposal::NAMESPACE, &payload.0);
+        let signature = signer.sign_identity(PROPOSAL_NAMESPACE, &payload.0);
         let proposal = Proposal { view, signer: self.id, header: Arc::new(header), signature };
         Message::Artifact(Route::Row, Artifact::Proposal(proposal))
     }
@@ -79,6 +78,7 @@ impl AdversaryContext<'_> {
             beacon: self.membership.get_beacon(height)?,
             parent_certificate: parent.certificate.clone(),
             parent_state_root: parent.statement.state_root,
+            parent_state_signature: None,
             parent_receipt_root: parent.receipt_root,
             batches: Vec::new(),
         })

@@ -204,7 +204,8 @@ impl Simulation {
             Action::PrepareLinks(_)
             | Action::BanPeer { .. }
             | Action::PublishBeacon(..)
-            | Action::PublishStateCertificate(_) => {}
+            | Action::PublishStateCertificate(_)
+            | Action::ReportEvidence(_) => {}
         }
     }
 
