@@ -6,6 +6,7 @@ use dervanta_types::encoding::decode_versioned;
 use dervanta_types::*;
 
 use super::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT, PendingSet};
+use super::verification::verify_entries;
 use super::{Chain, ChainState};
 
 /// The treatment of a correctly signed transaction that is not refused.
@@ -37,7 +38,8 @@ impl Chain {
             results.push(result);
         }
         let signed_entries = self.resolve_signers(&entries);
-        let verified_ids = self.verify_entries(&signed_entries);
+        let verified_ids =
+            self.options.verification_pool.install(|| verify_entries(&signed_entries));
 
         let mut new_transactions = Vec::new();
         let (mut decided_indices, mut queries) = (Vec::new(), Vec::new());

@@ -49,7 +49,7 @@ pub struct ChainOptions {
     pub snapshot_interval: u64,
     /// Minimum number of newest blocks that pruning keeps.
     pub retained_block_count: u64,
-    /// Threads that verify transaction signatures.
+    /// Threads that verify the signatures of submitted transactions.
     pub verification_pool: Arc<rayon::ThreadPool>,
 }
 

@@ -1,4 +1,6 @@
 //! Checks of block entries, for proposers and voters.
+//!
+//! They run on the caller's thread pool, so that work for votes never queues behind clients.
 
 use std::collections::{HashMap, HashSet};
 
@@ -38,8 +40,7 @@ impl Chain {
         let entries: Vec<_> =
             self.resolve_signers(&batch.entries).into_iter().collect::<Option<_>>()?;
         let messages: Vec<_> = entries.iter().map(SignedEntry::get_message).collect();
-        let chunks = messages.par_chunks(VERIFICATION_CHUNK_LENGTH);
-        let is_valid = self.options.verification_pool.install(|| chunks.all(ed25519::verify_batch));
+        let is_valid = messages.par_chunks(VERIFICATION_CHUNK_LENGTH).all(ed25519::verify_batch);
         is_valid.then(|| entries.iter().map(|entry| entry.id).collect())
     }
 
@@ -49,7 +50,7 @@ impl Chain {
     /// The state does not record the IDs of validator transactions, so only the window applies to
     /// them. Repeating one is a no-op.
     pub fn filter_candidates(&self, entries: Vec<Entry>) -> Vec<(TransactionId, Entry)> {
-        let ids = self.verify_entries(&self.resolve_signers(&entries));
+        let ids = verify_entries(&self.resolve_signers(&entries));
         let state = self.read_state();
         let mut seen_ids = HashSet::new();
         let mut counts_by_sender = HashMap::new();
@@ -94,15 +95,11 @@ impl Chain {
         });
         signed_entries.collect()
     }
+}
 
-    /// Returns the ID of each entry that is present and has a valid signature.
-    pub(super) fn verify_entries(
-        &self,
-        entries: &[Option<SignedEntry<'_>>],
-    ) -> Vec<Option<TransactionId>> {
-        let chunks = entries.par_chunks(VERIFICATION_CHUNK_LENGTH);
-        self.options.verification_pool.install(|| chunks.flat_map_iter(verify_chunk).collect())
-    }
+/// Returns the ID of each entry that is present and has a valid signature.
+pub(super) fn verify_entries(entries: &[Option<SignedEntry<'_>>]) -> Vec<Option<TransactionId>> {
+    entries.par_chunks(VERIFICATION_CHUNK_LENGTH).flat_map_iter(verify_chunk).collect()
 }
 
 fn verify_chunk(entries: &[Option<SignedEntry<'_>>]) -> Vec<Option<TransactionId>> {
