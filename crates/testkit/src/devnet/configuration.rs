@@ -128,6 +128,10 @@ impl Configuration {
     pub fn get_api_address(&self, index: usize) -> SocketAddr {
         (Ipv4Addr::LOCALHOST, self.get_peer_address(index).port() + 1).into()
     }
+
+    pub fn get_metrics_address(&self, index: usize) -> SocketAddr {
+        (Ipv4Addr::LOCALHOST, self.get_peer_address(index).port() + 2).into()
+    }
 }
 
 fn convert_to_milliseconds(duration: Duration) -> u64 {

@@ -16,7 +16,7 @@ use super::{DevnetManifest, DevnetOptions, NodeManifest};
 
 /// The first nodes, up to this number, keep every block.
 const ARCHIVE_NODE_COUNT: usize = 2;
-const MAX_THREAD_COUNT: usize = 8;
+const MAX_THREAD_COUNT: usize = 6;
 
 /// A complete devnet directory that no other devnet can use.
 #[derive(Debug)]
@@ -83,6 +83,10 @@ impl DevnetDirectory {
                 Ok(NodeManifest {
                     index,
                     api_url: format!("http://{}", configuration.get_api_address(index)),
+                    metrics_url: format!(
+                        "http://{}/metrics",
+                        configuration.get_metrics_address(index)
+                    ),
                     pid: 0,
                     data_directory: layout.get_data_directory(index),
                     key_directory: layout.get_key_directory(index),
@@ -117,6 +121,7 @@ impl DevnetDirectory {
             ("--data-directory", Some(format_path(&layout.get_data_directory(index))?)),
             ("--listen", Some(configuration.get_peer_address(index).to_string())),
             ("--api-listen", Some(configuration.get_api_address(index).to_string())),
+            ("--metrics-listen", Some(configuration.get_metrics_address(index).to_string())),
             ("--threads", Some(thread_count.to_string())),
             ("--snapshot-interval", options.snapshot_interval.map(|value| value.to_string())),
             ("--retained-blocks", options.retained_blocks.map(|value| value.to_string())),

@@ -39,6 +39,8 @@ pub struct NodeManifest {
     pub index: usize,
     /// Base URL of the HTTP API.
     pub api_url: String,
+    /// URL of the Prometheus metrics.
+    pub metrics_url: String,
     /// ID of the process that the devnet started last for this node; 0 before the first.
     pub pid: u32,
     /// Holds blocks and snapshots, and may be deleted while the node is down.

@@ -76,7 +76,7 @@ pub struct ChainFlags {
     #[arg(long, value_name = "N")]
     pub nodes: Option<u32>,
 
-    /// Node i serves its peers on port P + 2i and its API on P + 2i + 1 [default: 7000]
+    /// Node i serves its peers on port P + 3i, and its API and metrics on the next two [default: 7000]
     #[arg(long, value_name = "P")]
     pub base_port: Option<u16>,
 

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 
-/// One for the API and one for peers.
-pub(super) const PORTS_PER_NODE: u16 = 2;
+/// One each for peers, the API and metrics.
+pub(super) const PORTS_PER_NODE: u16 = 3;
 /// Below Linux's ephemeral range, from which an outgoing connection could take a node's port.
 const RANDOM_BASE_PORTS: Range<u16> = 10_000..30_000;
 const MAX_ATTEMPT_COUNT: usize = 100;
