@@ -12,6 +12,7 @@ mod mailbox;
 mod metrics;
 mod options;
 mod peers;
+mod process_metrics;
 mod run;
 mod safety_log;
 mod wire;

@@ -12,6 +12,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::{Metric, Registry};
 use tokio::net::TcpListener;
 
+use crate::process_metrics::{read_process_metrics, record_start_time};
+
 type CounterByKind = Family<[(&'static str, &'static str); 1], Counter>;
 
 pub(crate) struct Metrics {
@@ -40,6 +42,7 @@ fn register_metric<M: Metric + Clone + Default>(
 
 impl Metrics {
     pub fn new() -> Self {
+        record_start_time();
         let mut registry = Registry::with_prefix("dervanta");
         let target = &mut registry;
         Self {
@@ -91,7 +94,9 @@ impl Metrics {
         self.network_received_bytes.inner().store(statistics.bytes_received, Relaxed);
         self.connections.set(statistics.connection_count as i64);
         let mut output = String::new();
-        text::encode(&mut output, &self.registry).expect("writing to a string does not fail");
+        text::encode_registry(&mut output, &read_process_metrics())
+            .and_then(|()| text::encode(&mut output, &self.registry))
+            .expect("writing to a string does not fail");
         output
     }
 }

@@ -1,0 +1,45 @@
+//! The standard `process_*` metrics.
+
+use std::sync::LazyLock;
+use std::time::SystemTime;
+
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+/// Set by [`record_start_time`].
+static START_SECONDS: LazyLock<f64> =
+    LazyLock::new(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
+
+/// Fixes `process_start_time_seconds` at the current time, unless it is already set.
+pub(crate) fn record_start_time() {
+    LazyLock::force(&START_SECONDS);
+}
+
+/// Returns the current values. The memory figures need Linux.
+pub(crate) fn read_process_metrics() -> Registry {
+    let mut registry = Registry::with_prefix("process");
+    registry.register("start_time_seconds", "Unix time of start", ConstGauge::new(*START_SECONDS));
+    if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
+        let seconds = (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6;
+        registry.register("cpu_seconds", "User and system CPU time", ConstCounter::new(seconds));
+    }
+    // The peak of `getrusage` survives `exec`, so it could be that of the parent process.
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    for (field, name, help) in [
+        ("VmRSS:", "resident_memory_bytes", "Resident memory"),
+        ("VmHWM:", "resident_memory_max_bytes", "Peak resident memory"),
+    ] {
+        if let Some(size_bytes) = parse_size_bytes(&status, field) {
+            registry.register(name, help, ConstGauge::new(size_bytes));
+        }
+    }
+    registry
+}
+
+fn parse_size_bytes(status: &str, field: &str) -> Option<i64> {
+    let value = status.lines().find_map(|line| line.strip_prefix(field))?;
+    Some(value.split_whitespace().next()?.parse::<i64>().ok()? * 1024)
+}
