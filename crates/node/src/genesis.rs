@@ -91,9 +91,7 @@ impl Genesis {
             return Err(GenesisError::AlreadyExists { path: header_path });
         }
 
-        let ledger_path = directory.join(LEDGER_FILE_NAME);
-        write_ledger(&ledger_path, ledger)
-            .map_err(|cause| GenesisError::new_io(&ledger_path, cause))?;
+        write_ledger(&directory.join(LEDGER_FILE_NAME), ledger)?;
         let membership_path = directory.join(MEMBERSHIP_FILE_NAME);
         write_file_atomically(membership_path, &encode_versioned(membership), FILE_MODE)?;
         for (group_id, polynomial) in (0..).map(GroupId).zip(&ceremony.polynomials) {
@@ -148,9 +146,21 @@ impl Genesis {
         &self.membership
     }
 
+    /// Returns the path of the ledger file, which is the only large one.
+    pub fn get_ledger_path(&self) -> PathBuf {
+        self.directory.join(LEDGER_FILE_NAME)
+    }
+
+    /// Durably writes a rebuilt `ledger` to the ledger file. Calls must not overlap.
+    pub fn restore_ledger(&self, ledger: &Ledger) -> Result<(), GenesisError> {
+        let path = self.get_ledger_path();
+        check_commitment(ledger.get_summary() == self.header.state.ledger, &path, "state.ledger")?;
+        write_ledger(&path, ledger)
+    }
+
     /// Loads the state at height 0.
     pub fn load_state(&self) -> Result<(Ledger, Membership), GenesisError> {
-        let path = self.directory.join(LEDGER_FILE_NAME);
+        let path = self.get_ledger_path();
         let file = File::open(&path).map_err(|cause| GenesisError::new_io(&path, cause))?;
         let ledger = Ledger::read_snapshot(BufReader::with_capacity(BUFFER_BYTES, file))
             .map_err(|cause| GenesisError::new_invalid(&path, cause))?;
@@ -174,10 +184,16 @@ fn get_polynomial_path(directory: &Path, group_id: GroupId) -> PathBuf {
     directory.join(format!("polynomial-{group_id}.bin"))
 }
 
-fn write_ledger(path: &Path, ledger: &Ledger) -> io::Result<()> {
-    let mut writer = BufWriter::with_capacity(BUFFER_BYTES, File::create(path)?);
-    ledger.write_snapshot(&mut writer)?;
-    writer.into_inner()?.sync_all()
+/// Streams `ledger` to a temporary file, so that a file at `path` is always complete.
+fn write_ledger(path: &Path, ledger: &Ledger) -> Result<(), GenesisError> {
+    let temporary_path = path.with_added_extension("tmp");
+    let write_snapshot = || {
+        let mut writer = BufWriter::with_capacity(BUFFER_BYTES, File::create(&temporary_path)?);
+        ledger.write_snapshot(&mut writer)?;
+        writer.into_inner()?.sync_all()?;
+        fs::rename(&temporary_path, path)
+    };
+    write_snapshot().map_err(|cause| GenesisError::new_io(path, cause))
 }
 
 fn read_file(path: &Path) -> Result<Vec<u8>, GenesisError> {

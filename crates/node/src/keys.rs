@@ -40,6 +40,15 @@ struct IdentityFile {
     seed: [u8; 32],
 }
 
+/// Whether an identity may have signed before its key directory is created.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum KeyHistory {
+    /// It has signed nothing, so an empty safety log is complete.
+    Unused,
+    /// It gets no safety log, so its node waits for a restart fence before it votes.
+    Unknown,
+}
+
 /// A key directory whose identity is loaded.
 #[derive(Debug)]
 pub struct KeyDirectory {
@@ -50,6 +59,15 @@ pub struct KeyDirectory {
 impl KeyDirectory {
     /// Creates a random identity and its empty safety log. Fails if either file exists.
     pub fn create(directory: &Path) -> Result<Self, KeyError> {
+        Self::create_from_seed(directory, &Zeroizing::new(rand::random()), KeyHistory::Unused)
+    }
+
+    /// Creates the identity of `seed`. Fails if it or a safety log exists.
+    pub fn create_from_seed(
+        directory: &Path,
+        seed: &[u8; 32],
+        history: KeyHistory,
+    ) -> Result<Self, KeyError> {
         (DirBuilder::new().recursive(true).mode(0o700).create(directory))
             .map_err(|cause| KeyError::Io { path: directory.to_owned(), cause })?;
         let _lock = DirectoryLock::acquire(directory)?;
@@ -58,13 +76,20 @@ impl KeyDirectory {
             return Err(KeyError::AlreadyExists { path: path.clone() });
         }
         let [identity_path, safety_log_path] = paths;
-        let file = IdentityFile { version: IDENTITY_FILE_VERSION, seed: rand::random() };
+        let file = IdentityFile { version: IDENTITY_FILE_VERSION, seed: *seed };
         let bytes = Zeroizing::new(serde_json::to_vec(&file).expect("the file has a JSON form"));
         // A crash between the two writes leaves a key with no log, which a node treats as
         // incomplete.
         write_file_atomically(identity_path, &bytes, 0o600)?;
-        SafetyLog::create(safety_log_path, &[])?;
+        if history == KeyHistory::Unused {
+            SafetyLog::create(safety_log_path, &[])?;
+        }
         Ok(Self { directory: directory.to_owned(), identity: Identity::from_seed(&file.seed) })
+    }
+
+    /// Returns whether `directory` holds an identity file.
+    pub fn has_identity(directory: &Path) -> bool {
+        directory.join(IDENTITY_FILE_NAME).exists()
     }
 
     /// Loads the identity in `directory`. The safety log is not read, and may be missing.
