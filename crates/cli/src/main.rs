@@ -9,6 +9,7 @@ mod operator;
 mod options;
 mod output;
 mod send;
+mod testnet;
 mod wallet;
 
 use std::io::{IsTerminal, Write};
@@ -69,6 +70,9 @@ enum Command {
     Recover(operator::RecoverOptions),
     /// Run a local network of validators in the foreground
     Devnet(DevnetOptions),
+    /// Prepare, start and inspect a test network over several machines
+    #[command(subcommand)]
+    Testnet(testnet::TestnetCommand),
     /// Offer marketplace load to a devnet and check every answer
     #[command(mut_arg("devnet", |argument| argument.env("DERVANTA_DEVNET")))]
     Bench(BenchOptions),
@@ -108,6 +112,7 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Node(node) => run_node(node),
         Command::Recover(recover) => recover.run_command(options),
         Command::Devnet(devnet) => run_parallel(run_devnet(devnet)),
+        Command::Testnet(command) => command.run_command(options),
         Command::Bench(bench) => report_bench(bench, options),
         Command::Completions { shell } => {
             // The generator panics on a write error, such as a closed pipe.

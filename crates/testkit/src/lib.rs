@@ -6,3 +6,4 @@ pub mod devnet;
 pub mod history;
 pub mod replay;
 pub mod simulator;
+pub mod testnet;

@@ -161,14 +161,15 @@ impl fmt::Display for BenchReport {
         for (label, statistic, precision, unit) in [
             ("Node CPU", self.nodes.cpu_cores, 3, "cores"),
             ("Node memory", self.nodes.resident_mib, 1, "MiB"),
+            ("Node peak", self.nodes.peak_resident_mib, 1, "MiB"),
             ("Node sent", self.nodes.sent_bytes_per_block, 0, "bytes/block"),
             ("Node received", self.nodes.received_bytes_per_block, 0, "bytes/block"),
         ] {
-            let Some(NodeStatistic { mean, max, node_count }) = statistic else { continue };
-            writeln!(
-                formatter,
-                "{label:<16}mean {mean:.precision$}, max {max:.precision$} {unit} ({node_count} nodes)"
-            )?;
+            let Some(NodeStatistic { median, mean, max, max_node, node_count }) = statistic else {
+                continue;
+            };
+            write!(formatter, "{label:<16}median {median:.precision$}, mean {mean:.precision$}, ")?;
+            writeln!(formatter, "max {max:.precision$} {unit} (node {max_node} of {node_count})")?;
         }
         writeln!(formatter, "Seed            {}", self.seed)?;
         let Self { violations, checked_answer_count, .. } = self;

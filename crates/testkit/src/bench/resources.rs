@@ -1,37 +1,40 @@
-//! CPU and memory of local node processes, and the nodes' network counters.
+//! CPU, memory and traffic of the nodes, from their metrics endpoints.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
-/// Unit of the CPU times in `/proc/PID/stat`, which is fixed in the Linux ABI.
-const CLOCK_TICKS_PER_SECOND: f64 = 100.0;
-const METRICS_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_CONCURRENT_SCRAPE_COUNT: usize = 128;
-const SENT_BYTES_METRIC: &str = "dervanta_network_sent_bytes_total";
-const RECEIVED_BYTES_METRIC: &str = "dervanta_network_received_bytes_total";
+const METRICS_TIMEOUT: Duration = Duration::from_secs(3);
+/// High enough that unreachable nodes, each of which costs a timeout, delay a scrape little.
+const MAX_CONCURRENT_SCRAPE_COUNT: usize = 512;
+const BYTES_PER_MIB: f64 = (1 << 20) as f64;
 
 /// The distribution of one figure over nodes.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize)]
 pub struct NodeStatistic {
+    /// Nearest-rank median over the measured nodes.
+    pub median: f64,
     /// Mean over the measured nodes.
     pub mean: f64,
     /// Maximum over the measured nodes.
     pub max: f64,
+    /// Index of the node that has the maximum.
+    pub max_node: usize,
     /// Number of measured nodes.
     pub node_count: usize,
 }
 
 impl NodeStatistic {
-    /// Returns `None` if `values` is empty.
-    fn summarize_values(values: impl Iterator<Item = f64>) -> Option<Self> {
-        let values: Vec<f64> = values.collect();
-        let max = values.iter().copied().reduce(f64::max)?;
+    /// Takes pairs of node index and value. Returns `None` if no value is finite.
+    fn summarize_values(values: impl Iterator<Item = (usize, f64)>) -> Option<Self> {
+        let mut values: Vec<_> = values.filter(|(_, value)| value.is_finite()).collect();
+        values.sort_by(|left, right| left.1.total_cmp(&right.1));
+        let &(max_node, max) = values.last()?;
         let node_count = values.len();
-        Some(Self { mean: values.iter().sum::<f64>() / node_count as f64, max, node_count })
+        let mean = values.iter().map(|(_, value)| value).sum::<f64>() / node_count as f64;
+        Some(Self { median: values[(node_count - 1) / 2].1, mean, max, max_node, node_count })
     }
 }
 
@@ -42,114 +45,94 @@ pub struct ResourceUsage {
     pub cpu_cores: Option<NodeStatistic>,
     /// Resident memory at the end of the drain.
     pub resident_mib: Option<NodeStatistic>,
+    /// Highest resident memory since the start of the process.
+    pub peak_resident_mib: Option<NodeStatistic>,
     /// Bytes that a node sent to its peers, divided by the number of blocks.
     pub sent_bytes_per_block: Option<NodeStatistic>,
     /// Bytes that a node received from its peers, divided by the number of blocks.
     pub received_bytes_per_block: Option<NodeStatistic>,
 }
 
-/// Where the figures of one node come from.
-#[derive(Deserialize)]
-pub(super) struct ResourceSource {
-    pub pid: u32,
-    /// Must be an argument of the process, which rules out a reused `pid`.
-    pub data_directory: String,
-    pub metrics_url: Option<String>,
+/// The figures of one node at one time.
+#[derive(Debug, Clone, Copy)]
+struct NodeSample {
+    time: Instant,
+    /// Changes when the node restarts, which resets its counters.
+    process_start_seconds: Option<f64>,
+    cpu_seconds: Option<f64>,
+    resident_bytes: Option<f64>,
+    peak_resident_bytes: Option<f64>,
+    sent_bytes: Option<f64>,
+    received_bytes: Option<f64>,
 }
 
-impl ResourceSource {
-    /// Returns one source for each node of the devnet.json at `path`.
-    pub fn read_manifest(path: &Path) -> anyhow::Result<Vec<Self>> {
-        #[derive(Deserialize)]
-        struct Manifest {
-            nodes: Vec<ResourceSource>,
+impl NodeSample {
+    fn parse_page(page: &str, time: Instant) -> Self {
+        Self {
+            time,
+            process_start_seconds: sum_counter(page, "process_start_time_seconds"),
+            cpu_seconds: sum_counter(page, "process_cpu_seconds_total"),
+            resident_bytes: sum_counter(page, "process_resident_memory_bytes"),
+            peak_resident_bytes: sum_counter(page, "process_resident_memory_max_bytes"),
+            sent_bytes: sum_counter(page, "dervanta_network_sent_bytes_total"),
+            received_bytes: sum_counter(page, "dervanta_network_received_bytes_total"),
         }
-        Ok(serde_json::from_slice::<Manifest>(&std::fs::read(path)?)?.nodes)
     }
 }
 
-/// Counters by node index, at one time.
-pub(super) struct ResourceSnapshot {
-    time: Instant,
-    cpu_seconds: BTreeMap<usize, f64>,
-    resident_mib: BTreeMap<usize, f64>,
-    sent_bytes: BTreeMap<usize, f64>,
-    received_bytes: BTreeMap<usize, f64>,
-}
+/// Samples by node index.
+pub(super) struct ResourceSnapshot(BTreeMap<usize, NodeSample>);
 
 impl ResourceSnapshot {
-    /// Omits the figures that cannot be read.
-    pub async fn read_sources(sources: &[ResourceSource]) -> Self {
-        let time = Instant::now();
-        let (mut cpu_seconds, mut resident_mib) = (BTreeMap::new(), BTreeMap::new());
-        for (index, source) in sources.iter().enumerate() {
-            if let Some((seconds, mib)) = read_process_usage(source) {
-                cpu_seconds.insert(index, seconds);
-                resident_mib.insert(index, mib);
-            }
-        }
-        let client = reqwest::Client::builder().no_proxy().timeout(METRICS_TIMEOUT).build().ok();
-        let urls: Vec<_> = sources.iter().map(|source| source.metrics_url.clone()).collect();
-        let pages: Vec<_> = stream::iter(urls)
-            .map(|url| fetch_metrics(client.clone(), url))
-            .buffered(MAX_CONCURRENT_SCRAPE_COUNT)
-            .collect()
-            .await;
-        let collect_counter = |name| {
-            let values = pages.iter().map(|page| sum_counter(page.as_ref()?, name));
-            values.enumerate().filter_map(|(index, value)| Some((index, value?))).collect()
-        };
-        let sent_bytes = collect_counter(SENT_BYTES_METRIC);
-        let received_bytes = collect_counter(RECEIVED_BYTES_METRIC);
-        Self { time, cpu_seconds, resident_mib, sent_bytes, received_bytes }
+    /// Reads each of `metrics_urls`, and omits the nodes that do not respond.
+    pub async fn scrape_nodes(metrics_urls: &[String]) -> Self {
+        // An idle connection to every node would take file descriptors from the load.
+        let builder = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0);
+        let client = (builder.timeout(METRICS_TIMEOUT).build())
+            .expect("the HTTP client's settings are constant and valid");
+        let requests: Vec<_> = metrics_urls.iter().map(|url| client.get(url)).enumerate().collect();
+        let samples = stream::iter(requests)
+            .map(|(index, request)| async move {
+                let page = request.send().await.ok()?.error_for_status().ok()?.text().await.ok()?;
+                Some((index, NodeSample::parse_page(&page, Instant::now())))
+            })
+            .buffer_unordered(MAX_CONCURRENT_SCRAPE_COUNT)
+            .filter_map(std::future::ready);
+        Self(samples.collect().await)
     }
 
     /// Returns the use between `start` and this snapshot, in which `block_count` blocks were final.
+    /// The rates omit a node that restarted in between.
     pub fn compute_usage(&self, start: &Self, block_count: u64) -> ResourceUsage {
-        let (seconds, blocks) = ((self.time - start.time).as_secs_f64(), block_count as f64);
+        let summarize_rate = |compute_rate: &dyn Fn(&NodeSample, &NodeSample) -> Option<f64>| {
+            NodeStatistic::summarize_values(self.0.iter().filter_map(|(index, last)| {
+                let first = (start.0.get(index))
+                    .filter(|first| first.process_start_seconds == last.process_start_seconds)?;
+                Some((*index, compute_rate(first, last)?))
+            }))
+        };
+        let summarize_memory = |get_bytes: fn(&NodeSample) -> Option<f64>| {
+            NodeStatistic::summarize_values(
+                (self.0.iter())
+                    .filter_map(|(index, last)| Some((*index, get_bytes(last)? / BYTES_PER_MIB))),
+            )
+        };
+        let block_count = block_count as f64;
         ResourceUsage {
-            cpu_cores: summarize_increase(&start.cpu_seconds, &self.cpu_seconds, seconds),
-            resident_mib: NodeStatistic::summarize_values(self.resident_mib.values().copied()),
-            sent_bytes_per_block: summarize_increase(&start.sent_bytes, &self.sent_bytes, blocks),
-            received_bytes_per_block: summarize_increase(
-                &start.received_bytes,
-                &self.received_bytes,
-                blocks,
-            ),
+            cpu_cores: summarize_rate(&|first, last| {
+                let elapsed_seconds = (last.time - first.time).as_secs_f64();
+                Some((last.cpu_seconds? - first.cpu_seconds?) / elapsed_seconds)
+            }),
+            resident_mib: summarize_memory(|sample| sample.resident_bytes),
+            peak_resident_mib: summarize_memory(|sample| sample.peak_resident_bytes),
+            sent_bytes_per_block: summarize_rate(&|first, last| {
+                Some((last.sent_bytes? - first.sent_bytes?) / block_count)
+            }),
+            received_bytes_per_block: summarize_rate(&|first, last| {
+                Some((last.received_bytes? - first.received_bytes?) / block_count)
+            }),
         }
     }
-}
-
-/// Omits a node whose counter decreased, since it restarted.
-fn summarize_increase(
-    start: &BTreeMap<usize, f64>,
-    end: &BTreeMap<usize, f64>,
-    divisor: f64,
-) -> Option<NodeStatistic> {
-    let rates = end.iter().filter_map(|(index, value)| Some((value - start.get(index)?) / divisor));
-    NodeStatistic::summarize_values(rates.filter(|rate| rate.is_finite() && *rate >= 0.0))
-}
-
-/// Returns the CPU time in seconds and the resident memory in MiB.
-fn read_process_usage(source: &ResourceSource) -> Option<(f64, f64)> {
-    let read_file = |name| std::fs::read_to_string(format!("/proc/{}/{name}", source.pid)).ok();
-    read_file("cmdline").filter(|arguments| arguments.contains(&source.data_directory))?;
-    // The fields after the command name start with field 3; utime and stime are 14 and 15.
-    let stat = read_file("stat")?;
-    let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let ticks: f64 = times.map(|field| field.parse::<f64>().ok()).sum::<Option<_>>()?;
-    let status = read_file("status")?;
-    let resident = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
-    let resident_kib: f64 = resident.split_whitespace().next()?.parse().ok()?;
-    Some((ticks / CLOCK_TICKS_PER_SECOND, resident_kib / 1024.0))
-}
-
-async fn fetch_metrics(client: Option<reqwest::Client>, url: Option<String>) -> Option<String> {
-    let mut url = reqwest::Url::parse(&url?).ok()?;
-    if url.path() == "/" {
-        url.set_path("/metrics");
-    }
-    client?.get(url).send().await.ok()?.error_for_status().ok()?.text().await.ok()
 }
 
 /// Returns the sum over all label sets of the counter `name` in a Prometheus text `page`.
@@ -172,23 +155,27 @@ mod tests {
         assert_eq!(sum_counter(page, "absent"), None);
     }
 
-    #[test]
-    fn omits_restarted_and_unmeasured_nodes() {
-        let start = BTreeMap::from([(0, 10.0), (1, 10.0), (2, 90.0)]);
-        let end = BTreeMap::from([(0, 30.0), (1, 50.0), (2, 5.0), (3, 70.0)]);
-        let expected = NodeStatistic { mean: 15.0, max: 20.0, node_count: 2 };
-        assert_eq!(summarize_increase(&start, &end, 2.0), Some(expected));
-        assert_eq!(summarize_increase(&start, &end, 0.0), None);
+    /// Takes the node index, the process start time and the CPU seconds of each sample.
+    fn create_snapshot(time: Instant, samples: &[(usize, u32, u32)]) -> ResourceSnapshot {
+        let parse_sample = |&(index, start_seconds, cpu_seconds)| {
+            let page = format!(
+                "process_start_time_seconds {start_seconds}\nprocess_cpu_seconds_total {cpu_seconds}"
+            );
+            (index, NodeSample::parse_page(&page, time))
+        };
+        ResourceSnapshot(samples.iter().map(parse_sample).collect())
     }
 
     #[test]
-    #[cfg(target_os = "linux")]
-    fn reads_process_only_if_its_arguments_match() {
-        let read_usage = |data_directory| {
-            let pid = std::process::id();
-            read_process_usage(&ResourceSource { pid, data_directory, metrics_url: None })
-        };
-        assert!(read_usage(std::env::args().next().unwrap()).unwrap().1 > 0.0);
-        assert_eq!(read_usage("/another/data-directory".to_owned()), None);
+    fn omits_restarted_dead_and_late_nodes() {
+        let time = Instant::now();
+        let start =
+            create_snapshot(time, &[(0, 1, 10), (1, 1, 10), (2, 1, 0), (3, 1, 0), (4, 1, 0)]);
+        let end_samples = [(0, 1, 12), (1, 1, 24), (2, 1, 2), (3, 9, 50), (5, 1, 70)];
+        let end = create_snapshot(time + Duration::from_secs(2), &end_samples);
+        let usage = end.compute_usage(&start, 0);
+        let expected =
+            NodeStatistic { median: 1.0, mean: 3.0, max: 7.0, max_node: 1, node_count: 3 };
+        assert_eq!(usage, ResourceUsage { cpu_cores: Some(expected), ..Default::default() });
     }
 }

@@ -6,18 +6,19 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use dervanta_client::{Client, ClientConfig, NodeClient};
 use dervanta_node::genesis::Genesis;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::load::{Schedule, SharedWorkload, print_progress};
 use super::report::compute_finalized_rate;
-use super::resources::{ResourceSnapshot, ResourceSource};
+use super::resources::ResourceSnapshot;
 use super::sender::Sender;
 use super::*;
 use crate::devnet::DevnetManifest;
+use crate::devnet::process::raise_open_file_limit;
 use crate::history::{ExchangeLog, History, Timeline, TransactionRecord, get_unix_time_ms};
 use crate::replay::BlockSource;
+use crate::testnet::open_genesis;
 
 /// Maximum number of transactions in a run. The history keeps a record of each in memory.
 const MAX_OFFERED_COUNT: u64 = 100_000_000;
@@ -63,7 +64,7 @@ struct Run {
     options: BenchOptions,
     seed: u64,
     genesis: Genesis,
-    resource_sources: Vec<ResourceSource>,
+    metrics_urls: Vec<String>,
     keyring: Arc<Keyring>,
     history: Arc<History>,
     client: Client,
@@ -85,7 +86,7 @@ impl Run {
         let manifest = DevnetManifest::read(&options.devnet)?;
         ensure!(!manifest.nodes.is_empty(), "{} lists no nodes", options.devnet.display());
         ensure!(manifest.account_count > 0, "{} has account_count 0", options.devnet.display());
-        let genesis = Genesis::open(&manifest.genesis_directory)?;
+        let genesis = open_genesis(&manifest.genesis_directory)?;
         let chain_id = manifest.chain_id;
         ensure!(genesis.chain_id == chain_id, "genesis is not that of chain {chain_id}");
         let (history, verifier) = History::load_genesis(&genesis, control.untrusted_nodes.clone())?;
@@ -119,7 +120,7 @@ impl Run {
                 history.clone(),
                 keyring.clone(),
             ),
-            resource_sources: ResourceSource::read_manifest(&options.devnet)?,
+            metrics_urls: manifest.nodes.into_iter().map(|node| node.metrics_url).collect(),
             _replay_task: replay_task,
             options,
             genesis,
@@ -177,7 +178,7 @@ impl Run {
     ) -> Result<BenchReport> {
         let (history, timeout) = (self.history.clone(), self.options.get_step_timeout());
         let start_height = history.get_replayed_height();
-        let start_snapshot = ResourceSnapshot::read_sources(&self.resource_sources).await;
+        let start_snapshot = ResourceSnapshot::scrape_nodes(&self.metrics_urls).await;
         self.monitor_task.spawn(print_progress(history.clone(), self.sender.get_records()));
         let load_start_ms = get_unix_time_ms();
         control.load_started.cancel();
@@ -185,7 +186,7 @@ impl Run {
 
         let records = self.sender.drain_batches(self.options.drain_timeout).await;
         let end_height = history.get_replayed_height().max(self.client.get_highest_height());
-        let end_snapshot = ResourceSnapshot::read_sources(&self.resource_sources).await;
+        let end_snapshot = ResourceSnapshot::scrape_nodes(&self.metrics_urls).await;
         self.monitor_task.shutdown().await;
         let counts = OutcomeCounts::count_outcomes(&records);
         eprintln!("{counts}; checking the history");
@@ -217,14 +218,5 @@ impl Run {
                 transactions: records,
             },
         })
-    }
-}
-
-/// Each pending batch holds a socket, and the usual soft limit of 1,024 is too low for a pause.
-fn raise_open_file_limit() {
-    let result = getrlimit(Resource::RLIMIT_NOFILE)
-        .and_then(|(_, hard_limit)| setrlimit(Resource::RLIMIT_NOFILE, hard_limit, hard_limit));
-    if let Err(error) = result {
-        eprintln!("warning: cannot raise the open file limit: {error}");
     }
 }

@@ -1,7 +1,8 @@
 //! The stored settings of a devnet: their defaults, their limits and conflicts with flags.
 
 use std::fmt::Debug;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -11,9 +12,10 @@ use dervanta_types::Parameters;
 use serde::{Deserialize, Serialize};
 
 use super::ChainFlags;
-use super::ports::PORTS_PER_NODE;
+use super::manifest::{check_version, read_json_file};
+use super::ports::{PORTS_PER_NODE, Service};
 
-pub(super) const CONFIGURATION_VERSION: u32 = 1;
+const CONFIGURATION_VERSION: u32 = 1;
 /// With this many accounts and an owner account for each node, the coin supply fits in 64 bits.
 const MAX_ACCOUNT_COUNT: u32 = 16_000_000;
 const MAX_ITEM_COUNT: u32 = 100_000_000;
@@ -22,9 +24,12 @@ const MEMBERSHIPS_PER_VALIDATOR: u32 = 8;
 
 /// The content of `config.json`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Configuration {
+pub(crate) struct Configuration {
     pub version: u32,
     pub node_count: u32,
+    /// The hosts of a testnet, which run equal, consecutive ranges of nodes. A devnet has none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<String>,
     pub base_port: u16,
     pub account_count: u32,
     pub item_count: u32,
@@ -36,7 +41,7 @@ pub(super) struct Configuration {
 
 impl Configuration {
     /// Applies the defaults to `flags`, checks the result and draws the account seed.
-    pub fn resolve_flags(flags: &ChainFlags) -> Result<Self> {
+    pub fn resolve_flags(flags: &ChainFlags, hosts: Vec<String>) -> Result<Self> {
         let node_count = flags.nodes.unwrap_or(4);
         ensure!(node_count > 0, "--nodes is 0; expected at least 1");
         let defaults = Parameters::default();
@@ -54,6 +59,7 @@ impl Configuration {
         let configuration = Self {
             version: CONFIGURATION_VERSION,
             node_count,
+            hosts,
             base_port: flags.base_port.unwrap_or(7000),
             account_count: flags.accounts.unwrap_or(10_000),
             item_count: flags.items.unwrap_or(20_000),
@@ -77,13 +83,21 @@ impl Configuration {
         Ok(configuration)
     }
 
+    /// Reads and checks the `config.json` at `path`.
+    pub fn read(path: &Path) -> Result<Self> {
+        let configuration: Self = read_json_file(path)?;
+        check_version(path, configuration.version, CONFIGURATION_VERSION)?;
+        configuration.check_limits()?;
+        Ok(configuration)
+    }
+
     /// Checks each value against its range.
-    pub fn check_limits(&self) -> Result<()> {
-        let Self { node_count, base_port, .. } = self;
-        let end_port = u64::from(*base_port) + u64::from(PORTS_PER_NODE) * u64::from(*node_count);
+    fn check_limits(&self) -> Result<()> {
+        let (base_port, node_count) = (self.base_port, self.get_nodes_per_host());
+        let end_port = usize::from(base_port) + usize::from(PORTS_PER_NODE) * node_count;
         ensure!(
-            *base_port > 0 && *node_count > 0 && end_port <= 1 << 16,
-            "--base-port {base_port} with --nodes {node_count} needs ports outside 1 to 65535"
+            base_port > 0 && node_count > 0 && end_port <= 1 << 16,
+            "--base-port {base_port} with {node_count} nodes on a host needs ports outside 1 to 65535"
         );
         for (flag, value, range) in [
             ("--accounts", self.account_count, 1..=MAX_ACCOUNT_COUNT),
@@ -121,16 +135,34 @@ impl Configuration {
         self.node_count as usize
     }
 
-    pub fn get_peer_address(&self, index: usize) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.base_port + PORTS_PER_NODE * index as u16).into()
+    pub fn get_nodes_per_host(&self) -> usize {
+        self.get_node_count().div_ceil(self.hosts.len().max(1))
     }
 
-    pub fn get_api_address(&self, index: usize) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.get_peer_address(index).port() + 1).into()
+    /// Returns the `host:port` at which others reach `service` of node `index`.
+    pub fn get_address(&self, index: usize, service: Service) -> String {
+        format!("{}:{}", self.get_host(index), self.get_port(index, service))
     }
 
-    pub fn get_metrics_address(&self, index: usize) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.get_peer_address(index).port() + 2).into()
+    /// Returns the address that node `index` binds for `service`: that of its host if it is a
+    /// loopback address, so that such hosts can share a machine, and 0.0.0.0 otherwise.
+    pub fn get_listen_address(&self, index: usize, service: Service) -> SocketAddr {
+        let loopback_address = self.get_host(index).parse().ok().filter(IpAddr::is_loopback);
+        let address = loopback_address.unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        SocketAddr::new(address, self.get_port(index, service))
+    }
+
+    pub fn get_api_url(&self, index: usize) -> String {
+        format!("http://{}", self.get_address(index, Service::Api))
+    }
+
+    fn get_host(&self, index: usize) -> &str {
+        self.hosts.get(index / self.get_nodes_per_host()).map_or("127.0.0.1", String::as_str)
+    }
+
+    fn get_port(&self, index: usize, service: Service) -> u16 {
+        let local_index = (index % self.get_nodes_per_host()) as u16;
+        self.base_port + PORTS_PER_NODE * local_index + service as u16
     }
 }
 
@@ -153,7 +185,7 @@ mod tests {
     use super::*;
 
     fn resolve_parameters(flags: ChainFlags) -> Parameters {
-        Configuration::resolve_flags(&flags).unwrap().parameters
+        Configuration::resolve_flags(&flags, Vec::new()).unwrap().parameters
     }
 
     #[test]
@@ -186,7 +218,7 @@ mod tests {
             (ChainFlags { group_size: Some(0), ..defaults() }, "group_size"),
             (ChainFlags { round_interval: Some(Duration::ZERO), ..defaults() }, "round_interval"),
         ] {
-            let message = Configuration::resolve_flags(&flags).unwrap_err().to_string();
+            let message = Configuration::resolve_flags(&flags, Vec::new()).unwrap_err().to_string();
             assert!(message.contains(expected_name), "{message}");
         }
     }

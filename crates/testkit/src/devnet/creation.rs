@@ -9,6 +9,7 @@ use dervanta_client::Wallet;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{Hash, hash_parts};
 use dervanta_ledger::{Ledger, LedgerBuilder};
+use dervanta_membership::Identity;
 use dervanta_membership::ceremony::{Ceremony, CeremonyOutput};
 use dervanta_membership::local_ceremony::{Progress, run_local_ceremony};
 use dervanta_node::genesis::Genesis;
@@ -19,6 +20,7 @@ use rayon::prelude::*;
 use super::configuration::Configuration;
 use super::layout::Layout;
 use super::manifest::write_json_file;
+use super::ports::Service;
 
 const ACCOUNT_BALANCE: Amount = Amount(1_000_000_000_000);
 /// The first accounts, up to this number, get wallet files.
@@ -31,11 +33,24 @@ pub fn derive_account_seed(account_seed: &Hash, account: AccountId) -> [u8; 32] 
     hash_parts("dervanta/devnet-account", &[&account_seed.0, &account.0.to_be_bytes()]).0
 }
 
+/// Creates a chain of random identities that starts now; see [`create_chain`].
+pub(crate) fn create_devnet(layout: &Layout, configuration: &Configuration) -> Result<()> {
+    let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
+    create_chain(layout, configuration, timestamp_ms, |index| {
+        Ok(KeyDirectory::create(&layout.get_key_directory(index))?.get_identity().clone())
+    })
+}
+
 /// Fills a locked directory that has no configuration file.
 ///
 /// That file appears last, and no node starts before it does. So the keys of an interrupted
 /// creation have never signed anything, and the next call deletes them.
-pub(super) fn create_devnet(layout: &Layout, configuration: &Configuration) -> Result<()> {
+pub(crate) fn create_chain(
+    layout: &Layout,
+    configuration: &Configuration,
+    timestamp_ms: u64,
+    create_identity: impl Fn(usize) -> Result<Identity> + Sync,
+) -> Result<()> {
     let pending_path = layout.get_pending_configuration_path();
     for directory in [
         layout.get_genesis_directory(),
@@ -51,9 +66,8 @@ pub(super) fn create_devnet(layout: &Layout, configuration: &Configuration) -> R
     }
     write_json_file(&pending_path, configuration)?;
 
-    let ceremony = run_ceremony(layout, configuration)?;
+    let ceremony = run_ceremony(configuration, create_identity)?;
     let ledger = build_ledger(configuration)?;
-    let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
     Genesis::write(&layout.get_genesis_directory(), &ceremony, &ledger, timestamp_ms)?;
     write_wallets(layout, configuration)?;
 
@@ -62,24 +76,26 @@ pub(super) fn create_devnet(layout: &Layout, configuration: &Configuration) -> R
 }
 
 /// Returns `result`, that of removing `path`, except that a missing `path` is a success.
-pub(super) fn ignore_missing(path: &Path, result: io::Result<()>) -> Result<()> {
+pub(crate) fn ignore_missing(path: &Path, result: io::Result<()>) -> Result<()> {
     match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result.with_context(|| format!("cannot remove {}", path.display())),
     }
 }
 
-fn run_ceremony(layout: &Layout, configuration: &Configuration) -> Result<CeremonyOutput> {
+fn run_ceremony(
+    configuration: &Configuration,
+    create_identity: impl Fn(usize) -> Result<Identity> + Sync,
+) -> Result<CeremonyOutput> {
     let Configuration { node_count, account_count, dealer_count, parameters, .. } = configuration;
     let start_time = Instant::now();
     eprintln!("Genesis ceremony: {node_count} validators, {} groups", parameters.group_count);
     let (identities, registrations): (Vec<_>, _) = (0..configuration.get_node_count())
         .into_par_iter()
         .map(|index| {
-            let keys = KeyDirectory::create(&layout.get_key_directory(index))?;
-            let address = configuration.get_peer_address(index).to_string();
+            let identity = create_identity(index)?;
+            let address = configuration.get_address(index, Service::Peers);
             let owner = AccountId(account_count + index as u32);
-            let identity = keys.get_identity();
             Ok((identity.clone(), identity.create_registration(address, owner)))
         })
         .collect::<Result<_>>()?;
@@ -101,7 +117,8 @@ fn print_progress(Progress { completed_step_count, total_step_count }: Progress)
     }
 }
 
-fn build_ledger(configuration: &Configuration) -> Result<Ledger> {
+/// Builds the genesis ledger, which `configuration` determines.
+pub(crate) fn build_ledger(configuration: &Configuration) -> Result<Ledger> {
     let Configuration { node_count, account_count, item_count, account_seed, .. } = configuration;
     eprintln!("Genesis ledger: {account_count} accounts, {item_count} items");
     let public_keys: Vec<_> = (0..account_count + node_count)

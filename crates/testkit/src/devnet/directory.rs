@@ -1,26 +1,20 @@
-//! A locked devnet directory, created or resumed, and the commands of its nodes.
+//! A locked devnet directory, created or resumed.
 
-use std::path::{self, Path};
-use std::{env, fs, thread};
+use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use dervanta_node::genesis::Genesis;
 use dervanta_storage::DirectoryLock;
 
-use super::configuration::{CONFIGURATION_VERSION, Configuration};
+use super::command::{CommandBuilder, compute_thread_count};
+use super::configuration::Configuration;
 use super::creation::{create_devnet, ignore_missing};
 use super::layout::Layout;
-use super::manifest::{MANIFEST_VERSION, check_version, read_json_file};
 use super::ports::check_ports_available;
-use super::{DevnetManifest, DevnetOptions, NodeManifest};
-
-/// The first nodes, up to this number, keep every block.
-const ARCHIVE_NODE_COUNT: usize = 2;
-const MAX_THREAD_COUNT: usize = 6;
+use super::{DevnetManifest, DevnetOptions};
 
 /// A complete devnet directory that no other devnet can use.
 #[derive(Debug)]
-pub(super) struct DevnetDirectory {
+pub(crate) struct DevnetDirectory {
     pub layout: Layout,
     pub configuration: Configuration,
     _lock: DirectoryLock,
@@ -39,13 +33,16 @@ impl DevnetDirectory {
         let path = layout.get_configuration_path();
         let is_resumed = path.exists();
         let configuration = if is_resumed {
-            let configuration: Configuration = read_json_file(&path)?;
-            check_version(&path, configuration.version, CONFIGURATION_VERSION)?;
-            configuration.check_limits()?;
+            let configuration = Configuration::read(&path)?;
+            ensure!(
+                configuration.hosts.is_empty(),
+                "{} describes a testnet; run `dervanta testnet start`",
+                path.display()
+            );
             configuration.check_flags(&options.chain)?;
             configuration
         } else {
-            Configuration::resolve_flags(&options.chain)?
+            Configuration::resolve_flags(&options.chain, Vec::new())?
         };
         // Genesis fixes the ports, so they are checked before it is created.
         check_ports_available(configuration.base_port, configuration.get_node_count())?;
@@ -71,75 +68,23 @@ impl DevnetDirectory {
                 "node index {index} is out of range for {node_count} nodes"
             );
         }
-        let default_executable =
-            options.node_executable.clone().map_or_else(env::current_exe, Ok)?;
-        // Nodes are idle for much of a round, so each core serves two of them.
-        let core_count = thread::available_parallelism()?.get();
-        let thread_count = (2 * core_count / node_count).clamp(1, MAX_THREAD_COUNT.min(core_count));
-        let nodes = (0..node_count)
-            .map(|index| {
-                let executable =
-                    options.node_executable_overrides.get(&index).unwrap_or(&default_executable);
-                Ok(NodeManifest {
-                    index,
-                    api_url: format!("http://{}", configuration.get_api_address(index)),
-                    metrics_url: format!(
-                        "http://{}/metrics",
-                        configuration.get_metrics_address(index)
-                    ),
-                    pid: 0,
-                    data_directory: layout.get_data_directory(index),
-                    key_directory: layout.get_key_directory(index),
-                    command: self.build_command(options, index, executable, thread_count)?,
-                })
-            })
-            .collect::<Result<_>>()?;
-        let genesis_directory = layout.get_genesis_directory();
-        Ok(DevnetManifest {
-            version: MANIFEST_VERSION,
-            chain_id: Genesis::open(&genesis_directory)?.chain_id,
-            genesis_directory,
-            account_seed: configuration.account_seed,
-            account_count: configuration.account_count,
-            item_count: configuration.item_count,
-            nodes,
-        })
-    }
-
-    fn build_command(
-        &self,
-        options: &DevnetOptions,
-        index: usize,
-        executable: &Path,
-        thread_count: usize,
-    ) -> Result<Vec<String>> {
-        let Self { layout, configuration, .. } = self;
-        let partition_path = format_path(&layout.get_partition_path(index))?;
-        let valued_flags = [
-            ("--genesis", Some(format_path(&layout.get_genesis_directory())?)),
-            ("--key-directory", Some(format_path(&layout.get_key_directory(index))?)),
-            ("--data-directory", Some(format_path(&layout.get_data_directory(index))?)),
-            ("--listen", Some(configuration.get_peer_address(index).to_string())),
-            ("--api-listen", Some(configuration.get_api_address(index).to_string())),
-            ("--metrics-listen", Some(configuration.get_metrics_address(index).to_string())),
-            ("--threads", Some(thread_count.to_string())),
-            ("--snapshot-interval", options.snapshot_interval.map(|value| value.to_string())),
-            ("--retained-blocks", options.retained_blocks.map(|value| value.to_string())),
-            ("--partition-file", options.has_partition_files.then_some(partition_path)),
-        ];
-        let mut command = vec![format_path(executable)?, "node".to_owned()];
-        for (flag, value) in valued_flags {
-            command.extend(value.into_iter().flat_map(|value| [flag.to_owned(), value]));
+        let mut manifest = DevnetManifest::describe_chain(layout, configuration)?;
+        let builder = CommandBuilder {
+            configuration,
+            layout,
+            genesis_directory: &manifest.genesis_directory,
+            thread_count: compute_thread_count(node_count)?,
+            snapshot_interval: options.snapshot_interval,
+            retained_blocks: options.retained_blocks,
+            has_partition_files: options.has_partition_files,
+        };
+        for node in &mut manifest.nodes {
+            let executable = (options.node_executable_overrides.get(&node.index))
+                .or(options.node_executable.as_ref());
+            node.data_directory = layout.get_data_directory(node.index);
+            node.key_directory = layout.get_key_directory(node.index);
+            node.command = builder.build_command(node.index, executable.map(AsRef::as_ref))?;
         }
-        command.extend(configuration.is_wan.then(|| "--wan".to_owned()));
-        command.extend((index < ARCHIVE_NODE_COUNT).then(|| "--archive".to_owned()));
-        Ok(command)
+        Ok(manifest)
     }
-}
-
-/// Returns the absolute form of `path`, which must be UTF-8 because the manifest is JSON.
-pub(super) fn format_path(path: &Path) -> Result<String> {
-    let absolute_path = path::absolute(path)?;
-    let text = absolute_path.to_str().with_context(|| format!("path {path:?} is not UTF-8"))?;
-    Ok(text.to_owned())
 }

@@ -13,9 +13,10 @@ use nix::sys::signal::Signal;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use super::directory::{DevnetDirectory, format_path};
+use super::command::format_path;
+use super::directory::DevnetDirectory;
 use super::manifest::write_json_file;
-use super::process::{Process, raise_open_file_limit, read_log_tail};
+use super::process::{Process, ProcessSet, raise_open_file_limit, read_log_tail};
 use super::{DevnetManifest, DevnetOptions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -24,16 +25,14 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
 /// The default start-up timeout is this plus one second for each node.
 const BASE_STARTUP_TIMEOUT: Duration = Duration::from_secs(600);
-/// Time between SIGTERM and SIGKILL.
-const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A devnet directory and the node processes that were started on it. Dropping it kills them.
 ///
-/// Methods that take a node index panic if it is out of range.
+/// Methods that take a node index may panic if it is out of range.
 #[derive(Debug)]
 pub struct Devnet {
     /// Declared before `directory`, so the processes end before its lock is released.
-    processes: Vec<Option<Process>>,
+    processes: ProcessSet,
     directory: DevnetDirectory,
     manifest: DevnetManifest,
     startup_timeout: Duration,
@@ -50,9 +49,7 @@ impl Devnet {
 
     /// Creates or resumes the devnet, and starts no node.
     pub async fn open(options: &DevnetOptions) -> Result<Self> {
-        if let Err(error) = raise_open_file_limit() {
-            eprintln!("Cannot raise the limit on open files: {error}");
-        }
+        raise_open_file_limit();
         // A runtime waits for its blocking tasks at shutdown. A plain thread lets a signal end the
         // process in the middle of a long ceremony.
         let (sender, receiver) = oneshot::channel();
@@ -64,7 +61,7 @@ impl Devnet {
         let default_timeout =
             BASE_STARTUP_TIMEOUT + Duration::from_secs(manifest.nodes.len() as u64);
         Ok(Self {
-            processes: manifest.nodes.iter().map(|_| None).collect(),
+            processes: ProcessSet::default(),
             directory,
             manifest,
             startup_timeout: options.startup_timeout.unwrap_or(default_timeout),
@@ -76,10 +73,10 @@ impl Devnet {
     /// `devnet.json`.
     pub async fn start_nodes(&mut self) -> Result<()> {
         self.reap_nodes();
-        let node_count = self.processes.len();
+        let node_count = self.manifest.nodes.len();
         eprintln!("Starting {node_count} nodes");
         for index in 0..node_count {
-            if self.processes[index].is_none() {
+            if self.processes.get_process(index).is_none() {
                 self.restart_node(index)?;
                 // Lets a signal cancel the start of a large network.
                 tokio::task::yield_now().await;
@@ -127,13 +124,13 @@ impl Devnet {
         let node = &mut self.manifest.nodes[index];
         let process = Process::spawn(&node.command, &log_path)?;
         node.pid = process.get_pid();
-        self.processes[index] = Some(process);
+        self.processes.insert_process(index, process);
         Ok(())
     }
 
     /// Sends SIGKILL to node `index` unless it is down, and waits for its exit.
     pub fn kill_node(&mut self, index: usize) {
-        self.processes[index] = None;
+        self.processes.kill_process(index);
     }
 
     /// Freezes node `index` with SIGSTOP. Its connections stay open.
@@ -150,7 +147,7 @@ impl Devnet {
     /// partition. A node on no side reaches all, so an empty list heals the network.
     pub fn set_partition(&self, sides: &[&[usize]]) -> Result<()> {
         ensure!(self.has_partition_files, "has_partition_files is false in the devnet's options");
-        for index in 0..self.processes.len() {
+        for index in 0..self.manifest.nodes.len() {
             let (own_sides, other_sides): (Vec<&[usize]>, Vec<_>) =
                 sides.iter().partition(|side| side.contains(&index));
             let unreachable_nodes =
@@ -162,9 +159,7 @@ impl Devnet {
 
     /// Returns the index and status of each node that has exited since the last call.
     pub fn reap_nodes(&mut self) -> Vec<(usize, ExitStatus)> {
-        (0..self.processes.len())
-            .filter_map(|index| Some((index, self.reap_node(index)?)))
-            .collect()
+        self.processes.reap_processes()
     }
 
     /// Waits until one pass over `indices` finds every node synced and voting. Fails as soon as
@@ -208,41 +203,20 @@ impl Devnet {
 
     /// Ends every node with SIGTERM, or with SIGKILL if it has not exited within five seconds.
     pub async fn stop_nodes(&mut self) {
-        // A paused process handles SIGTERM only once it continues. SIGKILL covers a failed send.
-        self.broadcast_signal(Signal::SIGTERM);
-        self.broadcast_signal(Signal::SIGCONT);
-        let deadline = Instant::now() + STOP_TIMEOUT;
-        while self.processes.iter().any(Option::is_some) && Instant::now() < deadline {
-            sleep(POLL_INTERVAL / 10).await;
-            self.reap_nodes();
-        }
-        self.kill_nodes();
+        self.processes.stop_processes().await;
     }
 
     /// Sends SIGKILL to every node at once, as in a power failure, and waits for their exit.
     pub fn kill_nodes(&mut self) {
-        self.broadcast_signal(Signal::SIGKILL);
-        self.processes.fill_with(|| None);
-    }
-
-    fn broadcast_signal(&self, signal: Signal) {
-        for process in self.processes.iter().flatten() {
-            let _ = process.send_signal(signal);
-        }
+        self.processes.kill_processes();
     }
 
     fn get_process(&self, index: usize) -> Result<&Process> {
-        self.processes[index].as_ref().with_context(|| format!("node {index} is not running"))
-    }
-
-    fn reap_node(&mut self, index: usize) -> Option<ExitStatus> {
-        let status = self.processes[index].as_mut()?.poll_exit()?;
-        self.processes[index] = None;
-        Some(status)
+        self.processes.get_process(index).with_context(|| format!("node {index} is not running"))
     }
 
     fn check_running(&mut self, index: usize) -> Result<()> {
-        if let Some(status) = self.reap_node(index) {
+        if let Some(status) = self.processes.reap_process(index) {
             let log_path = self.get_log_path(index);
             let log_tail = read_log_tail(&log_path);
             bail!(
@@ -268,11 +242,5 @@ impl Devnet {
             timeout(STATUS_TIMEOUT, client.get_status()).await,
             Ok(Ok(status)) if status.chain_id == self.manifest.chain_id && status.synced && status.voting
         )
-    }
-}
-
-impl Drop for Devnet {
-    fn drop(&mut self) {
-        self.kill_nodes();
     }
 }

@@ -6,7 +6,7 @@ use dervanta_types::AccountId;
 
 /// A devnet directory, by its absolute path.
 #[derive(Debug, Clone)]
-pub(super) struct Layout(pub PathBuf);
+pub(crate) struct Layout(pub PathBuf);
 
 impl Layout {
     /// Exists once creation is complete.
@@ -55,7 +55,7 @@ impl Layout {
         self.get_node_directory(index).join("partition.json")
     }
 
-    fn get_node_directory(&self, index: usize) -> PathBuf {
+    pub fn get_node_directory(&self, index: usize) -> PathBuf {
         self.get_nodes_directory().join(index.to_string())
     }
 }

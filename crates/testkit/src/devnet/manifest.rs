@@ -5,14 +5,19 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use dervanta_crypto::Hash;
+use dervanta_node::genesis::Genesis;
 use dervanta_storage::write_file_atomically;
 use dervanta_types::ChainId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(super) const MANIFEST_VERSION: u32 = 1;
+use super::configuration::Configuration;
+use super::layout::Layout;
+use super::ports::Service;
 
-/// The content of `devnet.json`. Its paths are absolute.
+const MANIFEST_VERSION: u32 = 1;
+
+/// The content of `devnet.json`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DevnetManifest {
     /// Version of this format.
@@ -20,7 +25,7 @@ pub struct DevnetManifest {
     pub version: u32,
     /// The chain.
     pub chain_id: ChainId,
-    /// The genesis directory that all nodes share.
+    /// The genesis directory that all nodes share. In the file it may be relative to the file.
     pub genesis_directory: PathBuf,
     /// Determines the key of every genesis account; see [`super::derive_account_seed`].
     pub account_seed: Hash,
@@ -32,8 +37,8 @@ pub struct DevnetManifest {
     pub nodes: Vec<NodeManifest>,
 }
 
-/// One node of a devnet.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// One node of a devnet. A testnet's manifest leaves the fields after `metrics_url` empty.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeManifest {
     /// Index of the node, which is also its validator ID.
     pub index: usize,
@@ -52,10 +57,34 @@ pub struct NodeManifest {
 }
 
 impl DevnetManifest {
+    /// Describes the chain in `layout` and the endpoints of its nodes.
+    pub(crate) fn describe_chain(layout: &Layout, configuration: &Configuration) -> Result<Self> {
+        let genesis_directory = layout.get_genesis_directory();
+        let describe_node = |index| NodeManifest {
+            index,
+            api_url: configuration.get_api_url(index),
+            metrics_url: format!(
+                "http://{}/metrics",
+                configuration.get_address(index, Service::Metrics)
+            ),
+            ..NodeManifest::default()
+        };
+        Ok(Self {
+            version: MANIFEST_VERSION,
+            chain_id: Genesis::open(&genesis_directory)?.chain_id,
+            genesis_directory,
+            account_seed: configuration.account_seed,
+            account_count: configuration.account_count,
+            item_count: configuration.item_count,
+            nodes: (0..configuration.get_node_count()).map(describe_node).collect(),
+        })
+    }
+
     /// Reads the `devnet.json` at `path`.
     pub fn read(path: &Path) -> Result<Self> {
-        let manifest: Self = read_json_file(path)?;
+        let mut manifest: Self = read_json_file(path)?;
         check_version(path, manifest.version, MANIFEST_VERSION)?;
+        manifest.genesis_directory = path.with_file_name("").join(&manifest.genesis_directory);
         Ok(manifest)
     }
 
@@ -69,7 +98,7 @@ fn get_manifest_version() -> u32 {
     MANIFEST_VERSION
 }
 
-pub(super) fn check_version(path: &Path, version: u32, expected_version: u32) -> Result<()> {
+pub(crate) fn check_version(path: &Path, version: u32, expected_version: u32) -> Result<()> {
     let path = path.display();
     ensure!(
         version == expected_version,
@@ -78,12 +107,12 @@ pub(super) fn check_version(path: &Path, version: u32, expected_version: u32) ->
     Ok(())
 }
 
-pub(super) fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+pub(crate) fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))
 }
 
 /// Replaces the file atomically. It is private, because some of these files hold the account seed.
-pub(super) fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+pub(crate) fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
     Ok(write_file_atomically(path, &serde_json::to_vec_pretty(value)?, 0o600)?)
 }

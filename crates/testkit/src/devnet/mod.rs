@@ -3,15 +3,16 @@
 //! [`run_devnet`] is the `devnet` command. Tests and fault runners use the [`Devnet`] handle.
 //! `docs/devnet.md` describes the directory and the flags.
 
-mod configuration;
-mod creation;
+pub(crate) mod command;
+pub(crate) mod configuration;
+pub(crate) mod creation;
 mod directory;
 mod handle;
-mod layout;
-mod manifest;
+pub(crate) mod layout;
+pub(crate) mod manifest;
 mod options;
 mod ports;
-mod process;
+pub(crate) mod process;
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,21 +28,26 @@ use crate::demo::{print_commands, run_demo};
 ///
 /// A node that exits after start-up is reported and stays down. No node outlives this function.
 pub async fn run_devnet(options: DevnetOptions) -> Result<()> {
-    let mut interrupts = signal(SignalKind::interrupt())?;
-    let mut terminations = signal(SignalKind::terminate())?;
     let mut devnet = None;
-    let result = tokio::select! {
-        // Ctrl-C also reaches the nodes, and their exit must not be reported as a failure.
-        biased;
-        _ = interrupts.recv() => Ok(()),
-        _ = terminations.recv() => Ok(()),
-        result = supervise_devnet(&options, &mut devnet) => result,
-    };
+    let result = run_until_signal(supervise_devnet(&options, &mut devnet)).await;
     if let Some(devnet) = &mut devnet {
         eprintln!("Stopping the nodes");
         devnet.stop_nodes().await;
     }
     result
+}
+
+/// Runs `supervisor`, and cancels it with success at SIGINT or SIGTERM.
+pub(crate) async fn run_until_signal(supervisor: impl Future<Output = Result<()>>) -> Result<()> {
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    tokio::select! {
+        // Ctrl-C also reaches the nodes, and their exit must not be reported as a failure.
+        biased;
+        _ = interrupts.recv() => Ok(()),
+        _ = terminations.recv() => Ok(()),
+        result = supervisor => result,
+    }
 }
 
 /// Returns only on failure. It stores the handle in `slot`, which outlives a cancellation.

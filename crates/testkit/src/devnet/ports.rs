@@ -1,26 +1,43 @@
-//! The loopback ports of a devnet.
+//! The ports of a node.
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
 
 use anyhow::{Context, Result};
 
-/// One each for peers, the API and metrics.
-pub(super) const PORTS_PER_NODE: u16 = 3;
+/// What a node serves, in order of port.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Service {
+    Peers,
+    Api,
+    Metrics,
+}
+
+/// One for each [`Service`].
+pub(crate) const PORTS_PER_NODE: u16 = 3;
 /// Below Linux's ephemeral range, from which an outgoing connection could take a node's port.
 const RANDOM_BASE_PORTS: Range<u16> = 10_000..30_000;
 const MAX_ATTEMPT_COUNT: usize = 100;
 
 /// Returns a random `--base-port` whose ports are all free, so that tests can run concurrently.
+///
+/// The environment variable `DERVANTA_TEST_BASE_PORTS`, such as `15000-15900`, narrows the choice.
 pub fn find_free_base_port(node_count: u16) -> Result<u16> {
+    let base_ports = match std::env::var("DERVANTA_TEST_BASE_PORTS") {
+        Ok(text) => (text.split_once('-'))
+            .and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?))
+            .filter(|range| !range.is_empty())
+            .with_context(|| format!("DERVANTA_TEST_BASE_PORTS is {text:?}; expected START-END"))?,
+        Err(_) => RANDOM_BASE_PORTS,
+    };
     (0..MAX_ATTEMPT_COUNT)
-        .map(|_| rand::random_range(RANDOM_BASE_PORTS))
+        .map(|_| rand::random_range(base_ports.clone()))
         .find(|&base_port| check_ports_available(base_port, node_count.into()).is_ok())
         .with_context(|| format!("no range of ports is free for node_count {node_count}"))
 }
 
 /// Fails unless a listener can bind each port of `node_count` nodes.
-pub(super) fn check_ports_available(base_port: u16, node_count: usize) -> Result<()> {
+pub(crate) fn check_ports_available(base_port: u16, node_count: usize) -> Result<()> {
     for port in (base_port..=u16::MAX).take(node_count * usize::from(PORTS_PER_NODE)) {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         TcpListener::bind(address).with_context(|| {

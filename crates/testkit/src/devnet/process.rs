@@ -1,9 +1,11 @@
-//! One child process, and the operating system resources that it needs.
+//! Child processes, and the operating system resources that they need.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -13,13 +15,16 @@ use nix::unistd::Pid;
 /// Linux refuses a higher limit by default, even if the hard limit is infinite.
 const MAX_OPEN_FILE_LIMIT: u64 = 1 << 20;
 const MAX_LOG_TAIL_BYTES: u64 = 2000;
+/// Time between SIGTERM and SIGKILL.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A child that is killed and reaped on drop.
 ///
 /// The owner drops it once it has exited. Until it is reaped its ID cannot be reused, so a signal
 /// never reaches another process.
 #[derive(Debug)]
-pub(super) struct Process(Child);
+pub(crate) struct Process(Child);
 
 impl Process {
     /// Starts `command`, and appends its output to `log_path`.
@@ -61,15 +66,86 @@ impl Drop for Process {
     }
 }
 
-/// Raises the soft limit on open files, which children inherit, to the hard limit.
-pub(super) fn raise_open_file_limit() -> nix::Result<()> {
-    let (soft_limit, hard_limit) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    let raised_limit = hard_limit.min(MAX_OPEN_FILE_LIMIT).max(soft_limit);
-    setrlimit(Resource::RLIMIT_NOFILE, raised_limit, hard_limit)
+/// Running processes by node index. Dropping the set kills them.
+#[derive(Debug, Default)]
+pub(crate) struct ProcessSet(BTreeMap<usize, Process>);
+
+impl ProcessSet {
+    pub fn insert_process(&mut self, index: usize, process: Process) {
+        self.0.insert(index, process);
+    }
+
+    pub fn get_process(&self, index: usize) -> Option<&Process> {
+        self.0.get(&index)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Removes the process of `index` if it has exited.
+    pub fn reap_process(&mut self, index: usize) -> Option<ExitStatus> {
+        let status = self.0.get_mut(&index)?.poll_exit()?;
+        self.0.remove(&index);
+        Some(status)
+    }
+
+    /// Removes each process that has exited, and returns its index and status.
+    pub fn reap_processes(&mut self) -> Vec<(usize, ExitStatus)> {
+        let indices: Vec<_> = self.0.keys().copied().collect();
+        indices.into_iter().filter_map(|index| Some((index, self.reap_process(index)?))).collect()
+    }
+
+    /// Sends SIGKILL to the process of `index`, if there is one, and waits for its exit.
+    pub fn kill_process(&mut self, index: usize) {
+        self.0.remove(&index);
+    }
+
+    /// Sends SIGKILL to every process at once, and waits for their exit.
+    pub fn kill_processes(&mut self) {
+        self.broadcast_signal(Signal::SIGKILL);
+        self.0.clear();
+    }
+
+    /// Ends every process with SIGTERM, or with SIGKILL after [`STOP_TIMEOUT`].
+    pub async fn stop_processes(&mut self) {
+        // A paused process handles SIGTERM only once it continues. SIGKILL covers a failed send.
+        self.broadcast_signal(Signal::SIGTERM);
+        self.broadcast_signal(Signal::SIGCONT);
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        while !self.is_empty() && Instant::now() < deadline {
+            tokio::time::sleep(STOP_POLL_INTERVAL).await;
+            self.reap_processes();
+        }
+        self.kill_processes();
+    }
+
+    fn broadcast_signal(&self, signal: Signal) {
+        for process in self.0.values() {
+            let _ = process.send_signal(signal);
+        }
+    }
+}
+
+impl Drop for ProcessSet {
+    fn drop(&mut self) {
+        self.kill_processes();
+    }
+}
+
+/// Raises the soft limit on open files, which children inherit, to the hard limit, or warns.
+pub(crate) fn raise_open_file_limit() {
+    let result = getrlimit(Resource::RLIMIT_NOFILE).and_then(|(soft_limit, hard_limit)| {
+        let raised_limit = hard_limit.min(MAX_OPEN_FILE_LIMIT).max(soft_limit);
+        setrlimit(Resource::RLIMIT_NOFILE, raised_limit, hard_limit)
+    });
+    if let Err(error) = result {
+        eprintln!("warning: cannot raise the limit on open files: {error}");
+    }
 }
 
 /// Returns the end of the log at `path`, or an empty string if it cannot be read.
-pub(super) fn read_log_tail(path: &Path) -> String {
+pub(crate) fn read_log_tail(path: &Path) -> String {
     let mut bytes = Vec::new();
     let _ = File::open(path).and_then(|mut file| {
         let offset = file.metadata()?.len().saturating_sub(MAX_LOG_TAIL_BYTES);

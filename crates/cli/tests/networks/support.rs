@@ -1,0 +1,59 @@
+//! Runs the `dervanta` executable in a temporary directory.
+
+use std::path::PathBuf;
+use std::process::{Child, Command, Output};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// The working directory of every command of one test. Commands are split at whitespace.
+pub struct Workspace(TempDir);
+
+impl Workspace {
+    pub fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    pub fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.0.path().join(relative_path)
+    }
+
+    /// Runs a command that must succeed, and returns its JSON result.
+    #[track_caller]
+    pub fn run_command(&self, arguments: &str) -> Value {
+        let Output { status, stdout, stderr } = self.build_command(arguments).output().unwrap();
+        assert!(status.success(), "{arguments}: {}", String::from_utf8_lossy(&stderr));
+        serde_json::from_slice(&stdout).unwrap()
+    }
+
+    /// Runs a command that must fail with `expected_text` on stderr.
+    #[track_caller]
+    pub fn assert_failure(&self, arguments: &str, expected_text: &str) {
+        let Output { status, stderr, .. } = self.build_command(arguments).output().unwrap();
+        let message = String::from_utf8_lossy(&stderr);
+        assert!(!status.success() && message.contains(expected_text), "{arguments}: {message}");
+    }
+
+    pub fn spawn_command(&self, arguments: &str) -> BackgroundCommand {
+        BackgroundCommand(self.build_command(arguments).spawn().unwrap())
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_dervanta"));
+        command.current_dir(self.0.path()).env_clear().env("RUST_LOG", "warn");
+        command.arg("--json").args(arguments.split_whitespace());
+        command
+    }
+}
+
+/// A process that gets SIGTERM on drop.
+pub struct BackgroundCommand(Child);
+
+impl Drop for BackgroundCommand {
+    fn drop(&mut self) {
+        kill(Pid::from_raw(self.0.id().cast_signed()), Signal::SIGTERM).unwrap();
+        self.0.wait().unwrap();
+    }
+}

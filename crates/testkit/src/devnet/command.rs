@@ -1,0 +1,70 @@
+//! The command line of a node.
+
+use std::path::{self, Path};
+use std::{env, thread};
+
+use anyhow::{Context, Result};
+
+use super::configuration::Configuration;
+use super::layout::Layout;
+use super::ports::Service;
+
+/// The first nodes, up to this number, keep every block.
+const ARCHIVE_NODE_COUNT: usize = 2;
+const MAX_THREAD_COUNT: usize = 6;
+
+/// The settings that the nodes of one machine share.
+pub(crate) struct CommandBuilder<'a> {
+    pub configuration: &'a Configuration,
+    /// Holds the keys and data of the nodes.
+    pub layout: &'a Layout,
+    pub genesis_directory: &'a Path,
+    pub thread_count: usize,
+    pub snapshot_interval: Option<u64>,
+    pub retained_blocks: Option<u64>,
+    pub has_partition_files: bool,
+}
+
+impl CommandBuilder<'_> {
+    /// Returns the program and arguments of node `index`. The default `executable` is the current.
+    pub fn build_command(&self, index: usize, executable: Option<&Path>) -> Result<Vec<String>> {
+        let Self { layout, configuration, .. } = self;
+        let executable = executable.map_or_else(env::current_exe, |path| Ok(path.into()))?;
+        let partition_path = format_path(&layout.get_partition_path(index))?;
+        let format_address =
+            |service| Some(configuration.get_listen_address(index, service).to_string());
+        let valued_flags = [
+            ("--genesis", Some(format_path(self.genesis_directory)?)),
+            ("--key-directory", Some(format_path(&layout.get_key_directory(index))?)),
+            ("--data-directory", Some(format_path(&layout.get_data_directory(index))?)),
+            ("--listen", format_address(Service::Peers)),
+            ("--api-listen", format_address(Service::Api)),
+            ("--metrics-listen", format_address(Service::Metrics)),
+            ("--threads", Some(self.thread_count.to_string())),
+            ("--snapshot-interval", self.snapshot_interval.map(|value| value.to_string())),
+            ("--retained-blocks", self.retained_blocks.map(|value| value.to_string())),
+            ("--partition-file", self.has_partition_files.then_some(partition_path)),
+        ];
+        let mut command = vec![format_path(&executable)?, "node".to_owned()];
+        for (flag, value) in valued_flags {
+            command.extend(value.into_iter().flat_map(|value| [flag.to_owned(), value]));
+        }
+        command.extend(configuration.is_wan.then(|| "--wan".to_owned()));
+        command.extend((index < ARCHIVE_NODE_COUNT).then(|| "--archive".to_owned()));
+        Ok(command)
+    }
+}
+
+/// Returns the `--threads` of each of `node_count` nodes that share this machine.
+pub(crate) fn compute_thread_count(node_count: usize) -> Result<usize> {
+    // Nodes are idle for much of a round, so each core serves two of them.
+    let core_count = thread::available_parallelism()?.get();
+    Ok((2 * core_count / node_count).clamp(1, MAX_THREAD_COUNT.min(core_count)))
+}
+
+/// Returns the absolute form of `path`, which must be UTF-8 because the manifest is JSON.
+pub(crate) fn format_path(path: &Path) -> Result<String> {
+    let absolute_path = path::absolute(path)?;
+    let text = absolute_path.to_str().with_context(|| format!("path {path:?} is not UTF-8"))?;
+    Ok(text.to_owned())
+}
