@@ -1,0 +1,9 @@
+//! Seeded and directed schedules. The simulator checks safety at every step of each.
+
+mod finality;
+mod groups;
+mod long_pause;
+mod proposers;
+mod restart;
+mod seeds;
+mod support;

@@ -1,0 +1,129 @@
+#!/usr/bin/env python3
+"""Shows that the simulator tests detect broken variants of the consensus rules.
+
+Each mutation is applied to a temporary copy of the repository. The exit status is 1 if the tests
+pass with one. Arguments select mutations by name; the default is all.
+"""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+# The two slowest scenarios take most of the time, and no mutation needs them.
+TEST_COMMAND = (
+    "cargo test -p dervanta-testkit --test simulator -- --skip long_pause --skip group_of_400"
+).split()
+
+# Name: (file in crates/consensus/src, original text, replacement).
+MUTATIONS = {
+    "commit-after-skip": (
+        "finality.rs",
+        "(!self.has_committed_or_skipped(view)).then_some((view, VoteKind::Commit(block_id)))",
+        "Some((view, VoteKind::Commit(block_id))).filter(|vote| !self.own_votes.contains(vote))",
+    ),
+    "skip-after-commit-and-restart": (
+        "safety.rs",
+        "records.into_iter().for_each(",
+        """records.into_iter().filter(|record| !matches!(record,
+            SafetyRecord::Vote(Vote { kind: VoteKind::Commit(_), .. })
+            | SafetyRecord::Certificate(Certificate {
+                vote: Vote { kind: VoteKind::Prepare(_), .. }, ..
+            })
+        )).for_each(""",
+    ),
+    "commit-without-prepare-certificate": (
+        "replica/voting.rs",
+        "self.append_record(SafetyRecord::Certificate(certificate));",
+        """match certificate.vote.kind {
+            VoteKind::Prepare(_) => self.safety.apply_record(SafetyRecord::Certificate(certificate)),
+            _ => self.append_record(SafetyRecord::Certificate(certificate)),
+        }""",
+    ),
+    "no-justification": (
+        "finality.rs",
+        "(self.skip_floor == View(0)).then_some(Justification::Fresh)",
+        "Some(Justification::Fresh)",
+    ),
+    "timer-needs-notarization": (
+        "replica/voting.rs",
+        "if self.env.clock.has_reached(skip_deadline) {",
+        """if self.round.get_slots().is_some_and(|slots| !slots.notarizations.is_empty())
+            && self.env.clock.has_reached(skip_deadline) {""",
+    ),
+    "majority-quorum": (
+        "context.rs",
+        "compute_quorum(self.ids.len())",
+        "compute_quorum(self.ids.len()).min(self.ids.len() / 2 + 1)",
+    ),
+    "beacon-share-before-finality": (
+        "replica/signing.rs",
+        "if self.is_decided() {",
+        """if self.get_height_safety().finality.get_block_to_repeat().is_some() {
+            subjects.push(Subject::Beacon(height.get_next()));
+        }
+        if self.is_decided() {""",
+    ),
+    "fallback-on-lost-log": (
+        "fence.rs",
+        "&& !safety.is_incomplete()",
+        "",
+    ),
+    "vote-before-sync": (
+        "replica/voting.rs",
+        "self.persist_record(SafetyRecord::Vote(",
+        "self.append_record(SafetyRecord::Vote(",
+    ),
+}
+
+
+def find_failures(source_directory):
+    """Runs the tests, and returns the name and first error line of each that fails."""
+    target_directory = os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target" / "mutations")
+    environment = {**os.environ, "CARGO_TARGET_DIR": str(Path(target_directory).resolve())}
+    result = subprocess.run(
+        TEST_COMMAND, cwd=source_directory, env=environment, capture_output=True, text=True
+    )
+    if "test result:" not in result.stdout:
+        sys.exit(f"the tests did not run:\n{result.stderr}")
+    return re.findall(r"---- (\S+) stdout ----\s+(.*)", result.stdout)
+
+
+def check_mutation(source_directory, name):
+    """Returns whether some test fails with the mutation `name`."""
+    file_name, original, replacement = MUTATIONS[name]
+    path = source_directory / "crates/consensus/src" / file_name
+    text = path.read_text()
+    if text.count(original) != 1:
+        sys.exit(f"{name}: {file_name} holds {text.count(original)} of {original!r}; expected 1")
+    path.write_text(text.replace(original, replacement))
+    failures = find_failures(source_directory)
+    path.write_text(text)
+    print(f"{name}: {'detected' if failures else 'NOT DETECTED'}")
+    for test_name, message in failures:
+        print(f"  {test_name}: {re.sub(r'[0-9a-f]{64}', '..', message)[:200]}")
+    sys.stdout.flush()
+    return bool(failures)
+
+
+def main():
+    names = sys.argv[1:] or list(MUTATIONS)
+    if unknown_names := [name for name in names if name not in MUTATIONS]:
+        sys.exit(f"unknown mutations {unknown_names}; expected some of {list(MUTATIONS)}")
+    with tempfile.TemporaryDirectory(prefix="dervanta-mutations-") as directory:
+        source_directory = Path(directory) / "source"
+        ignore = shutil.ignore_patterns(".git", "target", "node_modules")
+        # New modification times keep Cargo from reusing the build of an earlier mutation.
+        shutil.copytree(REPOSITORY, source_directory, ignore=ignore, copy_function=shutil.copy)
+        if failures := find_failures(source_directory):
+            sys.exit(f"tests fail without a mutation: {failures}")
+        results = [check_mutation(source_directory, name) for name in names]
+    sys.exit(0 if all(results) else 1)
+
+
+if __name__ == "__main__":
+    main()
