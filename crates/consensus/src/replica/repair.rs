@@ -12,7 +12,9 @@ const STATUS_RATE: u32 = 8;
 const HEADER_REQUEST_RATE: u32 = 16;
 const BATCH_REQUEST_RATE: u32 = 32;
 const FINAL_BLOCK_REQUEST_RATE: u32 = 8;
-const MAX_CERTIFICATES_PER_ANSWER: usize = 32;
+/// A node that returns after a long pause needs one skip certificate for each view, and gets one
+/// answer for each status interval. With default timing this is 512 views, or 5 hours, a second.
+const MAX_CERTIFICATES_PER_ANSWER: usize = 128;
 /// During a stall, one status in this many goes to a validator outside the grid lines, so that a
 /// node whose neighbours are all faulty or cut off still learns what the others know.
 const DISTANT_STATUS_PERIOD: usize = 8;
