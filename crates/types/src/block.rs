@@ -6,7 +6,7 @@ use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::{BlsSignature, Hash, hash_parts};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{encode, hash_value};
+use crate::encoding::{deserialize_bounded_list, encode, hash_value};
 use crate::{
     BatchId, BlockId, Certificate, ChainId, Height, Transaction, TransactionId, ValidatorId,
     ValidatorTransaction,
@@ -119,6 +119,7 @@ pub struct Block {
     /// The header.
     pub header: Arc<Header>,
     /// One batch for each reference in the header.
+    #[serde(deserialize_with = "deserialize_bounded_list::<MAX_BATCH_COUNT, _, _>")]
     pub batches: Vec<Arc<Batch>>,
 }
 

@@ -3,8 +3,12 @@
 use dervanta_crypto::{Hash, Sampler};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::hash_value;
-use crate::{AccountId, Amount, DrawId, Height, ItemId};
+use crate::encoding::{deserialize_bounded_list, hash_value};
+use crate::{AccountId, Amount, DrawId, Height, ItemId, MAX_TRANSACTION_BYTES};
+
+/// A prize takes at least 2 bytes. Any list that fits a transaction decodes, so that the form check
+/// can name its length.
+const MAX_DECODED_PRIZE_COUNT: usize = MAX_TRANSACTION_BYTES / 2;
 
 /// One prize of a draw.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +32,7 @@ pub struct DrawTerms {
     /// The draw closes in the first block with at least this timestamp.
     pub close_time_ms: u64,
     /// Prizes in the order in which they are drawn. A ticket wins at most one.
+    #[serde(deserialize_with = "deserialize_bounded_list::<MAX_DECODED_PRIZE_COUNT, _, _>")]
     pub prizes: Vec<Prize>,
 }
 

@@ -3,9 +3,12 @@
 //! A decoder may accept an over-long varint. That is harmless, because hashes and signatures always
 //! cover a value's re-encoded form and never the bytes as received.
 
+use std::fmt;
+use std::marker::PhantomData;
+
 use dervanta_crypto::{Hash, hash_parts};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The first byte of every stored record, peer message and submitted transaction.
 pub const FORMAT_VERSION: u8 = 1;
@@ -74,6 +77,42 @@ pub fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeEr
 /// Returns the hash of the encoding of `value` in `domain`.
 pub fn hash_value<T: Serialize + ?Sized>(domain: &str, value: &T) -> Hash {
     hash_parts(domain, &[&encode(value)])
+}
+
+/// Deserializes a list, and fails at the first element beyond `MAX_LENGTH`.
+///
+/// A list needs this if its smallest element is much larger in memory than in its encoding.
+pub(crate) fn deserialize_bounded_list<'de, const MAX_LENGTH: usize, D, T>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de>,
+{
+    deserializer.deserialize_seq(BoundedListVisitor::<MAX_LENGTH, T>(PhantomData))
+}
+
+struct BoundedListVisitor<const MAX_LENGTH: usize, T>(PhantomData<T>);
+
+impl<'de, const MAX_LENGTH: usize, T: Deserialize<'de>> Visitor<'de>
+    for BoundedListVisitor<MAX_LENGTH, T>
+{
+    type Value = Vec<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "a list of at most {MAX_LENGTH} elements")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Vec<T>, A::Error> {
+        let mut elements = Vec::with_capacity(sequence.size_hint().unwrap_or(0).min(MAX_LENGTH));
+        while let Some(element) = sequence.next_element()? {
+            if elements.len() == MAX_LENGTH {
+                return Err(Error::invalid_length(MAX_LENGTH + 1, &self));
+            }
+            elements.push(element);
+        }
+        Ok(elements)
+    }
 }
 
 /// Serde adapter for `Vec<u8>`: lowercase hex in text formats, a byte string in binary formats.
