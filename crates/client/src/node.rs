@@ -16,6 +16,9 @@ use crate::NodeError;
 pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Maximum size of a JSON response. A receipt with its proof takes under 4 KiB.
 const MAX_JSON_BYTES: usize = 8 * 1024 * 1024;
+/// The largest record, a settled draw with its proof, is under 64 KiB. A record's flattened fields
+/// are buffered while they are parsed, at up to 64 times their size.
+const MAX_RECORD_BYTES: usize = 256 * 1024;
 /// Maximum size of a block: its batches, and 1 MiB for the header and the certificate.
 const MAX_BLOCK_BYTES: usize = MAX_BATCH_COUNT * MAX_BATCH_BYTES + 1024 * 1024;
 /// Time for the transfer of a block, in addition to the request timeout.
@@ -199,7 +202,8 @@ impl NodeClient {
         index: u32,
         options: ReadOptions,
     ) -> Result<RecordResponse<R>, NodeError> {
-        self.get_json(&format!("/v1/{}s/{index}?{}", R::KIND, format_query(options))).await
+        let path = format!("/v1/{}s/{index}?{}", R::KIND, format_query(options));
+        parse_json(&self.send_request(&path, None, Duration::ZERO, MAX_RECORD_BYTES).await?)
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, NodeError> {
