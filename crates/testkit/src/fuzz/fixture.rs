@@ -1,0 +1,146 @@
+//! A short executed chain with a certified state, from which the seeds are taken.
+
+use std::sync::LazyLock;
+
+use dervanta_client::Verifier;
+use dervanta_crypto::{Hash, bls, ed25519};
+use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger, LedgerBuilder};
+use dervanta_types::api::BeaconResponse;
+use dervanta_types::*;
+
+pub(super) const ACCOUNT_COUNT: u32 = 10;
+
+pub(super) static FIXTURE: LazyLock<Fixture> = LazyLock::new(Fixture::new);
+
+pub(super) struct Fixture {
+    pub verifier: Verifier,
+    /// The body of block 1, the only block. It holds every kind of operation.
+    pub transactions: Vec<Transaction>,
+    pub block: ExecutedBlock,
+    pub ledger: Ledger,
+    pub state: CertifiedState,
+    pub beacon: BeaconResponse,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let account_key = ed25519::SigningKey::from_seed(&[1; 32]);
+        let account = Account { public_key: account_key.get_public_key(), balance: Amount(1000) };
+        let mut builder = LedgerBuilder::new();
+        (0..ACCOUNT_COUNT).for_each(|_| builder.add_account(account));
+        let mut ledger = builder.build().expect("the accounts are valid");
+
+        let group_secret = bls::SecretKey::from_seed(&[2; 32]);
+        let group = GroupKey { group_id: GroupId(0), public_key: group_secret.get_public_key() };
+        let summarize_state = |ledger: &Ledger| StateSummary {
+            ledger: ledger.get_summary(),
+            group_keys_hash: hash_group_keys(&[group]),
+            membership_hash: Hash::ZERO,
+        };
+        let verifier = Verifier::new(GenesisHeader {
+            version: PROTOCOL_VERSION,
+            parameters: Parameters::default(),
+            timestamp_ms: 0,
+            genesis_dealer_count: 1,
+            group_keys: vec![group],
+            state: summarize_state(&ledger),
+        });
+        let (chain_id, height) = (verifier.get_chain_id(), Height(1));
+
+        // Half of the IDs retire in block 1, and the others stay in the replay set.
+        let sign_operation = |(salt, operation)| {
+            let expiry = Height(1 + u64::from(salt % 2));
+            TransactionBody { sender: AccountId(0), expiry, salt, operation }
+                .sign(&chain_id, &account_key)
+        };
+        let transactions: Vec<_> =
+            (0..).zip(list_operations(account)).map(sign_operation).collect();
+        let block = execute_next_block(&mut ledger, chain_id, &transactions);
+
+        let summary = summarize_state(&ledger);
+        let (block_id, state_root) = (BlockId([3; 32]), summary.compute_root());
+        let statement = StateStatement { height, block_id, timestamp_ms: 1, state_root };
+        let signature = group_secret.sign(&statement.compute_message(&chain_id).0);
+        let certificate = StateCertificate { statement, group_id: group.group_id, signature };
+
+        let signature = group_secret.sign(&compute_beacon_message(&chain_id, height, None).0);
+        let beacon = BeaconResponse {
+            height,
+            signature,
+            previous_signature: chain_id.0.to_vec(),
+            randomness: compute_randomness(&chain_id, Some(&signature)),
+            group_id: group.group_id,
+            group_public_key: group.public_key,
+        };
+        let state = CertifiedState { certificate, summary };
+        Self { verifier, transactions, block, ledger, state, beacon }
+    }
+
+    /// Proves the receipt at `index` in block 1.
+    pub fn prove_receipt(&self, index: usize) -> ReceiptProof {
+        let path = self.block.receipt_tree.prove_leaf(index).expect("index has a receipt");
+        let receipt = LeafProof { leaf: self.block.results.receipts[index], path };
+        ReceiptProof { receipt, history: self.prove_history() }
+    }
+
+    /// Returns an ID between the first two that block 1 retired, with the proof that it expired.
+    pub fn prove_expiry(&self) -> (TransactionId, ExpiryProof) {
+        let retired_ids = &self.block.results.retired_ids;
+        let prove_id = |index| {
+            let path = self.block.retired_tree.prove_leaf(index)?;
+            Some(LeafProof { leaf: retired_ids[index], path })
+        };
+        let mut id = retired_ids[0];
+        id.0[16..].fill(u8::MAX);
+        let history = self.prove_history();
+        (id, ExpiryProof { predecessor: prove_id(0), successor: prove_id(1), history })
+    }
+
+    fn prove_history(&self) -> LeafProof<HistoryEntry> {
+        self.ledger.prove_history(Height(1)).expect("block 1 is executed")
+    }
+}
+
+pub(super) fn execute_next_block(
+    ledger: &mut Ledger,
+    chain_id: ChainId,
+    transactions: &[Transaction],
+) -> ExecutedBlock {
+    let height = ledger.get_height().get_next();
+    let context = BlockContext {
+        chain_id,
+        height,
+        timestamp_ms: height.0,
+        randomness: Hash::ZERO,
+        fee_recipient: AccountId(1),
+        transaction_fee: Amount(1),
+    };
+    ledger.execute_block(&context, transactions.iter())
+}
+
+/// Leaves a listed item, a closed draw and an open draw.
+fn list_operations(account: Account) -> Vec<Operation> {
+    let (amount, recipient, item) = (Amount(5), AccountId(2), ItemId(0));
+    let mint_item = || Operation::MintItem { name: "item".to_owned() };
+    let create_draw = |ticket_cap, prizes| {
+        let name = "draw".to_owned();
+        let terms = DrawTerms { name, ticket_price: amount, ticket_cap, close_time_ms: 9, prizes };
+        Operation::CreateDraw(Box::new(terms))
+    };
+    vec![
+        Operation::CreateAccount { public_key: account.public_key, amount },
+        Operation::Transfer { recipient, amount },
+        mint_item(),
+        mint_item(),
+        mint_item(),
+        Operation::TransferItem { item: ItemId(1), recipient },
+        Operation::CancelListing { item },
+        Operation::BuyItem { item, price: amount },
+        Operation::ListItem { item, price: amount },
+        create_draw(2, vec![Prize::Coins(amount), Prize::Item(ItemId(2))]),
+        create_draw(9, vec![Prize::Coins(amount)]),
+        Operation::BuyTickets { draw: DrawId(0), ticket_count: 2 },
+        Operation::BuyTickets { draw: DrawId(1), ticket_count: 1 },
+        Operation::CancelDraw { draw: DrawId(1) },
+    ]
+}

@@ -1,0 +1,7 @@
+#![no_main]
+
+use dervanta_testkit::fuzz::MESSAGE;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    (MESSAGE.check_input)(input);
+});

@@ -1,0 +1,7 @@
+#![no_main]
+
+use dervanta_testkit::fuzz::REPLICA;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    (REPLICA.check_input)(input);
+});

@@ -1,0 +1,7 @@
+#![no_main]
+
+use dervanta_testkit::fuzz::SAFETY_RECORD;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    (SAFETY_RECORD.check_input)(input);
+});

@@ -1,0 +1,7 @@
+#![no_main]
+
+use dervanta_testkit::fuzz::SNAPSHOT;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    (SNAPSHOT.check_input)(input);
+});

@@ -1,0 +1,7 @@
+#![no_main]
+
+use dervanta_testkit::fuzz::TRANSACTION;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    (TRANSACTION.check_input)(input);
+});
