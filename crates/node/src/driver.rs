@@ -18,6 +18,7 @@ use crate::chain::Chain;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 use crate::safety_log::SafetyJournal;
+use crate::stages::StageTimer;
 use crate::wire::PeerMessage;
 
 const MALFORMED_MESSAGE_BAN: Duration = Duration::from_secs(600);
@@ -51,9 +52,12 @@ impl Driver {
     pub fn drive_replica(mut self) -> Result<()> {
         let mut was_voting = false;
         let mut was_incomplete = false;
+        let mut stage_timer = StageTimer::default();
         loop {
             let now = read_clocks(self.origin);
             let actions = self.replica.poll_actions(now);
+            let status = self.replica.get_status();
+            stage_timer.observe_poll(now.unix_ms, &status, &actions, &self.peers.metrics);
             for action in self.peers.extension.filter_actions(&self.replica, now, actions) {
                 self.perform_action(action)?;
             }

@@ -15,6 +15,7 @@ mod peers;
 mod process_metrics;
 mod run;
 mod safety_log;
+mod stages;
 mod wire;
 
 pub use extension::Extension;

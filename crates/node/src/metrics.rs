@@ -9,12 +9,14 @@ use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use tokio::net::TcpListener;
 
 use crate::process_metrics::{read_process_metrics, record_start_time};
 
 type CounterByKind = Family<[(&'static str, &'static str); 1], Counter>;
+type HistogramByStage = Family<[(&'static str, &'static str); 1], Histogram>;
 
 pub(crate) struct Metrics {
     pub height: Gauge,
@@ -27,6 +29,7 @@ pub(crate) struct Metrics {
     network_sent_bytes: Counter,
     network_received_bytes: Counter,
     connections: Gauge,
+    stages: HistogramByStage,
     registry: Registry,
 }
 
@@ -44,6 +47,14 @@ impl Metrics {
     pub fn new() -> Self {
         record_start_time();
         let mut registry = Registry::with_prefix("dervanta");
+        // From 10 ms to 17 s, in steps of 25%.
+        let stages: HistogramByStage =
+            Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.01, 1.25, 34)));
+        registry.register(
+            "stage_seconds",
+            "Time from a block's timestamp to a stage",
+            stages.clone(),
+        );
         let target = &mut registry;
         Self {
             height: register_metric(target, "consensus_height", "Height in progress"),
@@ -60,6 +71,7 @@ impl Metrics {
                 "Socket bytes received",
             ),
             connections: register_metric(target, "network_connections", "Open peer connections"),
+            stages,
             registry,
         }
     }
@@ -74,6 +86,10 @@ impl Metrics {
     pub fn record_received(&self, kind: &'static str, size_bytes: usize) {
         self.received_messages.get_or_create(&[("kind", kind)]).inc();
         self.received_bytes.get_or_create(&[("kind", kind)]).inc_by(size_bytes as u64);
+    }
+
+    pub fn record_stage(&self, stage: &'static str, seconds: f64) {
+        self.stages.get_or_create(&[("stage", stage)]).observe(seconds);
     }
 
     /// Serves `GET /metrics`.
