@@ -61,6 +61,11 @@ impl Builder {
         }
     }
 
+    /// Returns whether the block already has the entry `id`.
+    pub fn has_entry(&self, id: &TransactionId) -> bool {
+        self.accepted_ids.contains(id)
+    }
+
     /// Reserves verification of `count` entries from `peer`, and returns whether there is capacity.
     pub fn begin_verification(&mut self, peer: ValidatorId, count: usize) -> bool {
         let total_count: usize = self.unverified_counts.values().sum();

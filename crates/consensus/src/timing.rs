@@ -74,8 +74,9 @@ impl ViewSchedule {
     ) -> Self {
         let rank_delay = timing.network_delay * (2 + view.0.min(4)) / 2;
         let start = entry_time + if follows_prepare { 4 * rank_delay } else { Duration::ZERO };
-        // A late view still leaves time for transactions to reach the proposer.
-        let seal_time = round_end.max(start + 2 * rank_delay);
+        // A late view still leaves time to forward and stream transactions. With too little, an
+        // overloaded network would finalize nearly empty blocks and never drain its backlog.
+        let seal_time = round_end.max(start + (2 * rank_delay).max(timing.round_interval / 2));
         let hold_deadline = seal_time + 3 * rank_delay;
         let skip_deadline = hold_deadline + (RANK_COUNT as u32 + 6) * rank_delay;
         let silence_timeout = 3 * rank_delay;

@@ -228,12 +228,13 @@ impl Replica {
         peer: ValidatorId,
         target: ValidatorId,
         relay_count: u8,
-        entries: Vec<Entry>,
+        mut entries: Vec<Entry>,
     ) {
         if target == self.env.local_id {
-            if let Some(builder) = &mut self.round.builder
-                && builder.begin_verification(peer, entries.len())
-            {
+            let Some(builder) = &mut self.round.builder else { return };
+            // Entry nodes retry most when the proposer is slowest, so a repeat must be cheap.
+            entries.retain(|entry| !builder.has_entry(&entry.compute_id(&self.env.chain_id)));
+            if !entries.is_empty() && builder.begin_verification(peer, entries.len()) {
                 let height = self.round.height;
                 self.env.actions.push(Action::FilterCandidates { height, peer, entries });
             }
