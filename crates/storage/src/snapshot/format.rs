@@ -40,7 +40,8 @@ impl SnapshotManifest {
         Some(remaining_bytes.min(SNAPSHOT_CHUNK_BYTES as u64) as usize)
     }
 
-    pub(super) fn matches_chunk(&self, index: usize, chunk: &[u8]) -> bool {
+    /// Returns whether `chunk` has the size and the hash of chunk `index` of a well-formed manifest.
+    pub fn matches_chunk(&self, index: usize, chunk: &[u8]) -> bool {
         self.get_chunk_size_bytes(index) == Some(chunk.len())
             && self.chunk_hashes[index] == hash_chunk(chunk)
     }
