@@ -117,6 +117,11 @@ impl Devnet {
         Ok(())
     }
 
+    /// Lets `edit` change the program and arguments of node `index` from its next start.
+    pub fn edit_node_command(&mut self, index: usize, edit: impl FnOnce(&mut Vec<String>)) {
+        edit(&mut self.manifest.nodes[index].command);
+    }
+
     /// Starts node `index`, after killing its process if it has one.
     pub fn restart_node(&mut self, index: usize) -> Result<()> {
         self.kill_node(index);

@@ -23,6 +23,16 @@ const MAX_ATTEMPT_COUNT: usize = 100;
 ///
 /// The environment variable `DERVANTA_TEST_BASE_PORTS`, such as `15000-15900`, narrows the choice.
 pub fn find_free_base_port(node_count: u16) -> Result<u16> {
+    find_free_base_port_in_subrange(node_count, 0, 1)
+}
+
+/// Like [`find_free_base_port`], within one of `subrange_count` equal parts of the range. Tests
+/// that stop nodes use different parts, because the ports of a stopped node appear free.
+pub fn find_free_base_port_in_subrange(
+    node_count: u16,
+    subrange_index: u16,
+    subrange_count: u16,
+) -> Result<u16> {
     let base_ports = match std::env::var("DERVANTA_TEST_BASE_PORTS") {
         Ok(text) => (text.split_once('-'))
             .and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?))
@@ -30,6 +40,10 @@ pub fn find_free_base_port(node_count: u16) -> Result<u16> {
             .with_context(|| format!("DERVANTA_TEST_BASE_PORTS is {text:?}; expected START-END"))?,
         Err(_) => RANDOM_BASE_PORTS,
     };
+    let length = (base_ports.end - base_ports.start) / subrange_count;
+    let start = base_ports.start + subrange_index * length;
+    let base_ports =
+        start..=start + length.saturating_sub(PORTS_PER_NODE.saturating_mul(node_count));
     (0..MAX_ATTEMPT_COUNT)
         .map(|_| rand::random_range(base_ports.clone()))
         .find(|&base_port| check_ports_available(base_port, node_count.into()).is_ok())
