@@ -5,8 +5,9 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
+use bytes::Bytes;
 use dervanta_consensus::{Action, Input, Message, Now, Replica};
-use dervanta_network::Priority;
+use dervanta_network::{Handler, PeerId, Priority};
 use dervanta_types::encoding::decode_versioned;
 use dervanta_types::{FinalBlock, Height, ValidatorId};
 use rayon::ThreadPool;
@@ -38,6 +39,7 @@ pub(crate) struct Driver {
     pub origin: Instant,
     pub journal: SafetyJournal,
     pub mailbox: Arc<Mailbox>,
+    pub sync_inbox: Arc<Mailbox>,
     pub peers: Peers,
     pub chain: Arc<Chain>,
     pub executor: Sender<FinalBlock>,
@@ -80,7 +82,7 @@ impl Driver {
                 let input = match event {
                     Event::Input(input) => Some(input),
                     Event::Frame { peer, priority, bytes } => {
-                        self.decode_frame(peer, priority, &bytes)
+                        self.route_frame(peer, priority, bytes)
                     }
                     Event::Failure(error) => return Err(error),
                 };
@@ -92,14 +94,25 @@ impl Driver {
         }
     }
 
-    fn decode_frame(&self, peer: ValidatorId, priority: Priority, bytes: &[u8]) -> Option<Input> {
-        let message = PeerMessage::decode(bytes, priority)
+    /// Returns the replica's input, and passes on what concerns the synchronization thread.
+    fn route_frame(&self, peer: ValidatorId, priority: Priority, bytes: Bytes) -> Option<Input> {
+        let message = PeerMessage::decode(&bytes, priority)
             .inspect_err(|error| {
                 self.peers.ban_peer(peer, MALFORMED_MESSAGE_BAN, &error.to_string())
             })
             .ok()?;
         self.peers.metrics.record_received(message.get_kind(), bytes.len());
-        let PeerMessage::Consensus(message) = message;
+        let pass_to_sync = || self.sync_inbox.handle_message(PeerId(peer.0), priority, bytes);
+        let PeerMessage::Consensus(message) = message else {
+            pass_to_sync();
+            return None;
+        };
+        // A peer that can offer a snapshot above the local tip is at least two heights ahead.
+        if let Message::Status(status) = &message
+            && status.height > self.replica.get_height().get_next()
+        {
+            pass_to_sync();
+        }
         Some(Input::Message(peer, message))
     }
 

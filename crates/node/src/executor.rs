@@ -5,10 +5,12 @@ use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
 use dervanta_consensus::Input;
-use dervanta_types::FinalBlock;
+use dervanta_types::{FinalBlock, TransactionId};
+use parking_lot::Mutex;
 use tracing::info;
 
-use crate::chain::{Chain, ChainWriter};
+use crate::Checkpoint;
+use crate::chain::{Chain, ChainWriter, VerifiedSnapshot};
 use crate::context::ContextBuilder;
 use crate::mailbox::Mailbox;
 
@@ -17,26 +19,48 @@ pub(crate) struct Executor {
     pub writer: ChainWriter,
     pub contexts: ContextBuilder,
     pub mailbox: Arc<Mailbox>,
+    pub checkpoint: Option<Checkpoint>,
 }
 
 impl Executor {
     /// Executes `blocks` until the sender is dropped or a write fails. The replica hands over one
-    /// block at a time.
-    pub fn execute_blocks(mut self, blocks: &Receiver<FinalBlock>) -> Result<()> {
-        for block in blocks {
-            let results = self.writer.apply_block(&block)?;
-            let context = Box::new(self.contexts.build_context(&self.chain)?);
-            let included_ids = results.receipts.iter().map(|held| held.transaction_id).collect();
-            self.mailbox.post_input(Input::Executed { context, included_ids });
-            info!(
-                height = %block.get_height(),
-                view = %block.certificate.vote.view,
-                proposer = %block.block.header.proposer,
-                receipt_count = results.receipts.len(),
-                "executed a final block",
-            );
-            self.writer.run_maintenance()?;
+    /// block at a time. Between blocks, the synchronization thread may take the lock.
+    pub fn execute_blocks(executor: &Mutex<Self>, blocks: &Receiver<FinalBlock>) -> Result<()> {
+        blocks.iter().try_for_each(|block| executor.lock().execute_block(&block))
+    }
+
+    /// Moves the chain and the replica to `snapshot`, unless blocks have overtaken it.
+    pub fn install_snapshot(&mut self, snapshot: VerifiedSnapshot) -> Result<()> {
+        if self.writer.install_snapshot(snapshot)? {
+            self.report_progress(Vec::new())?;
+            info!(height = %self.chain.get_height(), "installed a snapshot");
         }
+        Ok(())
+    }
+
+    fn execute_block(&mut self, block: &FinalBlock) -> Result<()> {
+        // The replica hands over blocks until it learns of an installed snapshot.
+        if block.get_height() <= self.chain.get_height() {
+            return Ok(());
+        }
+        if let Some(checkpoint) = &self.checkpoint {
+            checkpoint.check_header(&block.block.header)?;
+        }
+        let results = self.writer.apply_block(block)?;
+        self.report_progress(results.receipts.iter().map(|held| held.transaction_id).collect())?;
+        info!(
+            height = %block.get_height(),
+            view = %block.certificate.vote.view,
+            proposer = %block.block.header.proposer,
+            receipt_count = results.receipts.len(),
+            "executed a final block",
+        );
+        Ok(self.writer.run_maintenance()?)
+    }
+
+    fn report_progress(&mut self, included_ids: Vec<TransactionId>) -> Result<()> {
+        let context = Box::new(self.contexts.build_context(&self.chain)?);
+        self.mailbox.post_input(Input::Executed { context, included_ids });
         Ok(())
     }
 }

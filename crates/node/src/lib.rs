@@ -16,10 +16,12 @@ mod process_metrics;
 mod run;
 mod safety_log;
 mod stages;
+mod sync;
 mod wire;
 
 pub use extension::Extension;
 pub use options::NodeOptions;
 pub use run::{run_node, run_node_with};
 pub use safety_log::recover_safety_log;
+pub use sync::{Checkpoint, CheckpointError};
 pub use wire::PeerMessage;

@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
+use crate::Checkpoint;
+
 /// Options of `dervanta node`.
 #[derive(Debug, Clone, clap::Args)]
 pub struct NodeOptions {
@@ -37,6 +39,9 @@ pub struct NodeOptions {
     /// Minimum number of recent blocks to keep.
     #[arg(long, value_name = "COUNT", default_value_t = 128)]
     pub retained_blocks: u64,
+    /// A final block that the chain must contain. The node stops if the chain contradicts it.
+    #[arg(long, value_name = "HEIGHT:BLOCK_ID")]
+    pub checkpoint: Option<Checkpoint>,
     /// For tests: inject wide-area delays and cap the uplink at 100 Mbit/s.
     #[arg(long)]
     pub wan: bool,

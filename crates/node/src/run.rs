@@ -13,6 +13,8 @@ use dervanta_crypto::Hash;
 use dervanta_network::{Config, LinkConditions, Network, PeerId};
 use dervanta_types::{Entry, Transaction, TransactionId};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::{SigSet, Signal};
+use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -32,6 +34,7 @@ use crate::mailbox::{Event, Mailbox};
 use crate::metrics::Metrics;
 use crate::peers::{Peers, list_peers};
 use crate::safety_log::SafetyJournal;
+use crate::sync::start_sync;
 
 /// Runs a node on the calling thread. It returns only with the error that stopped it.
 pub fn run_node(options: NodeOptions) -> Result<()> {
@@ -43,6 +46,8 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let origin = Instant::now();
     let (_, max_file_count) = getrlimit(Resource::RLIMIT_NOFILE)?;
     _ = setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count);
+    // Threads inherit the mask, so a write past RLIMIT_FSIZE fails like any other write.
+    SigSet::from(Signal::SIGXFSZ).thread_block()?;
     let pool_sizes = options.get_pool_sizes();
     let genesis = Arc::new(Genesis::open(&options.genesis)?);
     let identity = Arc::new(KeyDirectory::open(&options.key_directory)?.get_identity().clone());
@@ -77,7 +82,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let network = (peer_runtime.block_on(Network::start(network_config, mailbox.clone())))
         .with_context(|| format!("cannot listen for peers on {}", options.listen))?;
     let peers = Peers { network, metrics: Arc::new(Metrics::new()), extension };
-    if let Some(path) = options.partition_file {
+    if let Some(path) = options.partition_file.clone() {
         peer_runtime.spawn(peers.clone().follow_partition_file(path));
     }
 
@@ -92,10 +97,17 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     }
 
     let (block_sender, block_receiver) = mpsc::channel();
-    let executor = Executor { chain: chain.clone(), writer, contexts, mailbox: mailbox.clone() };
+    let executor = Arc::new(Mutex::new(Executor {
+        chain: chain.clone(),
+        writer,
+        contexts,
+        mailbox: mailbox.clone(),
+        checkpoint: options.checkpoint,
+    }));
+    let sync_inbox = start_sync(&options, &genesis, local_id, peers.clone(), executor.clone())?;
     let failure_mailbox = mailbox.clone();
     std::thread::Builder::new().name("executor".into()).spawn(move || {
-        if let Err(error) = executor.execute_blocks(&block_receiver) {
+        if let Err(error) = Executor::execute_blocks(&executor, &block_receiver) {
             failure_mailbox.post_event(Event::Failure(error));
         }
     })?;
@@ -114,6 +126,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         origin,
         journal,
         mailbox,
+        sync_inbox,
         peers,
         chain,
         executor: block_sender,

@@ -6,11 +6,15 @@ use dervanta_network::Priority;
 use dervanta_types::encoding::{DecodeError, decode_versioned, encode_versioned};
 use serde::{Deserialize, Serialize};
 
+use crate::sync::SyncMessage;
+
 /// A message between two nodes.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// For the replica.
     Consensus(Message),
+    /// For snapshot synchronization and block repair.
+    Sync(SyncMessage),
 }
 
 /// Reason that a peer's bytes are not a message.
@@ -50,12 +54,16 @@ impl PeerMessage {
             Self::Consensus(Message::FinalBlock(_)) => Priority::Bulk,
             Self::Consensus(Message::Batch(_) | Message::Forward { .. }) => Priority::Normal,
             Self::Consensus(_) => Priority::Control,
+            Self::Sync(message) => message.get_priority(),
         }
     }
 
     /// Returns the label of the message in metrics and logs.
     pub fn get_kind(&self) -> &'static str {
-        let Self::Consensus(message) = self;
+        let message = match self {
+            Self::Consensus(message) => message,
+            Self::Sync(message) => return message.get_kind(),
+        };
         match message {
             Message::Artifact(_, Artifact::Beacon(..)) => "beacon",
             Message::Artifact(_, Artifact::State(..)) => "state_certificate",

@@ -1,4 +1,4 @@
-//! The errors of the chain. Each one stops the node.
+//! The errors of the chain. Each one except [`ChainError::InvalidSnapshot`] stops the node.
 
 use std::io;
 use std::path::PathBuf;
@@ -29,6 +29,8 @@ pub enum ChainError {
     HeaderMismatch { height: Height, field: &'static str, actual: String, expected: String },
     #[error("block {height} has proposer {proposer}, which is not a registered validator")]
     UnknownProposer { height: Height, proposer: ValidatorId },
+    #[error("the snapshot is not the parent state of final block {anchor_height}: {cause}")]
+    InvalidSnapshot { anchor_height: Height, cause: String },
     #[error("cannot write the snapshot of height {height}: {cause}")]
     SnapshotWrite { height: Height, cause: io::Error },
 }

@@ -19,6 +19,7 @@ mod recovery;
 mod snapshot;
 mod state;
 mod store;
+mod transfer;
 mod verification;
 mod writer;
 
@@ -35,6 +36,7 @@ use self::pending::PendingSet;
 pub use self::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT};
 pub use self::state::{ChainState, Tip};
 use self::store::Store;
+pub use self::transfer::VerifiedSnapshot;
 pub use self::writer::ChainWriter;
 use crate::genesis::Genesis;
 

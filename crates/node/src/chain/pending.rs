@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use dervanta_ledger::Ledger;
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{AccountId, BlockResults, Height, Transaction, TransactionId};
 
@@ -54,6 +55,19 @@ impl PendingSet {
         let mut removed: Vec<_> = included_ids.filter_map(|id| self.entries.remove(id)).collect();
         let expired = self.entries.extract_if(|_, entry| entry.expiry <= results.height);
         removed.extend(expired.map(|(_, entry)| entry));
+        self.release_entries(removed);
+    }
+
+    /// Removes the transactions that the blocks which a snapshot skipped have decided.
+    pub fn remove_skipped(&mut self, ledger: &Ledger) {
+        let decided = self.entries.extract_if(|id, entry| {
+            entry.expiry <= ledger.get_height() || ledger.is_included(id, entry.expiry)
+        });
+        let removed = decided.map(|(_, entry)| entry).collect();
+        self.release_entries(removed);
+    }
+
+    fn release_entries(&mut self, removed: Vec<PendingEntry>) {
         for entry in removed {
             self.size_bytes -= entry.size_bytes as usize;
             match self.count_transactions(entry.sender) {

@@ -8,6 +8,7 @@ use std::io::{self, Read, Write};
 use dervanta_crypto::Hash;
 use dervanta_ledger::Ledger;
 use dervanta_membership::Membership;
+use dervanta_storage::StorageError;
 use dervanta_types::encoding::{DecodeError, decode_versioned, encode_versioned};
 use dervanta_types::{ChainId, Header};
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,18 @@ pub(super) enum SnapshotError {
     Ledger(#[from] dervanta_ledger::SnapshotError),
     #[error("the snapshot's {0} does not match")]
     Mismatch(&'static str),
+}
+
+impl SnapshotError {
+    /// Returns the failure of the local disk, or else the description of the invalid content.
+    pub(super) fn into_storage_error(self) -> Result<StorageError, String> {
+        match self {
+            Self::Io(error) | Self::Ledger(dervanta_ledger::SnapshotError::Io(error)) => {
+                error.downcast().map_err(|error| error.to_string())
+            }
+            error => Err(error.to_string()),
+        }
+    }
 }
 
 /// Writes `state`, whose tip has `header`.

@@ -81,6 +81,14 @@ impl Store {
         Ok(())
     }
 
+    /// Removes every block and every result.
+    pub fn clear_logs(&self) -> Result<(), ChainError> {
+        self.blocks.clear()?;
+        self.results.clear()?;
+        self.damaged_heights.lock().clear();
+        Ok(())
+    }
+
     /// Returns whether `height` was added.
     pub fn mark_damaged(&self, height: Height) -> bool {
         let mut heights = self.damaged_heights.lock();

@@ -9,7 +9,7 @@ use dervanta_types::{BlockResults, FinalBlock, Header, Height};
 
 use super::snapshot::write_snapshot;
 use super::state::check_field;
-use super::{Chain, ChainError};
+use super::{Chain, ChainError, VerifiedSnapshot};
 
 /// The older snapshot is the fallback if the newer one is damaged.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
@@ -71,6 +71,17 @@ impl ChainWriter {
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
+    /// Replaces the chain with `snapshot` if that is above the tip, and returns whether it is.
+    pub fn install_snapshot(&mut self, snapshot: VerifiedSnapshot) -> Result<bool, ChainError> {
+        if snapshot.get_height() <= self.chain.get_height() {
+            return Ok(false);
+        }
+        self.wait_for_snapshot()?;
+        (self.unwritten_results, self.snapshot_header) = (None, None);
+        self.chain.replace_state(snapshot)?;
+        Ok(true)
+    }
+
     /// Restores a block that [`Chain::get_damaged_heights`] lists, and ignores any other.
     ///
     /// The caller has verified the certificate and the body, as for [`Self::apply_block`].
@@ -97,6 +108,7 @@ impl ChainWriter {
             _ => {}
         }
         chain.store.mark_repaired(height);
+        tracing::info!(%height, "repaired a damaged block");
         Ok(())
     }
 
@@ -105,7 +117,7 @@ impl ChainWriter {
         results.map_or(Ok(()), |results| self.chain.store.append_results(&results))
     }
 
-    /// Streams the state to the page cache. Only this thread takes the write lock, so readers
+    /// Streams the state to the page cache. Only the writer takes the write lock, so readers
     /// continue meanwhile.
     fn start_snapshot(&mut self, header: &Header) -> Result<(), ChainError> {
         self.wait_for_snapshot()?;

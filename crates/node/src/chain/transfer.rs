@@ -1,0 +1,98 @@
+//! Serves snapshots to peers, and verifies and installs theirs.
+
+use dervanta_storage::{SnapshotDownload, SnapshotManifest, StorageError};
+use dervanta_types::{FinalBlock, Header, Height};
+
+use super::snapshot::read_snapshot;
+use super::{Chain, ChainError, ChainState};
+
+/// A staged snapshot that matches a final header, with the state that it holds.
+pub struct VerifiedSnapshot {
+    download: SnapshotDownload,
+    state: ChainState,
+}
+
+impl VerifiedSnapshot {
+    /// Returns the height of the snapshot.
+    pub fn get_height(&self) -> Height {
+        self.state.tip.height
+    }
+}
+
+impl Chain {
+    /// Returns the decoded form of [`Self::read_final_block`].
+    pub fn load_final_block(&self, height: Height) -> Option<FinalBlock> {
+        (height <= self.get_height()).then(|| self.store.read_block(height))?
+    }
+
+    /// Returns the ascending heights of the stored snapshots.
+    pub fn list_snapshot_heights(&self) -> Vec<Height> {
+        self.store.snapshots.list_heights().into_iter().map(Height).collect()
+    }
+
+    /// Returns the manifest of a stored snapshot. A damaged snapshot is removed.
+    pub fn read_snapshot_manifest(&self, height: Height) -> Option<SnapshotManifest> {
+        self.remove_if_damaged(height, self.store.snapshots.read_manifest(height.0))
+    }
+
+    /// Returns a verified chunk of a stored snapshot. A damaged snapshot is removed.
+    pub fn read_snapshot_chunk(&self, height: Height, index: usize) -> Option<Vec<u8>> {
+        self.remove_if_damaged(height, self.store.snapshots.read_chunk(height.0, index))
+    }
+
+    /// Stages an empty snapshot, which a restart discards.
+    pub fn begin_download(
+        &self,
+        height: Height,
+        manifest: SnapshotManifest,
+    ) -> Result<SnapshotDownload, ChainError> {
+        Ok(self.store.snapshots.begin_download(height.0, manifest)?)
+    }
+
+    /// Loads a complete `download`, and checks that it is the state which the final header
+    /// `anchor` extends. The only error that does not stop the node is
+    /// [`ChainError::InvalidSnapshot`].
+    pub fn verify_download(
+        &self,
+        download: SnapshotDownload,
+        anchor: &Header,
+    ) -> Result<VerifiedSnapshot, ChainError> {
+        let reject = |cause| ChainError::InvalidSnapshot { anchor_height: anchor.height, cause };
+        let mut state = read_snapshot(&self.genesis, download.open_reader()?)
+            .map_err(|error| error.into_storage_error().map_or_else(reject, ChainError::Storage))?;
+        state.check_header(anchor).map_err(|error| reject(error.to_string()))?;
+        state.tip.certificate = anchor.parent_certificate.clone();
+        Ok(VerifiedSnapshot { download, state })
+    }
+
+    /// Replaces the stored chain and the state with `snapshot`, which is above the tip.
+    ///
+    /// Recovery prefers a base that the block log connects to. The log therefore loses its oldest
+    /// segments first and its last segment atomically, so a crash at any step recovers either the
+    /// old tip or `snapshot`, and never a lower height.
+    pub(super) fn replace_state(&self, snapshot: VerifiedSnapshot) -> Result<(), ChainError> {
+        let (store, height) = (&self.store, snapshot.get_height());
+        snapshot.download.finish()?;
+        store.snapshots.retain_newest(1)?;
+        store.prune_before(height)?;
+        store.clear_logs()?;
+
+        let mut state = self.state.write();
+        let old_state = std::mem::replace(&mut *state, snapshot.state);
+        self.pending.lock().remove_skipped(&state.ledger);
+        self.head.lock().advance_tip(&state);
+        // Readers do not wait while the old ledger is freed.
+        drop(state);
+        drop(old_state);
+        Ok(())
+    }
+
+    fn remove_if_damaged<T>(&self, height: Height, result: Result<T, StorageError>) -> Option<T> {
+        if let Err(error @ StorageError::Corrupt { .. }) = &result {
+            tracing::warn!(%height, %error, "removing a damaged snapshot");
+            // A failure disables the store, so the next snapshot reports it and stops the node.
+            _ = self.store.snapshots.remove_snapshot(height.0);
+        }
+        result.ok()
+    }
+}

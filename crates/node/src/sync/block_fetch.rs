@@ -1,0 +1,74 @@
+//! Fetches individual final blocks: damaged ones, and that of the checkpoint.
+
+use std::time::Duration;
+
+use dervanta_types::{FinalBlock, Height, ValidatorId};
+
+use super::environment::{Environment, REQUEST_TIMEOUT};
+use super::message::Request;
+use super::trust::{Finality, FinalityVerifier};
+
+/// Limits the rate of new connections while the node searches for a peer that retains a block.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Keeps one request open, and stays with a peer for as long as it delivers.
+#[derive(Default)]
+pub(super) struct BlockFetch {
+    peer: Option<ValidatorId>,
+    is_request_open: bool,
+    last_height: Height,
+    next_request_time: Duration,
+}
+
+impl BlockFetch {
+    /// Requests the ascending `heights` in rotation, so that an unavailable one blocks no other.
+    pub fn request_block(&mut self, env: &mut Environment, heights: &[Height]) {
+        if env.now < self.next_request_time {
+            return;
+        }
+        if std::mem::take(&mut self.is_request_open) {
+            self.peer = None;
+        }
+        let next_height = heights.iter().find(|&&height| height > self.last_height);
+        let Some(&height) = next_height.or(heights.first()) else { return };
+        self.peer = self.peer.or_else(|| env.sample_peers(1).pop());
+        let Some(peer) = self.peer else { return };
+        env.send_request(peer, Request::Block(height));
+        self.is_request_open = true;
+        self.last_height = height;
+        self.next_request_time = env.now + REQUEST_TIMEOUT;
+    }
+
+    /// Returns `block` if it answers the open request, and its certificate and body are valid.
+    pub fn handle_block(
+        &mut self,
+        env: &mut Environment,
+        verifier: &mut impl FinalityVerifier,
+        peer: ValidatorId,
+        height: Height,
+        block: Option<FinalBlock>,
+    ) -> Option<FinalBlock> {
+        if !self.is_request_open || self.peer != Some(peer) || self.last_height != height {
+            return None;
+        }
+        self.is_request_open = false;
+        let finality = match &block {
+            None => Finality::Unverifiable,
+            Some(held) if held.get_height() != height || !held.block.is_body_consistent() => {
+                Finality::Invalid
+            }
+            Some(held) => verifier.verify_finality(&held.block.header, &held.certificate),
+        };
+        match finality {
+            Finality::Proven => {
+                self.next_request_time = env.now;
+                return block;
+            }
+            Finality::Unverifiable => {}
+            Finality::Invalid => env.ban_peer(peer, "invalid final block"),
+        }
+        self.peer = None;
+        self.next_request_time = env.now + RETRY_DELAY;
+        None
+    }
+}

@@ -1,0 +1,83 @@
+//! What the parts of the [`Fetcher`](super::fetcher::Fetcher) share: time, peers and effects.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use dervanta_crypto::{Hash, Sampler};
+use dervanta_types::{FinalBlock, ValidatorId};
+
+use super::message::{Offer, Request};
+
+/// Time that a peer has for a chunk or a block.
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const BAN_DURATION: Duration = Duration::from_secs(600);
+/// A timeout proves nothing, so it excludes the peer only briefly and only from synchronization.
+const TIMEOUT_EXCLUSION: Duration = Duration::from_secs(30);
+
+/// An effect that the host carries out, in order.
+#[derive(Debug)]
+pub(super) enum Effect {
+    SendRequest(ValidatorId, Request),
+    BanPeer(ValidatorId, &'static str),
+    /// Stages an empty snapshot, and discards the one that was staged.
+    StartDownload(Offer),
+    /// Stores a chunk that matches the manifest.
+    WriteChunk(usize, Bytes),
+    DiscardDownload,
+    /// Verifies the staged snapshot against its anchor and installs it. If it is invalid, the
+    /// host calls `Fetcher::reject_snapshot` with `supporters`.
+    InstallSnapshot {
+        offer: Offer,
+        supporters: Vec<ValidatorId>,
+    },
+    /// Stores a verified block in place of a damaged one.
+    RepairBlock(FinalBlock),
+}
+
+pub(super) struct Environment {
+    pub now: Duration,
+    pub effects: Vec<Effect>,
+    /// The validators that may be asked, which may include `local_id`.
+    pub validators: Arc<[ValidatorId]>,
+    local_id: ValidatorId,
+    sampler: Sampler,
+    exclusion_ends: BTreeMap<ValidatorId, Duration>,
+}
+
+impl Environment {
+    pub fn new(local_id: ValidatorId, seed: Hash) -> Self {
+        let (now, effects, validators, exclusion_ends) = Default::default();
+        Self { now, effects, validators, local_id, sampler: Sampler::new(seed), exclusion_ends }
+    }
+
+    pub fn is_usable(&self, peer: ValidatorId) -> bool {
+        peer != self.local_id && self.exclusion_ends.get(&peer).is_none_or(|&end| end <= self.now)
+    }
+
+    /// Returns up to `count` usable peers. No peer can influence the choice.
+    pub fn sample_peers(&mut self, count: usize) -> Vec<ValidatorId> {
+        let peers: Vec<_> = self.validators.iter().filter(|&&peer| self.is_usable(peer)).collect();
+        let indices = self.sampler.sample_distinct(peers.len() as u64, count);
+        indices.into_iter().map(|index| *peers[index as usize]).collect()
+    }
+
+    pub fn send_request(&mut self, peer: ValidatorId, request: Request) {
+        self.effects.push(Effect::SendRequest(peer, request));
+    }
+
+    pub fn ban_peer(&mut self, peer: ValidatorId, cause: &'static str) {
+        self.exclude_peer(peer, BAN_DURATION);
+        self.effects.push(Effect::BanPeer(peer, cause));
+    }
+
+    pub fn record_timeout(&mut self, peer: ValidatorId) {
+        self.exclude_peer(peer, TIMEOUT_EXCLUSION);
+    }
+
+    fn exclude_peer(&mut self, peer: ValidatorId, duration: Duration) {
+        let end = self.exclusion_ends.entry(peer).or_default();
+        *end = (self.now + duration).max(*end);
+    }
+}

@@ -1,0 +1,101 @@
+//! Snapshot synchronization, block repair and scrubbing; `docs/sync.md` describes the protocol.
+//!
+//! [`fetcher`] and [`request_queue`] are state machines without I/O. [`worker`] runs both on one
+//! thread, so that no disk access or signature check of this module delays a vote.
+
+mod block_fetch;
+mod checkpoint;
+mod download;
+mod environment;
+mod fetcher;
+mod message;
+mod request_queue;
+mod scrub;
+mod server;
+mod survey;
+#[cfg(test)]
+mod tests;
+mod trust;
+mod worker;
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use dervanta_crypto::Hash;
+use dervanta_types::ValidatorId;
+use parking_lot::Mutex;
+
+pub use self::checkpoint::{Checkpoint, CheckpointError};
+use self::fetcher::{Fetcher, FetcherConfig};
+pub(crate) use self::message::SyncMessage;
+use self::server::Server;
+use self::trust::TrustRoot;
+use self::worker::Worker;
+use crate::NodeOptions;
+use crate::chain::Chain;
+use crate::executor::Executor;
+use crate::genesis::Genesis;
+use crate::mailbox::{Event, Mailbox};
+use crate::peers::Peers;
+
+/// Starts the synchronization and scrub threads, which report a failure to the executor's mailbox.
+///
+/// Returns the inbox for frames that hold a [`SyncMessage`], or a status that is ahead. Call it
+/// before the executor applies a block.
+pub(crate) fn start_sync(
+    options: &NodeOptions,
+    genesis: &Genesis,
+    local_id: ValidatorId,
+    peers: Peers,
+    executor: Arc<Mutex<Executor>>,
+) -> Result<Arc<Mailbox>> {
+    let (chain, mailbox) = {
+        let executor = executor.lock();
+        (executor.chain.clone(), executor.mailbox.clone())
+    };
+    let config = FetcherConfig {
+        local_id,
+        height: chain.get_height(),
+        is_archive: options.archive,
+        checkpoint: options.checkpoint,
+        is_checkpoint_confirmed: (options.checkpoint)
+            .map_or(Ok(false), |checkpoint| check_local_chain(&chain, &checkpoint))?,
+        seed: Hash(rand::random()),
+    };
+    let trust_root = TrustRoot::new(chain.clone(), genesis.chain_id);
+    let inbox = Arc::new(Mailbox::new());
+    let worker = Worker {
+        origin: Instant::now(),
+        inbox: inbox.clone(),
+        peers,
+        chain: chain.clone(),
+        executor,
+        fetcher: Fetcher::new(config, trust_root),
+        download: None,
+        requests: Default::default(),
+        server: Server::new(chain.clone()),
+    };
+    thread::Builder::new().name("sync".into()).spawn(move || {
+        if let Err(error) = worker.run_until_failure() {
+            mailbox.post_event(Event::Failure(error));
+        }
+    })?;
+
+    let round_interval_ms = genesis.header.parameters.round_interval_ms;
+    let pass_interval =
+        Duration::from_millis(round_interval_ms.saturating_mul(options.snapshot_interval.get()));
+    let scrub_thread = thread::Builder::new().name("scrub".into());
+    scrub_thread.spawn(move || scrub::scrub_storage(&chain, pass_interval))?;
+    Ok(inbox)
+}
+
+/// Returns whether the stored chain confirms `checkpoint`, and fails if it contradicts it.
+fn check_local_chain(chain: &Chain, checkpoint: &Checkpoint) -> Result<bool, CheckpointError> {
+    let tip = chain.read_state().tip.clone();
+    let block = chain.load_final_block(checkpoint.height);
+    let block = block.or_else(|| chain.load_final_block(chain.get_oldest_height()));
+    Ok(checkpoint.check_block(tip.height, tip.block_id)?
+        || block.map_or(Ok(false), |held| checkpoint.check_header(&held.block.header))?)
+}

@@ -1,0 +1,30 @@
+//! Reads the retained data slowly, so that damage is found while peers can still replace it.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use dervanta_types::Height;
+
+use crate::chain::Chain;
+
+const BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+/// Charged for a smaller read, so that the byte rate also bounds the operation rate.
+const MIN_READ_BYTES: usize = 16 << 10;
+
+/// Verifies the checksums of every block and snapshot, with `pass_interval` between passes. Each
+/// read reports the damage that it finds to the chain.
+pub(super) fn scrub_storage(chain: &Chain, pass_interval: Duration) -> ! {
+    loop {
+        sleep(pass_interval);
+        for height in chain.list_snapshot_heights() {
+            (0..).map_while(|index| chain.read_snapshot_chunk(height, index)).for_each(limit_rate);
+        }
+        for height in (chain.get_oldest_height().0..=chain.get_height().0).map(Height) {
+            limit_rate(chain.read_final_block(height).unwrap_or_default());
+        }
+    }
+}
+
+fn limit_rate(bytes: Vec<u8>) {
+    sleep(Duration::from_secs_f64(bytes.len().max(MIN_READ_BYTES) as f64 / BYTES_PER_SECOND));
+}

@@ -1,0 +1,254 @@
+//! One fetcher and its peers, in virtual time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use dervanta_crypto::merkle::MerkleTree;
+use dervanta_crypto::{BlsSignature, Hash, Sampler, hash_bytes};
+use dervanta_storage::{SNAPSHOT_CHUNK_BYTES, SnapshotManifest};
+use dervanta_types::*;
+
+use crate::sync::environment::Effect;
+use crate::sync::fetcher::{Fetcher, FetcherConfig, LocalState};
+use crate::sync::message::{ChunkId, Offer, Offers, Request, SyncMessage};
+use crate::sync::survey::MAX_DOWNLOAD_BYTES;
+use crate::sync::trust::{Finality, FinalityVerifier};
+use crate::sync::{Checkpoint, CheckpointError};
+
+const CHUNK_COUNT: usize = 12;
+const STEP: Duration = Duration::from_millis(100);
+const VALID_SIGNATURE: BlsSignature = BlsSignature([1; 48]);
+/// Chunks are windows of these bytes, so that the tests allocate none.
+static PAYLOAD: [u8; SNAPSHOT_CHUNK_BYTES + 2 * CHUNK_COUNT] = {
+    let mut bytes = [0; SNAPSHOT_CHUNK_BYTES + 2 * CHUNK_COUNT];
+    bytes[2 * CHUNK_COUNT] = 1;
+    bytes
+};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Behavior {
+    Correct,
+    Silent,
+    /// Offers the true manifest and sends no chunk.
+    Stalling,
+    /// Sends chunks and block bodies that do not match their hashes.
+    WrongContent,
+    /// Serves a consistent but false snapshot under a true anchor.
+    FalseManifest,
+    /// As `FalseManifest`, and sends each chunk just before its timeout.
+    SlowFalseManifest,
+    ForgedCertificate,
+    OversizedManifest,
+}
+
+pub struct StubVerifier;
+
+impl FinalityVerifier for StubVerifier {
+    fn verify_finality(&mut self, _: &Header, certificate: &Certificate) -> Finality {
+        if certificate.signature == VALID_SIGNATURE { Finality::Proven } else { Finality::Invalid }
+    }
+}
+
+pub fn create_block(height: Height) -> FinalBlock {
+    let header = Header {
+        height,
+        parent_id: BlockId([0; 32]),
+        timestamp_ms: 0,
+        proposer: ValidatorId(0),
+        beacon: VALID_SIGNATURE,
+        parent_certificate: None,
+        parent_state_root: Hash([0; 32]),
+        parent_receipt_root: MerkleTree::default().get_root(),
+        batches: Vec::new(),
+    };
+    let vote = Vote { height, view: View(0), kind: VoteKind::Commit(header.compute_id()) };
+    let certificate = Certificate { vote, signers: Bitmap::default(), signature: VALID_SIGNATURE };
+    FinalBlock { block: Block { header: Arc::new(header), batches: Vec::new() }, certificate }
+}
+
+fn get_chunk(index: usize, is_true: bool) -> Bytes {
+    let offset = index + if is_true { 0 } else { CHUNK_COUNT };
+    Bytes::from_static(&PAYLOAD[offset..offset + SNAPSHOT_CHUNK_BYTES])
+}
+
+fn create_manifest(is_true: bool) -> Arc<SnapshotManifest> {
+    let chunk_hashes = (0..CHUNK_COUNT).map(|index| hash_bytes(&[&get_chunk(index, is_true)]).0);
+    let size_bytes = (CHUNK_COUNT * SNAPSHOT_CHUNK_BYTES) as u64;
+    Arc::new(SnapshotManifest { size_bytes, chunk_hashes: chunk_hashes.collect() })
+}
+
+/// The local node is validator 0, and peer `i + 1` has `behaviors[i]`.
+pub struct Simulation {
+    pub behaviors: Vec<Behavior>,
+    /// What the peers hold.
+    pub snapshot_height: Height,
+    pub oldest_height: Height,
+    /// The local node's state.
+    pub height: Height,
+    pub is_synced: bool,
+    pub damaged_heights: Vec<Height>,
+    /// What the fetcher has done.
+    pub requests: Vec<(ValidatorId, Request)>,
+    pub banned_peers: BTreeSet<ValidatorId>,
+    pub download_heights: Vec<Height>,
+    pub written_indices: BTreeSet<usize>,
+    pub fetcher: Fetcher<StubVerifier>,
+    now: Duration,
+    sampler: Sampler,
+    responses: BTreeMap<(Duration, usize), (ValidatorId, SyncMessage)>,
+    true_manifest: Arc<SnapshotManifest>,
+    false_manifest: Arc<SnapshotManifest>,
+}
+
+impl Simulation {
+    pub fn new(seed: u8, behaviors: Vec<Behavior>) -> Self {
+        Self::with_options(seed, behaviors, false, None)
+    }
+
+    pub fn with_options(
+        seed: u8,
+        behaviors: Vec<Behavior>,
+        is_archive: bool,
+        checkpoint: Option<Checkpoint>,
+    ) -> Self {
+        let config = FetcherConfig {
+            local_id: ValidatorId(0),
+            height: Height(0),
+            is_archive,
+            checkpoint,
+            is_checkpoint_confirmed: false,
+            seed: Hash([seed; 32]),
+        };
+        Self {
+            behaviors,
+            snapshot_height: Height(240),
+            oldest_height: Height(100),
+            height: Height(0),
+            is_synced: false,
+            damaged_heights: Vec::new(),
+            requests: Vec::new(),
+            banned_peers: BTreeSet::new(),
+            download_heights: Vec::new(),
+            written_indices: BTreeSet::new(),
+            fetcher: Fetcher::new(config, StubVerifier),
+            now: Duration::ZERO,
+            sampler: Sampler::new(hash_bytes(&[&[seed]])),
+            responses: BTreeMap::new(),
+            true_manifest: create_manifest(true),
+            false_manifest: create_manifest(false),
+        }
+    }
+
+    pub fn get_behavior(&self, peer: ValidatorId) -> Behavior {
+        self.behaviors[peer.to_index() - 1]
+    }
+
+    /// Runs for `seconds` of virtual time, in which some peer always claims to be ahead.
+    pub fn run_for(&mut self, seconds: u32) -> Result<(), CheckpointError> {
+        (0..10 * seconds).try_for_each(|_| self.run_step())
+    }
+
+    pub fn run_step(&mut self) -> Result<(), CheckpointError> {
+        self.now += STEP;
+        self.fetcher.record_claim();
+        while let Some(entry) = self.responses.first_entry().filter(|held| held.key().0 <= self.now)
+        {
+            let (peer, message) = entry.remove();
+            self.fetcher.handle_response(self.now, peer, message)?;
+        }
+        let local = LocalState {
+            height: self.height,
+            is_synced: self.is_synced,
+            damaged_heights: self.damaged_heights.clone(),
+            validators: (0..=self.behaviors.len() as u32).map(ValidatorId).collect(),
+        };
+        for effect in self.fetcher.poll_effects(self.now, local)? {
+            self.perform_effect(effect);
+        }
+        Ok(())
+    }
+
+    fn perform_effect(&mut self, effect: Effect) {
+        match effect {
+            Effect::SendRequest(peer, request) => {
+                assert!(!self.banned_peers.contains(&peer), "request to banned peer {peer}");
+                self.requests.push((peer, request));
+                let delay = match (self.get_behavior(peer), request) {
+                    (Behavior::Silent, _) | (Behavior::Stalling, Request::Chunk(_)) => return,
+                    (Behavior::SlowFalseManifest, Request::Chunk(_)) => Duration::from_secs(9),
+                    _ => Duration::from_millis(50 + self.sampler.sample_below(800)),
+                };
+                let response = self.answer_request(self.get_behavior(peer), request);
+                self.responses.insert((self.now + delay, self.requests.len()), (peer, response));
+            }
+            Effect::BanPeer(peer, cause) => {
+                assert_ne!(self.get_behavior(peer), Behavior::Correct, "peer {peer}: {cause}");
+                self.banned_peers.insert(peer);
+            }
+            Effect::StartDownload(offer) => {
+                assert!(offer.height > self.height);
+                assert_eq!(offer.certificate.signature, VALID_SIGNATURE);
+                assert!(offer.manifest.size_bytes <= MAX_DOWNLOAD_BYTES);
+                self.download_heights.push(offer.height);
+                self.written_indices.clear();
+            }
+            Effect::WriteChunk(index, _) => assert!(self.written_indices.insert(index)),
+            Effect::DiscardDownload => self.written_indices.clear(),
+            Effect::InstallSnapshot { offer, supporters } => {
+                assert_eq!(self.written_indices.len(), CHUNK_COUNT);
+                if offer.manifest == self.true_manifest {
+                    self.height = offer.height;
+                } else {
+                    self.fetcher.reject_snapshot(&supporters);
+                }
+            }
+            Effect::RepairBlock(block) => {
+                assert_eq!(block, create_block(block.get_height()));
+                self.damaged_heights.retain(|&height| height != block.get_height());
+            }
+        }
+    }
+
+    fn answer_request(&self, behavior: Behavior, request: Request) -> SyncMessage {
+        let is_false = matches!(behavior, Behavior::FalseManifest | Behavior::SlowFalseManifest);
+        let load_block = |height| {
+            let mut block = create_block(height);
+            if behavior == Behavior::ForgedCertificate {
+                block.certificate.signature = BlsSignature([2; 48]);
+            }
+            block
+        };
+        match request {
+            Request::Offers => {
+                // A liar prefers a height above that of the correct peers.
+                let is_higher = is_false || behavior == Behavior::ForgedCertificate;
+                let height = Height(self.snapshot_height.0 + u64::from(is_higher));
+                let manifest = match behavior {
+                    Behavior::OversizedManifest => Arc::new(SnapshotManifest {
+                        size_bytes: MAX_DOWNLOAD_BYTES + 1,
+                        chunk_hashes: vec![[0; 32]; (MAX_DOWNLOAD_BYTES >> 20) as usize + 1],
+                    }),
+                    _ if is_false => self.false_manifest.clone(),
+                    _ => self.true_manifest.clone(),
+                };
+                let FinalBlock { block, certificate } = load_block(height.get_next());
+                let snapshots = vec![Offer { height, manifest, anchor: block.header, certificate }];
+                SyncMessage::Offers(Offers { oldest_height: self.oldest_height, snapshots })
+            }
+            Request::Chunk(id @ ChunkId { height, index }) => {
+                let is_true = !is_false && behavior != Behavior::WrongContent;
+                let is_held = is_false || height == self.snapshot_height;
+                SyncMessage::Chunk(id, is_held.then(|| get_chunk(index, is_true)))
+            }
+            Request::Block(height) => {
+                let mut block = load_block(height);
+                if behavior == Behavior::WrongContent {
+                    block.block.batches.push(Arc::default());
+                }
+                SyncMessage::Block(height, (height >= self.oldest_height).then_some(block))
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! When the fetcher downloads a snapshot, and how it copes with faulty peers.
+
+use std::collections::BTreeSet;
+
+use dervanta_types::Height;
+
+use super::simulation::Behavior::*;
+use super::simulation::{Behavior, Simulation};
+use crate::sync::fetcher::FAR_BEHIND_HEIGHT_COUNT;
+use crate::sync::message::Request;
+
+const FAULTS: [Behavior; 7] = [
+    Silent,
+    Stalling,
+    WrongContent,
+    FalseManifest,
+    SlowFalseManifest,
+    ForgedCertificate,
+    OversizedManifest,
+];
+
+/// The simulation asserts throughout that no correct peer is banned.
+#[test]
+fn installs_snapshot_when_30_percent_of_peers_collude() {
+    for (seed, fault) in (0..28).zip(FAULTS.into_iter().cycle()) {
+        let faulty_count = if seed < 14 { 3 } else { 30 };
+        let behaviors = [vec![fault; faulty_count], vec![Correct; faulty_count / 3 * 7]].concat();
+        let mut simulation = Simulation::new(seed, behaviors);
+        simulation.run_for(30).unwrap();
+        assert_eq!(simulation.height, Height(240), "seed {seed}, {fault:?}");
+    }
+}
+
+#[test]
+fn installs_snapshot_when_faults_are_mixed() {
+    for seed in 0..10 {
+        let mut simulation = Simulation::new(seed, [&FAULTS[..], &[Correct; 17]].concat());
+        simulation.run_for(30).unwrap();
+        assert_eq!(simulation.download_heights, [Height(240)], "seed {seed}");
+        assert_eq!(simulation.height, Height(240), "seed {seed}");
+    }
+}
+
+#[test]
+fn spreads_chunks_over_all_sources_and_does_not_wait_for_stalling_ones() {
+    let mut simulation = Simulation::new(1, [vec![Stalling; 3], vec![Correct; 7]].concat());
+    simulation.run_for(4).unwrap();
+    assert_eq!(simulation.height, Height(240));
+    let requests = simulation.requests.iter().filter(|held| matches!(held.1, Request::Chunk(_)));
+    assert_eq!(requests.map(|held| held.0).collect::<BTreeSet<_>>().len(), 10);
+}
+
+#[test]
+fn bans_proven_liars_when_they_are_the_only_respondents() {
+    for fault in [WrongContent, FalseManifest, ForgedCertificate] {
+        let mut simulation = Simulation::new(2, [vec![fault; 3], vec![Silent; 7]].concat());
+        simulation.run_for(10).unwrap();
+        assert_eq!((simulation.height, simulation.banned_peers.len()), (Height(0), 3), "{fault:?}");
+        simulation.behaviors[3..].fill(Correct);
+        simulation.run_for(10).unwrap();
+        assert_eq!(simulation.height, Height(240), "{fault:?}");
+    }
+}
+
+#[test]
+fn abandons_slow_download_once_another_manifest_is_corroborated() {
+    let mut simulation = Simulation::new(3, [vec![SlowFalseManifest], vec![Silent; 3]].concat());
+    simulation.run_for(5).unwrap();
+    simulation.behaviors[1..].fill(Correct);
+    simulation.run_for(10).unwrap();
+    assert_eq!(simulation.download_heights, [Height(241), Height(240)]);
+    assert_eq!(simulation.height, Height(240));
+}
+
+#[test]
+fn restarts_download_when_peers_replace_the_snapshot() {
+    let mut simulation = Simulation::new(4, vec![Correct; 2]);
+    while simulation.written_indices.is_empty() {
+        simulation.run_step().unwrap();
+    }
+    simulation.snapshot_height = Height(360);
+    simulation.run_for(15).unwrap();
+    assert_eq!(simulation.download_heights, [Height(240), Height(360)]);
+    assert_eq!(simulation.height, Height(360));
+}
+
+#[test]
+fn discards_download_that_blocks_overtake() {
+    let mut simulation = Simulation::new(5, vec![Correct; 2]);
+    while simulation.written_indices.is_empty() {
+        simulation.run_step().unwrap();
+    }
+    simulation.height = Height(250);
+    simulation.run_for(30).unwrap();
+    assert_eq!((simulation.height, simulation.written_indices.len()), (Height(250), 0));
+}
+
+#[test]
+fn sends_no_request_when_synced_or_archive() {
+    for (is_synced, is_archive) in [(true, false), (false, true)] {
+        let mut simulation = Simulation::with_options(6, vec![Correct; 3], is_archive, None);
+        simulation.is_synced = is_synced;
+        simulation.run_for(30).unwrap();
+        assert_eq!(simulation.requests, []);
+    }
+}
+
+#[test]
+fn prefers_blocks_while_near_retained_and_arriving() {
+    let mut simulation = Simulation::new(7, vec![Correct; 3]);
+    simulation.height = Height(241 - FAR_BEHIND_HEIGHT_COUNT);
+    for _ in 0..5 {
+        simulation.run_for(5).unwrap();
+        simulation.height = simulation.height.get_next();
+    }
+    assert_eq!(simulation.download_heights, []);
+    // The peers still claim to retain the next block, but none delivers it.
+    simulation.run_for(20).unwrap();
+    assert_eq!(simulation.height, Height(240));
+}
+
+#[test]
+fn downloads_near_snapshot_at_once_when_the_next_block_is_pruned() {
+    let mut simulation = Simulation::new(8, vec![Correct; 3]);
+    (simulation.height, simulation.oldest_height) = (Height(230), Height(232));
+    simulation.run_for(2).unwrap();
+    assert_eq!(simulation.download_heights, [Height(240)]);
+}

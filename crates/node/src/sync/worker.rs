@@ -1,0 +1,130 @@
+//! The thread that connects the fetcher and the server to the network and the disk.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use dervanta_storage::SnapshotDownload;
+use dervanta_types::ValidatorId;
+use parking_lot::Mutex;
+use tracing::{info, warn};
+
+use super::environment::{BAN_DURATION, Effect};
+use super::fetcher::{Fetcher, LocalState};
+use super::message::{Offer, SyncMessage};
+use super::request_queue::RequestQueue;
+use super::server::Server;
+use super::trust::TrustRoot;
+use crate::chain::{Chain, ChainError};
+use crate::executor::Executor;
+use crate::mailbox::{Event, Mailbox};
+use crate::peers::Peers;
+use crate::wire::PeerMessage;
+
+/// The fetcher's timeouts are seconds long, so it is polled and names no deadlines.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(super) struct Worker {
+    pub origin: Instant,
+    pub inbox: Arc<Mailbox>,
+    pub peers: Peers,
+    pub chain: Arc<Chain>,
+    pub executor: Arc<Mutex<Executor>>,
+    pub fetcher: Fetcher<TrustRoot>,
+    pub download: Option<SnapshotDownload>,
+    pub requests: RequestQueue,
+    pub server: Server,
+}
+
+impl Worker {
+    /// Runs until a write fails or the chain contradicts the checkpoint.
+    pub fn run_until_failure(mut self) -> Result<()> {
+        loop {
+            let local_state = self.read_local_state();
+            for effect in self.fetcher.poll_effects(self.origin.elapsed(), local_state)? {
+                self.perform_effect(effect)?;
+            }
+            self.serve_request();
+            let poll_time = self.origin.elapsed() + POLL_INTERVAL;
+            let deadline = self.requests.get_next_deadline().unwrap_or(poll_time).min(poll_time);
+            for event in self.inbox.wait_for_events(self.origin + deadline) {
+                if let Event::Frame { peer, priority, bytes } = event
+                    && let Ok(message) = PeerMessage::decode(&bytes, priority)
+                {
+                    self.handle_message(peer, message)?;
+                }
+            }
+        }
+    }
+
+    fn read_local_state(&self) -> LocalState {
+        let (is_synced, damaged_heights) =
+            (self.chain.is_synced(), self.chain.get_damaged_heights());
+        let state = self.chain.read_state();
+        let height = state.tip.height;
+        let validators = state.membership.get_validator_set(height.get_next()).clone();
+        LocalState { height, is_synced, damaged_heights, validators }
+    }
+
+    fn handle_message(&mut self, peer: ValidatorId, message: PeerMessage) -> Result<()> {
+        let now = self.origin.elapsed();
+        match message {
+            PeerMessage::Sync(SyncMessage::Request(request)) => {
+                self.requests.push_request(now, peer, request);
+            }
+            PeerMessage::Sync(response) => self.fetcher.handle_response(now, peer, response)?,
+            // The driver passes on no other message than a status that is ahead.
+            _ => self.fetcher.record_claim(),
+        }
+        Ok(())
+    }
+
+    fn serve_request(&mut self) {
+        let now = self.origin.elapsed();
+        let Some((peer, request)) = self.requests.pop_request(now) else { return };
+        let response = PeerMessage::Sync(self.server.answer_request(request));
+        let size_bytes = dervanta_types::encoding::get_encoded_size(&response);
+        self.requests.charge_response(now, peer, size_bytes);
+        self.peers.send_message(&[peer], &response);
+    }
+
+    fn perform_effect(&mut self, effect: Effect) -> Result<()> {
+        match effect {
+            Effect::SendRequest(peer, request) => {
+                self.peers.send_message(&[peer], &PeerMessage::Sync(SyncMessage::Request(request)));
+            }
+            Effect::BanPeer(peer, cause) => self.peers.ban_peer(peer, BAN_DURATION, cause),
+            Effect::StartDownload(Offer { height, manifest, .. }) => {
+                info!(%height, size_bytes = manifest.size_bytes, "downloading a snapshot");
+                self.download = Some(self.chain.begin_download(height, (*manifest).clone())?);
+            }
+            Effect::WriteChunk(index, chunk) => {
+                let download = self.download.as_mut().context("no snapshot is staged")?;
+                download.write_chunk(index, &chunk)?;
+            }
+            Effect::DiscardDownload => {
+                info!("discarding the snapshot download");
+                self.download = None;
+            }
+            Effect::InstallSnapshot { offer, supporters } => {
+                self.install_snapshot(&offer, &supporters)?;
+            }
+            Effect::RepairBlock(block) => self.executor.lock().writer.repair_block(&block)?,
+        }
+        Ok(())
+    }
+
+    fn install_snapshot(&mut self, offer: &Offer, supporters: &[ValidatorId]) -> Result<()> {
+        let download = self.download.take().context("no snapshot is staged")?;
+        info!(height = %offer.height, peer_count = supporters.len(), "verifying the snapshot");
+        match self.chain.verify_download(download, &offer.anchor) {
+            Ok(snapshot) => self.executor.lock().install_snapshot(snapshot),
+            Err(error @ ChainError::InvalidSnapshot { .. }) => {
+                warn!(%error, "rejecting a downloaded snapshot");
+                self.fetcher.reject_snapshot(supporters);
+                Ok(())
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}
