@@ -1,0 +1,87 @@
+//! Damaged files and failed writes.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use dervanta_types::Height;
+
+use crate::support::{Cluster, INSTALLATION_MESSAGE, list_files, wait_until};
+
+/// Inside the first record of a segment, and inside the first chunk of a snapshot.
+const DAMAGE_OFFSET: u64 = 4096 + 40;
+
+/// Does nothing if the node has removed the file.
+fn flip_byte(path: &Path) {
+    let Ok(file) = File::options().read(true).write(true).open(path) else { return };
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, DAMAGE_OFFSET).unwrap();
+    file.write_all_at(&[!byte[0]], DAMAGE_OFFSET).unwrap();
+}
+
+/// No client reads the damaged data, so only the scrub can find it.
+#[tokio::test]
+async fn running_node_repairs_block_and_removes_damaged_snapshot() {
+    let cluster = Cluster::start(3, true).await;
+    let data_directory = cluster.get_data_directory(1);
+    flip_byte(&list_files(&data_directory.join("blocks"), "segment")[0]);
+    let mut damaged_paths = BTreeSet::new();
+    wait_until("the repair of the block and the removal of a snapshot", async || {
+        for path in list_files(&data_directory.join("snapshots"), "snapshot") {
+            if damaged_paths.insert(path.clone()) {
+                flip_byte(&path);
+            }
+        }
+        cluster.count_log_messages(1, "repaired a damaged block") > 0
+            && cluster.count_log_messages(1, "removing a damaged snapshot") > 0
+    })
+    .await;
+    let expected_block = cluster.get_client(0).get_block_body(Height(1)).await.unwrap().block;
+    assert_eq!(
+        cluster.get_client(1).get_block_body(Height(1)).await.unwrap().block,
+        expected_block
+    );
+    cluster.check_state_root(1).await;
+}
+
+#[tokio::test]
+async fn stopped_node_recovers_from_torn_tail_and_from_damaged_snapshots() {
+    let mut cluster = Cluster::start(4, false).await;
+    cluster.send_load().await;
+    let data_directory = cluster.get_data_directory(3);
+    cluster.devnet.kill_node(3);
+    for log_name in ["blocks", "results"] {
+        let path = list_files(&data_directory.join(log_name), "segment").pop().unwrap();
+        let file = File::options().write(true).open(path).unwrap();
+        file.set_len(file.metadata().unwrap().len() - 5).unwrap();
+    }
+    cluster.restart_and_check(3).await;
+
+    cluster.wait_until_pruned(&[0, 1, 2, 3], Height(1)).await;
+    cluster.devnet.kill_node(3);
+    let installation_count = cluster.count_log_messages(3, INSTALLATION_MESSAGE);
+    list_files(&data_directory.join("snapshots"), "snapshot")
+        .iter()
+        .for_each(|path| flip_byte(path));
+    cluster.restart_and_check(3).await;
+    assert!(cluster.count_log_messages(3, INSTALLATION_MESSAGE) > installation_count);
+}
+
+/// The limit is at most 1 MiB, so the write of a snapshot fails, as does its download.
+#[tokio::test]
+async fn failed_write_stops_node_which_recovers_afterwards() {
+    let mut cluster = Cluster::start(5, false).await;
+    let expected_prefix = format!("cannot write {}", cluster.get_data_directory(3).display());
+    for is_erased in [false, true] {
+        cluster.devnet.kill_node(3);
+        if is_erased {
+            cluster.erase_node(3);
+            cluster.wait_until_pruned(&[0, 1, 2], Height(1)).await;
+        }
+        let message = cluster.run_until_failure(3, "ulimit -f 1024", &[]).await;
+        assert!(message.contains(&expected_prefix), "{message}");
+        assert!(message.contains("File too large"), "{message}");
+        cluster.restart_and_check(3).await;
+    }
+}
