@@ -184,7 +184,9 @@ impl<V: FinalityVerifier> Fetcher<V> {
                     && !current.is_some_and(|candidate| survey.is_corroborated(candidate))
             }
             None => {
-                best.offer.height.0 - self.height.0 >= FAR_BEHIND_HEIGHT_COUNT
+                let is_far_behind = best.offer.height.0 - self.height.0 >= FAR_BEHIND_HEIGHT_COUNT;
+                // While blocks arrive, a minority's offer is not worth the risk of a download.
+                (is_far_behind && survey.is_corroborated(best))
                     || survey.oldest_height > self.height.get_next()
                     || self.env.now >= self.progress_time + STALL_TIMEOUT
             }

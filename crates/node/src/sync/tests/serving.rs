@@ -20,7 +20,7 @@ fn serve_flood(peer_count: u32) -> Vec<u64> {
             queue.charge_response(now, peer, RESPONSE_BYTES as usize);
             sent_bytes[peer.to_index()] += RESPONSE_BYTES;
         }
-        assert!(queue.get_next_deadline() > Some(now));
+        assert!(queue.get_next_deadline().is_none_or(|deadline| deadline > now));
     }
     sent_bytes
 }

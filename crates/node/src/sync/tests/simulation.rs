@@ -59,6 +59,7 @@ pub fn create_block(height: Height) -> FinalBlock {
         proposer: ValidatorId(0),
         beacon: VALID_SIGNATURE,
         parent_certificate: None,
+        parent_state_signature: None,
         parent_state_root: Hash([0; 32]),
         parent_receipt_root: MerkleTree::default().get_root(),
         batches: Vec::new(),
@@ -85,6 +86,8 @@ pub struct Simulation {
     /// What the peers hold.
     pub snapshot_height: Height,
     pub oldest_height: Height,
+    /// How far a liar's snapshot is above `snapshot_height`.
+    pub false_height_distance: u64,
     /// The local node's state.
     pub height: Height,
     pub is_synced: bool,
@@ -125,6 +128,7 @@ impl Simulation {
             behaviors,
             snapshot_height: Height(240),
             oldest_height: Height(100),
+            false_height_distance: 1,
             height: Height(0),
             is_synced: false,
             damaged_heights: Vec::new(),
@@ -150,7 +154,16 @@ impl Simulation {
         (0..10 * seconds).try_for_each(|_| self.run_step())
     }
 
-    pub fn run_step(&mut self) -> Result<(), CheckpointError> {
+    /// Panics unless `is_satisfied` holds within 30 seconds of virtual time.
+    pub fn run_until(&mut self, is_satisfied: impl Fn(&Self) -> bool) {
+        let deadline = self.now + Duration::from_secs(30);
+        while !is_satisfied(self) {
+            assert!(self.now < deadline, "timeout at {deadline:?}");
+            self.run_step().unwrap();
+        }
+    }
+
+    fn run_step(&mut self) -> Result<(), CheckpointError> {
         self.now += STEP;
         self.fetcher.record_claim();
         while let Some(entry) = self.responses.first_entry().filter(|held| held.key().0 <= self.now)
@@ -222,9 +235,9 @@ impl Simulation {
         };
         match request {
             Request::Offers => {
-                // A liar prefers a height above that of the correct peers.
                 let is_higher = is_false || behavior == Behavior::ForgedCertificate;
-                let height = Height(self.snapshot_height.0 + u64::from(is_higher));
+                let distance = if is_higher { self.false_height_distance } else { 0 };
+                let height = Height(self.snapshot_height.0 + distance);
                 let manifest = match behavior {
                     Behavior::OversizedManifest => Arc::new(SnapshotManifest {
                         size_bytes: MAX_DOWNLOAD_BYTES + 1,

@@ -35,7 +35,7 @@ fn installs_snapshot_when_30_percent_of_peers_collude() {
 fn installs_snapshot_when_faults_are_mixed() {
     for seed in 0..10 {
         let mut simulation = Simulation::new(seed, [&FAULTS[..], &[Correct; 17]].concat());
-        simulation.run_for(30).unwrap();
+        simulation.run_until(|held| held.height > Height(0));
         assert_eq!(simulation.download_heights, [Height(240)], "seed {seed}");
         assert_eq!(simulation.height, Height(240), "seed {seed}");
     }
@@ -75,9 +75,7 @@ fn abandons_slow_download_once_another_manifest_is_corroborated() {
 #[test]
 fn restarts_download_when_peers_replace_the_snapshot() {
     let mut simulation = Simulation::new(4, vec![Correct; 2]);
-    while simulation.written_indices.is_empty() {
-        simulation.run_step().unwrap();
-    }
+    simulation.run_until(|held| !held.written_indices.is_empty());
     simulation.snapshot_height = Height(360);
     simulation.run_for(15).unwrap();
     assert_eq!(simulation.download_heights, [Height(240), Height(360)]);
@@ -87,9 +85,7 @@ fn restarts_download_when_peers_replace_the_snapshot() {
 #[test]
 fn discards_download_that_blocks_overtake() {
     let mut simulation = Simulation::new(5, vec![Correct; 2]);
-    while simulation.written_indices.is_empty() {
-        simulation.run_step().unwrap();
-    }
+    simulation.run_until(|held| !held.written_indices.is_empty());
     simulation.height = Height(250);
     simulation.run_for(30).unwrap();
     assert_eq!((simulation.height, simulation.written_indices.len()), (Height(250), 0));
@@ -117,6 +113,18 @@ fn prefers_blocks_while_near_retained_and_arriving() {
     // The peers still claim to retain the next block, but none delivers it.
     simulation.run_for(20).unwrap();
     assert_eq!(simulation.height, Height(240));
+}
+
+/// After an installation, only liars have a snapshot above the tip.
+#[test]
+fn ignores_distant_minority_offer_while_blocks_arrive() {
+    let mut simulation = Simulation::new(9, [vec![FalseManifest; 3], vec![Correct; 7]].concat());
+    simulation.false_height_distance = 100;
+    for height in (240..246).map(Height) {
+        simulation.height = height;
+        simulation.run_for(5).unwrap();
+    }
+    assert_eq!(simulation.download_heights, []);
 }
 
 #[test]
