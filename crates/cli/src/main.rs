@@ -4,6 +4,7 @@ mod account;
 mod chain;
 mod draw;
 mod exit;
+mod init;
 mod item;
 mod operator;
 mod options;
@@ -64,7 +65,9 @@ enum Command {
     Receipt(send::ReceiptOptions),
     /// Send a signed transaction again after a timeout; it executes at most once
     Resend(send::ResendOptions),
-    /// Run a validator
+    /// Create a node's keys, and print its public keys and seed string
+    Init(init::InitOptions),
+    /// Run a node: a validator if its identity is bonded, and otherwise an observer
     Node(NodeOptions),
     /// Let a stopped validator whose safety log is lost vote without a restart fence
     Recover(operator::RecoverOptions),
@@ -109,6 +112,7 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Block(command) => run_async(command.run_command(options)),
         Command::Receipt(receipt) => run_async(receipt.run_command(options)),
         Command::Resend(resend) => run_async(resend.run_command(options)),
+        Command::Init(init) => init.run_command(options),
         Command::Node(node) => run_node(node),
         Command::Recover(recover) => recover.run_command(options),
         Command::Devnet(devnet) => run_parallel(run_devnet(devnet)),

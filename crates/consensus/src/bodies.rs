@@ -183,7 +183,7 @@ impl Bodies {
 
     fn announce_batch(&mut self, env: &mut Environment, reference: BatchReference) {
         let holders = self.holders.remove(&reference).unwrap_or_default();
-        let peers = env.sample_neighbours(ANNOUNCEMENT_FANOUT, &holders);
+        let peers = env.choose_announcement_peers(ANNOUNCEMENT_FANOUT, &holders);
         env.send_message(&peers, Message::BatchAnnouncement(self.height, reference));
     }
 }

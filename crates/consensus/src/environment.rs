@@ -7,12 +7,14 @@ use dervanta_crypto::Sampler;
 use dervanta_types::{ChainId, Parameters, ValidatorId};
 
 use crate::clock::Clock;
+use crate::overlay::is_guest;
+use crate::request_budget::RequestBudget;
+use crate::sources::Sources;
+use crate::subscribers::Subscribers;
 use crate::timing::Timing;
-use crate::{Action, Artifact, Grid, Message, ReplicaConfig, Route, Signer, ValidatorSet};
+use crate::{Action, Artifact, Grid, Message, ReplicaConfig, Route, Signer};
 
 const BAN_DURATION: Duration = Duration::from_secs(600);
-/// A peer may run this many network delays ahead of its sustained rate of requests.
-const REQUEST_BURST_DELAY_COUNT: u32 = 8;
 
 pub(crate) struct Environment {
     pub chain_id: ChainId,
@@ -25,19 +27,28 @@ pub(crate) struct Environment {
     pub actions: Vec<Action>,
     /// Messages to handle before the poll returns: those to self, and deferred ones.
     pub inbox: VecDeque<(ValidatorId, Message)>,
+    /// Empty while `is_in_both_grids`.
+    pub sources: Sources,
+    pub subscribers: Subscribers,
+    /// Limits the transactions that guests forward.
+    pub entry_budget: RequestBudget,
+    /// Whether the local validator is in the current set and in that of the next epoch.
+    pub is_in_both_grids: bool,
+    is_in_grid: bool,
     row_peers: Vec<ValidatorId>,
     column_peers: Vec<ValidatorId>,
+    next_neighbours: Vec<ValidatorId>,
     connected_peers: BTreeSet<ValidatorId>,
     ban_expiries: BTreeMap<ValidatorId, Duration>,
-    /// For each peer, the time at which its past requests are paid off.
-    request_debts: BTreeMap<ValidatorId, Duration>,
+    request_budget: RequestBudget,
 }
 
 impl Environment {
     pub fn new(config: ReplicaConfig) -> Self {
+        let timing = Timing::new(&config.parameters);
         Self {
             chain_id: config.chain_id,
-            timing: Timing::new(&config.parameters),
+            timing,
             parameters: config.parameters,
             local_id: config.local_id,
             signer: config.signer,
@@ -45,25 +56,37 @@ impl Environment {
             sampler: Sampler::new(config.seed),
             actions: Vec::new(),
             inbox: VecDeque::new(),
+            sources: Sources::default(),
+            subscribers: Subscribers::default(),
+            entry_budget: RequestBudget::new(timing.network_delay),
+            is_in_both_grids: false,
+            is_in_grid: false,
             row_peers: Vec::new(),
             column_peers: Vec::new(),
+            next_neighbours: Vec::new(),
             connected_peers: BTreeSet::new(),
             ban_expiries: BTreeMap::new(),
-            request_debts: BTreeMap::new(),
+            request_budget: RequestBudget::new(timing.network_delay),
         }
     }
 
-    /// Takes the local validator's row and column in `validators` as its neighbours.
-    pub fn join_grid(&mut self, validators: &ValidatorSet) {
-        let Some(position) = validators.get_position(self.local_id) else { return };
-        let ids = validators.get_ids();
-        let grid = Grid::new(ids.len());
-        let get_peer = |other: usize| (other != position).then(|| ids[other]);
-        self.row_peers = grid.iter_row(grid.get_row(position)).filter_map(get_peer).collect();
-        self.column_peers =
-            grid.iter_column(grid.get_column(position)).filter_map(get_peer).collect();
-        let neighbours = [&self.row_peers[..], &self.column_peers[..]].concat();
-        self.actions.push(Action::SetNeighbours(neighbours));
+    /// Takes the local validator's row and column in `ids` as its neighbours, and keeps those in
+    /// `next_ids` connected too, so that the next epoch starts on open connections.
+    pub fn join_grid(&mut self, ids: &[ValidatorId], next_ids: &[ValidatorId]) {
+        let [lines, next_lines] = [ids, next_ids].map(|ids| list_line_peers(ids, self.local_id));
+        self.is_in_grid = lines.is_some();
+        self.is_in_both_grids = self.is_in_grid && next_lines.is_some();
+        [self.row_peers, self.column_peers] = lines.unwrap_or_default();
+        self.next_neighbours = next_lines.unwrap_or_default().concat();
+        self.publish_neighbours();
+    }
+
+    /// Tells the host which peers stay connected.
+    pub fn publish_neighbours(&mut self) {
+        let lines = self.row_peers.iter().chain(&self.column_peers);
+        let peers = lines.chain(&self.next_neighbours).chain(self.sources.iter_peers());
+        let peers: BTreeSet<_> = peers.copied().collect();
+        self.actions.push(Action::SetNeighbours(peers.into_iter().collect()));
     }
 
     pub fn set_connected(&mut self, peer: ValidatorId, is_connected: bool) {
@@ -71,7 +94,19 @@ impl Environment {
             self.connected_peers.insert(peer);
         } else {
             self.connected_peers.remove(&peer);
+            self.subscribers.remove_peer(peer);
         }
+        self.sources.handle_link_change(peer, is_connected, &self.timing, self.clock.get_time());
+        if !is_connected && is_guest(peer) {
+            self.ban_expiries.remove(&peer);
+            self.request_budget.remove_peer(peer);
+            self.entry_budget.remove_peer(peer);
+        }
+    }
+
+    /// Records that `peer` was the first to deliver a valid artifact or block.
+    pub fn record_delivery(&mut self, peer: ValidatorId) {
+        self.sources.record_delivery(peer, &self.timing, self.clock.get_time());
     }
 
     pub fn is_connected(&self, peer: ValidatorId) -> bool {
@@ -93,15 +128,34 @@ impl Environment {
         indices.into_iter().map(|index| peers[index as usize]).collect()
     }
 
-    /// Returns up to `count` connected neighbours outside `excluded`, chosen at random.
+    /// Returns up to `count` connected neighbours outside `excluded`, chosen at random. An
+    /// observer's neighbours are its sources.
     pub fn sample_neighbours(
         &mut self,
         count: usize,
         excluded: &[ValidatorId],
     ) -> Vec<ValidatorId> {
-        let mut peers = self.filter_connected(self.row_peers.iter().chain(&self.column_peers));
+        let mut peers = if self.is_in_grid {
+            self.filter_connected(self.row_peers.iter().chain(&self.column_peers))
+        } else {
+            self.filter_connected(self.sources.iter_peers())
+        };
         peers.retain(|peer| !excluded.contains(peer));
         self.sample_peers(&peers, count)
+    }
+
+    /// Returns the peers that learn of a batch: `fanout` grid neighbours and every subscriber,
+    /// except `holders`.
+    pub fn choose_announcement_peers(
+        &mut self,
+        fanout: usize,
+        holders: &[ValidatorId],
+    ) -> Vec<ValidatorId> {
+        let mut peers =
+            if self.is_in_grid { self.sample_neighbours(fanout, holders) } else { Vec::new() };
+        let subscribers = self.subscribers.list_peers(self.clock.get_time());
+        peers.extend(subscribers.into_iter().filter(|peer| !holders.contains(peer)));
+        peers
     }
 
     /// Sends `message` to `recipients`, which may include the local validator.
@@ -124,12 +178,17 @@ impl Environment {
 
     /// Passes on an artifact that is new to this node.
     pub fn relay_artifact(&mut self, route: Route, artifact: &Artifact) {
+        // A collector that has left the set has no row, so its sources start the broadcast.
+        if route == Route::Row && !self.is_in_grid {
+            self.send_artifact(&self.filter_connected(self.sources.iter_peers()), route, artifact);
+        }
         if route == Route::Row {
             self.send_artifact(&self.filter_connected(&self.row_peers), Route::Column, artifact);
         }
         if route != Route::Leaf {
             self.send_artifact(&self.filter_connected(&self.column_peers), Route::Leaf, artifact);
         }
+        self.push_to_subscribers(artifact);
     }
 
     /// Broadcasts an artifact that only this node has. A faulty row peer would cut off its whole
@@ -141,6 +200,7 @@ impl Environment {
         self.send_artifact(&self.filter_connected(&self.row_peers), Route::Column, artifact);
         self.send_artifact(&relays, Route::Row, artifact);
         self.send_artifact(&column_peers, Route::Leaf, artifact);
+        self.push_to_subscribers(artifact);
     }
 
     /// Cuts off `peer`, which sent something that no correct node sends.
@@ -158,17 +218,19 @@ impl Environment {
     /// Charges `peer` for a request of which it may make `rate` in each network delay, and returns
     /// whether it is within its budget.
     pub fn charge_request(&mut self, peer: ValidatorId, rate: u32) -> bool {
-        let now = self.clock.get_time();
-        let debt = self.request_debts.entry(peer).or_default();
-        let is_allowed = *debt <= now + REQUEST_BURST_DELAY_COUNT * self.timing.network_delay;
-        if is_allowed {
-            *debt = now.max(*debt) + self.timing.network_delay / rate;
-        }
-        is_allowed
+        let cost = self.timing.network_delay / rate;
+        self.request_budget.charge_peer(peer, cost, self.clock.get_time())
+    }
+
+    fn push_to_subscribers(&mut self, artifact: &Artifact) {
+        let subscribers = self.subscribers.list_peers(self.clock.get_time());
+        self.send_artifact(&subscribers, Route::Leaf, artifact);
     }
 
     fn send_artifact(&mut self, recipients: &[ValidatorId], route: Route, artifact: &Artifact) {
-        self.send_message(recipients, Message::Artifact(route, artifact.clone()));
+        if !recipients.is_empty() {
+            self.send_message(recipients, Message::Artifact(route, artifact.clone()));
+        }
     }
 
     fn filter_connected<'a>(
@@ -177,4 +239,15 @@ impl Environment {
     ) -> Vec<ValidatorId> {
         peers.into_iter().copied().filter(|&peer| self.is_connected(peer)).collect()
     }
+}
+
+/// Returns the others in the row and in the column of `local_id`, or `None` if it is not in `ids`.
+fn list_line_peers(ids: &[ValidatorId], local_id: ValidatorId) -> Option<[Vec<ValidatorId>; 2]> {
+    let position = ids.iter().position(|&id| id == local_id)?;
+    let grid = Grid::new(ids.len());
+    let get_peer = |other: usize| (other != position).then(|| ids[other]);
+    Some([
+        grid.iter_row(grid.get_row(position)).filter_map(get_peer).collect(),
+        grid.iter_column(grid.get_column(position)).filter_map(get_peer).collect(),
+    ])
 }

@@ -9,7 +9,7 @@ use dervanta_types::{
     StateCertificate, TransactionId, ValidatorId,
 };
 
-use crate::{CombineJob, CombineResult, HeightContext, Message, SafetyRecord, Signer};
+use crate::{CombineJob, CombineResult, HeightContext, Message, Overlay, SafetyRecord, Signer};
 
 /// What stays constant while a replica runs.
 pub struct ReplicaConfig {
@@ -17,7 +17,7 @@ pub struct ReplicaConfig {
     pub chain_id: ChainId,
     /// Its protocol constants.
     pub parameters: Parameters,
-    /// The local validator.
+    /// The local validator, or [`UNREGISTERED_ID`](crate::UNREGISTERED_ID).
     pub local_id: ValidatorId,
     /// Its secret keys.
     pub signer: Box<dyn Signer>,
@@ -36,6 +36,8 @@ pub enum Input {
         /// Whether it is connected now.
         is_connected: bool,
     },
+    /// The registry or the next epoch changed. It precedes the [`Input::Executed`] of that state.
+    OverlayChanged(Overlay),
     /// Clients submitted these transactions, and the host has checked them.
     Submitted(Vec<(TransactionId, Entry)>),
     /// The chain has not seen the local validator for long, so it should send a heartbeat.
@@ -117,7 +119,8 @@ pub enum Action {
         /// The batch.
         batch: Arc<Batch>,
     },
-    /// Checks transactions that a peer forwarded for the local validator's block.
+    /// Checks transactions that a peer forwarded for the local validator's block, or that a guest
+    /// forwarded for any block.
     FilterCandidates {
         /// Height in progress.
         height: Height,

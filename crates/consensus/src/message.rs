@@ -171,4 +171,6 @@ pub enum Message {
     FinalBlockRequest(Height),
     /// Answers [`Message::FinalBlockRequest`].
     FinalBlock(FinalBlock),
+    /// Asks for new artifacts and batch announcements, for one stall timeout.
+    Subscribe,
 }

@@ -140,6 +140,12 @@ impl KeySet {
         Ok(Self { key_sum: sum_g2(&keys), keys })
     }
 
+    /// Collects decoded keys that each passed a proof of possession before.
+    pub fn from_trusted_keys(keys: &[VerifyingKey]) -> Self {
+        let keys: Vec<_> = keys.iter().map(|key| key.0).collect();
+        Self { key_sum: sum_g2(&keys), keys }
+    }
+
     /// Returns the key at `signer_index`, or `None` if it is out of range.
     pub fn get_key(&self, signer_index: usize) -> Option<VerifyingKey> {
         self.keys.get(signer_index).copied().map(VerifyingKey)

@@ -42,7 +42,7 @@ impl Mesh {
             let config = Config {
                 secret_key,
                 network_id: [0; 32],
-                local_id: PeerId(index),
+                seeds: Vec::new(),
                 listen_address: ([127, 0, 0, 1], 0).into(),
                 peers: Vec::new(),
                 conditions,
@@ -52,7 +52,7 @@ impl Mesh {
             peers.push(Peer { key: derive_peer_key(&secret_key), address });
             nodes.push(node);
         }
-        nodes.iter().for_each(|node| node.set_peers(peers.clone()));
+        nodes.iter().for_each(|node| node.set_peers(peers.iter().cloned().map(Some).collect()));
         Self { nodes, counter }
     }
 

@@ -48,16 +48,17 @@ impl LinkConditions {
 
 /// The emulation state of a node.
 pub(crate) struct Emulator {
-    local_id: PeerId,
+    /// Selects the local region.
+    pub local_id: Mutex<PeerId>,
     /// For each priority, when the uplink finishes all frames of that priority or a higher one.
     busy_until: Mutex<PerPriority<Instant>>,
 }
 
 impl Emulator {
     /// Returns `None` if `conditions` emulates nothing.
-    pub fn new(conditions: LinkConditions, local_id: PeerId) -> Option<Self> {
+    pub fn new(conditions: LinkConditions) -> Option<Self> {
         let busy_until = Mutex::new([Instant::now(); _]);
-        conditions.is_wan.then_some(Self { local_id, busy_until })
+        conditions.is_wan.then_some(Self { local_id: Mutex::new(PeerId::FIRST_GUEST), busy_until })
     }
 
     pub fn sample_handshake_delay(&self, peer: PeerId) -> Duration {
@@ -65,7 +66,8 @@ impl Emulator {
     }
 
     fn sample_one_way_delay(&self, peer: PeerId) -> Duration {
-        let [source, destination] = [self.local_id, peer].map(|id| id.0 as usize % REGION_COUNT);
+        let [source, destination] =
+            [*self.local_id.lock(), peer].map(|id| id.0 as usize % REGION_COUNT);
         let delay = Duration::from_millis(ROUND_TRIP_MS[source][destination]) / 2;
         delay.mul_f64(1.0 + rand::random_range(0.0..MAX_JITTER_FRACTION))
     }
@@ -140,7 +142,7 @@ mod tests {
 
     #[test]
     fn higher_priority_skips_and_delays_lower_priority() {
-        let emulator = Emulator::new(LinkConditions::wan(), PeerId(0)).unwrap();
+        let emulator = Emulator::new(LinkConditions::wan()).unwrap();
         let now = Instant::now();
         let reserve_millisecond =
             |priority| (emulator.reserve_uplink(priority, 12_500, now) - now).as_millis();

@@ -13,12 +13,12 @@ pub struct Config {
     pub secret_key: [u8; 32],
     /// A handshake succeeds only between nodes with the same `network_id`.
     pub network_id: [u8; 32],
-    /// The ID of this node, which is never dialed or accepted.
-    pub local_id: PeerId,
     /// The address on which to accept connections.
     pub listen_address: SocketAddr,
-    /// The address book, indexed by [`PeerId`].
-    pub peers: Vec<Peer>,
+    /// The registered peers, indexed by [`PeerId`]. The key of this node is never dialed or accepted.
+    pub peers: Vec<Option<Peer>>,
+    /// Peers that can be dialed whether or not they are registered.
+    pub seeds: Vec<Peer>,
     /// The delay and bandwidth to emulate.
     pub conditions: LinkConditions,
 }

@@ -168,7 +168,10 @@ impl Connection {
                     Frame::Pong => return Ok(()),
                     Frame::Ping => self.is_pong_due = true,
                     Frame::Fragment(fragment) => {
-                        match self.reassembler.add_fragment(&fragment, reassembly_budget, now)? {
+                        let start_reservation = || {
+                            reassembly_budget.start_reservation(self.remote.id, fragment.priority)
+                        };
+                        match self.reassembler.add_fragment(&fragment, start_reservation, now)? {
                             Progress::Incomplete => {}
                             Progress::Discarded => counters.dropped_messages.add(1),
                             Progress::Complete(message) => {
@@ -183,7 +186,7 @@ impl Connection {
             });
             let Poll::Ready(byte_count) = result? else { break };
             counters.bytes_received.add(byte_count);
-            rate_limiter.record_read(byte_count as u32, frame_count, now);
+            rate_limiter.record_transfer(byte_count as u32, frame_count, now);
             self.liveness.record_receive(now);
             if byte_count == 0 {
                 self.is_read_closed = true;
@@ -221,7 +224,7 @@ impl Connection {
     }
 
     /// Moves frames from the send queue to the stream, through the delay line under emulation.
-    fn fill_batch(&mut self, state: &PollState<'_>) -> Result<(), ConnectionError> {
+    fn fill_batch(&mut self, state: &mut PollState<'_>) -> Result<(), ConnectionError> {
         let now = state.now;
         let is_closing = self.is_closing();
         let mut pop_frame = |priority| {
@@ -234,7 +237,16 @@ impl Connection {
             if priority == Priority::Control && take(&mut self.is_pong_due) {
                 return Some(Frame::Pong);
             }
+            let is_paced = self.remote.id.is_guest() && priority != Priority::Control;
+            let pacer = is_paced.then_some(&self.shared.guest_pacer);
+            if let Some(resume_time) = pacer.and_then(|pacer| pacer.lock().get_resume_time(now)) {
+                state.add_deadline(Some(resume_time));
+                return None;
+            }
             let fragment = state.inbox.lock().queue.pop_fragment(priority)?;
+            if let Some(pacer) = pacer {
+                pacer.lock().record_transfer(fragment.payload.len() as u32, 1, now);
+            }
             self.shared.counters.messages_sent.add(fragment.is_last().into());
             self.liveness.record_send(now);
             self.last_used_at = now;

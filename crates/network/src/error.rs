@@ -15,7 +15,7 @@ pub(crate) enum ConnectionError {
     Timeout { operation: &'static str, timeout: Duration },
     #[error("{0:?} is not in the address book")]
     UnknownPeer(PeerId),
-    #[error("{0:?} is banned or is not in the address book")]
+    #[error("{0:?} is banned, is the local key, or exceeds the guest limits")]
     RefusedKey(PeerKey),
     #[error("record length {length} exceeds the maximum of {max_length}")]
     OversizedRecord { length: usize, max_length: usize },

@@ -3,6 +3,8 @@
 //! The first IK message can be replayed. The confirmation depends on the responder's ephemeral
 //! key, so a connection reaches its link only if the initiator is live.
 
+use std::{net::IpAddr, sync::Arc};
+
 use snow::{
     Builder,
     params::DHChoice,
@@ -82,9 +84,13 @@ pub(crate) struct Session {
     pub remote: Remote,
 }
 
-pub(crate) async fn dial_peer(shared: &Shared, id: PeerId) -> Result<Session, ConnectionError> {
+pub(crate) async fn dial_peer(
+    shared: &Shared,
+    id: PeerId,
+    failure_count: usize,
+) -> Result<Session, ConnectionError> {
     apply_timeout(shared, async {
-        let peer = shared.address_book.read().get_peer(id).cloned();
+        let peer = shared.address_book.read().get_dial_target(id, failure_count).cloned();
         let peer = peer.ok_or(ConnectionError::UnknownPeer(id))?;
         if let Some(emulator) = &shared.emulator {
             tokio::time::sleep(emulator.sample_handshake_delay(id)).await;
@@ -115,10 +121,12 @@ pub(crate) async fn dial_peer(shared: &Shared, id: PeerId) -> Result<Session, Co
     .await
 }
 
+/// Runs the handshake of an inbound connection from `address`, and passes it to its link.
 pub(crate) async fn accept_peer(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     mut socket: TcpStream,
-) -> Result<Session, ConnectionError> {
+    address: IpAddr,
+) -> Result<(), ConnectionError> {
     apply_timeout(shared, async {
         let mut request = [0; REQUEST_BYTES];
         socket.read_exact(&mut request).await?;
@@ -128,8 +136,9 @@ pub(crate) async fn accept_peer(
 
         let key = noise.get_remote_static().and_then(|key| key.try_into().ok());
         let key = PeerKey(key.ok_or(snow::Error::Input)?);
-        let id = shared.authorize_key(&key).ok_or(ConnectionError::RefusedKey(key))?;
-        shared.wait_until_unblocked(id).await;
+        if let Some(id) = shared.authorize_key(&key, address)? {
+            shared.wait_until_unblocked(id).await;
+        }
 
         configure_stream(&socket)?;
         let mut response = [0; RESPONSE_BYTES];
@@ -141,16 +150,18 @@ pub(crate) async fn accept_peer(
         socket.read_exact(&mut confirmation).await?;
         cipher.read_message(&confirmation, &mut [])?;
 
-        let remote = Remote { id, key, incarnation, is_initiator: true };
-        Ok(Session { stream: RecordStream::new(socket, cipher), remote })
+        shared.add_inbound_session(key, address, |id| Session {
+            stream: RecordStream::new(socket, cipher),
+            remote: Remote { id, key, incarnation, is_initiator: true },
+        })
     })
     .await
 }
 
-async fn apply_timeout(
+async fn apply_timeout<T>(
     shared: &Shared,
-    handshake: impl Future<Output = Result<Session, ConnectionError>>,
-) -> Result<Session, ConnectionError> {
+    handshake: impl Future<Output = Result<T, ConnectionError>>,
+) -> Result<T, ConnectionError> {
     let timeout = shared.timeouts.handshake;
     // The box keeps the large Noise state from being copied into each enclosing future.
     let result = tokio::time::timeout(timeout, Box::pin(handshake)).await;

@@ -1,12 +1,13 @@
 //! Authenticated, encrypted and prioritized peer connections over TCP and Noise IK.
 //!
-//! The transport moves opaque messages between the peers of an address book. Routing and
-//! retransmission belong to the caller. Delivery is at most once, and messages of one [`Priority`]
-//! arrive in order unless the connection is replaced between them.
+//! The transport moves opaque messages between registered peers, seeds and a bounded number of
+//! inbound guests. Routing and retransmission belong to the caller. Delivery is at most once, and
+//! messages of one [`Priority`] arrive in order unless the connection is replaced between them.
 //!
 //! A *link* is the state for one peer: its send queue and the task that dials it. A *connection*
 //! is one authenticated TCP stream of a link. See `docs/transport.md` for the wire format.
 
+mod address_book;
 mod budget;
 mod conditions;
 mod config;
@@ -28,11 +29,12 @@ mod shared;
 mod socket;
 mod statistics;
 
+pub use address_book::MAX_GUEST_COUNT;
 pub use conditions::LinkConditions;
 pub use config::{Config, Handler, Timeouts};
 pub use handshake::{WIRE_VERSION, derive_peer_key};
 pub use network::Network;
-pub use peer::{Peer, PeerId, PeerKey};
+pub use peer::{ParsePeerError, Peer, PeerId, PeerKey};
 pub use priority::{
     MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES, MAX_NORMAL_MESSAGE_BYTES, Priority,
 };

@@ -17,7 +17,7 @@ use crate::{
     connection::{Connection, PollState},
     error::ConnectionError,
     handshake::{Remote, Session, dial_peer},
-    rate_limit::RateLimiter,
+    rate_limit::{Rate, RateLimiter},
     shared::{Inbox, Shared},
 };
 
@@ -38,6 +38,7 @@ pub(crate) struct Link {
     closing: Vec<Connection>,
     dial: Option<Dial>,
     dial_backoff: Duration,
+    dial_failure_count: usize,
     next_dial_at: Instant,
     /// When the link was first seen with nothing to do.
     unneeded_since: Option<Instant>,
@@ -48,6 +49,7 @@ pub(crate) struct Link {
 impl Link {
     pub fn new(shared: Arc<Shared>, peer: PeerId, inbox: Arc<Mutex<Inbox>>) -> Self {
         let now = Instant::now();
+        let rate = if peer.is_guest() { Rate::GUEST_INBOUND } else { Rate::INBOUND };
         Self {
             shared,
             peer,
@@ -56,9 +58,10 @@ impl Link {
             closing: Vec::new(),
             dial: None,
             dial_backoff: MIN_DIAL_BACKOFF,
+            dial_failure_count: 0,
             next_dial_at: now,
             unneeded_since: None,
-            rate_limiter: RateLimiter::new(now),
+            rate_limiter: RateLimiter::new(rate, now),
             timer: Box::pin(sleep_until(now)),
         }
     }
@@ -177,7 +180,9 @@ impl Link {
                 && state.check_deadline(self.next_dial_at)
             {
                 let (shared, peer) = (Arc::clone(&self.shared), self.peer);
-                self.dial = Some(Box::pin(async move { dial_peer(&shared, peer).await }));
+                let failure_count = self.dial_failure_count;
+                self.dial =
+                    Some(Box::pin(async move { dial_peer(&shared, peer, failure_count).await }));
             }
         }
         let Some(dial) = &mut self.dial else { return };
@@ -190,6 +195,7 @@ impl Link {
             Ok(session) => self.add_connection(session, state.now),
             Err(error) => {
                 debug!(peer = self.peer.0, %error, "dial failed");
+                self.dial_failure_count += 1;
                 let mut inbox = self.inbox.lock();
                 inbox.is_requested = false;
                 inbox.drop_messages(&self.shared.counters);

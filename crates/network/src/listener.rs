@@ -47,10 +47,7 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>) {
 }
 
 async fn run_handshake(shared: Arc<Shared>, socket: TcpStream, address: SocketAddr) {
-    match accept_peer(&shared, socket).await {
-        Ok(session) => {
-            shared.update_link(session.remote.id, |inbox| inbox.add_session(session));
-        }
-        Err(error) => debug!(%address, %error, "inbound handshake failed"),
+    if let Err(error) = accept_peer(&shared, socket, address.ip()).await {
+        debug!(%address, %error, "inbound handshake failed");
     }
 }

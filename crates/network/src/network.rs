@@ -8,7 +8,7 @@ use tokio::{task::AbortHandle, time::Instant};
 
 use crate::{
     Config, Handler, Peer, PeerId, Priority, Statistics, Timeouts, listener::accept_connections,
-    peer::AddressBook, shared::Shared, socket::bind_listener,
+    shared::Shared, socket::bind_listener,
 };
 
 /// Longer bans are shortened to this, so that their end is a representable time.
@@ -55,13 +55,27 @@ impl Network {
     /// The message is dropped and counted if it is oversized, if a queue limit is reached, if the
     /// next dial fails, or if `peer` is unknown, banned or this node.
     pub fn send(&self, peer: PeerId, priority: Priority, message: Bytes) {
+        let Shared { queue_budget, guest_queue_budget, .. } = &*self.shared;
+        let budget = if peer.is_guest() { guest_queue_budget } else { queue_budget };
         let is_queued = self.shared.update_link(peer, |inbox| {
-            !inbox.is_banned()
-                && inbox.queue.push_message(priority, message, &self.shared.queue_budget)
+            !inbox.is_banned() && inbox.queue.push_message(priority, message, budget)
         });
         if is_queued != Some(true) {
             self.shared.counters.dropped_messages.add(1);
         }
+    }
+
+    /// Reserves reassembly memory for `Bulk` messages from `peer`, until 48 other peers have been
+    /// named. Without it, they compete for a small pool that any registered peer can exhaust.
+    pub fn expect_bulk_messages(&self, peer: PeerId) {
+        if let Some(evicted_peer) = self.shared.reassembly_budget.grant_bulk_pool(peer) {
+            self.shared.update_link(evicted_peer, |_| ());
+        }
+    }
+
+    /// Returns the current ID of each seed.
+    pub fn list_seed_ids(&self) -> Vec<PeerId> {
+        self.shared.address_book.read().list_seed_ids()
     }
 
     /// Replaces the set of peers that are kept connected and monitored with keepalives.
@@ -81,19 +95,13 @@ impl Network {
         }
     }
 
-    /// Replaces the address book. An ID whose key changed or was removed loses its connections,
-    /// queued messages and ban. A changed address applies to the next dial.
-    pub fn set_peers(&self, peers: Vec<Peer>) {
+    /// Replaces the registered peers. An ID whose key changed or was removed loses its connections,
+    /// queued messages and ban. So does a seed or guest whose key is now registered; it reconnects
+    /// under its index. A changed address applies to the next dial.
+    pub fn set_peers(&self, peers: Vec<Option<Peer>>) {
         let shared = &self.shared;
         let persistent_peers = self.persistent_peers.lock();
-        let new_book = AddressBook::new(peers);
-        let old_book = std::mem::replace(&mut *shared.address_book.write(), new_book);
-        shared.update_all_links(|peer, inbox| {
-            if old_book.get_key(peer) != shared.address_book.read().get_key(peer) {
-                inbox.reset_link(&shared.counters);
-                inbox.banned_until = None;
-            }
-        });
+        shared.set_peers(peers);
         // A persistent peer has no link until it is in the address book.
         for &peer in persistent_peers.iter() {
             shared.update_link(peer, |inbox| inbox.is_persistent = true);

@@ -1,12 +1,13 @@
-//! Peer identities and the address book.
+//! Peer identities.
 
-use std::collections::HashMap;
+use std::{fmt, str::FromStr};
 
 /// The X25519 public key that authenticates a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerKey(pub [u8; 32]);
 
-/// The index of a peer in the address book. It is never sent on the wire.
+/// A registered peer's index in the address book, or the temporary ID of a seed or a guest. It is
+/// never sent on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerId(pub u32);
 
@@ -19,27 +20,41 @@ pub struct Peer {
     pub address: String,
 }
 
-/// Peers by ID and by key. A repeated key authenticates as its highest ID.
-pub(crate) struct AddressBook {
-    peers: Vec<Peer>,
-    ids_by_key: HashMap<PeerKey, PeerId>,
+impl PeerId {
+    /// The ID of the first seed while its key is not registered. The other seeds follow it.
+    pub const FIRST_SEED: Self = Self(1 << 30);
+    /// The lowest ID of a guest: an inbound peer that is neither registered nor a seed.
+    pub const FIRST_GUEST: Self = Self(1 << 31);
+
+    /// Returns whether this is a guest's ID. A guest cannot be dialed.
+    pub fn is_guest(self) -> bool {
+        self >= Self::FIRST_GUEST
+    }
 }
 
-impl AddressBook {
-    pub fn new(peers: Vec<Peer>) -> Self {
-        let ids_by_key = peers.iter().zip(0..).map(|(peer, id)| (peer.key, PeerId(id))).collect();
-        Self { peers, ids_by_key }
-    }
+/// A string that does not describe a [`Peer`].
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("peer {0:?} is not KEY@HOST:PORT with a KEY of 64 hex digits")]
+pub struct ParsePeerError(String);
 
-    pub fn get_peer(&self, id: PeerId) -> Option<&Peer> {
-        self.peers.get(id.0 as usize)
+/// Formats as `KEY@HOST:PORT`.
+impl fmt::Display for Peer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}@{}", hex::encode(self.key.0), self.address)
     }
+}
 
-    pub fn get_key(&self, id: PeerId) -> Option<PeerKey> {
-        self.get_peer(id).map(|peer| peer.key)
-    }
+impl FromStr for Peer {
+    type Err = ParsePeerError;
 
-    pub fn find_id(&self, key: &PeerKey) -> Option<PeerId> {
-        self.ids_by_key.get(key).copied()
+    fn from_str(text: &str) -> Result<Self, ParsePeerError> {
+        let parse_peer = || {
+            let (key, address) = text.split_once('@')?;
+            let key = PeerKey(hex::FromHex::from_hex(key).ok()?);
+            let (host, port) = address.rsplit_once(':')?;
+            let is_valid = !host.is_empty() && port.parse::<u16>().is_ok();
+            is_valid.then(|| Self { key, address: address.to_owned() })
+        };
+        parse_peer().ok_or_else(|| ParsePeerError(text.to_owned()))
     }
 }

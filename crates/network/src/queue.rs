@@ -10,13 +10,29 @@ use crate::{
     priority::{PerPriority, Priority},
 };
 
-const MAX_PEER_QUEUE_BYTES: PerPriority<usize> = [2 << 20, 8 << 20, 32 << 20];
-/// A message that is queued for several peers counts once for each.
-pub(crate) const MAX_TOTAL_QUEUE_BYTES: PerPriority<usize> = [64 << 20, 256 << 20, 512 << 20];
 /// Charged for each message, so that the byte limits also bound the message count.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
 /// The capacity that an empty queue keeps after a burst.
 pub(crate) const IDLE_QUEUE_CAPACITY: usize = 4;
+
+/// The limits on the send queues of one class of peers.
+pub(crate) struct QueueBudget {
+    max_peer_bytes: PerPriority<usize>,
+    /// A message that is queued for several peers counts once for each.
+    total: MemoryBudget,
+}
+
+impl QueueBudget {
+    pub fn for_registered_peers() -> Self {
+        let total = MemoryBudget::new([64 << 20, 256 << 20, 512 << 20]);
+        Self { max_peer_bytes: [2 << 20, 8 << 20, 32 << 20], total }
+    }
+
+    pub fn for_guests() -> Self {
+        let total = MemoryBudget::new([16 << 20, 64 << 20, 128 << 20]);
+        Self { max_peer_bytes: [256 << 10, 4 << 20, 16 << 20], total }
+    }
+}
 
 #[derive(Default)]
 struct PriorityQueue {
@@ -36,16 +52,18 @@ impl SendQueue {
         &mut self,
         priority: Priority,
         message: Bytes,
-        budget: &MemoryBudget,
+        budget: &QueueBudget,
     ) -> bool {
         let queue = &mut self.0[priority as usize];
         let byte_count = message.len() + MESSAGE_OVERHEAD_BYTES;
         if message.len() > priority.get_max_message_bytes()
-            || queue.reserved_bytes + byte_count > MAX_PEER_QUEUE_BYTES[priority as usize]
+            || queue.reserved_bytes + byte_count > budget.max_peer_bytes[priority as usize]
         {
             return false;
         }
-        let Some(reservation) = budget.reserve_bytes(priority, byte_count) else { return false };
+        let Some(reservation) = budget.total.reserve_bytes(priority, byte_count) else {
+            return false;
+        };
         queue.reserved_bytes += byte_count;
         queue.messages.push_back((message, reservation));
         true

@@ -6,13 +6,12 @@ use bytes::Bytes;
 use tokio::time::Instant;
 
 use crate::{
-    budget::{MemoryBudget, Reservation},
+    budget::{Reservation, reserve_from_pool},
     error::ConnectionError,
     frame::Fragment,
-    priority::{PerPriority, Priority},
+    priority::PerPriority,
 };
 
-pub(crate) const MAX_TOTAL_REASSEMBLY_BYTES: PerPriority<usize> = [64 << 20, 128 << 20, 256 << 20];
 /// Bounds how long an incomplete message holds its part of the budget.
 const REASSEMBLY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -33,16 +32,13 @@ struct Buffer {
 
 impl Buffer {
     /// Capacity follows the received bytes, so a declared length alone reserves nothing.
-    fn append_fragment(
-        mut self,
-        fragment: &Fragment<&[u8]>,
-        budget: &MemoryBudget,
-    ) -> Option<Self> {
+    fn append_fragment(mut self, fragment: &Fragment<&[u8]>) -> Option<Self> {
         let length = self.bytes.len() + fragment.payload.len();
         let reserved_bytes = self.reservation.num_permits();
         if length > reserved_bytes {
             let capacity = (4 * length).min(fragment.message_length);
-            let reservation = budget.reserve_bytes(fragment.priority, capacity - reserved_bytes)?;
+            let reservation =
+                reserve_from_pool(self.reservation.semaphore(), capacity - reserved_bytes)?;
             self.reservation.merge(reservation);
             self.bytes.reserve_exact(capacity - self.bytes.len());
         }
@@ -64,10 +60,11 @@ struct PartialMessage {
 pub(crate) struct Reassembler(PerPriority<Option<Box<PartialMessage>>>);
 
 impl Reassembler {
+    /// `start_reservation` selects the pool of a message that needs a buffer.
     pub fn add_fragment(
         &mut self,
         fragment: &Fragment<&[u8]>,
-        budget: &MemoryBudget,
+        start_reservation: impl FnOnce() -> Option<Reservation>,
         now: Instant,
     ) -> Result<Progress, ConnectionError> {
         let &Fragment { priority, message_length, offset, payload } = fragment;
@@ -76,7 +73,9 @@ impl Reassembler {
             None if offset == 0 && fragment.is_last() => {
                 return Ok(Progress::Complete(Bytes::copy_from_slice(payload)));
             }
-            None if offset == 0 => Box::new(start_message(priority, message_length, budget, now)),
+            None if offset == 0 => {
+                Box::new(start_message(message_length, start_reservation(), now))
+            }
             Some(partial)
                 if partial.next_offset == offset && partial.message_length == message_length =>
             {
@@ -85,7 +84,7 @@ impl Reassembler {
             _ => return Err(ConnectionError::UnexpectedFragment { priority, offset }),
         };
         partial.next_offset += payload.len();
-        partial.buffer = partial.buffer.and_then(|buffer| buffer.append_fragment(fragment, budget));
+        partial.buffer = partial.buffer.and_then(|buffer| buffer.append_fragment(fragment));
         if !fragment.is_last() {
             *slot = Some(partial);
             return Ok(Progress::Incomplete);
@@ -95,10 +94,13 @@ impl Reassembler {
             .map_or(Progress::Discarded, |buffer| Progress::Complete(buffer.bytes.into())))
     }
 
-    /// Frees the buffers whose deadline has passed, and returns the next deadline.
+    /// Frees the buffers whose deadline has passed or whose pool is closed, and returns the next
+    /// deadline.
     pub fn expire_buffers(&mut self, now: Instant) -> Option<Instant> {
         let deadlines = self.0.iter_mut().flatten().filter_map(|partial| {
-            partial.buffer.take_if(|buffer| buffer.deadline <= now);
+            partial.buffer.take_if(|buffer| {
+                buffer.deadline <= now || buffer.reservation.semaphore().is_closed()
+            });
             partial.buffer.as_ref().map(|buffer| buffer.deadline)
         });
         deadlines.min()
@@ -106,12 +108,11 @@ impl Reassembler {
 }
 
 fn start_message(
-    priority: Priority,
     message_length: usize,
-    budget: &MemoryBudget,
+    reservation: Option<Reservation>,
     now: Instant,
 ) -> PartialMessage {
-    let buffer = budget.reserve_bytes(priority, 0).map(|reservation| Buffer {
+    let buffer = reservation.map(|reservation| Buffer {
         bytes: Vec::new(),
         reservation,
         deadline: now + REASSEMBLY_TIMEOUT,
@@ -122,12 +123,15 @@ fn start_message(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Priority, budget::MemoryBudget};
 
     /// Adds one half of a message of 8 bytes.
     fn add_half(reassembler: &mut Reassembler, offset: usize, budget: &MemoryBudget) -> Progress {
         let fragment =
             Fragment { priority: Priority::Bulk, message_length: 8, offset, payload: &[1; 4][..] };
-        reassembler.add_fragment(&fragment, budget, Instant::now()).unwrap()
+        reassembler
+            .add_fragment(&fragment, || budget.reserve_bytes(Priority::Bulk, 0), Instant::now())
+            .unwrap()
     }
 
     #[test]

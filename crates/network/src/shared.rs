@@ -5,6 +5,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    net::IpAddr,
     sync::Arc,
     task::Waker,
 };
@@ -13,14 +14,15 @@ use parking_lot::{Mutex, RwLock};
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, time::Instant};
 
 use crate::{
-    Config, Handler, PeerId, PeerKey, Timeouts,
-    budget::MemoryBudget,
+    Config, Handler, Peer, PeerId, PeerKey, Timeouts,
+    address_book::AddressBook,
+    budget::ReassemblyBudget,
     conditions::Emulator,
+    error::ConnectionError,
     handshake::{Identity, Session},
     link::Link,
-    peer::AddressBook,
-    queue::{MAX_TOTAL_QUEUE_BYTES, SendQueue},
-    reassembly::MAX_TOTAL_REASSEMBLY_BYTES,
+    queue::{QueueBudget, SendQueue},
+    rate_limit::{Rate, RateLimiter},
     statistics::Counters,
 };
 
@@ -30,6 +32,8 @@ const MAX_QUEUED_SESSIONS: usize = 4;
 /// The inputs of one link task.
 #[derive(Default)]
 pub(crate) struct Inbox {
+    /// The key for which the messages are queued and the ban holds.
+    key: Option<PeerKey>,
     pub queue: SendQueue,
     pub sessions: Vec<Session>,
     pub banned_until: Option<Instant>,
@@ -81,22 +85,25 @@ fn update_inbox<T>(inbox: &Mutex<Inbox>, update: impl FnOnce(&mut Inbox) -> T) -
     result
 }
 
+type Links = HashMap<PeerId, Arc<Mutex<Inbox>>>;
+
 pub(crate) struct Shared {
-    pub local_id: PeerId,
     pub identity: Identity,
     pub timeouts: Timeouts,
     pub handler: Arc<dyn Handler>,
     pub emulator: Option<Emulator>,
     pub counters: Counters,
-    pub queue_budget: MemoryBudget,
-    pub reassembly_budget: MemoryBudget,
+    pub queue_budget: QueueBudget,
+    pub guest_queue_budget: QueueBudget,
+    pub guest_pacer: Mutex<RateLimiter>,
+    pub reassembly_budget: ReassemblyBudget,
     pub address_book: RwLock<AddressBook>,
     pub blocked_peers: watch::Sender<HashSet<PeerId>>,
     /// `None` after shutdown. It is outside the accept task so that shutdown frees the port at once.
     pub listener: Mutex<Option<TcpListener>>,
     /// An entry exists exactly while its task runs, and is updated only under this lock, so no
     /// update is lost when a task exits.
-    links: RwLock<HashMap<PeerId, Arc<Mutex<Inbox>>>>,
+    links: RwLock<Links>,
     runtime: Handle,
 }
 
@@ -107,21 +114,40 @@ impl Shared {
         handler: Arc<dyn Handler>,
         listener: TcpListener,
     ) -> Self {
-        Self {
-            local_id: config.local_id,
+        let shared = Self {
             identity: Identity::new(config.secret_key, config.network_id),
             timeouts,
             handler,
-            emulator: Emulator::new(config.conditions, config.local_id),
+            emulator: Emulator::new(config.conditions),
             counters: Counters::default(),
-            queue_budget: MemoryBudget::new(MAX_TOTAL_QUEUE_BYTES),
-            reassembly_budget: MemoryBudget::new(MAX_TOTAL_REASSEMBLY_BYTES),
-            address_book: RwLock::new(AddressBook::new(config.peers)),
+            queue_budget: QueueBudget::for_registered_peers(),
+            guest_queue_budget: QueueBudget::for_guests(),
+            guest_pacer: Mutex::new(RateLimiter::new(Rate::GUEST_OUTBOUND, Instant::now())),
+            reassembly_budget: ReassemblyBudget::new(),
+            address_book: RwLock::new(AddressBook::new(config.seeds)),
             blocked_peers: watch::Sender::default(),
             listener: Mutex::new(Some(listener)),
             links: RwLock::default(),
             runtime: Handle::current(),
+        };
+        shared.set_peers(config.peers);
+        shared
+    }
+
+    /// Replaces the registered peers, and resets each link whose ID now names another key or none.
+    pub fn set_peers(&self, peers: Vec<Option<Peer>>) {
+        self.address_book.write().set_peers(peers);
+        let local_id = self.address_book.read().find_id(&self.identity.key);
+        if let Some((emulator, local_id)) = self.emulator.as_ref().zip(local_id) {
+            *emulator.local_id.lock() = local_id;
         }
+        self.update_all_links(|peer, inbox| {
+            let key = self.address_book.read().get_key(peer);
+            if std::mem::replace(&mut inbox.key, key) != key {
+                inbox.reset_link(&self.counters);
+                inbox.banned_until = None;
+            }
+        });
     }
 
     /// Applies `update` to the link of `peer`, and starts its task if there is none. Returns
@@ -135,16 +161,41 @@ impl Shared {
         if let Some(inbox) = self.links.read().get(&peer) {
             return Some(update_inbox(inbox, update));
         }
+        self.start_link(&mut self.links.write(), peer, update)
+    }
+
+    /// Passes a confirmed inbound session to the link of `key`. A new guest and its link are
+    /// created under one lock, so no guest exists without a task that removes it.
+    pub fn add_inbound_session(
+        self: &Arc<Self>,
+        key: PeerKey,
+        address: IpAddr,
+        create_session: impl FnOnce(PeerId) -> Session,
+    ) -> Result<(), ConnectionError> {
         let mut links = self.links.write();
-        if peer == self.local_id
-            || self.address_book.read().get_peer(peer).is_none()
-            || self.listener.lock().is_none()
-        {
+        let peer = self.address_book.write().admit_key(key, address);
+        let peer = peer.ok_or(ConnectionError::RefusedKey(key))?;
+        let result =
+            self.start_link(&mut links, peer, |inbox| inbox.add_session(create_session(peer)));
+        if !links.contains_key(&peer) {
+            self.address_book.write().remove_guest(peer);
+        }
+        result.ok_or(ConnectionError::RefusedKey(key))
+    }
+
+    fn start_link<T>(
+        self: &Arc<Self>,
+        links: &mut Links,
+        peer: PeerId,
+        update: impl FnOnce(&mut Inbox) -> T,
+    ) -> Option<T> {
+        let key = self.address_book.read().get_key(peer);
+        if key.is_none_or(|key| key == self.identity.key) || self.listener.lock().is_none() {
             return None;
         }
         let inbox = links.entry(peer).or_insert_with(|| {
             let is_blocked = self.blocked_peers.borrow().contains(&peer);
-            let inbox = Arc::new(Mutex::new(Inbox { is_blocked, ..Inbox::default() }));
+            let inbox = Arc::new(Mutex::new(Inbox { key, is_blocked, ..Inbox::default() }));
             let _runtime_guard = self.runtime.enter();
             tokio::spawn(Link::new(Arc::clone(self), peer, Arc::clone(&inbox)));
             inbox
@@ -161,16 +212,28 @@ impl Shared {
     /// Removes the link of `peer` if `predicate` holds for it. Its task must then exit.
     pub fn remove_link_if(&self, peer: PeerId, predicate: impl FnOnce(&Inbox) -> bool) -> bool {
         let mut links = self.links.write();
-        links.get(&peer).is_some_and(|inbox| predicate(&inbox.lock()))
-            && links.remove(&peer).is_some()
+        let is_removed = links.get(&peer).is_some_and(|inbox| predicate(&inbox.lock()));
+        if is_removed {
+            links.remove(&peer);
+            self.address_book.write().remove_guest(peer);
+        }
+        is_removed
     }
 
-    /// The admission policy: returns the ID under which `key` may connect. Nothing else maps a key
-    /// to an ID, so admitting keys outside the address book starts here.
-    pub fn authorize_key(&self, key: &PeerKey) -> Option<PeerId> {
-        let peer = self.address_book.read().find_id(key)?;
-        let is_banned = self.links.read().get(&peer).is_some_and(|inbox| inbox.lock().is_banned());
-        (peer != self.local_id && !is_banned).then_some(peer)
+    /// The admission policy: returns the ID under which `key` may connect from `address`, or `None`
+    /// for a new guest.
+    pub fn authorize_key(
+        &self,
+        key: &PeerKey,
+        address: IpAddr,
+    ) -> Result<Option<PeerId>, ConnectionError> {
+        let peer = self.address_book.read().find_id(key);
+        let is_allowed = match peer {
+            Some(peer) => self.links.read().get(&peer).is_none_or(|held| !held.lock().is_banned()),
+            None => self.address_book.read().has_guest_capacity(address),
+        };
+        let is_local = *key == self.identity.key;
+        (is_allowed && !is_local).then_some(peer).ok_or(ConnectionError::RefusedKey(*key))
     }
 
     pub async fn wait_until_unblocked(&self, peer: PeerId) {

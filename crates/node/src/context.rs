@@ -3,26 +3,29 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dervanta_consensus::{Group, HeightContext, ParentBlock, ValidatorSet};
-use dervanta_membership::{self as membership, Identity, Membership};
-use dervanta_types::{GroupId, Height, StateStatement, ValidatorId};
+use dervanta_consensus::{Group, HeightContext, ParentBlock};
+use dervanta_membership::{self as membership, Identity};
+use dervanta_types::{GroupId, StateStatement, ValidatorId};
 
 use crate::chain::Chain;
 use crate::genesis::{Genesis, GenesisError};
-use crate::keyring::{BlsGroupKeys, BlsValidatorKeys, Seat};
+use crate::keyring::{BlsGroupKeys, Seat};
+use crate::registry::{find_local_id, get_next_epoch_height};
+use crate::validator_sets::ValidatorSetCache;
 
 /// Builds contexts, and keeps decoded keys for as long as consecutive contexts use them.
 pub(crate) struct ContextBuilder {
     genesis: Arc<Genesis>,
     identity: Arc<Identity>,
     local_id: ValidatorId,
-    validator_set: Option<Arc<ValidatorSet>>,
+    validator_sets: ValidatorSetCache,
     groups: BTreeMap<GroupId, Arc<Group>>,
 }
 
 impl ContextBuilder {
     pub fn new(genesis: Arc<Genesis>, identity: Arc<Identity>, local_id: ValidatorId) -> Self {
-        Self { genesis, identity, local_id, validator_set: None, groups: BTreeMap::new() }
+        let validator_sets = ValidatorSetCache::default();
+        Self { genesis, identity, local_id, validator_sets, groups: BTreeMap::new() }
     }
 
     /// Returns the context of the height after the chain's tip.
@@ -30,8 +33,9 @@ impl ContextBuilder {
         let oldest_height = chain.get_oldest_height();
         let state = chain.read_state();
         let (tip, membership) = (&state.tip, &state.membership);
-        let parent_validators = self.load_validator_set(membership, tip.height);
-        let validators = self.load_validator_set(membership, tip.height.get_next());
+        self.local_id = find_local_id(membership, &self.identity);
+        let parent_validators = self.validator_sets.load_set(membership, tip.height);
+        let validators = self.validator_sets.load_set(membership, tip.height.get_next());
         let parent_group = self.load_group(&tip.group)?;
         let active_groups =
             membership.get_active_groups().iter().map(|group| self.load_group(group));
@@ -59,15 +63,11 @@ impl ContextBuilder {
         })
     }
 
-    fn load_validator_set(&mut self, membership: &Membership, height: Height) -> Arc<ValidatorSet> {
-        let ids = membership.get_validator_set(height);
-        self.validator_set.take_if(|cached| cached.get_ids() != &ids[..]);
-        let decode_keys = || {
-            let registry = membership.get_validators();
-            let validators: Vec<_> = ids.iter().map(|id| &registry[id.to_index()]).collect();
-            Arc::new(ValidatorSet::new(ids.clone(), Box::new(BlsValidatorKeys::new(&validators))))
-        };
-        self.validator_set.get_or_insert_with(decode_keys).clone()
+    /// Decodes the next epoch's validator set, so that the epoch's first height does not wait for it.
+    pub fn prepare_next_epoch(&mut self, chain: &Chain) {
+        let state = chain.read_state();
+        let height = get_next_epoch_height(&state, self.genesis.header.parameters.epoch_length);
+        self.validator_sets.load_set(&state.membership, height);
     }
 
     fn load_group(&mut self, group: &membership::Group) -> Result<Arc<Group>, GenesisError> {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use bytes::Bytes;
-use dervanta_consensus::{Action, Input, Message, Now, Replica};
+use dervanta_consensus::{Action, Input, Message, Now, Replica, is_guest};
 use dervanta_network::{Handler, PeerId, Priority};
 use dervanta_types::encoding::decode_versioned;
 use dervanta_types::{FinalBlock, Height, ValidatorId};
@@ -66,9 +66,13 @@ impl Driver {
             self.journal.compact_records(self.replica.get_safety_state())?;
             self.peers.metrics.height.set(self.replica.get_height().0 as i64);
             self.peers.metrics.view.set(self.replica.get_view().0.into());
-            if self.replica.is_voting() && !was_voting {
-                info!("the restart fence is final; the node votes");
-                self.chain.set_voting(true);
+            match (was_voting, self.replica.is_voting()) {
+                (false, true) => info!("the restart fence is final; the node votes"),
+                (true, false) => info!("the node has left the validator set"),
+                _ => {}
+            }
+            if self.replica.is_voting() != was_voting {
+                self.chain.set_voting(!was_voting);
             }
             let is_incomplete = self.replica.get_safety_state().is_incomplete();
             if is_incomplete && !was_incomplete {
@@ -159,6 +163,12 @@ impl Driver {
     }
 
     fn send_final_block(&self, recipient: ValidatorId, height: Height) {
+        // Guests leave half of the reads to validators.
+        if is_guest(recipient)
+            && self.block_read_permits.available_permits() <= MAX_QUEUED_BLOCK_READS / 2
+        {
+            return;
+        }
         let Ok(permit) = self.block_read_permits.clone().try_acquire_owned() else { return };
         let (chain, peers) = (self.chain.clone(), self.peers.clone());
         self.disk_runtime.spawn_blocking(move || {

@@ -13,11 +13,13 @@ use crate::Checkpoint;
 use crate::chain::{Chain, ChainWriter, VerifiedSnapshot};
 use crate::context::ContextBuilder;
 use crate::mailbox::Mailbox;
+use crate::registry::RegistryFollower;
 
 pub(crate) struct Executor {
     pub chain: Arc<Chain>,
     pub writer: ChainWriter,
     pub contexts: ContextBuilder,
+    pub registry: RegistryFollower,
     pub mailbox: Arc<Mailbox>,
     pub checkpoint: Option<Checkpoint>,
 }
@@ -60,7 +62,9 @@ impl Executor {
 
     fn report_progress(&mut self, included_ids: Vec<TransactionId>) -> Result<()> {
         let context = Box::new(self.contexts.build_context(&self.chain)?);
+        self.registry.follow_state(&self.chain);
         self.mailbox.post_input(Input::Executed { context, included_ids });
+        self.contexts.prepare_next_epoch(&self.chain);
         Ok(())
     }
 }

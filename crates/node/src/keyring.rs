@@ -8,10 +8,10 @@ use dervanta_crypto::threshold::{PublicPolynomial, recover_signature};
 use dervanta_crypto::{
     BlsPublicKey, BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, ed25519,
 };
-use dervanta_membership::{Group, Identity, Validator};
+use dervanta_membership::{Group, Identity};
 use rayon::prelude::*;
 
-const KEYS_ARE_VALID: &str = "keys are validated before they enter the state";
+pub(crate) const KEYS_ARE_VALID: &str = "keys are validated before they enter the state";
 
 /// Signs with a node's identity.
 pub struct IdentitySigner(pub Arc<Identity>);
@@ -33,13 +33,9 @@ pub(crate) struct BlsValidatorKeys {
 }
 
 impl BlsValidatorKeys {
-    /// `validators` are in position order.
-    pub fn new(validators: &[&Validator]) -> Self {
-        let vote_keys = validators.iter().map(|validator| &validator.vote_key);
-        Self {
-            identity_keys: validators.iter().map(|validator| validator.identity_key).collect(),
-            vote_keys: KeySet::decode_trusted(vote_keys).expect(KEYS_ARE_VALID),
-        }
+    /// Both lists are in position order.
+    pub fn new(identity_keys: Vec<Ed25519PublicKey>, vote_keys: &[VerifyingKey]) -> Self {
+        Self { identity_keys, vote_keys: KeySet::from_trusted_keys(vote_keys) }
     }
 }
 

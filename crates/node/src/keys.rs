@@ -105,6 +105,16 @@ impl KeyDirectory {
         Ok(Self { directory: directory.to_owned(), identity: Identity::from_seed(&file.seed) })
     }
 
+    /// Loads the identity in `directory`, or creates one with its safety log if there is none.
+    pub fn open_or_create(directory: &Path) -> Result<Self, KeyError> {
+        match Self::open(directory) {
+            Err(KeyError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
+                Self::create(directory)
+            }
+            result => result,
+        }
+    }
+
     /// Returns the validator's secret keys.
     pub fn get_identity(&self) -> &Identity {
         &self.identity

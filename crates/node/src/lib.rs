@@ -13,14 +13,17 @@ mod metrics;
 mod options;
 mod peers;
 mod process_metrics;
+mod registry;
 mod run;
 mod safety_log;
 mod stages;
 mod sync;
+mod validator_sets;
 mod wire;
 
 pub use extension::Extension;
 pub use options::NodeOptions;
+pub use registry::describe_peer;
 pub use run::{run_node, run_node_with};
 pub use safety_log::recover_safety_log;
 pub use sync::{Checkpoint, CheckpointError};

@@ -81,9 +81,10 @@ impl FairQueue {
 struct Queues {
     /// Bounded by the requests that cause them, and by admission control.
     local_events: Vec<Event>,
-    control: FairQueue,
-    normal: FairQueue,
-    bulk: FairQueue,
+    /// Indexed by priority.
+    frames: [FairQueue; 3],
+    /// Guests have their own capacity and few turns, so they cannot displace a validator's frames.
+    guest_frames: [FairQueue; 3],
 }
 
 impl Queues {
@@ -91,8 +92,8 @@ impl Queues {
     /// priority, so that no priority starves another.
     fn take_events(&mut self) -> Vec<Event> {
         let mut events = std::mem::take(&mut self.local_events);
-        for (queue, count) in [(&mut self.control, 128), (&mut self.normal, 8), (&mut self.bulk, 1)]
-        {
+        let queues = self.frames.iter_mut().zip([128, 8, 1]);
+        for (queue, count) in queues.chain(self.guest_frames.iter_mut().zip([8, 1, 1])) {
             events.extend(std::iter::from_fn(|| queue.pop_frame()).take(count));
         }
         events
@@ -108,9 +109,16 @@ impl Mailbox {
     pub fn new() -> Self {
         let queues = Queues {
             local_events: Vec::new(),
-            control: FairQueue::new(Priority::Control, MIB / 4, 16 * MIB),
-            normal: FairQueue::new(Priority::Normal, 4 * MIB, 32 * MIB),
-            bulk: FairQueue::new(Priority::Bulk, 16 * MIB, 64 * MIB),
+            frames: [
+                FairQueue::new(Priority::Control, MIB / 4, 16 * MIB),
+                FairQueue::new(Priority::Normal, 4 * MIB, 32 * MIB),
+                FairQueue::new(Priority::Bulk, 16 * MIB, 64 * MIB),
+            ],
+            guest_frames: [
+                FairQueue::new(Priority::Control, MIB / 16, 4 * MIB),
+                FairQueue::new(Priority::Normal, MIB, 16 * MIB),
+                FairQueue::new(Priority::Bulk, 0, 0),
+            ],
         };
         Self { queues: Mutex::new(queues), is_not_empty: Condvar::new() }
     }
@@ -140,12 +148,8 @@ impl Mailbox {
 impl Handler for Mailbox {
     fn handle_message(&self, from: PeerId, priority: Priority, message: Bytes) {
         let mut queues = self.queues.lock();
-        let queue = match priority {
-            Priority::Control => &mut queues.control,
-            Priority::Normal => &mut queues.normal,
-            Priority::Bulk => &mut queues.bulk,
-        };
-        queue.push_frame(ValidatorId(from.0), message);
+        let frames = if from.is_guest() { &mut queues.guest_frames } else { &mut queues.frames };
+        frames[priority as usize].push_frame(ValidatorId(from.0), message);
         drop(queues);
         self.is_not_empty.notify_one();
     }

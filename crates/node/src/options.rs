@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
+use dervanta_network::Peer;
+
 use crate::Checkpoint;
 
 /// Options of `dervanta node`.
@@ -21,6 +23,9 @@ pub struct NodeOptions {
     /// Address for connections from peers.
     #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:7000")]
     pub listen: SocketAddr,
+    /// A node through which to reach the chain while the known validators do not answer. Repeatable.
+    #[arg(long = "seed", value_name = "KEY@HOST:PORT")]
+    pub seeds: Vec<Peer>,
     /// Address of the HTTP API.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7001")]
     pub api_listen: SocketAddr,

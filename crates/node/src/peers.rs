@@ -4,8 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_membership::Membership;
-use dervanta_network::{Network, Peer, PeerId, PeerKey};
+use dervanta_network::{Network, PeerId};
 use dervanta_types::ValidatorId;
 use tracing::{info, warn};
 
@@ -14,14 +13,6 @@ use crate::metrics::Metrics;
 use crate::wire::PeerMessage;
 
 const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-/// Returns the transport's address book, in which a peer's index is its validator ID.
-pub(crate) fn list_peers(membership: &Membership) -> Vec<Peer> {
-    let validators = membership.get_validators().iter();
-    validators
-        .map(|held| Peer { key: PeerKey(held.network_key.0), address: held.address.clone() })
-        .collect()
-}
 
 fn to_peer_ids(validators: &[ValidatorId]) -> Vec<PeerId> {
     validators.iter().map(|validator| PeerId(validator.0)).collect()
@@ -40,6 +31,9 @@ impl Peers {
         let bytes = message.encode();
         self.metrics.record_sent(message.get_kind(), bytes.len(), recipients.len());
         for recipient in recipients {
+            if message.expects_bulk_response() {
+                self.network.expect_bulk_messages(PeerId(recipient.0));
+            }
             self.network.send(PeerId(recipient.0), message.get_priority(), bytes.clone());
         }
     }

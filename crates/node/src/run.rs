@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, anyhow};
 use dervanta_consensus::{Input, Replica, ReplicaConfig};
 use dervanta_crypto::Hash;
-use dervanta_network::{Config, LinkConditions, Network, PeerId};
+use dervanta_network::{Config, LinkConditions, Network};
 use dervanta_types::{Entry, Transaction, TransactionId};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
@@ -32,7 +32,8 @@ use crate::keyring::IdentitySigner;
 use crate::keys::KeyDirectory;
 use crate::mailbox::{Event, Mailbox};
 use crate::metrics::Metrics;
-use crate::peers::{Peers, list_peers};
+use crate::peers::Peers;
+use crate::registry::{RegistryFollower, find_local_id, list_peers};
 use crate::safety_log::SafetyJournal;
 use crate::sync::start_sync;
 
@@ -63,10 +64,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     };
     let submit = create_submission_sink(mailbox.clone());
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
-    let identity_key = identity.signing_key.get_public_key();
-    let local_id = chain.read_state().membership.find_validator(&identity_key);
-    let local_id =
-        local_id.ok_or_else(|| anyhow!("identity key {identity_key} is not a validator's"))?;
+    let local_id = find_local_id(&chain.read_state().membership, &identity);
     let mut contexts = ContextBuilder::new(genesis.clone(), identity.clone(), local_id);
     let context = contexts.build_context(&chain)?;
 
@@ -74,13 +72,17 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let network_config = Config {
         secret_key: identity.network_secret,
         network_id: genesis.chain_id.0,
-        local_id: PeerId(local_id.0),
         listen_address: options.listen,
         peers: list_peers(&chain.read_state().membership),
+        seeds: options.seeds.clone(),
         conditions: if options.wan { LinkConditions::wan() } else { LinkConditions::default() },
     };
     let network = (peer_runtime.block_on(Network::start(network_config, mailbox.clone())))
         .with_context(|| format!("cannot listen for peers on {}", options.listen))?;
+    let epoch_length = genesis.header.parameters.epoch_length;
+    let mut registry =
+        RegistryFollower::new(identity.clone(), network.clone(), mailbox.clone(), epoch_length);
+    registry.follow_state(&chain);
     let peers = Peers { network, metrics: Arc::new(Metrics::new()), extension };
     if let Some(path) = options.partition_file.clone() {
         peer_runtime.spawn(peers.clone().follow_partition_file(path));
@@ -101,6 +103,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         chain: chain.clone(),
         writer,
         contexts,
+        registry,
         mailbox: mailbox.clone(),
         checkpoint: options.checkpoint,
     }));

@@ -58,6 +58,14 @@ impl PeerMessage {
         }
     }
 
+    /// Returns whether the recipient answers with [`Priority::Bulk`].
+    pub fn expects_bulk_response(&self) -> bool {
+        matches!(
+            self,
+            Self::Consensus(Message::FinalBlockRequest(_)) | Self::Sync(SyncMessage::Request(_))
+        )
+    }
+
     /// Returns the label of the message in metrics and logs.
     pub fn get_kind(&self) -> &'static str {
         let message = match self {
@@ -75,6 +83,7 @@ impl PeerMessage {
             Message::Vote(..) => "vote",
             Message::RowAggregate { .. } => "row_aggregate",
             Message::Status(_) => "status",
+            Message::Subscribe => "subscribe",
             Message::HeaderRequest(_) => "header_request",
             Message::Header(_) => "header",
             Message::BatchAnnouncement(..) => "batch_announcement",

@@ -155,6 +155,7 @@ impl Replica {
             "height {} has two commit certificates: more than a third of validators are faulty",
             self.round.height,
         );
+        self.env.record_delivery(peer);
         self.round.is_final_block_fetched = true;
         self.start_execution(block);
     }

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use dervanta_types::{Height, ValidatorId, View};
 
 use super::Replica;
-use crate::{Artifact, Message, Route, Subject};
+use crate::{Artifact, Message, Route, Subject, is_guest};
 
 /// A handler's judgement of an artifact.
 pub(super) enum Verdict {
@@ -47,6 +47,7 @@ fn get_stage(message: &Message) -> Stage {
         }
         Message::Header(header) => Stage::View(header.height, View(0)),
         Message::Status(_)
+        | Message::Subscribe
         | Message::HeaderRequest(_)
         | Message::BatchRequest(_)
         | Message::Batch(_)
@@ -58,7 +59,7 @@ fn get_stage(message: &Message) -> Stage {
 
 impl Replica {
     pub(super) fn handle_message(&mut self, peer: ValidatorId, message: Message) {
-        if self.env.is_banned(peer) {
+        if !self.is_allowed(peer, &message) {
             return;
         }
         let (height, view) = match get_stage(&message) {
@@ -86,6 +87,7 @@ impl Replica {
                 self.handle_row_aggregate(peer, vote, &columns, signature);
             }
             Message::Status(status) => self.handle_status(peer, &status),
+            Message::Subscribe => self.handle_subscribe(peer),
             Message::HeaderRequest(block_id) => self.handle_header_request(peer, &block_id),
             Message::Header(header) => self.handle_header(peer, header),
             Message::BatchAnnouncement(_, reference) => {
@@ -93,6 +95,9 @@ impl Replica {
             }
             Message::BatchRequest(reference) => self.handle_batch_request(peer, &reference),
             Message::Batch(batch) => self.round.bodies.handle_batch(&mut self.env, peer, batch),
+            Message::Forward { entries, .. } if is_guest(peer) => {
+                self.verify_guest_entries(peer, entries);
+            }
             Message::Forward { target, relay_count, entries } => {
                 self.handle_forward(peer, target, relay_count, entries);
             }
@@ -120,6 +125,9 @@ impl Replica {
                 held.signature,
             ),
         };
+        if matches!(verdict, Verdict::Accepted) {
+            self.env.record_delivery(peer);
+        }
         match verdict {
             Verdict::Accepted if self.is_superseded(&artifact) => {}
             Verdict::Accepted => self.env.relay_artifact(route, &artifact),

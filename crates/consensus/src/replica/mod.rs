@@ -5,6 +5,7 @@
 
 mod blocks;
 mod dispatch;
+mod observing;
 mod proposing;
 mod repair;
 mod round;
@@ -26,7 +27,10 @@ use crate::environment::Environment;
 use crate::fence::Fence;
 use crate::forwarder::Forwarder;
 use crate::safety::HeightSafety;
-use crate::{Action, HeightContext, Input, Now, ReplicaConfig, SafetyRecord, SafetyState, Subject};
+use crate::{
+    Action, HeightContext, Input, Now, Overlay, ReplicaConfig, SafetyRecord, SafetyState, Subject,
+    UNREGISTERED_ID, is_guest,
+};
 
 /// The consensus state machine of one node.
 ///
@@ -35,6 +39,7 @@ use crate::{Action, HeightContext, Input, Now, ReplicaConfig, SafetyRecord, Safe
 pub struct Replica {
     env: Environment,
     safety: SafetyState,
+    overlay: Overlay,
     fence: Fence,
     round: Round,
     forwarder: Forwarder,
@@ -57,12 +62,19 @@ impl Replica {
         let nonce = *nonce_hash.0.first_chunk().expect("a hash has 32 bytes");
         let mut env = Environment::new(config);
         env.clock.set_time(now);
-        env.join_grid(&context.validators);
+        let overlay = Overlay {
+            local_id: env.local_id,
+            needs_fence: env.local_id != UNREGISTERED_ID,
+            seeds: Vec::new(),
+            next_validators: context.validators.get_ids().into(),
+        };
+        env.join_grid(context.validators.get_ids(), &overlay.next_validators);
         let round = Round::new(&env, context, &safety, None);
         Self {
             fence: Fence::new(nonce, &safety, now.monotonic),
             env,
             safety,
+            overlay,
             round,
             forwarder: Forwarder::default(),
             catch_up: CatchUp::default(),
@@ -80,6 +92,7 @@ impl Replica {
             Input::LinkChanged { peer, is_connected } => {
                 self.handle_link_change(peer, is_connected)
             }
+            Input::OverlayChanged(overlay) => self.set_overlay(overlay),
             Input::Submitted(entries) => {
                 entries.into_iter().for_each(|(id, entry)| self.forwarder.hold_entry(id, entry));
             }
@@ -88,6 +101,9 @@ impl Replica {
                 if height == self.round.height {
                     self.round.bodies.record_verdict(reference, ids);
                 }
+            }
+            Input::CandidatesFiltered { peer, entries, .. } if is_guest(peer) => {
+                self.forward_guest_entries(entries);
             }
             Input::CandidatesFiltered { height, peer, requested_count, entries } => {
                 if height == self.round.height
@@ -131,9 +147,9 @@ impl Replica {
         self.get_height_safety().finality.get_view()
     }
 
-    /// Returns whether the restart fence is final.
+    /// Returns whether the node is in the current validator set and its restart fence is final.
     pub fn is_voting(&self) -> bool {
-        self.fence.is_final()
+        self.is_member() && self.fence.is_final()
     }
 
     /// Returns the content of the safety log, for compaction.
@@ -143,6 +159,7 @@ impl Replica {
 
     /// The rules are ordered so that each sees the effects of those that can enable it.
     fn apply_rules(&mut self) {
+        self.maintain_sources();
         self.collect_certificates();
         self.apply_fetched_block();
         let may_sign = self.poll_signing_permission();
@@ -159,7 +176,7 @@ impl Replica {
         self.fetch_blocks(eligible_rank);
         self.execute_final_block();
         // The restart fence is signed anew at each height, until it is final.
-        if !self.fence.is_final() && self.round.selection.is_some() {
+        if self.overlay.needs_fence && !self.fence.is_final() && self.round.selection.is_some() {
             self.submit_heartbeat();
         }
         self.forward_entries();
@@ -178,7 +195,7 @@ impl Replica {
             return;
         }
         if !Arc::ptr_eq(&context.validators, &self.round.context.validators) {
-            self.env.join_grid(&context.validators);
+            self.env.join_grid(context.validators.get_ids(), &self.overlay.next_validators);
         }
         self.fence.record_progress(context.parent.statement.height, self.env.clock.get_time());
         self.round = Round::new(&self.env, context, &self.safety, Some(&self.round));

@@ -15,8 +15,8 @@ const FINAL_BLOCK_REQUEST_RATE: u32 = 8;
 /// A node that returns after a long pause needs one skip certificate for each view, and gets one
 /// answer for each status interval. With default timing this is 512 views, or 5 hours, a second.
 const MAX_CERTIFICATES_PER_ANSWER: usize = 128;
-/// During a stall, one status in this many goes to a validator outside the grid lines, so that a
-/// node whose neighbours are all faulty or cut off still learns what the others know.
+/// During a stall, one status in this many goes to any validator and to a seed, so that a node
+/// whose neighbours are all faulty, cut off or gone still learns what the others know.
 const DISTANT_STATUS_PERIOD: usize = 8;
 
 impl Replica {
@@ -46,7 +46,8 @@ impl Replica {
         };
         let is_stalled = env.clock.get_time() > self.round.start_time + env.timing.stall_timeout;
         let peers = if is_stalled && attempt % DISTANT_STATUS_PERIOD == 0 {
-            env.sample_peers(self.round.context.validators.get_ids(), 1)
+            let validators = self.round.context.validators.get_ids();
+            [validators, &self.overlay.seeds].map(|peers| env.sample_peers(peers, 1)).concat()
         } else {
             env.sample_neighbours(1, &[])
         };

@@ -22,8 +22,14 @@ async fn assert_refused(modify_config: impl FnOnce(&mut Config)) {
 }
 
 #[tokio::test]
-async fn refuses_key_that_is_not_in_address_book() {
-    assert_refused(|config| config.secret_key = create_secret_key(9)).await;
+async fn refuses_responder_with_unexpected_key() {
+    let cluster = Cluster::new(2);
+    let config = Config { secret_key: create_secret_key(9), ..cluster.create_config(1) };
+    let (node, impostor) =
+        (cluster.start_node(0).await, Node::start(config, Timeouts::default()).await);
+    node.send_number(PeerId(1), 0);
+    node.wait_for_drops(1).await;
+    assert!(impostor.recorder.link_changes.lock().is_empty());
 }
 
 #[tokio::test]
@@ -34,19 +40,19 @@ async fn refuses_different_network_id() {
 #[tokio::test]
 async fn applies_new_address_book() {
     let cluster = Cluster::new(2);
-    let config = Config { peers: cluster.peers[..1].to_vec(), ..cluster.create_config(0) };
+    let config = Config { peers: cluster.list_peers(1), ..cluster.create_config(0) };
     let (node, peer) =
         (Node::start(config, Timeouts::default()).await, cluster.start_node(1).await);
     node.network.set_persistent_peers(vec![peer.id]);
-    node.network.set_peers(cluster.peers.clone());
+    node.network.set_peers(cluster.list_peers(2));
     node.wait_for_link_changes(&[true]).await;
 
-    let mut peers = cluster.peers.clone();
-    peers[1].key = derive_peer_key(&create_secret_key(9));
+    let mut peers = cluster.list_peers(2);
+    peers[1].as_mut().unwrap().key = derive_peer_key(&create_secret_key(9));
     node.network.set_peers(peers);
     peer.wait_for_link_changes(&[true, false]).await;
     peer.send_number(node.id, 0);
-    peer.wait_for_drops(1).await;
+    assert!(node.wait_for_messages(1).await[0].0.is_guest());
 }
 
 #[tokio::test]

@@ -42,7 +42,7 @@ pub struct Node {
 
 impl Node {
     pub async fn start(config: Config, timeouts: Timeouts) -> Self {
-        let id = config.local_id;
+        let id = PeerId(u32::from(config.secret_key[0]) - 1);
         let recorder = Arc::new(Recorder::default());
         let network = Network::start_with_timeouts(config, timeouts, recorder.clone()).await;
         Self { id, network: network.unwrap(), recorder }
@@ -109,13 +109,18 @@ impl Cluster {
         cluster
     }
 
+    /// Returns an address book of the first `count` nodes.
+    pub fn list_peers(&self, count: usize) -> Vec<Option<Peer>> {
+        self.peers[..count].iter().cloned().map(Some).collect()
+    }
+
     pub fn create_config(&self, index: u32) -> Config {
         Config {
             secret_key: create_secret_key(index),
             network_id: NETWORK_ID,
-            local_id: PeerId(index),
             listen_address: self.peers[index as usize].address.parse().unwrap(),
-            peers: self.peers.clone(),
+            peers: self.list_peers(self.peers.len()),
+            seeds: Vec::new(),
             conditions: LinkConditions::default(),
         }
     }

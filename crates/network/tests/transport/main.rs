@@ -3,6 +3,7 @@
 mod authentication;
 mod delivery;
 mod emulation;
+mod guests;
 mod harness;
 mod lifecycle;
 mod wire;

@@ -6,7 +6,7 @@ use dervanta_consensus::ValidatorSet;
 use dervanta_types::{Certificate, ChainId, Header, Height, VoteKind};
 
 use crate::chain::Chain;
-use crate::keyring::BlsValidatorKeys;
+use crate::validator_sets::ValidatorSetCache;
 
 /// The result of checking a commit certificate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,27 +27,21 @@ pub(super) trait FinalityVerifier {
 pub(super) struct TrustRoot {
     chain: Arc<Chain>,
     chain_id: ChainId,
-    cached_set: Option<ValidatorSet>,
+    validator_sets: ValidatorSetCache,
 }
 
 impl TrustRoot {
     pub fn new(chain: Arc<Chain>, chain_id: ChainId) -> Self {
-        Self { chain, chain_id, cached_set: None }
+        Self { chain, chain_id, validator_sets: ValidatorSetCache::default() }
     }
 
     /// Returns the validators of `height`, or `None` if they cannot be determined.
     ///
     /// Every certificate that this module accepts is verified against this function's result. The
     /// local state determines the set of every height, because no transaction changes the set.
-    fn find_validator_set(&mut self, height: Height) -> Option<&ValidatorSet> {
+    fn find_validator_set(&mut self, height: Height) -> Option<Arc<ValidatorSet>> {
         let membership = self.chain.read_state().membership.clone();
-        let ids = membership.get_validator_set(height);
-        self.cached_set.take_if(|cached| cached.get_ids() != &ids[..]);
-        Some(self.cached_set.get_or_insert_with(|| {
-            let registry = membership.get_validators();
-            let validators: Vec<_> = ids.iter().map(|id| &registry[id.to_index()]).collect();
-            ValidatorSet::new(ids.clone(), Box::new(BlsValidatorKeys::new(&validators)))
-        }))
+        Some(self.validator_sets.load_set(&membership, height))
     }
 }
 

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use dervanta_crypto::Hash;
+use dervanta_node::describe_peer;
 use dervanta_node::genesis::Genesis;
 use dervanta_storage::write_file_atomically;
 use dervanta_types::ChainId;
@@ -46,6 +47,9 @@ pub struct NodeManifest {
     pub api_url: String,
     /// URL of the Prometheus metrics.
     pub metrics_url: String,
+    /// `KEY@HOST:PORT`, for the `--seed` option of a node that joins.
+    #[serde(default)]
+    pub seed: String,
     /// ID of the process that the devnet started last for this node; 0 before the first.
     pub pid: u32,
     /// Holds blocks and snapshots, and may be deleted while the node is down.
@@ -60,6 +64,8 @@ impl DevnetManifest {
     /// Describes the chain in `layout` and the endpoints of its nodes.
     pub(crate) fn describe_chain(layout: &Layout, configuration: &Configuration) -> Result<Self> {
         let genesis_directory = layout.get_genesis_directory();
+        let genesis = Genesis::open(&genesis_directory)?;
+        let membership = genesis.get_membership();
         let describe_node = |index| NodeManifest {
             index,
             api_url: configuration.get_api_url(index),
@@ -67,11 +73,12 @@ impl DevnetManifest {
                 "http://{}/metrics",
                 configuration.get_address(index, Service::Metrics)
             ),
+            seed: describe_peer(&membership.get_validators()[index]).to_string(),
             ..NodeManifest::default()
         };
         Ok(Self {
             version: MANIFEST_VERSION,
-            chain_id: Genesis::open(&genesis_directory)?.chain_id,
+            chain_id: genesis.chain_id,
             genesis_directory,
             account_seed: configuration.account_seed,
             account_count: configuration.account_count,

@@ -79,9 +79,10 @@ impl MessageClass {
             | Message::BatchRequest(_)
             | Message::Batch(_) => Self::Body,
             Message::Forward { .. } => Self::Forward,
-            Message::Status(_) | Message::FinalBlockRequest(_) | Message::FinalBlock(_) => {
-                Self::Repair
-            }
+            Message::Status(_)
+            | Message::Subscribe
+            | Message::FinalBlockRequest(_)
+            | Message::FinalBlock(_) => Self::Repair,
         }
     }
 }

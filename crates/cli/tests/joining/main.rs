@@ -1,0 +1,4 @@
+//! Observers and changes of the validator set, on real processes.
+
+mod observers;
+mod support;

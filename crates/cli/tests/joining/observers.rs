@@ -1,0 +1,36 @@
+//! Nodes whose keys are not in the state.
+
+use dervanta_types::Height;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn observer_syncs_from_seed_serves_receipts_and_outlives_seed() {
+    let mut network = TestNetwork::start(|_| {}).await;
+    wait_for_status(&network.get_genesis_node(0), |status| status.height >= Height(5)).await;
+    let mut observer = network.create_node();
+    observer.start_process(&["--seed", &network.get_genesis_seed(0)]);
+    wait_for_status(&observer.api, |status| status.synced).await;
+    network.transfer_coin(&observer.api).await;
+
+    network.devnet.kill_node(0);
+    network.transfer_coin(&observer.api).await;
+    let status = observer.api.get_status().await.unwrap();
+    assert_eq!((status.voting, status.validator_count), (false, 4));
+}
+
+/// The partition file makes every validator unreachable, as if all had left.
+#[tokio::test]
+async fn observer_follows_chain_through_another_observer() {
+    let mut network = TestNetwork::start(|_| {}).await;
+    let (mut seed, mut observer) = (network.create_node(), network.create_node());
+    seed.start_process(&[]);
+    wait_for_status(&seed.api, |status| status.synced && status.height >= Height(5)).await;
+
+    let partition_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&partition_file, "[0, 1, 2, 3]").unwrap();
+    let partition_path = partition_file.path().to_str().unwrap();
+    observer.start_process(&["--seed", &seed.seed, "--partition-file", partition_path]);
+    wait_for_status(&observer.api, |status| status.synced).await;
+    network.transfer_coin(&observer.api).await;
+}

@@ -1,0 +1,170 @@
+//! A small devnet, and nodes outside it that are set up as an operator would.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use dervanta_client::{Client, ClientConfig, NodeClient, SendOutcome, Signer, Wallet};
+use dervanta_testkit::devnet::{Devnet, DevnetOptions, find_free_base_port};
+use dervanta_types::api::StatusResponse;
+use dervanta_types::{AccountId, Amount, Created, Operation, Outcome};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta");
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Genesis validators, and then the nodes that a test adds.
+const MAX_NODE_COUNT: u16 = 12;
+const FIRST_ADDED_PORT_OFFSET: u16 = 12;
+
+pub struct TestNetwork {
+    pub devnet: Devnet,
+    next_port: u16,
+    directory: TempDir,
+}
+
+impl TestNetwork {
+    /// Starts four validators.
+    pub async fn start(configure: impl FnOnce(&mut DevnetOptions)) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let base_port = find_free_base_port(MAX_NODE_COUNT).unwrap();
+        let mut options = DevnetOptions {
+            directory: directory.path().join("devnet"),
+            node_executable: Some(EXECUTABLE.into()),
+            startup_timeout: Some(TEST_TIMEOUT),
+            ..DevnetOptions::default()
+        };
+        options.chain.base_port = Some(base_port);
+        (options.chain.accounts, options.chain.items) = (Some(8), Some(8));
+        options.chain.round_interval = Some(Duration::from_millis(400));
+        options.chain.network_delay = Some(Duration::from_millis(100));
+        configure(&mut options);
+        let devnet = Devnet::start(&options).await.unwrap();
+        Self { devnet, next_port: base_port + FIRST_ADDED_PORT_OFFSET, directory }
+    }
+
+    pub fn get_genesis_node(&self, index: usize) -> NodeClient {
+        NodeClient::new(&self.devnet.get_manifest().nodes[index].api_url)
+    }
+
+    pub fn get_genesis_seed(&self, index: usize) -> String {
+        self.devnet.get_manifest().nodes[index].seed.clone()
+    }
+
+    pub fn allocate_address(&mut self) -> String {
+        self.next_port += 1;
+        format!("127.0.0.1:{}", self.next_port - 1)
+    }
+
+    /// Runs `dervanta init` for a node that is not started yet.
+    pub fn create_node(&mut self) -> AddedNode {
+        let directory = self.directory.path().join(format!("node-{}", self.next_port));
+        let (address, api_address) = (self.allocate_address(), self.allocate_address());
+        let genesis_directory = self.devnet.get_manifest().genesis_directory.clone();
+        let mut command = Command::new(EXECUTABLE);
+        command.args(["init", "--json", "--address", &address, "--key-directory"]);
+        let output = command.arg(directory.join("keys")).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        let description: Value = serde_json::from_slice(&output.stdout).unwrap();
+        AddedNode {
+            api: NodeClient::new(format!("http://{api_address}")),
+            seed: description["seed"].as_str().unwrap().to_owned(),
+            address,
+            api_address,
+            directory,
+            genesis_directory,
+            process: None,
+        }
+    }
+
+    /// Executes `operation` of account 0 through `node` alone, and verifies its receipt.
+    pub async fn execute_operation(&self, node: &NodeClient, operation: Operation) -> Created {
+        self.execute_as(node, &self.load_signer(), operation).await
+    }
+
+    pub async fn execute_as(
+        &self,
+        node: &NodeClient,
+        signer: &Signer,
+        operation: Operation,
+    ) -> Created {
+        let chain_id = self.devnet.get_manifest().chain_id;
+        let config = ClientConfig::new(vec![node.get_endpoint().to_owned()], chain_id);
+        let client = Client::connect(config).await.unwrap();
+        match client.execute_operation(signer, operation).await.unwrap().outcome {
+            SendOutcome::Final { outcome: Outcome::Applied(created), .. } => created,
+            outcome => panic!("the operation was not applied: {outcome:?}"),
+        }
+    }
+
+    pub async fn transfer_coin(&self, node: &NodeClient) {
+        let transfer = Operation::Transfer { recipient: AccountId(1), amount: Amount(1) };
+        self.execute_operation(node, transfer).await;
+    }
+
+    fn load_signer(&self) -> Signer {
+        Wallet::load(&self.devnet.get_wallet_path(AccountId(0))).unwrap().create_signer().unwrap()
+    }
+}
+
+/// A node that is not in genesis. Dropping it kills its process.
+pub struct AddedNode {
+    pub api: NodeClient,
+    pub seed: String,
+    pub address: String,
+    api_address: String,
+    directory: PathBuf,
+    genesis_directory: PathBuf,
+    process: Option<Child>,
+}
+
+impl AddedNode {
+    pub fn start_process(&mut self, arguments: &[&str]) {
+        self.kill_process();
+        let log = File::options().create(true).append(true).open(self.directory.join("log"));
+        let mut command = Command::new(EXECUTABLE);
+        command.args(["node", "--threads", "1", "--listen", &self.address]);
+        command.args(["--api-listen", &self.api_address]).args(arguments);
+        command.arg("--genesis").arg(&self.genesis_directory);
+        command.arg("--key-directory").arg(self.directory.join("keys"));
+        command.arg("--data-directory").arg(self.directory.join("data"));
+        self.process = Some(command.stderr(log.unwrap()).spawn().unwrap());
+    }
+
+    pub fn kill_process(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            _ = process.kill();
+            _ = process.wait();
+        }
+    }
+
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(self.directory.join("log")).unwrap_or_default()
+    }
+}
+
+impl Drop for AddedNode {
+    fn drop(&mut self) {
+        self.kill_process();
+        if std::thread::panicking() {
+            eprintln!("log of the node at {}:\n{}", self.address, self.read_log());
+        }
+    }
+}
+
+/// Returns the first status of `node` that satisfies `condition`.
+pub async fn wait_for_status(
+    node: &NodeClient,
+    condition: impl Fn(&StatusResponse) -> bool,
+) -> StatusResponse {
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    loop {
+        match node.get_status().await {
+            Ok(status) if condition(&status) => return status,
+            result => assert!(Instant::now() < deadline, "{}: {result:?}", node.get_endpoint()),
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,62 @@
+//! Limits the work that peers can ask for.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use dervanta_types::ValidatorId;
+
+use crate::overlay::is_guest;
+
+/// A peer may run this many network delays ahead of its sustained rate.
+const BURST_DELAY_COUNT: u32 = 8;
+/// All guests together get the rate of this many peers.
+const GUEST_RATE_FACTOR: u32 = 8;
+
+/// Token buckets, each stored as the time at which its past requests are paid off.
+pub(crate) struct RequestBudget {
+    max_debt: Duration,
+    debts: BTreeMap<ValidatorId, Duration>,
+    guest_debt: Duration,
+}
+
+impl RequestBudget {
+    pub fn new(network_delay: Duration) -> Self {
+        let max_debt = BURST_DELAY_COUNT * network_delay;
+        Self { max_debt, debts: BTreeMap::new(), guest_debt: Duration::ZERO }
+    }
+
+    /// Charges `peer` for work of which it may ask one unit in each `cost`, and returns whether it
+    /// is within its budget.
+    pub fn charge_peer(&mut self, peer: ValidatorId, cost: Duration, now: Duration) -> bool {
+        let debt = self.debts.entry(peer).or_default();
+        if *debt > now + self.max_debt || (is_guest(peer) && self.guest_debt > now + self.max_debt)
+        {
+            return false;
+        }
+        *debt = now.max(*debt) + cost;
+        if is_guest(peer) {
+            self.guest_debt = now.max(self.guest_debt) + cost / GUEST_RATE_FACTOR;
+        }
+        true
+    }
+
+    pub fn remove_peer(&mut self, peer: ValidatorId) {
+        self.debts.remove(&peer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FIRST_GUEST_ID;
+
+    #[test]
+    fn limits_guests_together_without_charging_validators() {
+        let delay = Duration::from_secs(1);
+        let mut budget = RequestBudget::new(delay);
+        let guests = (FIRST_GUEST_ID.0..).map(ValidatorId).take(1000);
+        let served_count = guests.filter(|&id| budget.charge_peer(id, delay, delay)).count();
+        assert_eq!(served_count as u32, BURST_DELAY_COUNT * GUEST_RATE_FACTOR + 1);
+        assert!(budget.charge_peer(ValidatorId(0), delay, delay));
+    }
+}
