@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use bytes::Bytes;
-use dervanta_consensus::{Action, Input, Message, Now, Replica, is_guest};
+use dervanta_consensus::{Action, Input, Message, Now, Replica, SafetyRecord, is_guest};
 use dervanta_network::{Handler, PeerId, Priority};
 use dervanta_types::encoding::decode_versioned;
 use dervanta_types::{FinalBlock, Height, ValidatorId};
@@ -131,7 +131,12 @@ impl Driver {
             Action::SetNeighbours(peers) => self.peers.set_neighbours(&peers),
             Action::PrepareLinks(peers) => self.peers.prepare_links(&peers),
             Action::BanPeer { peer, duration, cause } => self.peers.ban_peer(peer, duration, cause),
-            Action::AppendSafetyRecord(record) => self.journal.append_record(&record)?,
+            Action::AppendSafetyRecord(record) => {
+                if let SafetyRecord::Vote(vote) = &record {
+                    info!(height = %vote.height, view = %vote.view, kind = ?vote.kind, "signed a vote");
+                }
+                self.journal.append_record(&record)?;
+            }
             Action::SyncSafetyLog => self.journal.sync_records()?,
             Action::VerifyBatch { height, reference, batch } => self.spawn_job(move |chain| {
                 Input::BatchVerified { height, reference, ids: chain.verify_batch(&batch) }
