@@ -10,7 +10,7 @@ use crate::output::{escape_text, format_json};
 
 pub const HELP_TEXT: &str = "\
 Exit codes:
-  0  success               3  failure receipt       6  refused       9  bench violations
+  0  success               3  failure receipt       6  refused       9  violations
   1  other error           4  timeout               7  expired
   2  invalid arguments     5  failed verification   8  proven not to exist";
 
@@ -30,6 +30,8 @@ pub enum Failure {
     Expired,
     #[error("the history has {0} violations")]
     Violations(u64),
+    #[error("{0} of the fault schedules failed")]
+    Schedules(usize),
 }
 
 /// Prints `error` and returns its exit code.
@@ -57,7 +59,7 @@ fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
         }
         (Some(Failure::Expired), _) => (7, "expired"),
         (_, Some(ClientError::NotFound { .. })) => (8, "not_found"),
-        (Some(Failure::Violations(_)), _) => (9, "violations"),
+        (Some(Failure::Violations(_) | Failure::Schedules(_)), _) => (9, "violations"),
         _ => (1, "error"),
     }
 }

@@ -21,6 +21,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use dervanta_node::{NodeOptions, run_node};
 use dervanta_testkit::bench::{BenchOptions, run_bench};
 use dervanta_testkit::devnet::{DevnetOptions, run_devnet};
+use dervanta_testkit::faults::{FaultOptions, ScheduleReport, run_faults};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -79,6 +80,8 @@ enum Command {
     /// Offer marketplace load to a devnet and check every answer
     #[command(mut_arg("devnet", |argument| argument.env("DERVANTA_DEVNET")))]
     Bench(BenchOptions),
+    /// Run fault schedules on a new devnet under load, and check every promise
+    Faults(FaultOptions),
     /// Print a shell completion script
     Completions {
         /// The shell
@@ -118,6 +121,7 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Devnet(devnet) => run_parallel(run_devnet(devnet)),
         Command::Testnet(command) => command.run_command(options),
         Command::Bench(bench) => report_bench(bench, options),
+        Command::Faults(faults) => report_faults(&faults, options),
         Command::Completions { shell } => {
             // The generator panics on a write error, such as a closed pipe.
             let mut script = Vec::new();
@@ -137,6 +141,20 @@ fn report_bench(bench: BenchOptions, options: &GlobalOptions) -> Result<()> {
     match report.violations {
         0 => Ok(()),
         violation_count => Err(Failure::Violations(violation_count).into()),
+    }
+}
+
+fn report_faults(faults: &FaultOptions, options: &GlobalOptions) -> Result<()> {
+    let print_report = |report: &ScheduleReport| {
+        if options.json { Ok(()) } else { Ok(writeln!(std::io::stdout(), "{report}")?) }
+    };
+    let report = run_parallel(run_faults(faults, print_report))?;
+    if options.json {
+        options.print_result(&report)?;
+    }
+    match report.schedules.iter().filter(|schedule| !schedule.passed).count() {
+        0 => Ok(()),
+        failed_count => Err(Failure::Schedules(failed_count).into()),
     }
 }
 

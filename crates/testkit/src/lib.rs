@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod demo;
 pub mod devnet;
+pub mod faults;
 pub mod fuzz;
 pub mod history;
 pub mod replay;

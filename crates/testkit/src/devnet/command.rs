@@ -10,7 +10,7 @@ use super::layout::Layout;
 use super::ports::Service;
 
 /// The first nodes, up to this number, keep every block.
-const ARCHIVE_NODE_COUNT: usize = 2;
+pub(crate) const ARCHIVE_NODE_COUNT: usize = 2;
 const MAX_THREAD_COUNT: usize = 6;
 
 /// The settings that the nodes of one machine share.

@@ -17,6 +17,7 @@ pub(crate) mod process;
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
 
+pub(crate) use self::command::ARCHIVE_NODE_COUNT;
 pub use self::creation::derive_account_seed;
 pub use self::handle::Devnet;
 pub use self::manifest::{DevnetManifest, NodeManifest};

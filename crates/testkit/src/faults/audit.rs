@@ -1,0 +1,105 @@
+//! The checks of the logs of correct nodes, at the end of every schedule.
+
+use std::collections::BTreeMap;
+
+use super::node_log::{Event, Round};
+
+/// What the logs show.
+#[derive(Debug, Default)]
+pub(super) struct Audit {
+    pub failures: Vec<String>,
+    /// Number of times that a correct node banned a Byzantine one.
+    pub liar_ban_count: u64,
+    /// Lowest view in which each height was committed.
+    commit_views: BTreeMap<u64, u64>,
+}
+
+impl Audit {
+    /// Checks the whole log of the correct node `index`, over all of its starts.
+    pub fn check_log(&mut self, index: usize, events: &[Event], liars: &[usize]) {
+        for event in events {
+            match event {
+                Event::Executed((height, view)) => {
+                    let lowest_view = self.commit_views.entry(*height).or_insert(*view);
+                    *lowest_view = (*lowest_view).min(*view);
+                }
+                Event::Banned(peer, _) if liars.contains(peer) => self.liar_ban_count += 1,
+                Event::Banned(_, line) => {
+                    self.failures.push(format!("node {index} banned a correct node: {line}"));
+                }
+                Event::Panicked(line) => self.failures.push(format!("node {index}: {line}")),
+                Event::Started(_) | Event::Voted(..) => {}
+            }
+        }
+    }
+
+    /// Checks that a view has at most one prepare vote, and at most one commit or skip vote.
+    pub fn check_votes(&mut self, index: usize, events: &[Event]) {
+        let mut votes = BTreeMap::<(Round, bool), &str>::new();
+        for event in events {
+            let Event::Voted(round @ (height, view), kind) = event else { continue };
+            let first_kind = *votes.entry((*round, kind.starts_with("Prepare"))).or_insert(kind);
+            if first_kind != kind {
+                self.failures.push(format!(
+                    "node {index} voted {first_kind} and {kind} at height {height} in view {view}"
+                ));
+            }
+        }
+        if votes.is_empty() {
+            self.failures.push(format!("node {index} has logged no vote"));
+        }
+    }
+
+    /// Returns the number of heights that were committed in each view.
+    pub fn count_views(&self) -> BTreeMap<u64, u64> {
+        let mut counts = BTreeMap::new();
+        for &view in self.commit_views.values() {
+            *counts.entry(view).or_default() += 1;
+        }
+        counts
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::faults::node_log::parse_events;
+
+    fn audit_lines(lines: &[&str]) -> Audit {
+        let log: String = lines.iter().map(|line| format!("INFO node: {line}\n")).collect();
+        let (mut audit, events) = (Audit::default(), parse_events(&log));
+        audit.check_log(0, &events, &[7]);
+        audit.check_votes(0, &events);
+        audit
+    }
+
+    const PREPARE_LINE: &str = "signed a vote height=3 view=0 kind=Prepare(aa)";
+    const SKIP_LINE: &str = "signed a vote height=3 view=0 kind=Skip";
+
+    #[test]
+    fn accepts_consistent_votes_and_ban_of_liar() {
+        let audit = audit_lines(&[
+            PREPARE_LINE,
+            SKIP_LINE,
+            PREPARE_LINE,
+            "signed a vote height=3 view=1 kind=Commit(bb)",
+            "banning a peer peer=7 cause=\"invalid share\"",
+            "executed a final block height=3 view=1 proposer=2",
+        ]);
+        assert_eq!((audit.failures.len(), audit.liar_ban_count), (0, 1));
+        assert_eq!(audit.count_views(), BTreeMap::from([(1, 1)]));
+    }
+
+    #[test]
+    fn reports_conflicting_votes_bans_panics_and_missing_votes() {
+        for lines in [
+            [PREPARE_LINE, "signed a vote height=3 view=0 kind=Prepare(bb)"],
+            [SKIP_LINE, "signed a vote height=3 view=0 kind=Commit(aa)"],
+            [SKIP_LINE, "banning a peer peer=6 cause=\"invalid share\""],
+            [SKIP_LINE, "thread 'executor' panicked at src/lib.rs:1:1:"],
+            ["started height=1", "executed a final block height=1 view=0"],
+        ] {
+            assert_eq!(audit_lines(&lines).failures.len(), 1, "{lines:?}");
+        }
+    }
+}

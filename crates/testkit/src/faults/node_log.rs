@@ -1,0 +1,64 @@
+//! The events in a node's log, which show what no API does: votes, bans and starts.
+
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+
+pub(super) const LOST_LOG_MESSAGE: &str = "the safety log is lost";
+pub(super) const INCOMPLETE_LOG_MESSAGE: &str = "the safety log is incomplete";
+pub(super) const PARTITION_MESSAGE: &str = "the emulated partition changed";
+pub(super) const BEHAVIOURS_MESSAGE: &str = "the behaviours changed";
+
+/// A height and a view.
+pub(super) type Round = (u64, u64);
+
+/// A log line that the checks use.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum Event {
+    /// The node started, with this height in progress.
+    Started(u64),
+    /// The node executed a block that was committed in this round.
+    Executed(Round),
+    /// The node signed a vote: `Prepare(ID)`, `Commit(ID)` or `Skip`.
+    Voted(Round, String),
+    /// The node banned this peer; the string is the whole line.
+    Banned(usize, String),
+    /// A thread panicked; the string is the whole line.
+    Panicked(String),
+}
+
+/// Returns the log at `path` from byte `offset`, without a last line that is still being written.
+pub(super) fn read_log(path: &Path, offset: u64) -> Result<String> {
+    let mut bytes = Vec::new();
+    (File::open(path))
+        .and_then(|mut file| file.seek(SeekFrom::Start(offset)).and(file.read_to_end(&mut bytes)))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    bytes.truncate(bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1));
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
+}
+
+pub(super) fn parse_events(log: &str) -> Vec<Event> {
+    log.lines().filter_map(parse_event).collect()
+}
+
+fn parse_event(line: &str) -> Option<Event> {
+    let find_field =
+        |name: &str| line.split(' ').find_map(|word| word.strip_prefix(name)?.strip_prefix('='));
+    let parse_field = |name| find_field(name)?.parse::<u64>().ok();
+    let parse_round = || Some((parse_field("height")?, parse_field("view")?));
+    Some(if line.contains(": started ") {
+        Event::Started(parse_field("height")?)
+    } else if line.contains(": executed a final block ") {
+        Event::Executed(parse_round()?)
+    } else if line.contains(": signed a vote ") {
+        Event::Voted(parse_round()?, find_field("kind")?.to_owned())
+    } else if line.contains(": banning a peer ") {
+        Event::Banned(parse_field("peer")? as usize, line.to_owned())
+    } else if line.contains(" panicked at ") {
+        Event::Panicked(line.to_owned())
+    } else {
+        return None;
+    })
+}

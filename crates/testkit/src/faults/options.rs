@@ -1,0 +1,109 @@
+//! The flags of the `faults` command.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+
+use super::schedules::{Schedule, Setup, format_schedule_help};
+use crate::devnet::{ChainFlags, DevnetOptions, find_free_base_port};
+
+/// The smallest network that tolerates a fault.
+const MIN_NODE_COUNT: u32 = 4;
+const MAX_RATE: i64 = 20_000;
+const BYZANTINE_FILE_NAME: &str = "dervanta-byzantine";
+
+/// The settings of a run of fault schedules.
+#[derive(Debug, Clone, clap::Args)]
+#[command(after_help = format_schedule_help())]
+pub struct FaultOptions {
+    /// Schedules to run in turn, separated by commas, or `all`
+    #[arg(long, required = true, value_name = "NAME", value_delimiter = ',')]
+    pub schedule: Vec<String>,
+    /// Transactions to offer each second
+    #[arg(long, default_value_t = 300, value_parser = value_parser!(u32).range(1..=MAX_RATE))]
+    pub rate: u32,
+    /// The settings of each devnet. Without `base_port`, the ports are random.
+    #[command(flatten)]
+    pub chain: ChainFlags,
+    /// Heights between each node's snapshots [default: depends on the schedule]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    pub snapshot_interval: Option<u64>,
+    /// Blocks that each non-archive node keeps [default: depends on the schedule]
+    #[arg(long, value_name = "N")]
+    pub retained_blocks: Option<u64>,
+    /// The Byzantine node [default: dervanta-byzantine beside this program]
+    #[arg(long, value_name = "PATH")]
+    pub byzantine_executable: Option<PathBuf>,
+    /// Parent of each schedule's devnet directory, which is removed if the schedule passes
+    #[arg(long, value_name = "D", default_value = "faults")]
+    pub directory: PathBuf,
+    /// Keep every devnet directory, with each request and response in its history.jsonl
+    #[arg(long)]
+    pub keep: bool,
+    /// Seed of the workload and of the choice of faulty nodes [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Fail a schedule whose p99 latency is above this
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub max_p99: Option<Duration>,
+    /// Multiplies every time limit, for a machine that is short of cores
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..=100))]
+    pub timeout_factor: u32,
+}
+
+impl FaultOptions {
+    /// Finds errors before the first schedule takes any time.
+    pub(super) fn check_values(&self, schedules: &[Schedule]) -> Result<()> {
+        let node_count = self.get_node_count();
+        ensure!(
+            node_count >= MIN_NODE_COUNT,
+            "--nodes is {node_count}; expected at least {MIN_NODE_COUNT}"
+        );
+        if schedules.iter().any(|schedule| schedule.setup == Setup::Liars) {
+            let path = self.resolve_byzantine_executable()?;
+            ensure!(
+                path.is_file(),
+                "{} does not exist; build it or pass --byzantine-executable",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_node_count(&self) -> u32 {
+        self.chain.nodes.unwrap_or(MIN_NODE_COUNT)
+    }
+
+    pub(super) fn resolve_byzantine_executable(&self) -> Result<PathBuf> {
+        match &self.byzantine_executable {
+            Some(path) => Ok(path.clone()),
+            None => Ok(env::current_exe()?.with_file_name(BYZANTINE_FILE_NAME)),
+        }
+    }
+
+    /// Combines the flags with the defaults of `setup`.
+    pub(super) fn build_devnet_options(
+        &self,
+        setup: Setup,
+        directory: &Path,
+    ) -> Result<DevnetOptions> {
+        let node_count = self.get_node_count();
+        let find_base_port = || find_free_base_port(node_count.try_into()?);
+        Ok(DevnetOptions {
+            directory: directory.to_owned(),
+            chain: ChainFlags {
+                nodes: Some(node_count),
+                base_port: Some(self.chain.base_port.map_or_else(find_base_port, Ok)?),
+                group_size: self.chain.group_size.or(setup.select_group_size(node_count as usize)),
+                ..self.chain.clone()
+            },
+            snapshot_interval: self.snapshot_interval.or(setup.select_retention()),
+            retained_blocks: self.retained_blocks.or(setup.select_retention()),
+            has_partition_files: true,
+            ..DevnetOptions::default()
+        })
+    }
+}
