@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::{Duration, sleep};
 
 use super::cluster::Cluster;
-use super::node_log::{Event, Round};
+use super::node_log::{Event, LIE_MESSAGE, Round};
 use super::runner::Runner;
 use super::step::ResumeLimit;
 
@@ -105,6 +105,25 @@ impl Runner {
             Ok(())
         };
         self.cluster.wait_until(self.timing.step_timeout, check).await
+    }
+
+    pub async fn expect_lies(&mut self, behaviours: &str) -> Result<()> {
+        let check = async |cluster: &Cluster| {
+            let logs = cluster.liars.iter().map(|&index| cluster.read_log(index, 0));
+            let logs = logs.collect::<Result<Vec<_>>>()?;
+            let mut evidence = Vec::new();
+            for behaviour in behaviours.split(',') {
+                let message = format!("{LIE_MESSAGE} behaviour={behaviour} ");
+                let actor_count = logs.iter().filter(|log| log.contains(&message)).count();
+                ensure!(actor_count > 0, "no Byzantine node has acted on {behaviour}");
+                evidence
+                    .push(format!("{actor_count} of {} liars acted on {behaviour}", logs.len()));
+            }
+            Ok(evidence)
+        };
+        let evidence = self.cluster.wait_until(self.timing.get_ready_timeout(), check).await?;
+        self.measurements.evidence.extend(evidence);
+        Ok(())
     }
 
     pub async fn expect_rollback(&mut self, nodes: &[usize]) -> Result<()> {

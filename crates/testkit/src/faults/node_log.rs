@@ -10,6 +10,7 @@ pub(super) const LOST_LOG_MESSAGE: &str = "the safety log is lost";
 pub(super) const INCOMPLETE_LOG_MESSAGE: &str = "the safety log is incomplete";
 pub(super) const PARTITION_MESSAGE: &str = "the emulated partition changed";
 pub(super) const BEHAVIOURS_MESSAGE: &str = "the behaviours changed";
+pub(super) const LIE_MESSAGE: &str = "a faulty behaviour acted";
 
 /// A height and a view.
 pub(super) type Round = (u64, u64);

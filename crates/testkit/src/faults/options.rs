@@ -84,24 +84,25 @@ impl FaultOptions {
         }
     }
 
-    /// Combines the flags with the defaults of `setup`.
+    /// Combines the flags with the defaults of `schedule`.
     pub(super) fn build_devnet_options(
         &self,
-        setup: Setup,
+        schedule: &Schedule,
         directory: &Path,
     ) -> Result<DevnetOptions> {
         let node_count = self.get_node_count();
+        let default_group_size = schedule.setup.select_group_size(node_count as usize);
         let find_base_port = || find_free_base_port(node_count.try_into()?);
         Ok(DevnetOptions {
             directory: directory.to_owned(),
             chain: ChainFlags {
                 nodes: Some(node_count),
                 base_port: Some(self.chain.base_port.map_or_else(find_base_port, Ok)?),
-                group_size: self.chain.group_size.or(setup.select_group_size(node_count as usize)),
+                group_size: self.chain.group_size.or(default_group_size),
                 ..self.chain.clone()
             },
-            snapshot_interval: self.snapshot_interval.or(setup.select_retention()),
-            retained_blocks: self.retained_blocks.or(setup.select_retention()),
+            snapshot_interval: self.snapshot_interval.or(schedule.select_retention()),
+            retained_blocks: self.retained_blocks.or(schedule.select_retention()),
             has_partition_files: true,
             ..DevnetOptions::default()
         })

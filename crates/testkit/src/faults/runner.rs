@@ -102,6 +102,7 @@ impl Runner {
                 let offsets = self.list_offsets(nodes, Cluster::get_start_offset);
                 self.expect_message(&offsets, message).await
             }
+            Step::ExpectLies(behaviours) => self.expect_lies(behaviours).await,
             Step::ExpectRollback(nodes) => self.expect_rollback(nodes).await,
             Step::ExpectNoVotes(nodes) => self.expect_no_votes(nodes),
             Step::ExpectSplitNotarization(left, right) => {

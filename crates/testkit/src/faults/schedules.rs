@@ -13,6 +13,7 @@ use super::stores::Store::{Data, SafetyLog};
 const SHORT_RETENTION: u64 = 2;
 /// Enough blocks for a node's peers to prune the block after its tip.
 const PRUNING_BLOCK_COUNT: u64 = 4 * SHORT_RETENTION;
+const FALSE_SYNC: &str = "false-sync";
 const BEHAVIOURS: [&str; 18] = [
     "equivocate",
     "late-proposal",
@@ -30,7 +31,7 @@ const BEHAVIOURS: [&str; 18] = [
     "selective-reveal",
     "drop-transactions",
     "false-api",
-    "false-sync",
+    FALSE_SYNC,
     "random",
 ];
 
@@ -60,10 +61,6 @@ impl Setup {
         };
         Some(group_size.min(Parameters::default().group_size.into()) as u16)
     }
-
-    pub fn select_retention(self) -> Option<u64> {
-        (self == Self::ShortRetention).then_some(SHORT_RETENTION)
-    }
 }
 
 /// Takes the plan and the behaviours of the Byzantine nodes.
@@ -78,6 +75,12 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
+    /// Returns the default snapshot interval, which is also the default number of retained blocks.
+    pub fn select_retention(&self) -> Option<u64> {
+        let is_short = self.setup == Setup::ShortRetention || self.behaviours.contains(FALSE_SYNC);
+        is_short.then_some(SHORT_RETENTION)
+    }
+
     /// Returns the steps between the start of the load and its end.
     pub fn build_steps(&self, plan: &Plan) -> Vec<Step> {
         let steps = (self.build)(plan, &self.behaviours);
@@ -131,7 +134,7 @@ const SCHEDULES: [(&str, Setup, StepBuilder); 19] = [
     ("late-genesis-validator", Setup::AbsentMinority, start_late),
     ("partition-50", Setup::Default, partition_evenly),
     ("partition-70", Setup::Default, isolate_minority),
-    ("liars", Setup::Liars, |_, behaviours| vec![Lie(behaviours.into()), ExpectProgress(15)]),
+    ("liars", Setup::Liars, run_liars),
     ("partition-liars", Setup::Liars, partition_with_liars),
     ("small-groups", Setup::SmallGroups, kill_minority),
     ("group-at-threshold", Setup::StarvableGroups, |_, _| vec![StarveGroup]),
@@ -275,6 +278,17 @@ fn isolate_minority(plan: &Plan, _: &str) -> Vec<Step> {
         Heal,
         ExpectResume(Repair),
     ]
+}
+
+/// Only a node that is behind asks for what `false-sync` falsifies.
+fn run_liars(plan: &Plan, behaviours: &str) -> Vec<Step> {
+    let mut steps = vec![Lie(behaviours.into()), ExpectProgress(15)];
+    if behaviours.contains(FALSE_SYNC) {
+        let node = || plan.list_majority()[..1].to_vec();
+        steps.extend([Kill(node()), Delete(node(), Data), Start(node()), ExpectRollback(node())]);
+    }
+    steps.push(ExpectLies(behaviours.into()));
+    steps
 }
 
 /// The liars are on neither side, so they reach both.

@@ -52,6 +52,8 @@ pub(super) enum Step {
     ExpectLag(Nodes),
     /// Each node logs this message after its last start.
     ExpectLog(Nodes, &'static str),
+    /// Some Byzantine node has acted on each of these behaviours.
+    ExpectLies(String),
     /// Each node has started below a height that it had executed.
     ExpectRollback(Nodes),
     /// No node has signed a vote since its last start.
