@@ -291,14 +291,20 @@ fn run_liars(plan: &Plan, behaviours: &str) -> Vec<Step> {
     steps
 }
 
-/// The liars are on neither side, so they reach both.
+/// The liars are on neither side, so they reach both. The sides must stay at one height: they start
+/// level, and an odd node is down, since a larger side and the liars could be a quorum.
 fn partition_with_liars(plan: &Plan, _: &str) -> Vec<Step> {
-    let (left, right) = split_nodes(plan.list_majority());
+    let (mut left, right) = split_nodes(plan.list_majority());
+    let odd_nodes = left.split_off(right.len());
     vec![
         Lie("sign-everything,equivocate".into()),
+        ExpectProgress(1),
+        ExpectReady,
+        Kill(odd_nodes.clone()),
         Partition(left.clone(), right.clone()),
         ExpectSplitNotarization(left, right),
         Heal,
+        Start(odd_nodes),
         ExpectResume(Repair),
     ]
 }
