@@ -34,11 +34,12 @@ pub async fn run_faults(
 ) -> Result<FaultReport> {
     let schedules = schedules::select_schedules(&options.schedule)?;
     options.check_values(&schedules)?;
-    let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let first_seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let mut interrupts = signal(SignalKind::interrupt())?;
     let mut terminations = signal(SignalKind::terminate())?;
     let mut reports = Vec::new();
-    for schedule in &schedules {
+    for (index, schedule) in (0..).zip(&schedules) {
+        let seed = first_seed.wrapping_add(index);
         let report = tokio::select! {
             biased;
             _ = interrupts.recv() => bail!("schedule {} received SIGINT", schedule.name),

@@ -43,7 +43,7 @@ pub struct FaultOptions {
     /// Keep every devnet directory, with each request and response in its history.jsonl
     #[arg(long)]
     pub keep: bool,
-    /// Seed of the workload and of the choice of faulty nodes [default: random]
+    /// Seed of the workload and of the choice of faulty nodes; each schedule adds 1 [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
     /// Fail a schedule whose p99 latency is above this

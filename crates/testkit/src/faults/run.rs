@@ -31,7 +31,7 @@ pub(super) async fn run_schedule(
     seed: u64,
 ) -> ScheduleReport {
     let start_time = Instant::now();
-    let directory = options.directory.join(format!("{}-{}", schedule.name, process::id()));
+    let directory = options.directory.join(format!("{}-{seed}-{}", schedule.name, process::id()));
     let mut run = Run { options, schedule, seed, directory: &directory, failures: Vec::new() };
     let result = run.execute_phases().await;
     let measurements = run.record_failure(result).unwrap_or_default();
