@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use dervanta_consensus::{Action, Artifact, Message, Proposal, SafetyRecord, Subject};
+use dervanta_consensus::{Action, Artifact, Message, Proposal, Replica, SafetyRecord, Subject};
 use dervanta_types::{
     BlockId, Certificate, Entry, FinalBlock, Height, StateStatement, TransactionId, ValidatorId,
     View, Vote, VoteKind, is_within_block_limits,
@@ -27,6 +27,8 @@ pub(super) struct Checker {
     pub beacon_height: Height,
     /// Validators that have, or have had, a faulty behaviour.
     pub faulty_ids: BTreeSet<ValidatorId>,
+    /// Validators whose log has ever lacked a record without being marked incomplete.
+    pub stale_log_ids: BTreeSet<ValidatorId>,
     statements: Vec<StateStatement>,
     committed_ids: BTreeMap<Height, BlockId>,
     certified_votes: BTreeSet<Vote>,
@@ -44,6 +46,7 @@ impl Checker {
             settled_draw_count: 0,
             beacon_height: Height(0),
             faulty_ids: BTreeSet::new(),
+            stale_log_ids: BTreeSet::new(),
             committed_ids: BTreeMap::new(),
             certified_votes: BTreeSet::new(),
             votes: BTreeMap::new(),
@@ -78,6 +81,12 @@ impl Checker {
             Action::PublishStateCertificate(certificate) => {
                 self.check_state(validator, &certificate.statement)
             }
+            Action::ReportEvidence(evidence) => {
+                let offender = evidence.offender;
+                let is_faulty =
+                    self.faulty_ids.contains(&offender) || self.stale_log_ids.contains(&offender);
+                ensure(is_faulty, || Violation::CorrectPeerAccused { validator, offender })
+            }
             _ if self.faulty_ids.contains(&validator) => Ok(()),
             Action::Send { recipients, message } => {
                 self.check_message(membership, node, recipients, message)
@@ -85,7 +94,9 @@ impl Checker {
             &Action::BanPeer { peer, cause, .. } if !self.faulty_ids.contains(&peer) => {
                 Err(Violation::CorrectPeerBanned { validator, peer, cause })
             }
-            Action::AppendSafetyRecord(SafetyRecord::MarkedIncomplete) if !node.has_stale_log => {
+            Action::AppendSafetyRecord(SafetyRecord::MarkedIncomplete)
+                if !self.stale_log_ids.contains(&validator) =>
+            {
                 Err(Violation::FalseRollbackEvidence { validator })
             }
             _ => Ok(()),
@@ -102,6 +113,11 @@ impl Checker {
         ensure(self.statements.get(height.to_index()) == Some(statement), || {
             Violation::StateMismatch { validator, height }
         })
+    }
+
+    /// Returns whether `node` falls back on a stale log, which the protocol cannot prevent.
+    fn may_equivocate(&self, node: &Node) -> bool {
+        self.stale_log_ids.contains(&node.id) && !node.get_replica().is_some_and(Replica::is_voting)
     }
 
     fn check_message(
@@ -127,12 +143,13 @@ impl Checker {
 
     fn check_vote(&mut self, node: &Node, vote: Vote) -> Result<(), Violation> {
         let (validator, Vote { height, view, kind }) = (node.id, vote);
+        let may_equivocate = self.may_equivocate(node);
         let earlier_votes = self.votes.entry((validator, height, view)).or_default();
         if earlier_votes.contains(&vote) {
             return Ok(());
         }
         if let Some(&first) = earlier_votes.iter().find(|earlier| is_conflict(earlier.kind, kind))
-            && !node.may_equivocate()
+            && !may_equivocate
         {
             let (first, second) = (Box::new(first), Box::new(vote));
             return Err(Violation::ConflictingVotes { validator, first, second });
@@ -179,12 +196,15 @@ impl Checker {
     fn check_proposal(&mut self, node: &Node, proposal: &Proposal) -> Result<(), Violation> {
         let (validator, height, view) = (node.id, proposal.header.height, proposal.view);
         let block_id = proposal.header.compute_id();
+        let may_equivocate = self.may_equivocate(node);
         let earlier_ids = self.proposals.entry((validator, height, view)).or_default();
         if earlier_ids.contains(&block_id) {
             return Ok(());
         }
-        ensure(earlier_ids.is_empty() || node.may_equivocate(), || {
-            Violation::ConflictingProposals { validator, height, view }
+        ensure(earlier_ids.is_empty() || may_equivocate, || Violation::ConflictingProposals {
+            validator,
+            height,
+            view,
         })?;
         earlier_ids.push(block_id);
         let expected_record = SafetyRecord::Proposal(height, view);

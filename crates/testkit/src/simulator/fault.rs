@@ -99,14 +99,14 @@ impl Simulation {
                 self.crash_node(index);
                 let node = &mut self.nodes[index];
                 node.safety_log = node.safety_log_backup.clone();
-                node.has_stale_log = true;
+                self.checker.stale_log_ids.insert(node.id);
             }
             Fault::MarkSafetyLogComplete(index) => {
                 self.crash_node(index);
                 let node = &mut self.nodes[index];
                 node.safety_log.append_record(SafetyRecord::MarkedComplete);
                 node.safety_log.sync_records();
-                node.has_stale_log = true;
+                self.checker.stale_log_ids.insert(node.id);
             }
             Fault::Partition { isolated_nodes, is_one_way } => {
                 (self.network.isolated_nodes, self.network.is_one_way) =

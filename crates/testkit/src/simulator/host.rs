@@ -203,7 +203,6 @@ impl Simulation {
             // Sends dial on demand, and the replica itself ignores a banned peer.
             Action::PrepareLinks(_)
             | Action::BanPeer { .. }
-            | Action::ReportEvidence(_)
             | Action::PublishBeacon(..)
             | Action::PublishStateCertificate(_)
             | Action::ReportEvidence(_) => {}

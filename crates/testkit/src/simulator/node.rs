@@ -57,8 +57,6 @@ pub(super) struct Node {
     pub adversary: Option<Adversary>,
     pub safety_log: SafetyLog,
     pub safety_log_backup: SafetyLog,
-    /// Whether the log has ever lacked a record without being marked incomplete.
-    pub has_stale_log: bool,
     pub block_store: BlockStore,
     pub clock_offset_ms: i64,
     /// Number of starts. An event for an earlier process is discarded.
@@ -74,7 +72,6 @@ impl Node {
             adversary: None,
             safety_log: SafetyLog::default(),
             safety_log_backup: SafetyLog::default(),
-            has_stale_log: false,
             block_store: genesis.clone(),
             clock_offset_ms: 0,
             start_count: 0,
@@ -94,10 +91,5 @@ impl Node {
             monotonic: time - start_time,
             unix_ms: unix_ms.saturating_add_signed(self.clock_offset_ms),
         }
-    }
-
-    /// Returns whether the node falls back on a stale log, which the protocol cannot prevent.
-    pub fn may_equivocate(&self) -> bool {
-        self.has_stale_log && !self.get_replica().is_some_and(Replica::is_voting)
     }
 }

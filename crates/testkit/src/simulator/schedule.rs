@@ -196,10 +196,10 @@ impl Schedule {
     /// A validator counts as faulty while its log is incomplete, and for good once it is stale.
     fn may_lose_safety_log(&self, index: NodeIndex) -> bool {
         let Simulation { nodes, checker, .. } = &self.simulation;
-        let has_lost_log =
-            |node: &&Node| node.has_stale_log || node.safety_log.load_state().is_incomplete();
-        let mut faulty_ids = checker.faulty_ids.clone();
-        faulty_ids.extend(nodes.iter().filter(has_lost_log).chain([&nodes[index]]).map(|n| n.id));
+        let is_incomplete = |node: &&Node| node.safety_log.load_state().is_incomplete();
+        let mut faulty_ids = &checker.faulty_ids | &checker.stale_log_ids;
+        faulty_ids.extend(nodes.iter().filter(is_incomplete).map(|node| node.id));
+        faulty_ids.insert(nodes[index].id);
         faulty_ids.len() <= self.max_faulty_count
     }
 

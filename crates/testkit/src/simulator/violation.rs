@@ -27,6 +27,8 @@ pub enum Violation {
     ShareLeftGroup { validator: ValidatorId, subject: Subject, recipient: ValidatorId },
     #[error("correct validator {validator} banned correct validator {peer}: {cause}")]
     CorrectPeerBanned { validator: ValidatorId, peer: ValidatorId, cause: &'static str },
+    #[error("validator {validator} reported evidence against correct validator {offender}")]
+    CorrectPeerAccused { validator: ValidatorId, offender: ValidatorId },
     #[error("validator {validator} marked its safety log incomplete, but it was not rolled back")]
     FalseRollbackEvidence { validator: ValidatorId },
     #[error("validator {validator} has a different state at height {height}")]
