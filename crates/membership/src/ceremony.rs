@@ -103,6 +103,14 @@ impl Ceremony {
         })
     }
 
+    /// Makes every sample depend on `public_seed`, which nobody knew while the inputs could still
+    /// change. Without it, the last registrant can search for keys that give a favorable sample.
+    #[must_use]
+    pub fn with_public_seed(self, public_seed: &str) -> Self {
+        let inputs = (self.registrations_hash, public_seed);
+        Self { registrations_hash: hash_value("dervanta/seeded-registrations", &inputs), ..self }
+    }
+
     /// Returns the IDs of the groups that [`Self::finish`] requires.
     pub fn list_group_ids(&self) -> Vec<GroupId> {
         (0..self.parameters.group_count).map(GroupId).collect()

@@ -60,7 +60,7 @@ pub enum RegistrationError {
 
 impl Registration {
     /// Performs the checks that do not depend on other validators.
-    fn verify(&self) -> Result<(), RegistrationError> {
+    pub fn verify(&self) -> Result<(), RegistrationError> {
         let Validator { identity_key, vote_key, encryption_key, address, .. } = &self.validator;
         if !is_valid_address(address) {
             return Err(RegistrationError::InvalidAddress { address: address.clone() });
