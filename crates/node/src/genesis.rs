@@ -99,8 +99,21 @@ impl Genesis {
             write_file_atomically(path, &encode_versioned(polynomial), FILE_MODE)?;
         }
 
+        let header = Self::build_header(ceremony, ledger, timestamp_ms);
+        let header_bytes = serde_json::to_vec_pretty(&header).expect("the header has a JSON form");
+        write_file_atomically(header_path, &header_bytes, FILE_MODE)?;
+        Self::open(directory)
+    }
+
+    /// Returns the header that [`Self::write`] writes for the same arguments.
+    pub fn build_header(
+        ceremony: &CeremonyOutput,
+        ledger: &Ledger,
+        timestamp_ms: u64,
+    ) -> GenesisHeader {
+        let membership = &ceremony.membership;
         let group_keys = membership.get_group_keys();
-        let header = GenesisHeader {
+        GenesisHeader {
             version: PROTOCOL_VERSION,
             parameters: ceremony.parameters.clone(),
             timestamp_ms,
@@ -111,10 +124,7 @@ impl Genesis {
                 membership_hash: membership.compute_hash(),
             },
             group_keys,
-        };
-        let header_bytes = serde_json::to_vec_pretty(&header).expect("the header has a JSON form");
-        write_file_atomically(header_path, &header_bytes, FILE_MODE)?;
-        Self::open(directory)
+        }
     }
 
     /// Loads the header and the membership state in `directory`.
