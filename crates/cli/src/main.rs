@@ -4,6 +4,7 @@ mod account;
 mod chain;
 mod draw;
 mod exit;
+mod genesis;
 mod init;
 mod item;
 mod operator;
@@ -72,6 +73,9 @@ enum Command {
     Node(NodeOptions),
     /// Let a stopped validator whose safety log is lost vote without a restart fence
     Recover(operator::RecoverOptions),
+    /// Create the genesis of a new chain together with other operators
+    #[command(subcommand)]
+    Genesis(genesis::GenesisCommand),
     /// Run a local network of validators in the foreground
     Devnet(DevnetOptions),
     /// Prepare, start and inspect a test network over several machines
@@ -118,6 +122,7 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Init(init) => init.run_command(options),
         Command::Node(node) => run_node(node),
         Command::Recover(recover) => recover.run_command(options),
+        Command::Genesis(command) => command.run_command(options),
         Command::Devnet(devnet) => run_parallel(run_devnet(devnet)),
         Command::Testnet(command) => command.run_command(options),
         Command::Bench(bench) => report_bench(bench, options),

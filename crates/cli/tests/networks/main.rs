@@ -1,4 +1,5 @@
 //! Networks of real node processes, set up through the CLI alone.
 
+mod genesis;
 mod support;
 mod testnet;

@@ -2,11 +2,15 @@
 
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The working directory of every command of one test. Commands are split at whitespace.
 pub struct Workspace(TempDir);
@@ -34,6 +38,20 @@ impl Workspace {
         let Output { status, stderr, .. } = self.build_command(arguments).output().unwrap();
         let message = String::from_utf8_lossy(&stderr);
         assert!(!status.success() && message.contains(expected_text), "{arguments}: {message}");
+    }
+
+    /// Repeats a command until its JSON result satisfies `predicate`.
+    #[track_caller]
+    pub fn wait_for_result(&self, arguments: &str, predicate: impl Fn(&Value) -> bool) {
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        loop {
+            let output = self.build_command(arguments).output().unwrap();
+            if serde_json::from_slice(&output.stdout).is_ok_and(|result| predicate(&result)) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "{arguments}: {output:?}");
+            std::thread::sleep(POLL_INTERVAL);
+        }
     }
 
     pub fn spawn_command(&self, arguments: &str) -> BackgroundCommand {

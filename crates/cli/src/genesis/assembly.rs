@@ -1,0 +1,148 @@
+//! The finish and verify steps, which compute the same genesis from the public files.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use dervanta_crypto::threshold::PublicPolynomial;
+use dervanta_ledger::Ledger;
+use dervanta_membership::ceremony::CeremonyOutput;
+use dervanta_node::genesis::{Genesis, GenesisError};
+use dervanta_types::{ChainId, GenesisHeader, GroupId};
+use serde_json::{Value, json};
+
+use super::allocation::read_allocation;
+use super::dkg::GroupFiles;
+use super::files::{Problem, PublicDirectory};
+use super::inputs::read_parameters;
+use super::plan::{Operator, OperatorOptions, VerifiedPlan};
+use crate::output::merge_objects;
+
+#[derive(clap::Args)]
+struct AssemblyOptions {
+    /// JSON object of protocol parameters, which must be those of the plan
+    #[arg(long, value_name = "FILE")]
+    parameters: PathBuf,
+    /// CSV or JSON file with the public_key and balance of each account
+    #[arg(long, value_name = "FILE")]
+    allocation: PathBuf,
+    /// Directory that receives the genesis, for `node --genesis`
+    #[arg(long, value_name = "DIRECTORY", default_value = "genesis")]
+    genesis: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct FinishOptions {
+    #[command(flatten)]
+    directory: PublicDirectory,
+    #[command(flatten)]
+    assembly: AssemblyOptions,
+}
+
+#[derive(clap::Args)]
+pub struct VerifyOptions {
+    #[command(flatten)]
+    operator: OperatorOptions,
+    #[command(flatten)]
+    assembly: AssemblyOptions,
+}
+
+pub fn finish_genesis(options: &FinishOptions, problems: &mut Vec<Problem>) -> Result<Value> {
+    let verified_plan = VerifiedPlan::read(&options.directory)?;
+    let assembly = Assembly::build(&verified_plan, &options.assembly, problems)?;
+    assembly.write_genesis(&options.assembly.genesis)
+}
+
+/// Writes the genesis only if it has `expected_chain_id` and the operator's shares are valid.
+pub fn verify_genesis(
+    options: &VerifyOptions,
+    expected_chain_id: Option<ChainId>,
+    problems: &mut Vec<Problem>,
+) -> Result<Value> {
+    let expected_chain_id = expected_chain_id.context("--chain-id is required")?;
+    let operator = options.operator.open_operator()?;
+    let assembly = Assembly::build(&operator.verified_plan, &options.assembly, problems)?;
+    let chain_id = assembly.header.compute_chain_id();
+    ensure!(
+        chain_id == expected_chain_id,
+        "the files give chain ID {chain_id}; expected {expected_chain_id}. \
+         The allocation, a dealing or a report differs from the coordinator's"
+    );
+    let share_count = assembly.check_shares(&operator)?;
+    let summary = assembly.write_genesis(&options.assembly.genesis)?;
+    let checks = json!({ "validator": operator.validator, "verified_share_count": share_count });
+    Ok(merge_objects(summary, checks))
+}
+
+struct Assembly {
+    ceremony: CeremonyOutput,
+    ledger: Ledger,
+    header: GenesisHeader,
+}
+
+impl Assembly {
+    fn build(
+        verified_plan: &VerifiedPlan,
+        options: &AssemblyOptions,
+        problems: &mut Vec<Problem>,
+    ) -> Result<Self> {
+        let inputs = &verified_plan.plan.inputs;
+        let parameters = read_parameters(&options.parameters)?;
+        ensure!(
+            parameters == inputs.parameters,
+            "--parameters gives {parameters:?}, but the plan has {:?}",
+            inputs.parameters
+        );
+        let ledger = read_allocation(&options.allocation, &inputs.assign_owner_accounts())?;
+        // A group that fails does not end the loop, so that one run names every problem.
+        let groups: Vec<_> = GroupFiles::list_groups(verified_plan)
+            .map(|group| group.qualify_group(problems))
+            .collect();
+        let groups = groups.into_iter().collect::<Result<_>>()?;
+        let ceremony = verified_plan.ceremony.clone().finish(groups)?;
+        let header = Genesis::build_header(&ceremony, &ledger, verified_plan.plan.timestamp_ms);
+        Ok(Self { ceremony, ledger, header })
+    }
+
+    /// Checks each of the operator's shares against its group's polynomial, and counts them.
+    fn check_shares(&self, operator: &Operator) -> Result<usize> {
+        let mut share_count = 0;
+        for (group_id, coefficients) in (0..).map(GroupId).zip(&self.ceremony.polynomials) {
+            let group = self.ceremony.membership.get_group(group_id);
+            let group = group.expect("each polynomial belongs to a genesis group");
+            let Some(member_index) = group.find_member_index(operator.validator) else { continue };
+            let share_key =
+                PublicPolynomial::decode_trusted(coefficients)?.get_share_key(member_index);
+            let share = group.recover_share(member_index, &operator.identity);
+            ensure!(
+                share.get_public_key() == share_key.encode(),
+                "the share of validator {} in group {group_id} is invalid; \
+                 run `genesis report`, and have `genesis finish` repeated with that report",
+                operator.validator
+            );
+            share_count += 1;
+        }
+        Ok(share_count)
+    }
+
+    /// Writes the genesis, or checks the one that `directory` holds.
+    fn write_genesis(&self, directory: &Path) -> Result<Value> {
+        let Self { ceremony, ledger, header } = self;
+        let genesis = match Genesis::write(directory, ceremony, ledger, header.timestamp_ms) {
+            Err(GenesisError::AlreadyExists { .. }) => Genesis::open(directory)?,
+            result => result?,
+        };
+        ensure!(
+            genesis.header == *header,
+            "{} holds the genesis of chain {}; choose another --genesis",
+            directory.display(),
+            genesis.chain_id
+        );
+        Ok(json!({
+            "chain_id": genesis.chain_id,
+            "timestamp_ms": header.timestamp_ms,
+            "validator_count": ceremony.membership.get_validators().len(),
+            "group_count": ceremony.polynomials.len(),
+            "account_count": header.state.ledger.account_count,
+        }))
+    }
+}

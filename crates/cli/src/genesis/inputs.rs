@@ -1,0 +1,112 @@
+//! What must be fixed before the public seed is known: everything else that affects the samples.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail};
+use dervanta_crypto::{Ed25519PublicKey, Hash};
+use dervanta_membership::ceremony::{Ceremony, CeremonyError};
+use dervanta_membership::{MAX_DEALER_COUNT, RegistrationError, Validator, validate_parameters};
+use dervanta_types::encoding::hash_value;
+use dervanta_types::{AccountId, Parameters, ValidatorId};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use super::files::{SignedFile, read_text_file};
+use super::registration::Application;
+
+const MAX_PARAMETERS_FILE_BYTES: u64 = 64 * 1024;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Inputs {
+    pub network: String,
+    pub parameters: Parameters,
+    /// Indexed by [`ValidatorId`].
+    pub registrations: Vec<SignedFile<Application>>,
+}
+
+impl Inputs {
+    pub fn compute_hash(&self) -> Hash {
+        hash_value("dervanta/genesis/inputs", self)
+    }
+
+    pub fn get_validator(&self, validator: ValidatorId) -> &Validator {
+        &self.registrations[validator.to_index()].content.registration.validator
+    }
+
+    /// Returns the account of each distinct owner key. They count from 0 in order of validator.
+    pub fn assign_owner_accounts(&self) -> BTreeMap<Ed25519PublicKey, AccountId> {
+        let mut accounts = BTreeMap::new();
+        for file in &self.registrations {
+            let next_account = AccountId(accounts.len() as u32);
+            accounts.entry(file.content.owner_key).or_insert(next_account);
+        }
+        accounts
+    }
+
+    /// Verifies the parameters and every proof of possession, and that no key repeats.
+    pub fn create_ceremony(&self) -> Result<Ceremony> {
+        let owner_accounts = self.assign_owner_accounts();
+        let registrations = self.registrations.iter().map(|file| {
+            let mut registration = file.content.registration.clone();
+            registration.validator.owner = owner_accounts[&file.content.owner_key];
+            registration
+        });
+        match Ceremony::new(self.parameters.clone(), registrations.collect(), MAX_DEALER_COUNT) {
+            // The files do not show which one is the copy, so neither is dropped automatically.
+            Err(CeremonyError::Registration {
+                validator,
+                cause: RegistrationError::DuplicateKey { field, existing_validator },
+            }) => bail!(
+                "registrations {} and {} have the same {field}; remove the one that copies it",
+                self.get_validator(existing_validator).identity_key,
+                self.get_validator(validator).identity_key
+            ),
+            result => Ok(result?),
+        }
+    }
+}
+
+/// Reads a JSON object of [`Parameters`], in which an absent field takes its default.
+pub fn read_parameters(path: &Path) -> Result<Parameters> {
+    (read_text_file(path, MAX_PARAMETERS_FILE_BYTES).and_then(|text| parse_parameters(&text)))
+        .with_context(|| format!("--parameters {}", path.display()))
+}
+
+fn parse_parameters(text: &str) -> Result<Parameters> {
+    let mut parameters = Parameters::default();
+    for (name, value) in serde_json::from_str::<Map<String, Value>>(text)? {
+        let mut fields = serde_json::to_value(&parameters)?;
+        fields[&name] = value;
+        parameters = serde_json::from_value(fields).with_context(|| {
+            let quoted_name = format!("{name:?}");
+            match text.lines().position(|line| line.contains(&quoted_name)) {
+                Some(line_index) => format!("line {}: {name}", line_index + 1),
+                None => name,
+            }
+        })?;
+    }
+    validate_parameters(&parameters)?;
+    Ok(parameters)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn applies_defaults_and_names_invalid_field() {
+        let expected = Parameters { group_count: 3, ..Parameters::default() };
+        assert_eq!(parse_parameters("{\r\n\r\n\"group_count\": 3}").unwrap(), expected);
+        for (text, expected_text) in [
+            ("{\n\"group_count\": -1}", "line 2: group_count"),
+            ("{\n\n\"groups\": 1}", "line 3: groups: unknown field"),
+            ("{\"group_size\": 0}", "group_size is 0"),
+            ("{\n\"group_size\" 1}", "line 2"),
+        ] {
+            let message = format!("{:#}", parse_parameters(text).unwrap_err());
+            assert!(message.contains(expected_text), "{message}");
+        }
+    }
+}
