@@ -38,9 +38,6 @@ pub struct PlanOptions {
     /// command only prints inputs_hash
     #[arg(long, value_name = "TEXT", value_parser = parse_public_seed)]
     public_seed: Option<String>,
-    /// Timestamp of height 0, such as 2030-01-01T00:00:00Z [default: now]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
-    genesis_time: Option<SystemTime>,
 }
 
 #[derive(clap::Args)]
@@ -72,6 +69,7 @@ fn parse_public_seed(text: &str) -> Result<String, String> {
 #[serde(deny_unknown_fields)]
 pub struct Plan {
     pub public_seed: String,
+    /// The time of the plan step, which becomes the timestamp of height 0.
     pub timestamp_ms: u64,
     pub inputs: Inputs,
 }
@@ -97,9 +95,7 @@ pub fn write_plan(options: &PlanOptions, problems: &mut Vec<Problem>) -> Result<
     if let Some(public_seed) = options.public_seed.clone() {
         let path = options.directory.get_plan_path();
         ensure!(!path.exists(), "{} already exists; a plan is never overwritten", path.display());
-        let genesis_time = options.genesis_time.unwrap_or_else(SystemTime::now);
-        let timestamp_ms =
-            genesis_time.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?;
+        let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
         let plan = Plan { public_seed, timestamp_ms, inputs };
         SignedFile::write(&path, keys.get_identity(), inputs_hash, plan)?;
         written_path = Some(path.display().to_string());

@@ -169,7 +169,10 @@ impl fmt::Display for BenchReport {
                 continue;
             };
             write!(formatter, "{label:<16}median {median:.precision$}, mean {mean:.precision$}, ")?;
-            writeln!(formatter, "max {max:.precision$} {unit} (node {max_node} of {node_count})")?;
+            writeln!(
+                formatter,
+                "max {max:.precision$} {unit} at node {max_node} ({node_count} nodes)"
+            )?;
         }
         writeln!(formatter, "Seed            {}", self.seed)?;
         let Self { violations, checked_answer_count, .. } = self;
