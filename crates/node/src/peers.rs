@@ -42,6 +42,11 @@ impl Peers {
         self.network.set_persistent_peers(to_peer_ids(neighbours));
     }
 
+    /// Returns the current ID of each seed.
+    pub fn list_seeds(&self) -> Vec<ValidatorId> {
+        self.network.list_seed_ids().into_iter().map(|id| ValidatorId(id.0)).collect()
+    }
+
     pub fn prepare_links(&self, peers: &[ValidatorId]) {
         self.network.prepare_links(&to_peer_ids(peers));
     }

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use dervanta_consensus::{FIRST_GUEST_ID, Input, Overlay, UNREGISTERED_ID};
 use dervanta_membership::{Identity, Membership, Validator};
-use dervanta_network::{Network, Peer, PeerId, PeerKey};
+use dervanta_network::{Peer, PeerId, PeerKey};
 use dervanta_types::{Height, ValidatorId};
 use tracing::info;
 
 use crate::chain::{Chain, ChainState};
 use crate::mailbox::Mailbox;
+use crate::peers::Peers;
 
 const _: () = assert!(FIRST_GUEST_ID.0 == PeerId::FIRST_GUEST.0);
 
@@ -35,7 +36,7 @@ pub(crate) fn list_peers(membership: &Membership) -> Vec<Option<Peer>> {
 
 pub(crate) struct RegistryFollower {
     identity: Arc<Identity>,
-    network: Network,
+    peers: Peers,
     mailbox: Arc<Mailbox>,
     epoch_length: u64,
     overlay: Option<Overlay>,
@@ -44,11 +45,11 @@ pub(crate) struct RegistryFollower {
 impl RegistryFollower {
     pub fn new(
         identity: Arc<Identity>,
-        network: Network,
+        peers: Peers,
         mailbox: Arc<Mailbox>,
         epoch_length: u64,
     ) -> Self {
-        Self { identity, network, mailbox, epoch_length, overlay: None }
+        Self { identity, peers, mailbox, epoch_length, overlay: None }
     }
 
     /// Applies the chain's current state. It precedes the replica's start of the next height.
@@ -60,7 +61,7 @@ impl RegistryFollower {
         let overlay = Overlay {
             local_id,
             needs_fence: local_id != UNREGISTERED_ID,
-            seeds: self.network.list_seed_ids().into_iter().map(|id| ValidatorId(id.0)).collect(),
+            seeds: self.peers.list_seeds(),
             next_validators: membership.get_validator_set(next_epoch_height).clone(),
         };
         if self.overlay.as_ref().is_some_and(|previous| previous.local_id != local_id) {

@@ -79,11 +79,11 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     };
     let network = (peer_runtime.block_on(Network::start(network_config, mailbox.clone())))
         .with_context(|| format!("cannot listen for peers on {}", options.listen))?;
+    let peers = Peers { network, metrics: Arc::new(Metrics::new()), extension };
     let epoch_length = genesis.header.parameters.epoch_length;
     let mut registry =
-        RegistryFollower::new(identity.clone(), network.clone(), mailbox.clone(), epoch_length);
+        RegistryFollower::new(identity.clone(), peers.clone(), mailbox.clone(), epoch_length);
     registry.follow_state(&chain);
-    let peers = Peers { network, metrics: Arc::new(Metrics::new()), extension };
     if let Some(path) = options.partition_file.clone() {
         peer_runtime.spawn(peers.clone().follow_partition_file(path));
     }

@@ -19,18 +19,20 @@ async fn observer_syncs_from_seed_serves_receipts_and_outlives_seed() {
     assert_eq!((status.voting, status.validator_count), (false, 4));
 }
 
-/// The partition file makes every validator unreachable, as if all had left.
+/// The partition file makes every validator unreachable, as if all had left. The seed has pruned
+/// the first blocks, so the observer needs its snapshot.
 #[tokio::test]
 async fn observer_follows_chain_through_another_observer() {
     let mut network = TestNetwork::start(|_| {}).await;
     let (mut seed, mut observer) = (network.create_node(), network.create_node());
-    seed.start_process(&[]);
-    wait_for_status(&seed.api, |status| status.synced && status.height >= Height(5)).await;
+    seed.start_process(&["--snapshot-interval", "8", "--retained-blocks", "4"]);
+    wait_for_status(&seed.api, |status| status.synced && status.oldest_height > Height(1)).await;
 
     let partition_file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&partition_file, "[0, 1, 2, 3]").unwrap();
     let partition_path = partition_file.path().to_str().unwrap();
     observer.start_process(&["--seed", &seed.seed, "--partition-file", partition_path]);
     wait_for_status(&observer.api, |status| status.synced).await;
+    assert!(observer.read_log().contains("installed a snapshot"));
     network.transfer_coin(&observer.api).await;
 }

@@ -41,6 +41,8 @@ pub(super) struct Environment {
     pub effects: Vec<Effect>,
     /// The validators that may be asked, which may include `local_id`.
     pub validators: Arc<[ValidatorId]>,
+    /// They may be asked too, because the validators of an old state can all be gone.
+    pub seeds: Vec<ValidatorId>,
     local_id: ValidatorId,
     sampler: Sampler,
     exclusion_ends: BTreeMap<ValidatorId, Duration>,
@@ -48,8 +50,16 @@ pub(super) struct Environment {
 
 impl Environment {
     pub fn new(local_id: ValidatorId, seed: Hash) -> Self {
-        let (now, effects, validators, exclusion_ends) = Default::default();
-        Self { now, effects, validators, local_id, sampler: Sampler::new(seed), exclusion_ends }
+        let (now, effects, validators, seeds, exclusion_ends) = Default::default();
+        Self {
+            now,
+            effects,
+            validators,
+            seeds,
+            local_id,
+            sampler: Sampler::new(seed),
+            exclusion_ends,
+        }
     }
 
     pub fn is_usable(&self, peer: ValidatorId) -> bool {
@@ -58,7 +68,9 @@ impl Environment {
 
     /// Returns up to `count` usable peers. No peer can influence the choice.
     pub fn sample_peers(&mut self, count: usize) -> Vec<ValidatorId> {
-        let peers: Vec<_> = self.validators.iter().filter(|&&peer| self.is_usable(peer)).collect();
+        let seeds = self.seeds.iter().filter(|seed| !self.validators.contains(seed));
+        let peers: Vec<_> =
+            self.validators.iter().chain(seeds).filter(|&&peer| self.is_usable(peer)).collect();
         let indices = self.sampler.sample_distinct(peers.len() as u64, count);
         indices.into_iter().map(|index| *peers[index as usize]).collect()
     }

@@ -43,6 +43,7 @@ pub(super) struct LocalState {
     /// Ascending.
     pub damaged_heights: Vec<Height>,
     pub validators: Arc<[ValidatorId]>,
+    pub seeds: Vec<ValidatorId>,
 }
 
 /// The host calls [`Fetcher::poll_effects`] after each input, and several times a second.
@@ -127,7 +128,7 @@ impl<V: FinalityVerifier> Fetcher<V> {
         now: Duration,
         local: LocalState,
     ) -> Result<Vec<Effect>, CheckpointError> {
-        (self.env.now, self.env.validators) = (now, local.validators);
+        (self.env.now, self.env.validators, self.env.seeds) = (now, local.validators, local.seeds);
         if local.height != self.height {
             // The executor checks each block that it applies against the checkpoint.
             let new_heights = self.height.get_next()..=local.height;

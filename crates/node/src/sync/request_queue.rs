@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use dervanta_consensus::is_guest;
 use dervanta_types::ValidatorId;
 
 use super::environment::REQUEST_TIMEOUT;
@@ -15,8 +16,10 @@ pub(super) const PEER_BYTES_PER_SECOND: u64 = 3 << 20;
 const MIN_RESPONSE_BYTES: usize = 32 << 10;
 const MAX_PEER_REQUEST_COUNT: usize = 4;
 const MAX_REQUEST_COUNT: usize = 256;
+/// Guests leave the rest of the queue to registered peers.
+const MAX_GUEST_REQUEST_COUNT: usize = 64;
 
-/// Requests in order of arrival. A peer that is at its rate does not delay the others.
+/// Requests in order of arrival, with guests last. A peer that is at its rate delays no other.
 #[derive(Default)]
 pub(super) struct RequestQueue {
     requests: VecDeque<(ValidatorId, Request, Duration)>,
@@ -27,7 +30,8 @@ pub(super) struct RequestQueue {
 impl RequestQueue {
     /// Queues `request`, or drops it if the queue or the peer's quota is full.
     pub fn push_request(&mut self, now: Duration, peer: ValidatorId, request: Request) {
-        if self.requests.len() < MAX_REQUEST_COUNT
+        let max_count = if is_guest(peer) { MAX_GUEST_REQUEST_COUNT } else { MAX_REQUEST_COUNT };
+        if self.requests.len() < max_count
             && self.requests.iter().filter(|held| held.0 == peer).count() < MAX_PEER_REQUEST_COUNT
         {
             self.requests.push_back((peer, request, now + REQUEST_TIMEOUT));
@@ -38,7 +42,9 @@ impl RequestQueue {
     pub fn pop_request(&mut self, now: Duration) -> Option<(ValidatorId, Request)> {
         self.requests.retain(|&(.., deadline)| now < deadline);
         self.peer_ready_times.retain(|_, time| now < *time);
-        let index = self.requests.iter().position(|held| self.get_ready_time(held.0) <= now)?;
+        let peers = self.requests.iter().map(|held| held.0).enumerate();
+        let ready_peers = peers.filter(|&(_, peer)| self.get_ready_time(peer) <= now);
+        let (index, _) = ready_peers.min_by_key(|&(_, peer)| is_guest(peer))?;
         self.requests.remove(index).map(|(peer, request, _)| (peer, request))
     }
 

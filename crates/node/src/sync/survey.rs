@@ -1,4 +1,4 @@
-//! Asks a random sample of validators for their snapshots, and ranks the offers.
+//! Asks a random sample of validators, and the seeds, for their snapshots, and ranks the offers.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -35,12 +35,13 @@ pub(super) struct Survey {
 
 impl Survey {
     pub fn start(env: &mut Environment, checkpoint: Option<Checkpoint>) -> Self {
-        let peers = env.sample_peers(SAMPLE_SIZE);
+        let mut peers = BTreeSet::from_iter(env.sample_peers(SAMPLE_SIZE));
+        peers.extend(env.seeds.iter().filter(|&&seed| env.is_usable(seed)));
         peers.iter().for_each(|&peer| env.send_request(peer, Request::Offers));
         Self {
             candidates: Vec::new(),
             oldest_height: Height(u64::MAX),
-            pending_peers: peers.into_iter().collect(),
+            pending_peers: peers,
             respondent_count: 0,
             deadline: env.now + SURVEY_TIMEOUT,
             checkpoint,

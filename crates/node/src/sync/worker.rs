@@ -63,7 +63,13 @@ impl Worker {
         let state = self.chain.read_state();
         let height = state.tip.height;
         let validators = state.membership.get_validator_set(height.get_next()).clone();
-        LocalState { height, is_synced, damaged_heights, validators }
+        LocalState {
+            height,
+            is_synced,
+            damaged_heights,
+            validators,
+            seeds: self.peers.list_seeds(),
+        }
     }
 
     fn handle_message(&mut self, peer: ValidatorId, message: PeerMessage) -> Result<()> {

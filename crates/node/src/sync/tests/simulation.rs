@@ -176,6 +176,7 @@ impl Simulation {
             is_synced: self.is_synced,
             damaged_heights: self.damaged_heights.clone(),
             validators: (0..=self.behaviors.len() as u32).map(ValidatorId).collect(),
+            seeds: Vec::new(),
         };
         for effect in self.fetcher.poll_effects(self.now, local)? {
             self.perform_effect(effect);
