@@ -1,6 +1,14 @@
-//! The item table, in 17 bytes for each item instead of the 56 of [`Item`].
+//! The item table, in 13 bytes for each item instead of the 56 of [`Item`].
+//!
+//! Games mint many items with one name and few are for sale at a time, so names are interned and
+//! prices are sparse. Neither map is ever iterated, so their order cannot reach the state root.
+
+use std::collections::HashMap;
+use std::hash::RandomState;
 
 use dervanta_types::{AccountId, Amount, DrawId, Failure, Item, ItemId, Owner};
+use string_interner::backend::StringBackend;
+use string_interner::{DefaultSymbol, StringInterner};
 
 use crate::table::{Store, Table, push_compactly};
 
@@ -8,27 +16,17 @@ use crate::table::{Store, Table, push_compactly};
 #[derive(Clone, Copy)]
 #[repr(C, packed)]
 struct PackedItem {
-    /// Zero unless the item is listed.
-    price: Amount,
     owner_index: u32,
     issuer: AccountId,
+    name: DefaultSymbol,
     flags: u8,
 }
 
-const _: () = assert!(size_of::<PackedItem>() == 17);
+const _: () = assert!(size_of::<PackedItem>() == 13);
 
 impl PackedItem {
     const IS_ESCROWED: u8 = 1;
     const IS_LISTED: u8 = 2;
-
-    fn new(owner: Owner, issuer: AccountId, price: Option<Amount>) -> Self {
-        let (owner_index, owner_flag) = match owner {
-            Owner::Account(account) => (account.0, 0),
-            Owner::Draw(draw) => (draw.0, Self::IS_ESCROWED),
-        };
-        let flags = owner_flag | price.map_or(0, |_| Self::IS_LISTED);
-        Self { price: price.unwrap_or_default(), owner_index, issuer, flags }
-    }
 
     fn get_owner(self) -> Owner {
         match self.flags & Self::IS_ESCROWED {
@@ -37,39 +35,44 @@ impl PackedItem {
         }
     }
 
-    fn get_price(self) -> Option<Amount> {
-        (self.flags & Self::IS_LISTED != 0).then_some(self.price)
+    fn is_listed(self) -> bool {
+        self.flags & Self::IS_LISTED != 0
     }
 }
 
-/// Non-empty names. A name never changes and items are only appended, so one string holds them all.
-#[derive(Clone, Default)]
-struct NameArena {
-    text: String,
-    /// Ascending item indices, each with the offset in `text` at which its name ends.
-    entries: Vec<(usize, usize)>,
-}
-
-impl NameArena {
-    fn push_name(&mut self, item_index: usize, name: &str) {
-        if !name.is_empty() {
-            self.text.push_str(name);
-            push_compactly(&mut self.entries, (item_index, self.text.len()));
-        }
-    }
-
-    fn get_name(&self, item_index: usize) -> &str {
-        let search_result = self.entries.binary_search_by_key(&item_index, |entry| entry.0);
-        let Ok(entry_index) = search_result else { return "" };
-        let start_offset = entry_index.checked_sub(1).map_or(0, |index| self.entries[index].1);
-        &self.text[start_offset..self.entries[entry_index].1]
-    }
-}
-
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct ItemStore {
     items: Vec<PackedItem>,
-    names: NameArena,
+    names: StringInterner<StringBackend, RandomState>,
+    /// Has an entry for exactly the items that are flagged as listed.
+    prices: HashMap<usize, Amount>,
+}
+
+impl Default for ItemStore {
+    fn default() -> Self {
+        Self { items: Vec::new(), names: StringInterner::new(), prices: HashMap::new() }
+    }
+}
+
+impl ItemStore {
+    fn get_price(&self, index: usize) -> Option<Amount> {
+        self.items[index].is_listed().then(|| self.prices[&index])
+    }
+
+    fn set_holding(&mut self, index: usize, owner: Owner, price: Option<Amount>) {
+        let item = &mut self.items[index];
+        match price {
+            Some(price) => _ = self.prices.insert(index, price),
+            None if item.is_listed() => _ = self.prices.remove(&index),
+            None => {}
+        }
+        let (owner_index, owner_flag) = match owner {
+            Owner::Account(account) => (account.0, 0),
+            Owner::Draw(draw) => (draw.0, PackedItem::IS_ESCROWED),
+        };
+        item.owner_index = owner_index;
+        item.flags = owner_flag | price.map_or(0, |_| PackedItem::IS_LISTED);
+    }
 }
 
 impl Store for ItemStore {
@@ -83,14 +86,15 @@ impl Store for ItemStore {
         self.items.get(index).map(|item| Item {
             owner: item.get_owner(),
             issuer: item.issuer,
-            price: item.get_price(),
-            name: self.names.get_name(index).to_owned(),
+            price: self.get_price(index),
+            name: self.names.resolve(item.name).expect("the name is interned").to_owned(),
         })
     }
 
-    fn push_record(&mut self, item: Item) {
-        self.names.push_name(self.items.len(), &item.name);
-        push_compactly(&mut self.items, PackedItem::new(item.owner, item.issuer, item.price));
+    fn push_record(&mut self, Item { owner, issuer, price, name }: Item) {
+        let name = self.names.get_or_intern(name);
+        push_compactly(&mut self.items, PackedItem { owner_index: 0, issuer, name, flags: 0 });
+        self.set_holding(self.items.len() - 1, owner, price);
     }
 }
 
@@ -104,8 +108,8 @@ impl ItemTable {
 
     /// Returns the seller and the asking price of `item`.
     pub fn get_listing(&self, item: ItemId) -> Result<(AccountId, Amount), Failure> {
-        let item = self.get_packed_item(item)?;
-        match (item.get_owner(), item.get_price()) {
+        let owner = self.get_packed_item(item)?.get_owner();
+        match (owner, self.get_store().get_price(item.to_index())) {
             (Owner::Account(seller), Some(price)) => Ok((seller, price)),
             _ => Err(Failure::ItemNotListed),
         }
@@ -113,21 +117,16 @@ impl ItemTable {
 
     /// Gives an existing `item` to `owner` and clears its listing.
     pub fn set_owner(&mut self, item: ItemId, owner: Owner) {
-        let record = self.edit_packed_item(item);
-        *record = PackedItem::new(owner, record.issuer, None);
+        self.edit_record(item.to_index()).set_holding(item.to_index(), owner, None);
     }
 
     /// Lists or unlists an existing `item`.
     pub fn set_price(&mut self, item: ItemId, price: Option<Amount>) {
-        let record = self.edit_packed_item(item);
-        *record = PackedItem::new(record.get_owner(), record.issuer, price);
+        let store = self.edit_record(item.to_index());
+        store.set_holding(item.to_index(), store.items[item.to_index()].get_owner(), price);
     }
 
     fn get_packed_item(&self, item: ItemId) -> Result<PackedItem, Failure> {
         self.get_store().items.get(item.to_index()).copied().ok_or(Failure::UnknownItem)
-    }
-
-    fn edit_packed_item(&mut self, item: ItemId) -> &mut PackedItem {
-        &mut self.edit_record(item.to_index()).items[item.to_index()]
     }
 }

@@ -23,6 +23,8 @@ use super::manifest::write_json_file;
 use super::ports::Service;
 
 const ACCOUNT_BALANCE: Amount = Amount(1_000_000_000_000);
+/// Genesis items come from a catalogue of this many names, as a game's do.
+const ITEM_NAME_COUNT: u32 = 1000;
 /// The first accounts, up to this number, get wallet files.
 const WALLET_COUNT: u32 = 4;
 /// A ceremony with fewer steps is over too soon for progress messages to be useful.
@@ -132,7 +134,7 @@ pub(crate) fn build_ledger(configuration: &Configuration) -> Result<Ledger> {
     }
     for index in 0..*item_count {
         let issuer = AccountId(index % account_count);
-        let name = format!("Item {index}");
+        let name = format!("Item type {}", index % ITEM_NAME_COUNT);
         builder.add_item(Item { owner: Owner::Account(issuer), issuer, price: None, name });
     }
     Ok(builder.build()?)
