@@ -6,3 +6,4 @@ mod reads;
 mod receipts;
 mod recovery;
 mod support;
+mod transfer;

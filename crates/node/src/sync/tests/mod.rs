@@ -4,3 +4,4 @@ mod blocks;
 mod serving;
 mod simulation;
 mod snapshots;
+mod trust;

@@ -1,0 +1,121 @@
+//! Verification and installation of a peer's snapshot.
+
+use std::fs;
+
+use dervanta_crypto::{Hash, hash_bytes};
+use dervanta_node::chain::{ChainError, VerifiedSnapshot};
+use dervanta_storage::{HeightLog, SnapshotManifest, SnapshotStore};
+use dervanta_types::*;
+
+use crate::support::*;
+
+const SNAPSHOT_HEIGHT: Height = Height(90);
+/// Above the first segment, so that the installation removes more than one.
+const OLD_HEIGHT: usize = 45;
+
+/// A peer's chain, and a node that has stopped at `OLD_HEIGHT`.
+struct Scenario {
+    fixture: Fixture,
+    blocks: Vec<FinalBlock>,
+    /// The whole snapshot, which is one chunk.
+    payload: Vec<u8>,
+}
+
+impl Scenario {
+    async fn create() -> Self {
+        let mut fixture = Fixture::new();
+        let mut peer = fixture.start_node().await;
+        let blocks: Vec<_> = (1..=SNAPSHOT_HEIGHT.0 + 2)
+            .map(|height| peer.commit_transactions(&[fixture.sign_transfer(0, height + 3, 1)]))
+            .collect();
+        let payload = peer.chain.read_snapshot_chunk(SNAPSHOT_HEIGHT, 0).unwrap();
+        peer.stop_node().await;
+        fs::remove_dir_all(&fixture.options.data_directory).unwrap();
+        fixture.options.is_archive = false;
+        fixture.options.retained_block_count = 100;
+        let mut node = fixture.start_node().await;
+        blocks[..OLD_HEIGHT].iter().for_each(|block| node.apply_block(block));
+        node.stop_node().await;
+        Self { fixture, blocks, payload }
+    }
+
+    fn get_anchor(&self) -> &Header {
+        &self.blocks[SNAPSHOT_HEIGHT.0 as usize].block.header
+    }
+}
+
+fn verify_payload(
+    node: &Node,
+    payload: &[u8],
+    anchor: &Header,
+) -> Result<VerifiedSnapshot, ChainError> {
+    let chunk_hashes = vec![hash_bytes(&[payload]).0];
+    let manifest = SnapshotManifest { size_bytes: payload.len() as u64, chunk_hashes };
+    let mut download = node.chain.begin_download(SNAPSHOT_HEIGHT, manifest).unwrap();
+    assert!(download.write_chunk(0, payload).unwrap());
+    node.chain.verify_download(download, anchor)
+}
+
+#[tokio::test]
+async fn rejects_snapshot_that_differs_from_its_anchor_and_publishes_nothing() {
+    let scenario = Scenario::create().await;
+    let (payload, anchor) = (&scenario.payload, scenario.get_anchor());
+    let node = scenario.fixture.start_node().await;
+    let check_rejection = |payload: &[u8], anchor: &Header| {
+        let error = verify_payload(&node, payload, anchor).err();
+        assert!(matches!(error, Some(ChainError::InvalidSnapshot { .. })), "{error:?}");
+    };
+    for offset in (1..payload.len()).step_by(37) {
+        let mut altered_payload = payload.clone();
+        altered_payload[offset] ^= 1;
+        check_rejection(&altered_payload, anchor);
+        check_rejection(&payload[..offset], anchor);
+    }
+    check_rejection(payload, &Header { parent_id: BlockId([1; 32]), ..anchor.clone() });
+    check_rejection(payload, &Header { parent_state_root: Hash([1; 32]), ..anchor.clone() });
+    let parent_receipt_root = scenario.blocks[5].block.header.parent_receipt_root;
+    check_rejection(payload, &Header { parent_receipt_root, ..anchor.clone() });
+    assert_eq!(node.chain.list_snapshot_heights(), [Height(30), Height(40)]);
+}
+
+#[tokio::test]
+async fn installs_snapshot_once_and_continues_from_it() {
+    let scenario = Scenario::create().await;
+    let mut node = scenario.fixture.start_node().await;
+    for expected_is_installed in [true, false] {
+        let snapshot = verify_payload(&node, &scenario.payload, scenario.get_anchor()).unwrap();
+        assert_eq!(node.writer.install_snapshot(snapshot).unwrap(), expected_is_installed);
+    }
+    scenario.blocks[SNAPSHOT_HEIGHT.0 as usize..].iter().for_each(|block| node.apply_block(block));
+    let statement = node.get_statement();
+    node.stop_node().await;
+    assert_eq!(scenario.fixture.start_node().await.get_statement(), statement);
+}
+
+/// Repeats each prefix of the writes of an installation. No prefix lowers the height.
+#[tokio::test]
+async fn crash_during_installation_recovers_the_old_tip_or_the_snapshot() {
+    for (write_count, expected_height) in (1..).zip([45, 45, 45, 90, 90, 90]) {
+        let Scenario { fixture, blocks, payload } = Scenario::create().await;
+        let snapshots = SnapshotStore::open(fixture.get_data_path("snapshots")).unwrap();
+        let open_log = |name| HeightLog::open(fixture.get_data_path(name)).unwrap();
+        let publish_snapshot = || {
+            let mut writer = snapshots.begin_snapshot(SNAPSHOT_HEIGHT.0)?;
+            std::io::Write::write_all(&mut writer, &payload).unwrap();
+            writer.finish()
+        };
+        let writes: [&dyn Fn() -> dervanta_storage::Result<()>; 6] = [
+            &publish_snapshot,
+            &|| snapshots.remove_snapshot(30),
+            &|| snapshots.remove_snapshot(40),
+            &|| open_log("blocks").prune_before(SNAPSHOT_HEIGHT.0),
+            &|| open_log("blocks").clear(),
+            &|| open_log("results").clear(),
+        ];
+        writes[..write_count].iter().for_each(|write| write().unwrap());
+
+        let mut node = fixture.start_node().await;
+        assert_eq!(node.chain.get_height(), Height(expected_height), "write_count {write_count}");
+        node.apply_block(&blocks[expected_height as usize]);
+    }
+}
