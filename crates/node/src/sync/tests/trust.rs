@@ -45,7 +45,8 @@ fn accepts_only_a_quorum_of_commit_votes_for_the_header() {
         let message = vote.compute_message(&genesis.chain_id);
         let signers = identities[..signer_count].iter().cloned().map(Arc::new).map(IdentitySigner);
         let signatures: Vec<_> = signers.map(|signer| signer.sign_vote(&message)).collect();
-        let signature = BlsValidatorKeys::new(&[]).aggregate_votes(&signatures).unwrap();
+        let signature =
+            BlsValidatorKeys::new(Vec::new(), &[]).aggregate_votes(&signatures).unwrap();
         let get_position = |index| {
             let ids = ceremony.membership.get_validator_set(vote.height);
             ids.iter().position(|id| id.to_index() == index).unwrap()
