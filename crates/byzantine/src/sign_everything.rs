@@ -12,6 +12,7 @@ use dervanta_types::{
     BlockId, Height, ValidatorId, View, Vote, VoteKind, compute_beacon_message,
     compute_notarization_message,
 };
+use tracing::info;
 
 use crate::behaviour::Behaviour;
 use crate::environment::{Environment, Round, Selection};
@@ -29,6 +30,8 @@ const LAST_ATTEMPT: usize = usize::MAX;
 struct ObservedView {
     /// The indices of the sides that have shown each block.
     blocks: BTreeMap<BlockId, BTreeSet<usize>>,
+    /// The first notarized block that each side has shown.
+    notarized_blocks: BTreeMap<usize, BlockId>,
     last_message_time: Duration,
     next_send_time: Duration,
 }
@@ -52,8 +55,12 @@ impl UnconditionalSigner {
         if let Message::Status(status) = message {
             self.observe_view(env, status.height, status.view);
             if side_index.is_some() && status.proposal_counts.iter().any(|&count| count > 0) {
-                // The peer answers a status that lacks proposals with all those of its side.
-                let request = Status { proposal_counts: Default::default(), ..status.clone() };
+                // The peer answers a status that lacks artifacts with all those of its side.
+                let request = Status {
+                    proposal_counts: Default::default(),
+                    notarization_count: 0,
+                    ..status.clone()
+                };
                 env.send_message(&[peer], Message::Status(request));
             }
         }
@@ -110,6 +117,15 @@ impl UnconditionalSigner {
             _ => return,
         };
         let Some(observed) = self.observe_view(env, height, view) else { return };
+        if let (Some(index), Message::Artifact(_, Artifact::Notarization(_))) =
+            (side_index, message)
+            && !observed.notarized_blocks.contains_key(&index)
+        {
+            if observed.notarized_blocks.values().any(|&other_id| other_id != block_id) {
+                info!(%height, %view, "two sides notarized different blocks");
+            }
+            observed.notarized_blocks.insert(index, block_id);
+        }
         let is_new = !observed.blocks.contains_key(&block_id);
         if is_new && observed.blocks.len() == MAX_BLOCK_COUNT_PER_VIEW {
             return;

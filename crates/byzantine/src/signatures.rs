@@ -40,8 +40,8 @@ pub fn filter_envelope(env: &mut Environment, mut envelope: Envelope) -> Option<
     Some(envelope)
 }
 
-/// Sends each collector 2,000 shares a second, for invented blocks and for future subjects. No
-/// such subject reaches a threshold, so no collector verifies a share and bans the sender.
+/// Sends each collector 2,000 shares a second, for invented blocks of this and later views. No
+/// such block reaches a threshold, so no collector verifies a share and bans the sender.
 #[derive(Default)]
 pub struct ShareFlood {
     next_burst_time: Duration,
@@ -65,7 +65,7 @@ impl ShareFlood {
                 0 => Subject::Notarization(height, view, block_id),
                 1 => Subject::Notarization(height, view.get_next(), block_id),
                 2 => Subject::Notarization(height.get_next(), View(0), block_id),
-                _ => Subject::Beacon(height.get_next().get_next()),
+                _ => Subject::Notarization(height.get_next().get_next(), View(0), block_id),
             };
             env.send_message(collectors, Message::Share(subject, share));
         }
