@@ -24,8 +24,9 @@ others would name wrong causes, so they are submitted again one by one.
 ## Pending
 
 A node can drop a transaction and call it pending. Sending to several nodes at once would hide that delay,
-but multiplies admission work for every transaction. The client uses one node, and moves on after two round
-intervals and two network delays. The next node is random: with `index + 1`, the load of a failed range of
+but multiplies admission work for every transaction. The client uses one node, and moves on after one round
+interval and four network delays ([measurements](byzantine-node.md)). The next node is a random one of
+those with the fewest recent failures: with `index + 1`, the load of a failed range of
 nodes would all reach one neighbor, after a walk through the whole range.
 
 ## Not found, and expired

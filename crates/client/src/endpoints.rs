@@ -151,8 +151,8 @@ pub(crate) struct Rotation<'a> {
 impl Rotation<'_> {
     /// Waits out the backoff, and returns the index of the next endpoint.
     ///
-    /// Every endpoint is tried once before any is repeated, the avoided ones last. The order is
-    /// random, so that the load of a failed range of nodes does not move to one neighbor.
+    /// Every endpoint is tried once before any is repeated, those with recent failures last. Ties
+    /// are random, so that the load of a failed range of nodes does not move to one neighbor.
     pub async fn select_endpoint(&mut self) -> usize {
         wait_until(self.next_attempt_time).await;
         let (endpoint_index, retry_time) = self.sample_endpoint();
@@ -172,6 +172,12 @@ impl Rotation<'_> {
         let health = self.endpoints.health.lock();
         let is_healthy = |index: &usize| health[*index].avoided_until <= now;
         let untried = (0..health.len()).filter(|&index| !self.is_tried[index]);
+        // An endpoint that keeps failing is probed by first attempts only. After a missed block all
+        // are avoided, and the failure count alone separates the faulty ones.
+        let get_failure_count =
+            |index: &usize| if self.attempt_count == 0 { 0 } else { health[*index].failure_count };
+        let min_failure_count = untried.clone().map(|index| get_failure_count(&index)).min();
+        let untried = untried.filter(|index| Some(get_failure_count(index)) == min_failure_count);
         let endpoint_index = (self.preferred_index.take().filter(is_healthy))
             .or_else(|| untried.clone().filter(is_healthy).choose(&mut rand::rng()))
             .or_else(|| untried.choose(&mut rand::rng()))

@@ -129,10 +129,11 @@ impl Client {
     }
 
     /// Returns the time for which a node may leave a transaction pending: the wait for the next
-    /// block, one missed block, and the delays of finalization.
+    /// block, and the delays of forwarding, finalization and certification. It allows for no missed
+    /// block, since a needless failover costs one request and a late one costs a round.
     fn get_failover_timeout(&self) -> Duration {
         let network_delay = Duration::from_millis(self.get_genesis().parameters.network_delay_ms);
-        self.get_round_interval().saturating_add(network_delay).saturating_mul(2)
+        self.get_round_interval().saturating_add(network_delay.saturating_mul(4))
     }
 }
 
