@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dervanta_consensus::{Message, Status};
-use dervanta_node::PeerMessage;
+use dervanta_node::{PeerMessage, SyncMessage};
 use dervanta_types::{FinalBlock, Height, ValidatorId, VoteKind};
 
 use crate::behaviour::Behaviour;
@@ -37,10 +37,34 @@ pub fn falsify_message(control: &Control, message: &PeerMessage) -> Option<PeerM
             let block = falsify_block(block.clone(), sample_below(3));
             PeerMessage::Consensus(Message::FinalBlock(block))
         }
+        PeerMessage::Sync(response) => {
+            PeerMessage::Sync(falsify_response(response.clone(), sample_below(3))?)
+        }
         _ => return None,
     };
     control.record_action(Behaviour::FalseSync);
     Some(false_message)
+}
+
+/// Changes a snapshot offer, a chunk or a block. Variant 0 of an offer is true, so that peers also
+/// request chunks.
+fn falsify_response(mut response: SyncMessage, variant_index: usize) -> Option<SyncMessage> {
+    match &mut response {
+        SyncMessage::Offers(offers) if variant_index > 0 && !offers.snapshots.is_empty() => {
+            for offer in &mut offers.snapshots {
+                if variant_index == 1 {
+                    Arc::make_mut(&mut offer.manifest).chunk_hashes.first_mut()?[0] ^= 1;
+                } else {
+                    Arc::make_mut(&mut offer.anchor).parent_state_root.0[0] ^= 1;
+                    offer.certificate.vote.kind = VoteKind::Commit(offer.anchor.compute_id());
+                }
+            }
+        }
+        SyncMessage::Chunk(_, Some(chunk)) => *chunk = chunk.iter().map(|byte| !byte).collect(),
+        SyncMessage::Block(_, Some(block)) => *block = falsify_block(block.clone(), variant_index),
+        _ => return None,
+    }
+    Some(response)
 }
 
 /// Changes the body, the header, or the header and the vote that the certificate names.

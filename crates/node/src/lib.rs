@@ -26,5 +26,5 @@ pub use options::NodeOptions;
 pub use registry::describe_peer;
 pub use run::{run_node, run_node_with};
 pub use safety_log::recover_safety_log;
-pub use sync::{Checkpoint, CheckpointError};
+pub use sync::{Checkpoint, CheckpointError, SyncMessage};
 pub use wire::PeerMessage;

@@ -14,6 +14,7 @@ pub(super) const MAX_OFFER_COUNT: usize = 2;
 /// A request or its response. A request may be dropped, so the requester needs a timeout.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SyncMessage {
+    /// Asks for offers, a chunk or a block.
     Request(Request),
     /// Answers [`Request::Offers`].
     Offers(Offers),

@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 
 pub use self::checkpoint::{Checkpoint, CheckpointError};
 use self::fetcher::{Fetcher, FetcherConfig};
-pub(crate) use self::message::SyncMessage;
+pub use self::message::SyncMessage;
 use self::server::Server;
 use self::trust::TrustRoot;
 use self::worker::Worker;
