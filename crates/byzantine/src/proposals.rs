@@ -124,7 +124,7 @@ impl Proposer {
         self.forged_batches.clear();
         self.forged_batches.insert(Batch::default().compute_reference(), Arc::default());
         plan.is_empty = is_selected(Behaviour::EmptyProposal);
-        plan.is_equivocating = is_selected(Behaviour::Equivocate) || env.is_spanning_partition();
+        plan.is_equivocating = is_selected(Behaviour::Equivocate);
         if is_selected(Behaviour::LateProposal) {
             // The next rank's turn comes about three network delays after the round's end.
             plan.delay = env.network_delay * (4 + env.sampler.sample_below(7) as u32) / 2;
@@ -157,9 +157,10 @@ impl Proposer {
         artifact: &Artifact,
     ) -> Vec<Envelope> {
         let partition = env.control.get_partition();
+        let is_equivocating = self.plan.is_equivocating || env.is_spanning_partition();
         let (second, first): (Vec<_>, Vec<_>) = recipients.iter().partition(|&&peer| {
             let side_index = partition.get_side_index(peer).unwrap_or(peer.to_index());
-            self.plan.is_equivocating && side_index % 2 == 1
+            is_equivocating && side_index % 2 == 1
         });
         let variants = [(first, false), (second, true)].into_iter();
         variants

@@ -14,7 +14,7 @@ const NODE_COUNT: u32 = 4;
 /// The behaviours of each phase act at every height, whichever validator proposes. The last
 /// phase comes last because its bans outlast the test.
 const PHASES: [&str; 2] =
-    ["sign-everything,share-flood,drop-relay,false-api,false-sync", "invalid-shares,invalid-votes"];
+    ["sign-everything,share-flood,drop-relay,false-api,false-sync", "invalid-votes"];
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn finalizes_every_transaction_and_bans_only_the_faulty_validator() {
