@@ -62,11 +62,7 @@ fn compute_scope(network: &str) -> Hash {
 }
 
 pub fn write_registration(options: &RegisterOptions) -> Result<Value> {
-    let keys = if KeyDirectory::has_identity(&options.key_directory) {
-        KeyDirectory::open(&options.key_directory)?
-    } else {
-        KeyDirectory::create(&options.key_directory)?
-    };
+    let keys = KeyDirectory::open_or_create(&options.key_directory)?;
     let identity = keys.get_identity();
     let registration = identity.create_registration(options.address.clone(), AccountId(0));
     let application = Application { registration, owner_key: options.owner_key };
