@@ -121,6 +121,7 @@ fn describe_receipt(height: Height, outcome: Outcome) -> (Value, Option<Failure>
         Outcome::Applied(Created::Account(account)) => json!({ "account": account }),
         Outcome::Applied(Created::Item(item)) => json!({ "item": item }),
         Outcome::Applied(Created::Draw(draw)) => json!({ "draw": draw }),
+        Outcome::Applied(Created::Validator(validator)) => json!({ "validator": validator }),
         Outcome::Applied(Created::Tickets { first_ticket }) => {
             json!({ "first_ticket": first_ticket })
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use dervanta_types::{Account, Draw, Height, HistoryEntry, Item};
+use dervanta_types::{Account, Amount, BondTotals, Draw, Height, HistoryEntry, Item};
 
 use crate::draws::{Draws, TicketLists};
 use crate::history::History;
@@ -22,6 +22,7 @@ pub struct LedgerBuilder {
     pub(crate) ticket_lists: TicketLists,
     pub(crate) replay_ids: BTreeMap<Height, SortedIds>,
     pub(crate) history: Vec<HistoryEntry>,
+    pub(crate) bonds: BondTotals,
 }
 
 impl LedgerBuilder {
@@ -40,6 +41,11 @@ impl LedgerBuilder {
         self.items.push_record(item);
     }
 
+    /// Sets the sum of the genesis validators' bonds. No account pays for them.
+    pub fn set_bonded_coins(&mut self, amount: Amount) {
+        self.bonds.bonded = amount;
+    }
+
     /// Builds the Merkle trees and checks that the records are consistent.
     pub fn build(self) -> Result<Ledger, StateError> {
         check_record_count("account", &self.accounts)?;
@@ -51,6 +57,7 @@ impl LedgerBuilder {
             draws: Draws::new(self.draws, self.ticket_lists),
             replay_set: ReplaySet::new(self.replay_ids),
             history: History::new(self.history),
+            bonds: self.bonds,
         };
         ledger.check_invariants()?;
         Ok(ledger)

@@ -4,7 +4,7 @@ use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
     AccountId, Amount, BlockResults, ChainId, Draw, DrawStatus, Failure, Height, HistoryEntry,
-    Outcome, Owner, Prize, Receipt, SettledDraw, Transaction, TransactionBody,
+    Outcome, Owner, Prize, Receipt, SettledDraw, Transaction, TransactionBody, ValidatorRegistry,
     is_within_validity_window,
 };
 
@@ -44,6 +44,9 @@ pub struct ExecutedBlock {
 impl Ledger {
     /// Executes the next block. The caller has verified the signatures of `transactions`.
     ///
+    /// `registry` decides the operations that concern validators. The caller then passes the
+    /// block's penalties to [`Self::forfeit_bonds`].
+    ///
     /// # Panics
     ///
     /// Panics if `context.height` is not the next height, or if `context.fee_recipient` does not
@@ -52,6 +55,7 @@ impl Ledger {
         &mut self,
         context: &BlockContext,
         transactions: impl Iterator<Item = &'a Transaction>,
+        registry: &mut dyn ValidatorRegistry,
     ) -> ExecutedBlock {
         let height = context.height;
         assert_eq!(height, self.get_height().get_next(), "context.height is not the next height");
@@ -60,7 +64,9 @@ impl Ledger {
         let mut receipts = Vec::new();
         let mut total_fees = 0_u64;
         for transaction in transactions {
-            if let Some((receipt, fee)) = self.execute_transaction(context, &transaction.body) {
+            if let Some((receipt, fee)) =
+                self.execute_transaction(context, &transaction.body, registry)
+            {
                 receipts.push(receipt);
                 total_fees = total_fees.checked_add(fee.0).expect("the supply fits u64");
             }
@@ -98,6 +104,7 @@ impl Ledger {
         &mut self,
         context: &BlockContext,
         body: &TransactionBody,
+        registry: &mut dyn ValidatorRegistry,
     ) -> Option<(Receipt, Amount)> {
         let balance = self.accounts.get_balance(body.sender).ok()?;
         body.operation.check_form().ok()?;
@@ -114,7 +121,7 @@ impl Ledger {
         let result = if fee < context.transaction_fee {
             Err(Failure::InsufficientFee)
         } else {
-            self.apply_operation(context, body.sender, &body.operation)
+            self.apply_operation(context, body.sender, &body.operation, registry)
         };
         let outcome = result.map_or_else(Outcome::Failed, Outcome::Applied);
         Some((Receipt { transaction_id, outcome }, fee))

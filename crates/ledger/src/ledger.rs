@@ -3,8 +3,8 @@
 use std::fmt;
 
 use dervanta_types::{
-    Account, AccountId, Draw, DrawId, Height, HistoryEntry, Item, ItemId, LeafProof, LedgerSummary,
-    Purchase, RecordProof, TransactionId,
+    Account, AccountId, BondTotals, Draw, DrawId, Height, HistoryEntry, Item, ItemId, LeafProof,
+    LedgerSummary, Purchase, RecordProof, TransactionId,
 };
 
 use crate::accounts::AccountTable;
@@ -22,6 +22,7 @@ pub struct Ledger {
     pub(crate) draws: Draws,
     pub(crate) replay_set: ReplaySet,
     pub(crate) history: History,
+    pub(crate) bonds: BondTotals,
 }
 
 impl Ledger {
@@ -36,6 +37,7 @@ impl Ledger {
             draws: self.draws.get_table().get_root(),
             history: self.history.get_root(),
             replay_set_hash: self.replay_set.compute_hash(),
+            bonds: self.bonds,
         }
     }
 
@@ -90,7 +92,8 @@ impl Ledger {
         self.replay_set.contains_id(id, expiry)
     }
 
-    /// Sums all balances and the coins that draws hold in escrow. No block changes the result.
+    /// Sums all balances, the coins that draws hold in escrow, and the bonded and forfeited coins.
+    /// No block changes the result.
     pub fn compute_total_coins(&self) -> u128 {
         let accounts = self.accounts.get_store().iter();
         let balances = accounts.map(|account| u128::from(account.balance.0));
@@ -98,8 +101,9 @@ impl Ledger {
         let escrows = draws.map(|draw| {
             sum_coin_prizes(&draw.terms) + compute_ticket_cost(&draw.terms, draw.ticket_count)
         });
+        let bonds = [self.bonds.bonded, self.bonds.forfeited].map(|amount| u128::from(amount.0));
         // Only a state that fails `check_invariants` can saturate.
-        balances.chain(escrows).fold(0, u128::saturating_add)
+        balances.chain(escrows).chain(bonds).fold(0, u128::saturating_add)
     }
 }
 

@@ -4,6 +4,7 @@
 //! caller verifies signatures. `docs/ledger.md` specifies the rules.
 
 mod accounts;
+mod bonds;
 mod builder;
 mod draws;
 mod execution;

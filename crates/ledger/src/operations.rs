@@ -9,7 +9,7 @@ use dervanta_crypto::Ed25519PublicKey;
 use dervanta_crypto::ed25519::is_weak_key;
 use dervanta_types::{
     Account, AccountId, Amount, Created, DrawId, DrawStatus, DrawTerms, Failure, Height, Item,
-    ItemId, Operation, Owner, Prize, Purchase,
+    ItemId, Operation, Owner, Prize, Purchase, ValidatorRegistry,
 };
 
 use crate::draws::{compute_ticket_cost, sum_coin_prizes};
@@ -23,6 +23,7 @@ impl Ledger {
         context: &BlockContext,
         sender: AccountId,
         operation: &Operation,
+        registry: &mut dyn ValidatorRegistry,
     ) -> Result<Created, Failure> {
         match *operation {
             Operation::CreateAccount { public_key, amount } => {
@@ -58,6 +59,14 @@ impl Ledger {
                 self.buy_tickets(draw, Purchase { buyer: sender, ticket_count }, context.height)
             }
             Operation::CancelDraw { draw } => self.cancel_draw(sender, draw),
+            Operation::Bond(ref request) => self.bond_validator(sender, request, registry),
+            Operation::Exit { validator } => {
+                registry.request_exit(sender, validator).map(|()| Created::Nothing)
+            }
+            Operation::Withdraw { validator } => self.withdraw_bond(sender, validator, registry),
+            Operation::SubmitEvidence(ref evidence) => {
+                registry.submit_evidence(evidence).map(|()| Created::Nothing)
+            }
         }
     }
 

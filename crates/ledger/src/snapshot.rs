@@ -84,6 +84,7 @@ impl Ledger {
         read_section(&mut reader, |entry| push_compactly(&mut builder.history, entry))?;
         let mut summaries: Vec<LedgerSummary> = Vec::new();
         read_section(&mut reader, |summary| summaries.push(summary))?;
+        builder.bonds = summaries.first().ok_or(SnapshotError::SummaryMismatch)?.bonds;
 
         let ledger = builder.build()?;
         let is_intact = summaries == [ledger.get_summary()];

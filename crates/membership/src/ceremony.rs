@@ -14,6 +14,7 @@
 //! of each dealing and report, and shows every participant the same ones.
 
 mod plan;
+mod tally;
 mod transcript;
 
 use std::sync::Arc;
@@ -21,11 +22,13 @@ use std::sync::Arc;
 use dervanta_crypto::dkg::DkgError;
 use dervanta_crypto::{BlsPublicKey, Hash, Sampler};
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{GroupId, Parameters, ValidatorId};
+use dervanta_types::{Amount, GroupId, Parameters, ValidatorId};
 
 pub use self::plan::{AcceptedDealing, GroupPlan};
+pub(crate) use self::tally::{Tally, find_offender};
 pub use self::transcript::{QualifiedGroup, Report, Reporter, Transcript};
 use crate::parameters::check_range;
+use crate::state::State;
 use crate::validator::verify_registrations;
 use crate::{
     MAX_DEALER_COUNT, MAX_VALIDATOR_COUNT, Membership, RangeError, Registration, RegistrationError,
@@ -111,6 +114,11 @@ impl Ceremony {
         Self { registrations_hash: hash_value("dervanta/seeded-registrations", &inputs), ..self }
     }
 
+    /// Returns the sum of the validators' bonds, which the genesis ledger must hold.
+    pub fn compute_bonded_coins(&self) -> Amount {
+        Amount(self.parameters.bond.0 * self.validators.len() as u64)
+    }
+
     /// Returns the IDs of the groups that [`Self::finish`] requires.
     pub fn list_group_ids(&self) -> Vec<GroupId> {
         (0..self.parameters.group_count).map(GroupId).collect()
@@ -143,10 +151,12 @@ impl Ceremony {
                 .collect();
         let (groups, polynomials) =
             groups.into_iter().map(|entry| (Arc::new(entry.group), entry.polynomial)).unzip();
+        let state =
+            State::create_initial(self.parameters.clone(), self.validators, validator_set, groups);
         Ok(CeremonyOutput {
             parameters: self.parameters,
             dealer_count: self.dealer_count,
-            membership: Membership::create_initial(self.validators, validator_set, groups)?,
+            membership: Membership::load_state(state)?,
             polynomials,
         })
     }

@@ -1,17 +1,18 @@
 //! The replicated record of one threshold group.
 
-use dervanta_crypto::dkg::CombinedDealing;
+use dervanta_crypto::dkg::{self, CombinedDealing};
 use dervanta_crypto::{BlsPublicKey, Hash, bls};
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{GroupId, ValidatorId, compute_threshold};
+use dervanta_types::{GroupId, GroupKey, ValidatorId, compute_threshold};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
+use crate::state::is_valid_member_list;
 
 /// The result of one DKG. It never changes.
 ///
-/// It holds all that a member with an empty disk needs to recover its share. The public polynomial
-/// is only committed to, because non-members never use it.
+/// It holds all that a member with an empty disk needs to recover its share. It omits the
+/// public polynomial, because non-members never use it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
     /// Index of the group, in order of creation.
@@ -20,8 +21,9 @@ pub struct Group {
     pub members: Vec<ValidatorId>,
     /// Verifies the group's threshold signatures.
     pub public_key: BlsPublicKey,
-    /// [`hash_polynomial`] of the sum of the qualified dealings' commitments.
-    pub polynomial_hash: Hash,
+    /// [`hash_polynomial`] of the sum of the qualified dealings' commitments, in a genesis group.
+    /// On the chain only members compute that sum, from the dealings that `dealing_hashes` names.
+    pub polynomial_hash: Option<Hash>,
     /// Hashes of the qualified dealings, in the order of `combined_dealing.ephemeral_keys`.
     pub dealing_hashes: Vec<Hash>,
     /// The context that the DKG's proofs and ciphertexts are bound to.
@@ -34,6 +36,22 @@ impl Group {
     /// Returns the number of shares that recover a signature.
     pub fn get_threshold(&self) -> usize {
         compute_threshold(self.members.len())
+    }
+
+    /// Returns the ID and the public key.
+    pub fn get_key(&self) -> GroupKey {
+        GroupKey { group_id: self.id, public_key: self.public_key }
+    }
+
+    /// Returns the values that the group's dealings and complaints are bound to.
+    pub fn get_dkg_parameters(&self) -> dkg::Parameters {
+        create_dkg_parameters(self.dkg_context, self.members.len())
+    }
+
+    /// Returns the hash of the dealing of `dealer_index`, if that dealing qualified.
+    pub fn find_dealing_hash(&self, dealer_index: u16) -> Option<Hash> {
+        let dealers = &self.combined_dealing.ephemeral_keys;
+        Some(self.dealing_hashes[dealers.iter().position(|entry| entry.0 == dealer_index)?])
     }
 
     /// Returns the `member_index` of `validator`, or `None` if it is not a member.
@@ -54,12 +72,18 @@ impl Group {
 
     /// Returns whether the lists agree in length and name only registered validators.
     pub(crate) fn is_consistent(&self, validator_count: usize) -> bool {
-        self.members.is_sorted_by(|left, right| left < right)
-            && self.members.last().is_some_and(|member| member.to_index() < validator_count)
+        let mut dealer_indices = self.combined_dealing.ephemeral_keys.iter().map(|entry| entry.0);
+        is_valid_member_list(&self.members, validator_count)
+            && dealer_indices.all(|index| usize::from(index) < self.members.len())
             && self.members.len() == self.combined_dealing.encrypted_shares.len()
             && self.dealing_hashes.len() == self.combined_dealing.ephemeral_keys.len()
             && self.public_key == self.combined_dealing.group_key
     }
+}
+
+pub(crate) fn create_dkg_parameters(context: Hash, member_count: usize) -> dkg::Parameters {
+    let threshold = compute_threshold(member_count) as u16;
+    dkg::Parameters { context, member_count: member_count as u16, threshold }
 }
 
 /// Returns the commitment to a group's public polynomial, whose constant term comes first.

@@ -4,10 +4,33 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
+use dervanta_crypto::dkg::{Complaint, Dealing};
+use dervanta_types::ValidatorId;
 use dervanta_types::encoding::hash_value;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// One part of the membership state.
+use crate::Group;
+use crate::ceremony::GroupPlan;
+
+/// A value that [`Hashed`] can hold.
+pub(crate) trait Digest: Serialize {
+    fn compute_digest(&self) -> Hash {
+        hash_value("dervanta/membership-part", self)
+    }
+}
+
+impl Digest for [ValidatorId] {}
+impl Digest for [Complaint] {}
+impl Digest for Group {}
+impl Digest for GroupPlan {}
+
+impl Digest for Dealing {
+    fn compute_digest(&self) -> Hash {
+        self.compute_hash()
+    }
+}
+
+/// A large part of the membership state, which is hashed once instead of in every block.
 ///
 /// The hash is never serialized. Decoding recomputes it, so a snapshot cannot pair a forged value
 /// with the genuine hash.
@@ -17,10 +40,10 @@ pub(crate) struct Hashed<T: ?Sized> {
     value: Arc<T>,
 }
 
-impl<T: Serialize + ?Sized> Hashed<T> {
+impl<T: Digest + ?Sized> Hashed<T> {
     pub fn new(value: impl Into<Arc<T>>) -> Self {
         let value = value.into();
-        Self { hash: hash_value("dervanta/membership-part", &*value), value }
+        Self { hash: value.compute_digest(), value }
     }
 
     pub fn get_hash(&self) -> Hash {
@@ -48,7 +71,7 @@ impl<T: Serialize + ?Sized> Serialize for Hashed<T> {
     }
 }
 
-impl<'de, T: Serialize + ?Sized> Deserialize<'de> for Hashed<T>
+impl<'de, T: Digest + ?Sized> Deserialize<'de> for Hashed<T>
 where
     Arc<T>: Deserialize<'de>,
 {

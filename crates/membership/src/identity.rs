@@ -3,8 +3,8 @@
 use std::fmt;
 
 use curve25519_dalek::MontgomeryPoint;
-use dervanta_crypto::{bls, dkg, ed25519, hash_parts};
-use dervanta_types::AccountId;
+use dervanta_crypto::{Ed25519Signature, bls, dkg, ed25519, hash_parts};
+use dervanta_types::{AccountId, BOND_NAMESPACE, BondRequest, ChainId};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{NetworkKey, Registration, Validator};
@@ -49,6 +49,28 @@ impl Identity {
             owner,
         };
         Registration { validator, possession_proof: self.vote_key.prove_possession() }
+    }
+
+    /// Returns the request with which `owner`, and only `owner`, can bond this node on `chain_id`.
+    pub fn create_bond_request(
+        &self,
+        chain_id: &ChainId,
+        owner: AccountId,
+        address: String,
+    ) -> BondRequest {
+        let Registration { validator, possession_proof } = self.create_registration(address, owner);
+        let mut request = BondRequest {
+            identity_key: validator.identity_key,
+            vote_key: validator.vote_key,
+            network_key: validator.network_key,
+            encryption_key: validator.encryption_key,
+            address: validator.address,
+            possession_proof,
+            signature: Ed25519Signature([0; 64]),
+        };
+        let payload = request.compute_payload(chain_id, owner);
+        request.signature = self.signing_key.sign(BOND_NAMESPACE, &payload.0);
+        request
     }
 }
 

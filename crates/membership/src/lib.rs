@@ -4,20 +4,41 @@
 //! functions. [`local_ceremony`] runs those steps in one process, and is the only module that uses
 //! threads.
 
+mod arithmetic;
 pub mod ceremony;
+mod event;
+mod execution;
 mod group;
+mod groups;
 mod hashed;
 mod identity;
+mod key_setup;
 pub mod local_ceremony;
+mod membership;
+mod pacing;
 mod parameters;
+mod registry;
 mod state;
+mod status;
+mod table;
 mod validator;
 
-pub use group::{Group, hash_polynomial};
-pub use identity::Identity;
-pub use parameters::{
-    MAX_DEALER_COUNT, MAX_GROUP_COUNT, MAX_GROUP_SIZE, MAX_VALIDATOR_COUNT, RangeError,
-    validate_parameters,
+pub use arithmetic::{CurveArithmetic, DealingArithmetic};
+pub use dervanta_types::{MAX_ADDRESS_BYTES, NetworkKey};
+pub use event::{Event, Offence, RemovalCause, sum_penalties};
+pub use execution::{
+    BlockContext, BlockExecution, MAX_BOND_CHECKS_PER_BLOCK, MAX_EVIDENCE_CHECKS_PER_BLOCK,
+    MAX_VERDICTS_PER_BLOCK,
 };
-pub use state::{Membership, StateError};
-pub use validator::{MAX_ADDRESS_BYTES, NetworkKey, Registration, RegistrationError, Validator};
+pub use group::{Group, hash_polynomial};
+pub use groups::{GroupEntry, GroupStatus, GroupTerm, compute_departure_limit};
+pub use identity::Identity;
+pub use key_setup::{KeySetup, Phase};
+pub use membership::Membership;
+pub use parameters::{
+    MAX_DEALER_COUNT, MAX_GROUP_COUNT, MAX_GROUP_SIZE, MAX_REGISTRY_COUNT, MAX_VALIDATOR_COUNT,
+    MIN_VALIDATOR_COUNT, RangeError, validate_parameters,
+};
+pub use state::StateError;
+pub use status::{ValidatorStage, ValidatorStatus};
+pub use validator::{Registration, RegistrationError, Validator};

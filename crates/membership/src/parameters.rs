@@ -4,8 +4,12 @@ use std::ops::RangeInclusive;
 
 use dervanta_types::{MAX_BATCH_BYTES, MAX_BATCH_COUNT, Parameters};
 
-/// Maximum number of registered validators.
+/// No exit, ejection or slashing takes the validator set below this size.
+pub const MIN_VALIDATOR_COUNT: usize = 4;
+/// Maximum number of validators that are in the set or wait to join it.
 pub const MAX_VALIDATOR_COUNT: u32 = 65_536;
+/// Maximum number of validators that were ever bonded.
+pub const MAX_REGISTRY_COUNT: u32 = 1 << 20;
 /// Maximum `group_size`. A dealing of this size, 82 KB, fits in one batch.
 pub const MAX_GROUP_SIZE: u16 = 1024;
 /// Maximum `group_count`.
@@ -42,11 +46,15 @@ pub fn validate_parameters(parameters: &Parameters) -> Result<(), RangeError> {
     let block_sizes = MAX_BATCH_BYTES as u64..=(MAX_BATCH_BYTES * MAX_BATCH_COUNT) as u64;
     check_range("round_interval_ms", parameters.round_interval_ms, 1..=MAX_DURATION_MS)?;
     check_range("network_delay_ms", parameters.network_delay_ms, 1..=MAX_DURATION_MS)?;
-    check_range("max_block_bytes", parameters.max_block_bytes.into(), block_sizes)?;
+    check_range("max_block_bytes", parameters.max_block_bytes.into(), block_sizes.clone())?;
+    check_range("max_key_setup_bytes", parameters.max_key_setup_bytes.into(), block_sizes)?;
     check_range("group_size", parameters.group_size.into(), 1..=MAX_GROUP_SIZE.into())?;
     check_range("group_count", parameters.group_count.into(), 1..=MAX_GROUP_COUNT.into())?;
     check_range("epoch_length", parameters.epoch_length, 1..=MAX_HEIGHT_SPAN)?;
     check_range("group_lifetime", parameters.group_lifetime, 1..=MAX_HEIGHT_SPAN)?;
     check_range("activation_delay", parameters.activation_delay, 0..=MAX_HEIGHT_SPAN)?;
+    check_range("bond", parameters.bond.0, 0..=u64::MAX / u64::from(MAX_VALIDATOR_COUNT))?;
+    check_range("evidence_period", parameters.evidence_period, 1..=MAX_HEIGHT_SPAN)?;
+    check_range("ejection_timeout", parameters.ejection_timeout, 2..=MAX_HEIGHT_SPAN)?;
     check_range("dkg_phase_length", parameters.dkg_phase_length, 1..=MAX_HEIGHT_SPAN)
 }

@@ -1,192 +1,213 @@
-//! The replicated state of validators and groups.
+//! The replicated state: its fields, its commitment and the checks of decoded data.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use dervanta_crypto::{Ed25519PublicKey, Hash};
+use dervanta_crypto::Hash;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{
-    GroupId, GroupKey, Height, ValidatorId, ValidatorOperation, ValidatorTransaction,
-    is_within_validity_window, select_group_index,
-};
-use serde::{Deserialize, Serialize, Serializer};
+use dervanta_types::{GroupId, Height, Parameters, ValidatorId};
+use serde::{Deserialize, Serialize};
 
+use crate::groups::Groups;
 use crate::hashed::Hashed;
-use crate::{Group, Validator};
-
-/// Validators, the validator set and the active groups after some block.
-///
-/// Clones share every part. Deserialization checks the invariants that the methods rely on, but
-/// only a comparison of [`Self::compute_hash`] with a trusted value shows that a state is authentic.
-#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "Parts")]
-pub struct Membership {
-    parts: Parts,
-    ids_by_identity_key: Arc<BTreeMap<Ed25519PublicKey, ValidatorId>>,
-}
-
-/// The serialized and committed state. Each part changes at its own rate and caches its own hash.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct Parts {
-    /// Indexed by ID. Entries are never removed, so an ID always names the same node.
-    validators: Hashed<[Validator]>,
-    /// The validators that vote, in position order.
-    validator_set: Hashed<[ValidatorId]>,
-    /// Ascending by ID.
-    active_groups: Hashed<[Arc<Group>]>,
-    /// Indexed by validator ID: the highest `signed_height` of an executed heartbeat.
-    last_heartbeats: Hashed<[Option<Height>]>,
-}
+use crate::pacing::Pace;
+use crate::registry::Registry;
+use crate::{
+    Group, GroupEntry, KeySetup, RangeError, RegistrationError, Validator, validate_parameters,
+};
 
 /// Reason that decoded data is not a membership state.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each message describes the fields of its variant")]
 pub enum StateError {
-    #[error("validator_set is empty, repeats an ID, or exceeds validator_count {validator_count}")]
+    #[error(transparent)]
+    Parameter(#[from] RangeError),
+    #[error(transparent)]
+    Registration(#[from] RegistrationError),
+    #[error(
+        "a validator set is empty, repeats an ID, or exceeds validator_count {validator_count}"
+    )]
     InvalidValidatorSet { validator_count: usize },
-    #[error("heartbeat_count {heartbeat_count} differs from validator_count {validator_count}")]
-    HeartbeatCountMismatch { heartbeat_count: usize, validator_count: usize },
-    #[error("active_groups is empty or does not ascend by ID")]
+    #[error("a join or exit queue holds an ID that exceeds validator_count {validator_count}")]
+    InvalidQueue { validator_count: usize },
+    #[error("a table has {row_count} rows; expected validator_count {validator_count}")]
+    RowCountMismatch { row_count: usize, validator_count: usize },
+    #[error("there is no active group, or the groups or key setups do not ascend by ID")]
     InvalidGroupList,
     #[error("the members, keys and ciphertexts of group {group_id} are inconsistent")]
     InconsistentGroup { group_id: GroupId },
 }
 
-impl Membership {
-    /// Returns the state at height 0.
-    pub(crate) fn create_initial(
+/// Everything that is serialized and committed to.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub parameters: Parameters,
+    /// Height of the last executed block.
+    pub height: Height,
+    pub registry: Registry,
+    /// The sets of the previous, the current and the next epoch, each in position order. The current
+    /// epoch is that of the next height.
+    pub validator_sets: [Hashed<[ValidatorId]>; 3],
+    pub churn: Churn,
+    pub groups: Groups,
+    /// Ascending by group ID.
+    pub key_setups: Vec<KeySetup>,
+    pub schedule: Schedule,
+}
+
+/// The changes of the validator set that are requested or recent.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Churn {
+    /// Validators without a `join_height`, in order of bonding.
+    pub join_queue: VecDeque<ValidatorId>,
+    /// Exiting validators without an `exit_height`, in order of request.
+    pub exit_queue: Vec<ValidatorId>,
+    /// The height of each ejection of the last day.
+    pub ejection_heights: VecDeque<Height>,
+    /// The height of each departure within the window of the retirement forecast.
+    pub departure_heights: VecDeque<Height>,
+}
+
+/// What determines the next DKG.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Schedule {
+    pub next_group_id: GroupId,
+    /// Number of members that a new group would have.
+    pub group_size: u16,
+    /// Bytes of budget that started DKGs have reserved in future blocks.
+    pub reserved_bytes: u64,
+}
+
+impl State {
+    /// Returns the state at height 0. `groups` have the IDs from 0.
+    pub fn create_initial(
+        parameters: Parameters,
         validators: Vec<Validator>,
         validator_set: Vec<ValidatorId>,
         groups: Vec<Arc<Group>>,
-    ) -> Result<Self, StateError> {
-        Self::try_from(Parts {
-            last_heartbeats: Hashed::new(vec![None; validators.len()]),
-            validators: Hashed::new(validators),
-            validator_set: Hashed::new(validator_set),
-            active_groups: Hashed::new(groups),
-        })
+    ) -> Self {
+        let group_size = validators.len().min(parameters.group_size.into());
+        let mut registry = Registry::create_initial(validators, parameters.bond);
+        groups.iter().for_each(|group| registry.lock_bonds(&group.members));
+        registry.commit_changes();
+
+        // Lifetimes end at even intervals, from when the first replacement can be active.
+        let (group_count, lifetime) = (groups.len() as u64, parameters.group_lifetime);
+        let lead_time = Pace::new(&parameters, group_size).lead_time.min(lifetime);
+        let entries = groups.into_iter().zip(1..).map(|(group, ordinal)| {
+            let lifetime = lead_time + (lifetime - lead_time) * ordinal / group_count;
+            let reporters = (0..group.members.len()).collect();
+            GroupEntry::new(group, reporters, Height(0), lifetime)
+        });
+        let validator_set = Hashed::<[ValidatorId]>::new(validator_set);
+        Self {
+            parameters,
+            height: Height(0),
+            registry,
+            validator_sets: std::array::from_fn(|_| validator_set.clone()),
+            churn: Churn::default(),
+            groups: Groups::create_initial(entries),
+            key_setups: Vec::new(),
+            schedule: Schedule {
+                next_group_id: GroupId(group_count as u32),
+                group_size: group_size as u16,
+                reserved_bytes: 0,
+            },
+        }
     }
 
-    /// Returns every registered validator, indexed by [`ValidatorId`].
-    pub fn get_validators(&self) -> &[Validator] {
-        &self.parts.validators
+    /// Returns the set of the epoch of `height`, or that of the nearest stored epoch.
+    pub fn get_validator_set(&self, height: Height) -> &Arc<[ValidatorId]> {
+        let get_epoch = |height: Height| height.0 / self.parameters.epoch_length;
+        let [previous_set, current_set, next_set] = &self.validator_sets;
+        match get_epoch(height).cmp(&get_epoch(self.height.get_next())) {
+            std::cmp::Ordering::Less => previous_set,
+            std::cmp::Ordering::Equal => current_set,
+            std::cmp::Ordering::Greater => next_set,
+        }
     }
 
-    /// Returns the validator that registered `identity_key`.
-    pub fn find_validator(&self, identity_key: &Ed25519PublicKey) -> Option<ValidatorId> {
-        self.ids_by_identity_key.get(identity_key).copied()
+    pub fn find_key_setup_index(&self, group_id: GroupId) -> Option<usize> {
+        self.key_setups.binary_search_by_key(&group_id, KeySetup::get_group_id).ok()
     }
 
-    /// Returns the validators that vote at a height, in position order. No transaction changes the
-    /// set, so every epoch has that of genesis.
-    pub fn get_validator_set(&self, _height: Height) -> &Arc<[ValidatorId]> {
-        &self.parts.validator_set
-    }
-
-    /// Returns the groups that can be selected, ascending by ID. There is at least one.
-    pub fn get_active_groups(&self) -> &[Arc<Group>] {
-        &self.parts.active_groups
-    }
-
-    /// Returns the active group `group_id`.
-    pub fn get_group(&self, group_id: GroupId) -> Option<&Arc<Group>> {
-        let groups = self.get_active_groups();
-        groups.binary_search_by_key(&group_id, |group| group.id).ok().map(|index| &groups[index])
-    }
-
-    /// Returns the active group that `randomness` selects.
-    pub fn select_group(&self, randomness: &Hash) -> &Arc<Group> {
-        let groups = self.get_active_groups();
-        &groups[select_group_index(randomness, groups.len())]
-    }
-
-    /// Returns the keys of the active groups, ascending by ID.
-    pub fn get_group_keys(&self) -> Vec<GroupKey> {
-        (self.get_active_groups().iter())
-            .map(|group| GroupKey { group_id: group.id, public_key: group.public_key })
-            .collect()
-    }
-
-    /// Returns the highest `signed_height` among the executed heartbeats of `validator`.
-    pub fn get_last_heartbeat(&self, validator: ValidatorId) -> Option<Height> {
-        *self.parts.last_heartbeats.get(validator.to_index())?
-    }
-
-    /// Returns the commitment to the whole state, in constant time.
     pub fn compute_hash(&self) -> Hash {
-        let Parts { validators, validator_set, active_groups, last_heartbeats } = &self.parts;
-        let part_hashes = [
-            validators.get_hash(),
-            validator_set.get_hash(),
-            active_groups.get_hash(),
-            last_heartbeats.get_hash(),
-        ];
-        hash_value("dervanta/membership", &part_hashes)
+        let Self {
+            parameters,
+            height,
+            registry,
+            validator_sets,
+            churn,
+            groups,
+            key_setups,
+            schedule,
+        } = self;
+        let part_hashes = (
+            registry.compute_hash(),
+            validator_sets.each_ref().map(Hashed::get_hash),
+            groups.compute_hash(),
+            key_setups.iter().map(KeySetup::compute_hash).collect::<Vec<_>>(),
+        );
+        hash_value("dervanta/membership", &(parameters, height, churn, schedule, part_hashes))
     }
 
-    /// Executes the validator transactions of the final block at `height`, whose signatures the
-    /// caller has verified.
-    ///
-    /// A transaction of an unknown validator, or outside its validity window, is a no-op. A
-    /// heartbeat only ever raises the recorded height, so a replayed one is a no-op too.
-    pub fn execute_block<'a>(
-        &mut self,
-        height: Height,
-        transactions: impl Iterator<Item = &'a ValidatorTransaction>,
-    ) {
-        let mut updated_heartbeats = None;
-        for body in transactions.map(|transaction| &transaction.body) {
-            let index = body.validator.to_index();
-            if index >= self.get_validators().len()
-                || !is_within_validity_window(body.get_expiry(), height)
-            {
-                continue;
+    /// Checks the invariants that reads rely on, and derives the fields that are not serialized.
+    pub fn finish_loading(&mut self) -> Result<(), StateError> {
+        validate_parameters(&self.parameters)?;
+        self.check_validators()?;
+        self.check_groups()?;
+        self.groups.rebuild_active_groups();
+        Ok(self.registry.rebuild_key_index()?)
+    }
+
+    fn check_validators(&self) -> Result<(), StateError> {
+        let validator_count = self.registry.validators.len();
+        for row_count in [self.registry.tenures.len(), self.registry.last_seen_heights.len()] {
+            if row_count != validator_count {
+                return Err(StateError::RowCountMismatch { row_count, validator_count });
             }
-            match body.operation {
-                ValidatorOperation::Heartbeat { .. } => {
-                    let heartbeats = updated_heartbeats
-                        .get_or_insert_with(|| self.parts.last_heartbeats.to_vec());
-                    heartbeats[index] = heartbeats[index].max(Some(body.signed_height));
-                }
+        }
+        for validator_set in &self.validator_sets {
+            let mut sorted_set = validator_set.to_vec();
+            sorted_set.sort_unstable();
+            if !is_valid_member_list(&sorted_set, validator_count) {
+                return Err(StateError::InvalidValidatorSet { validator_count });
             }
         }
-        if let Some(heartbeats) = updated_heartbeats {
-            self.parts.last_heartbeats = Hashed::new(heartbeats);
+        let mut queued_ids = self.churn.join_queue.iter().chain(&self.churn.exit_queue);
+        if queued_ids.any(|id| id.to_index() >= validator_count) {
+            return Err(StateError::InvalidQueue { validator_count });
         }
+        Ok(())
     }
-}
 
-impl Serialize for Membership {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.parts.serialize(serializer)
-    }
-}
-
-impl TryFrom<Parts> for Membership {
-    type Error = StateError;
-
-    fn try_from(parts: Parts) -> Result<Self, StateError> {
-        let validator_count = parts.validators.len();
-        let heartbeat_count = parts.last_heartbeats.len();
-        if heartbeat_count != validator_count {
-            return Err(StateError::HeartbeatCountMismatch { heartbeat_count, validator_count });
-        }
-        let mut sorted_set = parts.validator_set.to_vec();
-        sorted_set.sort_unstable();
-        if !sorted_set.is_sorted_by(|left, right| left < right)
-            || sorted_set.last().is_none_or(|id| id.to_index() >= validator_count)
+    fn check_groups(&self) -> Result<(), StateError> {
+        let Self { groups, key_setups, .. } = self;
+        if groups.active.is_empty()
+            || !groups.active.is_sorted_by(|left, right| left.group.id < right.group.id)
+            || !key_setups.is_sorted_by(|left, right| left.get_group_id() < right.get_group_id())
         {
-            return Err(StateError::InvalidValidatorSet { validator_count });
-        }
-        let groups = &parts.active_groups;
-        if groups.is_empty() || !groups.is_sorted_by(|left, right| left.id < right.id) {
             return Err(StateError::InvalidGroupList);
         }
-        if let Some(group) = groups.iter().find(|group| !group.is_consistent(validator_count)) {
-            return Err(StateError::InconsistentGroup { group_id: group.id });
+        let validator_count = self.registry.validators.len();
+        let invalid_groups = (groups.iter_entries().map(|entry| &entry.group))
+            .chain(&groups.tip_group)
+            .filter(|group| !group.is_consistent(validator_count))
+            .map(|group| group.id);
+        let invalid_setups = (key_setups.iter())
+            .filter(|KeySetup { plan, tally, .. }| {
+                !plan.is_consistent(validator_count) || !tally.is_consistent(plan)
+            })
+            .map(KeySetup::get_group_id);
+        match invalid_groups.chain(invalid_setups).next() {
+            Some(group_id) => Err(StateError::InconsistentGroup { group_id }),
+            None => Ok(()),
         }
-        let identity_keys = parts.validators.iter().map(|validator| validator.identity_key);
-        let ids_by_identity_key = Arc::new(identity_keys.zip((0..).map(ValidatorId)).collect());
-        Ok(Self { parts, ids_by_identity_key })
     }
+}
+
+/// Returns whether `members` is a non-empty, strictly ascending list of registered validators.
+pub(crate) fn is_valid_member_list(members: &[ValidatorId], validator_count: usize) -> bool {
+    members.is_sorted_by(|left, right| left < right)
+        && members.last().is_some_and(|member| member.to_index() < validator_count)
 }

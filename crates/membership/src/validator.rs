@@ -4,19 +4,12 @@ use std::collections::BTreeMap;
 
 use dervanta_crypto::bls::VerifyingKey;
 use dervanta_crypto::dkg::EncryptionKey;
-use dervanta_crypto::ed25519::is_weak_key;
-use dervanta_crypto::{BlsPublicKey, BlsSignature, Ed25519PublicKey, define_byte_array};
-use dervanta_types::{AccountId, ValidatorId};
+use dervanta_crypto::ed25519::{is_weak_key, verify_signature};
+use dervanta_crypto::{BlsPublicKey, BlsSignature, Ed25519PublicKey, Hash, hash_parts};
+use dervanta_types::{
+    AccountId, BOND_NAMESPACE, BondRequest, ChainId, MAX_ADDRESS_BYTES, NetworkKey, ValidatorId,
+};
 use serde::{Deserialize, Serialize};
-
-/// Maximum length of [`Validator::address`]: a 253-byte DNS name, a colon and a port.
-pub const MAX_ADDRESS_BYTES: usize = 259;
-
-define_byte_array!(
-    /// The X25519 public key that authenticates a validator's connections.
-    NetworkKey,
-    32
-);
 
 /// A registered node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +24,7 @@ pub struct Validator {
     pub encryption_key: EncryptionKey,
     /// The `host:port` that peers dial.
     pub address: String,
-    /// Account that receives the fees of this validator's blocks.
+    /// Account that owns the bond, and receives the fees of this validator's blocks.
     pub owner: AccountId,
 }
 
@@ -59,6 +52,22 @@ pub enum RegistrationError {
 }
 
 impl Registration {
+    pub(crate) fn from_bond_request(request: &BondRequest, owner: AccountId) -> Self {
+        let BondRequest { identity_key, vote_key, network_key, encryption_key, .. } = *request;
+        let address = request.address.clone();
+        Self {
+            validator: Validator {
+                identity_key,
+                vote_key,
+                network_key,
+                encryption_key,
+                address,
+                owner,
+            },
+            possession_proof: request.possession_proof,
+        }
+    }
+
     /// Performs the checks that do not depend on other validators.
     pub fn verify(&self) -> Result<(), RegistrationError> {
         let Validator { identity_key, vote_key, encryption_key, address, .. } = &self.validator;
@@ -80,31 +89,64 @@ impl Registration {
     }
 }
 
-fn is_valid_address(address: &str) -> bool {
+pub(crate) fn is_valid_address(address: &str) -> bool {
     address.len() <= MAX_ADDRESS_BYTES
         && (address.rsplit_once(':'))
             .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+}
+
+/// Returns whether the identity key of `request` signed it for `owner` on `chain_id`.
+pub(crate) fn verify_bond_signature(
+    request: &BondRequest,
+    chain_id: &ChainId,
+    owner: AccountId,
+) -> bool {
+    let payload = request.compute_payload(chain_id, owner);
+    verify_signature(&request.identity_key, BOND_NAMESPACE, &payload.0, &request.signature)
 }
 
 /// Verifies `registrations`, whose indices are the validator IDs, and that no key repeats.
 pub(crate) fn verify_registrations(
     registrations: &[Registration],
 ) -> Result<(), (ValidatorId, RegistrationError)> {
-    let mut validators_by_key = BTreeMap::new();
+    let mut key_index = KeyIndex::default();
     for (id, registration) in (0..).map(ValidatorId).zip(registrations) {
         registration.verify().map_err(|error| (id, error))?;
-        let validator = &registration.validator;
-        let keys: [(&str, &[u8]); 4] = [
-            ("identity_key", &validator.identity_key.0),
-            ("vote_key", &validator.vote_key.0),
-            ("network_key", &validator.network_key.0),
-            ("encryption_key", &validator.encryption_key.0),
-        ];
-        for (field, key) in keys {
-            if let Some(existing_validator) = validators_by_key.insert((field, key), id) {
-                return Err((id, RegistrationError::DuplicateKey { field, existing_validator }));
-            }
-        }
+        key_index.check_unused(&registration.validator).map_err(|error| (id, error))?;
+        key_index.insert_keys(id, &registration.validator);
     }
     Ok(())
+}
+
+/// The validator of each registered key, by the hash of the field name and the key.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct KeyIndex(BTreeMap<Hash, ValidatorId>);
+
+impl KeyIndex {
+    pub fn find_validator(&self, identity_key: &Ed25519PublicKey) -> Option<ValidatorId> {
+        self.0.get(&hash_parts("identity_key", &[&identity_key.0])).copied()
+    }
+
+    pub fn check_unused(&self, validator: &Validator) -> Result<(), RegistrationError> {
+        for (field, key_hash) in hash_keys(validator) {
+            if let Some(&existing_validator) = self.0.get(&key_hash) {
+                return Err(RegistrationError::DuplicateKey { field, existing_validator });
+            }
+        }
+        Ok(())
+    }
+
+    pub fn insert_keys(&mut self, id: ValidatorId, validator: &Validator) {
+        self.0.extend(hash_keys(validator).map(|(_, key_hash)| (key_hash, id)));
+    }
+}
+
+fn hash_keys(validator: &Validator) -> [(&'static str, Hash); 4] {
+    let keys: [(&str, &[u8]); 4] = [
+        ("identity_key", &validator.identity_key.0),
+        ("vote_key", &validator.vote_key.0),
+        ("network_key", &validator.network_key.0),
+        ("encryption_key", &validator.encryption_key.0),
+    ];
+    keys.map(|(field, key)| (field, hash_parts(field, &[key])))
 }

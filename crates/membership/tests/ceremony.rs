@@ -64,7 +64,7 @@ impl TestDkg {
 }
 
 fn assert_shares_are_valid(group: &Group, coefficients: &[BlsPublicKey], identities: &[Identity]) {
-    assert_eq!(hash_polynomial(coefficients), group.polynomial_hash);
+    assert_eq!(Some(hash_polynomial(coefficients)), group.polynomial_hash);
     assert_eq!(coefficients.len(), group.get_threshold());
     let polynomial = PublicPolynomial::decode_trusted(coefficients).unwrap();
     assert_eq!(polynomial.get_group_key(), group.public_key);

@@ -48,7 +48,7 @@ impl Executor {
         if let Some(checkpoint) = &self.checkpoint {
             checkpoint.check_header(&block.block.header)?;
         }
-        let results = self.writer.apply_block(block)?;
+        let results = self.writer.apply_block(block)?.results;
         self.report_progress(results.receipts.iter().map(|held| held.transaction_id).collect())?;
         info!(
             height = %block.get_height(),

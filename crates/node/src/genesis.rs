@@ -18,7 +18,8 @@ use dervanta_membership::{Membership, hash_polynomial, validate_parameters};
 use dervanta_storage::{DirectoryLock, StorageError, write_file_atomically};
 use dervanta_types::encoding::{decode_versioned, encode_versioned};
 use dervanta_types::{
-    AccountId, ChainId, GenesisHeader, GroupId, PROTOCOL_VERSION, StateSummary, hash_group_keys,
+    AccountId, Amount, ChainId, GenesisHeader, GroupId, PROTOCOL_VERSION, StateSummary,
+    hash_group_keys,
 };
 use serde::de::DeserializeOwned;
 
@@ -44,6 +45,8 @@ pub enum GenesisError {
     UnknownGroup { group_id: GroupId },
     #[error("owner {owner} of a validator is out of range for account_count {account_count}")]
     UnknownOwner { owner: AccountId, account_count: u32 },
+    #[error("the ledger has {bonded_coins} bonded coins; the validators' bonds are {expected}")]
+    BondMismatch { bonded_coins: Amount, expected: Amount },
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
@@ -84,6 +87,11 @@ impl Genesis {
         let mut owners = membership.get_validators().iter().map(|validator| validator.owner);
         if let Some(owner) = owners.find(|owner| owner.0 >= account_count) {
             return Err(GenesisError::UnknownOwner { owner, account_count });
+        }
+        let bonded_coins = ledger.get_summary().bonds.bonded;
+        let expected = membership.compute_bonded_coins();
+        if bonded_coins != expected {
+            return Err(GenesisError::BondMismatch { bonded_coins, expected });
         }
         let _lock = DirectoryLock::acquire(directory)?;
         let header_path = directory.join(HEADER_FILE_NAME);
@@ -146,6 +154,7 @@ impl Genesis {
         let membership: Membership = read_versioned_file(&path)?;
         let is_committed = membership.compute_hash() == header.state.membership_hash;
         check_commitment(is_committed, &path, "state.membership_hash")?;
+        check_commitment(*membership.get_parameters() == header.parameters, &path, "parameters")?;
         check_commitment(membership.get_group_keys() == header.group_keys, &path, "group_keys")?;
         let chain_id = header.compute_chain_id();
         Ok(Self { header, chain_id, directory: directory.to_owned(), membership })
@@ -184,7 +193,7 @@ impl Genesis {
             self.membership.get_group(group_id).ok_or(GenesisError::UnknownGroup { group_id })?;
         let path = get_polynomial_path(&self.directory, group_id);
         let polynomial: Vec<BlsPublicKey> = read_versioned_file(&path)?;
-        let is_committed = hash_polynomial(&polynomial) == group.polynomial_hash;
+        let is_committed = Some(hash_polynomial(&polynomial)) == group.polynomial_hash;
         check_commitment(is_committed, &path, "the polynomial_hash")?;
         Ok(polynomial)
     }

@@ -16,6 +16,7 @@ fn write_genesis(directory: &Path, seed: u8, owner: AccountId) -> Result<Genesis
     let identity = Identity::from_seed(&[seed; 32]);
     let registration = identity.create_registration("node.test:7001".into(), owner);
     let mut builder = LedgerBuilder::new();
+    builder.set_bonded_coins(Parameters::default().bond);
     builder.add_account(Account {
         public_key: registration.validator.identity_key,
         balance: Amount(5),

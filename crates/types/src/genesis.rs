@@ -33,6 +33,28 @@ pub struct Parameters {
     pub activation_delay: u64,
     /// Length of the deal phase and of the report phase.
     pub dkg_phase_length: u64,
+    /// Maximum total size of the dealings, reports and late complaints that one block executes.
+    pub max_key_setup_bytes: u32,
+    /// Coins that each validator bonds.
+    pub bond: Amount,
+    /// Time for which an offence can be proved, and a bond stays locked after its last duty.
+    pub evidence_period: u64,
+    /// Time without a certificate signature or a heartbeat after which a validator is ejected.
+    pub ejection_timeout: u64,
+    /// Coins that an ejected validator forfeits, up to its bond.
+    pub ejection_penalty: Amount,
+}
+
+impl Parameters {
+    /// Returns the number of active groups that no retirement goes below.
+    pub fn get_minimum_group_count(&self) -> usize {
+        self.group_count.div_ceil(2) as usize
+    }
+
+    /// Returns `max_key_setup_bytes`, limited to the size of a block.
+    pub fn get_key_setup_budget(&self) -> u32 {
+        self.max_key_setup_bytes.min(self.max_block_bytes)
+    }
 }
 
 impl Default for Parameters {
@@ -48,6 +70,11 @@ impl Default for Parameters {
             group_lifetime: 8640,
             activation_delay: 720,
             dkg_phase_length: 30,
+            max_key_setup_bytes: 300_000,
+            bond: Amount(1_000_000_000),
+            evidence_period: 120_960,
+            ejection_timeout: 720,
+            ejection_penalty: Amount(10_000_000),
         }
     }
 }

@@ -5,6 +5,7 @@
 
 pub mod api;
 mod block;
+mod bond;
 mod certificate;
 mod draw;
 pub mod encoding;
@@ -18,6 +19,7 @@ mod transaction;
 mod validator_transaction;
 
 pub use block::*;
+pub use bond::*;
 pub use certificate::*;
 pub use draw::*;
 pub use evidence::*;

@@ -3,7 +3,9 @@
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, DrawId, Height, ItemId, Purchase, TransactionId, hash_leaf_value};
+use crate::{
+    AccountId, DrawId, Height, ItemId, Purchase, TransactionId, ValidatorId, hash_leaf_value,
+};
 
 /// Reason that an included transaction had no effect beyond its fee.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
@@ -40,6 +42,28 @@ pub enum Failure {
     WeakPublicKey,
     #[error("the ledger holds the maximum number of entries of this kind")]
     CapacityExceeded,
+    #[error("the validator does not exist")]
+    UnknownValidator,
+    #[error("the sender does not own the validator")]
+    NotValidatorOwner,
+    #[error("the bond request has an invalid key, address, proof of possession or signature")]
+    InvalidBondRequest,
+    #[error("another validator has registered a key of the bond request")]
+    KeyAlreadyRegistered,
+    #[error("the validator is neither pending nor active")]
+    AlreadyLeaving,
+    #[error("the bond is not unlocked yet")]
+    BondLocked,
+    #[error("the bond is already withdrawn")]
+    AlreadyWithdrawn,
+    #[error("the validator is already slashed")]
+    AlreadySlashed,
+    #[error("the offence is older than the evidence period")]
+    EvidenceExpired,
+    #[error("the messages do not conflict, or the offender did not sign both")]
+    InvalidEvidence,
+    #[error("the block has verified its maximum number of such operations; send it again")]
+    VerificationLimitExceeded,
 }
 
 /// What an applied transaction created.
@@ -59,6 +83,8 @@ pub enum Created {
         /// Number of the first ticket.
         first_ticket: u32,
     },
+    /// A new validator.
+    Validator(ValidatorId),
 }
 
 /// The outcome of an included transaction.

@@ -5,7 +5,7 @@ use dervanta_crypto::{Ed25519PublicKey, Hash};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{encode, hash_value};
-use crate::{AccountId, Amount, DrawId};
+use crate::{AccountId, Amount, BondTotals, DrawId};
 
 /// Returns the Merkle leaf hash of the encoding of `value`.
 pub fn hash_leaf_value<T: Serialize + ?Sized>(value: &T) -> Hash {
@@ -99,6 +99,8 @@ pub struct LedgerSummary {
     pub history: MerkleRoot,
     /// Commitment to the IDs of included, unexpired transactions.
     pub replay_set_hash: Hash,
+    /// The coins that are bonded or forfeited.
+    pub bonds: BondTotals,
 }
 
 /// The preimage of the state root.

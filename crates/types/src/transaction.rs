@@ -5,7 +5,10 @@ use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::hash_value;
-use crate::{AccountId, Amount, ChainId, DrawId, DrawTerms, Height, ItemId, TransactionId};
+use crate::{
+    AccountId, Amount, BondRequest, ChainId, DrawId, DrawTerms, Evidence, Height, ItemId,
+    MAX_ADDRESS_BYTES, TransactionId, ValidatorId,
+};
 
 /// A transaction executes at height `h` only if `h <= expiry <= h + MAX_EXPIRY_DISTANCE`.
 pub const MAX_EXPIRY_DISTANCE: u64 = 60;
@@ -81,6 +84,20 @@ pub enum Operation {
         /// An open draw that the sender created.
         draw: DrawId,
     },
+    /// Bonds a node from the sender's balance. The sender becomes its owner.
+    Bond(Box<BondRequest>),
+    /// Requests that a validator leaves the set.
+    Exit {
+        /// A pending or active validator that the sender owns.
+        validator: ValidatorId,
+    },
+    /// Returns an unlocked bond to the sender.
+    Withdraw {
+        /// An exited or ejected validator that the sender owns.
+        validator: ValidatorId,
+    },
+    /// Slashes a validator that signed two conflicting messages.
+    SubmitEvidence(Box<Evidence>),
 }
 
 /// Reason that an operation is invalid in every state.
@@ -92,6 +109,9 @@ pub enum FormError {
     /// A draw has no prize or too many.
     #[error("draw has {0} prizes; expected 1 to {MAX_PRIZE_COUNT}")]
     PrizeCountOutOfRange(usize),
+    /// The address of a bond request is too long.
+    #[error("address has {0} bytes; the maximum is {MAX_ADDRESS_BYTES}")]
+    AddressTooLong(usize),
     /// The named field is zero.
     #[error("{0} must be at least 1")]
     ZeroCount(&'static str),
@@ -110,6 +130,9 @@ impl Operation {
             }
             Self::CreateDraw(terms) => check_name(&terms.name),
             Self::BuyTickets { ticket_count: 0, .. } => Err(FormError::ZeroCount("ticket_count")),
+            Self::Bond(request) if request.address.len() > MAX_ADDRESS_BYTES => {
+                Err(FormError::AddressTooLong(request.address.len()))
+            }
             _ => Ok(()),
         }
     }

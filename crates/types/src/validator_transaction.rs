@@ -1,10 +1,13 @@
 //! Transactions that validators sign with their identity keys. They pay no fee and get no receipt.
 
+use std::sync::Arc;
+
 use dervanta_crypto::Ed25519Signature;
+use dervanta_crypto::dkg::{Complaint, Dealing};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::hash_value;
-use crate::{ChainId, Height, TransactionId, ValidatorId};
+use crate::{ChainId, Evidence, GroupId, Height, TransactionId, ValidatorId};
 
 /// Ed25519 namespace of validator transactions. The signed payload is the [`TransactionId`].
 pub const VALIDATOR_TRANSACTION_NAMESPACE: &[u8] = b"dervanta/validator-transaction";
@@ -18,6 +21,43 @@ pub enum ValidatorOperation {
         /// Random value drawn at each start.
         nonce: [u8; 16],
     },
+    /// Changes the address that peers dial, at most once in `epoch_length` heights.
+    SetAddress {
+        /// The new `host:port`.
+        address: String,
+    },
+    /// Slashes a validator that signed two conflicting messages.
+    SubmitEvidence(Box<Evidence>),
+    /// Publishes a dealer's dealing, in the deal phase.
+    Deal {
+        /// The group whose DKG is in progress.
+        group_id: GroupId,
+        /// The dealing.
+        dealing: Arc<Dealing>,
+    },
+    /// States, in the report phase, that the member's share of every unaccused dealing is valid.
+    Report {
+        /// The group whose DKG is in progress.
+        group_id: GroupId,
+        /// At most one complaint for each dealer.
+        complaints: Vec<Complaint>,
+    },
+    /// Accuses a dealer of a qualified or active group. Only a member that did not report may.
+    LateComplaint {
+        /// The group.
+        group_id: GroupId,
+        /// The accused dealing, of which the state holds only the hash.
+        dealing: Arc<Dealing>,
+        /// The accusation.
+        complaint: Complaint,
+    },
+}
+
+impl ValidatorOperation {
+    /// Returns whether the encoded transaction counts toward `max_key_setup_bytes`.
+    pub fn is_key_setup(&self) -> bool {
+        matches!(self, Self::Deal { .. } | Self::Report { .. } | Self::LateComplaint { .. })
+    }
 }
 
 /// The part of a validator transaction that its ID and signature cover.

@@ -21,19 +21,21 @@ type Entry = (usize, Account);
 
 /// Builds the genesis ledger: `owner_accounts`, and then the file's other accounts in order.
 ///
-/// An owner that the file does not list has no coins.
+/// An owner that the file does not list has no coins. No account pays for `bonded_coins`.
 pub fn read_allocation(
     path: &Path,
     owner_accounts: &BTreeMap<Ed25519PublicKey, AccountId>,
+    bonded_coins: Amount,
 ) -> Result<Ledger> {
     read_text_file(path, MAX_FILE_BYTES)
-        .and_then(|text| build_ledger(&text, owner_accounts))
+        .and_then(|text| build_ledger(&text, owner_accounts, bonded_coins))
         .with_context(|| format!("--allocation {}", path.display()))
 }
 
 fn build_ledger(
     text: &str,
     owner_accounts: &BTreeMap<Ed25519PublicKey, AccountId>,
+    bonded_coins: Amount,
 ) -> Result<Ledger> {
     let is_json = text.trim_start().starts_with(['[', '{']);
     let entries = if is_json { parse_json(text)? } else { parse_csv(text)? };
@@ -57,6 +59,7 @@ fn build_ledger(
         }
     }
     let mut builder = LedgerBuilder::new();
+    builder.set_bonded_coins(bonded_coins);
     accounts.into_iter().for_each(|account| builder.add_account(account));
     Ok(builder.build()?)
 }
@@ -136,7 +139,7 @@ mod tests {
                 {{"balance": "7", "public_key": "{funded_owner}"}}]"#
             ),
         ] {
-            let ledger = build_ledger(&text, &owners).unwrap();
+            let ledger = build_ledger(&text, &owners, Amount(0)).unwrap();
             let accounts: Vec<_> =
                 (0..).map_while(|id| ledger.get_account(AccountId(id))).collect();
             assert_eq!(accounts, expected);
@@ -159,7 +162,8 @@ mod tests {
             (format!("[\n{}]", entry.replace("balance", "coins")), "line 2"),
             ("public_key,balance\n".to_owned(), "lists no account"),
         ] {
-            let message = format!("{:#}", build_ledger(&text, &BTreeMap::new()).err().unwrap());
+            let message =
+                format!("{:#}", build_ledger(&text, &BTreeMap::new(), Amount(0)).err().unwrap());
             assert!(message.contains(expected_text), "{message}");
         }
     }

@@ -92,7 +92,9 @@ impl Assembly {
             "--parameters gives {parameters:?}, but the plan has {:?}",
             inputs.parameters
         );
-        let ledger = read_allocation(&options.allocation, &inputs.assign_owner_accounts())?;
+        let bonded_coins = verified_plan.ceremony.compute_bonded_coins();
+        let ledger =
+            read_allocation(&options.allocation, &inputs.assign_owner_accounts(), bonded_coins)?;
         // A group that fails does not end the loop, so that one run names every problem.
         let groups: Vec<_> = GroupFiles::list_groups(verified_plan)
             .map(|group| group.qualify_group(problems))

@@ -13,7 +13,7 @@ use std::time::Instant;
 use dervanta_crypto::hash_bytes;
 use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger};
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{AccountId, Amount, ChainId, ItemId, Outcome, Transaction};
+use dervanta_types::{AccountId, Amount, ChainId, EmptyRegistry, ItemId, Outcome, Transaction};
 
 use crate::workload::{ROUND_INTERVAL_MS, Workload, build_genesis};
 
@@ -76,7 +76,7 @@ fn execute_next_block(ledger: &mut Ledger, transactions: &[Transaction]) -> Exec
         fee_recipient: AccountId(0),
         transaction_fee: Amount(1),
     };
-    ledger.execute_block(&context, transactions.iter())
+    ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry)
 }
 
 fn print_duration<T>(label: &str, run_step: impl FnOnce() -> T) -> T {

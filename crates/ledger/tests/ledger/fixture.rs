@@ -92,7 +92,7 @@ impl Fixture {
             fee_recipient: AccountId(FEE_RECIPIENT),
             transaction_fee: Amount(FEE),
         };
-        self.ledger.execute_block(&context, transactions.iter())
+        self.ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry)
     }
 
     /// Executes one block of senders' operations, and returns their outcomes.

@@ -1,15 +1,20 @@
 //! The participants of one DKG, and its deal step.
 
+use std::sync::Arc;
+
 use dervanta_crypto::dkg::{self, Dealing, DecodedDealing, EncryptionKey};
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{GroupId, ValidatorId, compute_threshold};
+use dervanta_types::{GroupId, ValidatorId};
+use serde::{Deserialize, Serialize};
 
 use super::CeremonyError;
+use crate::group::create_dkg_parameters;
+use crate::state::is_valid_member_list;
 use crate::{Identity, Validator};
 
 /// The sampled members and dealers of one group. A dealer is named by its `member_index`.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupPlan {
     pub(super) group_id: GroupId,
     pub(super) dkg_parameters: dkg::Parameters,
@@ -21,7 +26,7 @@ pub struct GroupPlan {
 /// A sampled dealer's dealing that passed every check that needs no secret.
 #[derive(Debug, Clone)]
 pub struct AcceptedDealing {
-    pub(super) dealing: Dealing,
+    pub(super) dealing: Arc<Dealing>,
     pub(super) decoded_dealing: DecodedDealing,
 }
 
@@ -48,12 +53,13 @@ impl GroupPlan {
                 .unzip();
         let dealer_indices =
             sample_ascending(members.len(), dealer_count).map(|index| index as u16).collect();
-        let dkg_parameters = dkg::Parameters {
-            context,
-            member_count: members.len() as u16,
-            threshold: compute_threshold(members.len()) as u16,
-        };
+        let dkg_parameters = create_dkg_parameters(context, members.len());
         Self { group_id, dkg_parameters, members, member_keys, dealer_indices }
+    }
+
+    /// Returns the ID of the group.
+    pub fn get_group_id(&self) -> GroupId {
+        self.group_id
     }
 
     /// Returns the values that dealings and complaints are bound to.
@@ -66,9 +72,19 @@ impl GroupPlan {
         &self.members
     }
 
+    /// Returns the `member_index` of `validator`, or `None` if it is not a member.
+    pub fn find_member_index(&self, validator: ValidatorId) -> Option<u16> {
+        self.members.binary_search(&validator).ok()?.try_into().ok()
+    }
+
     /// Returns the `member_index` of each dealer, in ascending order.
     pub fn get_dealer_indices(&self) -> &[u16] {
         &self.dealer_indices
+    }
+
+    /// Returns whether `member_index` is a dealer.
+    pub fn is_dealer(&self, member_index: u16) -> bool {
+        self.dealer_indices.binary_search(&member_index).is_ok()
     }
 
     /// Returns the number of valid dealings that qualify the group: enough that one is honest.
@@ -101,14 +117,22 @@ impl GroupPlan {
     ) -> Result<AcceptedDealing, CeremonyError> {
         self.check_dealer(dealer_index)?;
         let decoded_dealing = DecodedDealing::decode(&self.dkg_parameters, dealer_index, &dealing)?;
-        Ok(AcceptedDealing { dealing, decoded_dealing })
+        Ok(AcceptedDealing { dealing: Arc::new(dealing), decoded_dealing })
     }
 
     fn check_dealer(&self, member_index: u16) -> Result<(), CeremonyError> {
-        match self.dealer_indices.binary_search(&member_index) {
-            Ok(_) => Ok(()),
-            Err(_) => Err(CeremonyError::NotDealer { group_id: self.group_id, member_index }),
-        }
+        let error = CeremonyError::NotDealer { group_id: self.group_id, member_index };
+        if self.is_dealer(member_index) { Ok(()) } else { Err(error) }
+    }
+
+    /// Returns whether the lists agree in length and name only registered validators.
+    pub(crate) fn is_consistent(&self, validator_count: usize) -> bool {
+        let member_count = self.members.len();
+        is_valid_member_list(&self.members, validator_count)
+            && self.member_keys.len() == member_count
+            && self.dealer_indices.iter().all(|&index| usize::from(index) < member_count)
+            && self.dkg_parameters
+                == create_dkg_parameters(self.dkg_parameters.context, member_count)
     }
 
     pub(super) fn check_member(

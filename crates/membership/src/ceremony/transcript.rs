@@ -3,20 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use dervanta_crypto::BlsPublicKey;
-use dervanta_crypto::dkg::{
-    CombinedDealing, Complaint, DealingBatch, DkgError, Verdict, sum_polynomials,
-};
+use dervanta_crypto::dkg::{Complaint, DealingBatch, DkgError, sum_polynomials};
 use dervanta_types::ValidatorId;
 use serde::{Deserialize, Serialize};
 
-use super::{AcceptedDealing, CeremonyError, GroupPlan};
-use crate::{Group, Identity, hash_polynomial};
+use super::{AcceptedDealing, CeremonyError, GroupPlan, Tally};
+use crate::{CurveArithmetic, Group, Identity, hash_polynomial};
 
 /// The accepted dealings of one DKG at the end of its deal step.
 #[derive(Debug, Clone)]
 pub struct Transcript<'a> {
     plan: &'a GroupPlan,
     dealings: BTreeMap<u16, AcceptedDealing>,
+    tally: Tally,
 }
 
 /// A member's statement that its share of every dealing is valid, except those that it accuses.
@@ -49,14 +48,15 @@ pub struct QualifiedGroup {
 impl<'a> Transcript<'a> {
     /// Collects `dealings`, which `plan` accepted. Fails if a dealer repeats or too few dealt.
     pub fn new(plan: &'a GroupPlan, dealings: Vec<AcceptedDealing>) -> Result<Self, CeremonyError> {
-        let mut transcript = Self { plan, dealings: BTreeMap::new() };
+        let mut transcript = Self { plan, dealings: BTreeMap::new(), tally: Tally::default() };
         for dealing in dealings {
             let dealer_index = dealing.decoded_dealing.get_dealer_index();
+            transcript.tally.add_dealing(dealer_index, dealing.dealing.clone());
             if transcript.dealings.insert(dealer_index, dealing).is_some() {
                 return Err(DkgError::DuplicateDealer { dealer_index }.into());
             }
         }
-        transcript.check_dealing_count(transcript.dealings.len())?;
+        transcript.tally.check_dealing_count(plan)?;
         Ok(transcript)
     }
 
@@ -69,81 +69,19 @@ impl<'a> Transcript<'a> {
     /// Judges the complaints in `reports`, in order, and sums the dealings that remain.
     ///
     /// Only a member's first report counts, and one of a non-member is ignored. A complaint against
-    /// an absent or already excluded dealing is a no-op.
+    /// an absent or already excluded dealing is a no-op, and so is any after a false one.
     pub fn qualify_group(&self, reports: &[Report]) -> Result<QualifiedGroup, CeremonyError> {
-        let GroupPlan { group_id, dkg_parameters, members, member_keys, .. } = self.plan;
-        let mut dealings: BTreeMap<_, _> =
-            self.dealings.iter().map(|(index, entry)| (*index, entry)).collect();
-        let mut reporting_members = BTreeSet::new();
-        let mut offenders = BTreeSet::new();
+        let mut tally = self.tally.clone();
         for Report { member_index, complaints } in reports {
-            let Some(member_key) = member_keys.get(usize::from(*member_index)) else { continue };
-            if !reporting_members.insert(member_index) {
-                continue;
-            }
-            // The limit bounds the work that one report can cause.
-            for complaint in complaints.iter().take(self.plan.get_dealer_indices().len()) {
-                let Some(entry) = dealings.get(&complaint.dealer_index) else { continue };
-                let offender_index = match complaint.judge(
-                    dkg_parameters,
-                    &entry.dealing,
-                    *member_index,
-                    member_key,
-                ) {
-                    Verdict::FalseComplaint => *member_index,
-                    Verdict::BadDealing => {
-                        dealings.remove(&complaint.dealer_index);
-                        complaint.dealer_index
-                    }
-                };
-                offenders.insert(members[usize::from(offender_index)]);
-            }
+            tally.add_report(self.plan, *member_index, complaints);
         }
-        self.check_dealing_count(dealings.len())?;
-        self.check_report_count(reporting_members.len())?;
-
-        let combined_dealing = CombinedDealing::combine(
-            dkg_parameters,
-            dealings.iter().map(|(index, entry)| (*index, &entry.dealing)),
-        )?;
-        let polynomial =
-            sum_polynomials(dealings.values().map(|entry| &entry.decoded_dealing))?.encode();
-        let group = Group {
-            id: *group_id,
-            members: members.clone(),
-            public_key: combined_dealing.group_key,
-            polynomial_hash: hash_polynomial(&polynomial),
-            dealing_hashes: dealings.values().map(|entry| entry.dealing.compute_hash()).collect(),
-            dkg_context: dkg_parameters.context,
-            combined_dealing,
-        };
+        let convictions = std::iter::from_fn(|| tally.judge_next_complaint(self.plan));
+        let offenders = convictions.map(|(offender, _)| offender).collect();
+        let mut group = tally.qualify_group(self.plan, &CurveArithmetic)?;
+        let dealings = tally.iter_dealings().map(|(index, _)| &self.dealings[&index]);
+        let polynomial = sum_polynomials(dealings.map(|entry| &entry.decoded_dealing))?.encode();
+        group.polynomial_hash = Some(hash_polynomial(&polynomial));
         Ok(QualifiedGroup { group, polynomial, offenders })
-    }
-
-    fn check_dealing_count(&self, dealing_count: usize) -> Result<(), CeremonyError> {
-        let (group_id, required_count) =
-            (self.plan.group_id, self.plan.get_required_dealing_count());
-        if dealing_count < required_count {
-            return Err(CeremonyError::InsufficientDealings {
-                group_id,
-                dealing_count,
-                required_count,
-            });
-        }
-        Ok(())
-    }
-
-    fn check_report_count(&self, report_count: usize) -> Result<(), CeremonyError> {
-        let (group_id, required_count) =
-            (self.plan.group_id, self.plan.get_required_report_count());
-        if report_count < required_count {
-            return Err(CeremonyError::InsufficientReports {
-                group_id,
-                report_count,
-                required_count,
-            });
-        }
-        Ok(())
     }
 }
 
@@ -154,7 +92,7 @@ impl Reporter<'_> {
         member_index: u16,
         identity: &Identity,
     ) -> Result<Report, CeremonyError> {
-        let Transcript { plan, dealings } = self.transcript;
+        let Transcript { plan, dealings, .. } = self.transcript;
         plan.check_member(member_index, identity)?;
         let key = &identity.decryption_key;
         let complaints = (self.batch.find_bad_dealers(member_index, key).into_iter())

@@ -34,7 +34,7 @@ pub use self::error::ChainError;
 use self::head::Head;
 use self::pending::PendingSet;
 pub use self::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT};
-pub use self::state::{ChainState, Tip};
+pub use self::state::{AppliedBlock, ChainState, Tip};
 use self::store::Store;
 pub use self::transfer::VerifiedSnapshot;
 pub use self::writer::ChainWriter;

@@ -104,6 +104,6 @@ fn replay_blocks(
             tracing::warn!(%height, "truncating the block log at a damaged or unconnected block");
             return Ok(store.blocks.truncate_after(state.tip.height.0)?);
         };
-        store.append_results(&state.execute_block(&block, &genesis.header.parameters))?;
+        store.append_results(&state.execute_block(&block, &genesis.header.parameters).results)?;
     }
 }

@@ -17,7 +17,7 @@ use super::ChainState;
 use crate::genesis::Genesis;
 
 /// Maximum encoded size of a [`Preamble`], nearly all of which is the membership state.
-const MAX_PREAMBLE_BYTES: u64 = 256 << 20;
+const MAX_PREAMBLE_BYTES: u64 = 1 << 30;
 
 #[derive(Serialize, Deserialize)]
 struct Preamble {
@@ -84,6 +84,7 @@ pub(super) fn read_snapshot(
     let ledger = Ledger::read_snapshot(&mut reader)?;
     check(reader.read(&mut [0])? == 0, "length")?;
     check(ledger.get_height() == header.height, "ledger height")?;
+    check(membership.get_height() == header.height, "membership height")?;
     let state = ChainState::new(genesis, Some(&header), ledger, membership);
     check(state.summary.compute_root() == state_root, "state_root")?;
     Ok(state)

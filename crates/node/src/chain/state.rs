@@ -6,7 +6,7 @@ use std::sync::Arc;
 use dervanta_crypto::BlsSignature;
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_ledger::{BlockContext, Ledger};
-use dervanta_membership::{Group, Membership};
+use dervanta_membership::{self as membership, Event, Group, Membership, sum_penalties};
 use dervanta_types::api::{BeaconResponse, BlockResponse};
 use dervanta_types::*;
 
@@ -32,6 +32,15 @@ pub struct Tip {
     pub receipt_root: MerkleRoot,
     /// The group that the randomness of the height selects.
     pub group: Arc<Group>,
+}
+
+/// What executing a final block produced besides the new state.
+#[derive(Debug, Clone)]
+pub struct AppliedBlock {
+    /// Receipts, retired IDs and settled draws.
+    pub results: Arc<BlockResults>,
+    /// The changes of validators and groups, in order.
+    pub events: Vec<Event>,
 }
 
 /// The state after the tip.
@@ -73,7 +82,9 @@ impl ChainState {
             certificate: None,
             receipt_root: (ledger.prove_history(height))
                 .map_or(MerkleTree::default().get_root(), |entry| entry.leaf.receipt_root),
-            group: select_past_group(&chain_id, &membership, beacon.as_ref()).clone(),
+            group: (membership.get_tip_group())
+                .unwrap_or_else(|| membership.select_group(&compute_randomness(&chain_id, None)))
+                .clone(),
         };
         let summary = compute_summary(&ledger, &membership);
         Self { ledger, membership, summary, tip, chain_id, recent: Arc::default() }
@@ -109,7 +120,7 @@ impl ChainState {
         &mut self,
         FinalBlock { block, certificate }: &FinalBlock,
         parameters: &Parameters,
-    ) -> Arc<BlockResults> {
+    ) -> AppliedBlock {
         let Header { height, timestamp_ms, beacon, .. } = *block.header;
         let block_response = self.describe_block(block);
         let beacon_response = self.describe_next_beacon(beacon);
@@ -121,7 +132,15 @@ impl ChainState {
             fee_recipient: block_response.fee_recipient.expect("the proposer is registered"),
             transaction_fee: parameters.transaction_fee,
         };
-        let executed_block = self.ledger.execute_block(&context, block.iter_transactions());
+        // The selection is among the groups that were active before this block.
+        let group = self.membership.select_group(&context.randomness).clone();
+        let membership_context =
+            membership::BlockContext::from_header(self.chain_id, &block.header);
+        let mut execution = self.membership.begin_block(&membership_context);
+        let executed_block =
+            self.ledger.execute_block(&context, block.iter_transactions(), &mut execution);
+        let events = execution.finish_block(block.iter_validator_transactions());
+        self.ledger.forfeit_bonds(sum_penalties(&events));
         self.tip = Tip {
             height,
             block_id: block_response.block_id,
@@ -129,10 +148,8 @@ impl ChainState {
             beacon: Some(beacon),
             certificate: Some(certificate.clone()),
             receipt_root: executed_block.receipt_tree.get_root(),
-            // The selection is among the groups that were active before this block.
-            group: self.membership.select_group(&context.randomness).clone(),
+            group,
         };
-        self.membership.execute_block(height, block.iter_validator_transactions());
         self.summary = compute_summary(&self.ledger, &self.membership);
 
         let indexed_results = IndexedResults::from(executed_block);
@@ -140,7 +157,7 @@ impl ChainState {
         let recent = Arc::make_mut(&mut self.recent);
         recent.insert_description(block_response, beacon_response);
         recent.insert_results(indexed_results);
-        results
+        AppliedBlock { results, events }
     }
 
     pub(super) fn describe_block(&self, block: &Block) -> BlockResponse {
@@ -159,7 +176,7 @@ impl ChainState {
     /// Describes `beacon`, which is that of the height after the tip.
     pub(super) fn describe_next_beacon(&self, beacon: BlsSignature) -> BeaconResponse {
         let Tip { height, beacon: previous_beacon, group, .. } = &self.tip;
-        self.describe_beacon(height.get_next(), beacon, previous_beacon.as_ref(), group)
+        self.describe_beacon(height.get_next(), beacon, previous_beacon.as_ref(), group.get_key())
     }
 
     /// Describes `beacon`, which is that of a final `height`.
@@ -169,7 +186,10 @@ impl ChainState {
         beacon: BlsSignature,
         previous_beacon: Option<&BlsSignature>,
     ) -> BeaconResponse {
-        let group = select_past_group(&self.chain_id, &self.membership, previous_beacon);
+        let parent_height = height.get_previous().unwrap_or_default();
+        let randomness = compute_randomness(&self.chain_id, previous_beacon);
+        let group = (self.membership.select_past_group(parent_height, &randomness))
+            .expect("a final height has an active group");
         self.describe_beacon(height, beacon, previous_beacon, group)
     }
 
@@ -178,14 +198,14 @@ impl ChainState {
         height: Height,
         signature: BlsSignature,
         previous_beacon: Option<&BlsSignature>,
-        group: &Group,
+        group: GroupKey,
     ) -> BeaconResponse {
         BeaconResponse {
             height,
             signature,
             previous_signature: get_beacon_bytes(&self.chain_id, previous_beacon).to_vec(),
             randomness: compute_randomness(&self.chain_id, Some(&signature)),
-            group_id: group.id,
+            group_id: group.group_id,
             group_public_key: group.public_key,
         }
     }
@@ -193,16 +213,6 @@ impl ChainState {
     fn get_fee_recipient(&self, header: &Header) -> Option<AccountId> {
         Some(self.membership.get_validators().get(header.proposer.to_index())?.owner)
     }
-}
-
-/// Returns the group that a final height's `beacon` selected. This relies on the active groups
-/// being those of genesis at every height.
-fn select_past_group<'a>(
-    chain_id: &ChainId,
-    membership: &'a Membership,
-    beacon: Option<&BlsSignature>,
-) -> &'a Arc<Group> {
-    membership.select_group(&compute_randomness(chain_id, beacon))
 }
 
 fn compute_summary(ledger: &Ledger, membership: &Membership) -> StateSummary {

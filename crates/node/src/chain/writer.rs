@@ -9,7 +9,7 @@ use dervanta_types::{BlockResults, FinalBlock, Header, Height};
 
 use super::snapshot::write_snapshot;
 use super::state::check_field;
-use super::{Chain, ChainError, VerifiedSnapshot};
+use super::{AppliedBlock, Chain, ChainError, VerifiedSnapshot};
 
 /// The older snapshot is the fallback if the newer one is damaged.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
@@ -33,7 +33,7 @@ impl ChainWriter {
     ///
     /// The caller has verified the certificate and the body. A block whose header does not extend
     /// the local state is an error, and is not stored.
-    pub fn apply_block(&mut self, block: &FinalBlock) -> Result<Arc<BlockResults>, ChainError> {
+    pub fn apply_block(&mut self, block: &FinalBlock) -> Result<AppliedBlock, ChainError> {
         self.write_results()?;
         let (chain, header) = (&*self.chain, &block.block.header);
         chain.read_state().check_header(header)?;
@@ -41,15 +41,18 @@ impl ChainWriter {
         chain.store.blocks.sync()?;
 
         let mut state = chain.state.write();
-        let results = state.execute_block(block, &chain.genesis.header.parameters);
-        chain.pending.lock().remove_decided(&results);
+        let applied_block = state.execute_block(block, &chain.genesis.header.parameters);
+        chain.pending.lock().remove_decided(&applied_block.results);
         chain.head.lock().advance_tip(&state);
         drop(state);
 
-        self.unwritten_results = Some(results.clone());
+        for event in &applied_block.events {
+            tracing::info!(height = %header.height, "{event}");
+        }
+        self.unwritten_results = Some(applied_block.results.clone());
         let is_snapshot_due = header.height.0.is_multiple_of(chain.options.snapshot_interval);
         self.snapshot_header = is_snapshot_due.then(|| header.clone());
-        Ok(results)
+        Ok(applied_block)
     }
 
     /// Does the writes that can wait until the tip is published, and reports the failure of an

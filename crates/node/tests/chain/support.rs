@@ -48,6 +48,7 @@ impl Fixture {
         let ceremony = Ceremony::new(parameters, registrations.collect(), 4).unwrap();
         let ceremony = run_local_ceremony(ceremony, &identities, |_| {}).unwrap();
         let mut ledger = LedgerBuilder::new();
+        ledger.set_bonded_coins(ceremony.membership.compute_bonded_coins());
         for (index, balance) in (0..).zip(BALANCES) {
             let public_key = get_account_key(index).get_public_key();
             ledger.add_account(Account { public_key, balance: Amount(balance) });

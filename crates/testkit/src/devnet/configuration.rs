@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use dervanta_crypto::Hash;
 use dervanta_membership::{MAX_DEALER_COUNT, validate_parameters};
-use dervanta_types::Parameters;
+use dervanta_types::{Amount, Parameters};
 use serde::{Deserialize, Serialize};
 
 use super::ChainFlags;
@@ -56,6 +56,7 @@ impl Configuration {
         let member_count = u32::from(group_size).clamp(1, node_count);
         let default_group_count =
             node_count.saturating_mul(MEMBERSHIPS_PER_VALIDATOR) / member_count;
+        let bond = flags.bond.unwrap_or(defaults.bond);
         let configuration = Self {
             version: CONFIGURATION_VERSION,
             node_count,
@@ -76,6 +77,13 @@ impl Configuration {
                 group_lifetime: flags.group_lifetime.unwrap_or(defaults.group_lifetime),
                 activation_delay: flags.activation_delay.unwrap_or(defaults.activation_delay),
                 dkg_phase_length: flags.dkg_phase_length.unwrap_or(defaults.dkg_phase_length),
+                max_key_setup_bytes: flags
+                    .max_key_setup_bytes
+                    .unwrap_or(defaults.max_key_setup_bytes),
+                bond,
+                evidence_period: flags.evidence_period.unwrap_or(defaults.evidence_period),
+                ejection_timeout: flags.ejection_timeout.unwrap_or(defaults.ejection_timeout),
+                ejection_penalty: Amount(bond.0 / 100),
                 ..defaults
             },
         };
@@ -128,6 +136,14 @@ impl Configuration {
         check_flag("--group-lifetime", flags.group_lifetime, parameters.group_lifetime)?;
         check_flag("--activation-delay", flags.activation_delay, parameters.activation_delay)?;
         check_flag("--dkg-phase-length", flags.dkg_phase_length, parameters.dkg_phase_length)?;
+        check_flag(
+            "--max-key-setup-bytes",
+            flags.max_key_setup_bytes,
+            parameters.max_key_setup_bytes,
+        )?;
+        check_flag("--bond", flags.bond, parameters.bond)?;
+        check_flag("--evidence-period", flags.evidence_period, parameters.evidence_period)?;
+        check_flag("--ejection-timeout", flags.ejection_timeout, parameters.ejection_timeout)?;
         check_flag("--wan", flags.wan.then_some(true), self.is_wan)
     }
 

@@ -129,6 +129,7 @@ pub(crate) fn build_ledger(configuration: &Configuration) -> Result<Ledger> {
         .map(|seed| SigningKey::from_seed(&seed).get_public_key())
         .collect();
     let mut builder = LedgerBuilder::new();
+    builder.set_bonded_coins(Amount(configuration.parameters.bond.0 * u64::from(*node_count)));
     for public_key in public_keys {
         builder.add_account(Account { public_key, balance: ACCOUNT_BALANCE });
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use clap::Args;
 use clap::builder::RangedU64ValueParser;
+use dervanta_types::Amount;
 use humantime::parse_duration;
 
 const DEFAULT_DIRECTORY: &str = "devnet";
@@ -123,6 +124,22 @@ pub struct ChainFlags {
     /// Heights in each phase of a DKG [default: 30]
     #[arg(long, value_name = "N")]
     pub dkg_phase_length: Option<u64>,
+
+    /// Bytes of dealings, reports and late complaints in each block [default: 300000]
+    #[arg(long, value_name = "N")]
+    pub max_key_setup_bytes: Option<u32>,
+
+    /// Coins that each validator bonds; an ejection costs 1% of them [default: 1000000000]
+    #[arg(long, value_name = "COINS")]
+    pub bond: Option<Amount>,
+
+    /// Heights for which an offence can be proved and a bond stays locked [default: 120960]
+    #[arg(long, value_name = "N")]
+    pub evidence_period: Option<u64>,
+
+    /// Heights of inactivity after which a validator is ejected [default: 720]
+    #[arg(long, value_name = "N")]
+    pub ejection_timeout: Option<u64>,
 
     /// Injects the delays and bandwidth limits of a network over eight regions
     #[arg(long)]

@@ -115,7 +115,7 @@ pub(super) fn execute_next_block(
         fee_recipient: AccountId(1),
         transaction_fee: Amount(1),
     };
-    ledger.execute_block(&context, transactions.iter())
+    ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry)
 }
 
 /// Leaves a listed item, a closed draw and an open draw.

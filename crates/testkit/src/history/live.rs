@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use dervanta_membership::{BlockContext, Membership, sum_penalties};
 use dervanta_node::genesis::Genesis;
 use dervanta_types::*;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
@@ -26,6 +27,9 @@ pub struct BlockStatistics {
 pub struct History {
     model: RwLock<Model>,
     checker: Mutex<Checker>,
+    chain_id: ChainId,
+    /// The production state machine, which only the replay locks.
+    membership: Mutex<Membership>,
     blocks: Mutex<Vec<BlockStatistics>>,
     replayed_height: watch::Sender<Height>,
 }
@@ -42,18 +46,16 @@ impl History {
         let items = (0..).map_while(|index| ledger.get_item(ItemId(index))).collect();
         let model = Model::new(&genesis.header, accounts, items);
 
-        let validators = membership.get_validators();
-        let validator_set = membership.get_validator_set(Height(1));
-        let vote_keys: Vec<_> =
-            validator_set.iter().map(|id| validators[id.to_index()].vote_key).collect();
-        let owners = validators.iter().map(|validator| validator.owner).collect();
+        let verifier = BlockVerifier::from_membership(genesis.chain_id, &membership)?;
         let history = Self {
             checker: Mutex::new(Checker::new(&genesis.header, &model, untrusted_nodes)),
             model: RwLock::new(model),
+            chain_id: genesis.chain_id,
+            membership: Mutex::new(membership),
             blocks: Mutex::default(),
             replayed_height: watch::Sender::default(),
         };
-        Ok((Arc::new(history), BlockVerifier::new(genesis.chain_id, &vote_keys, owners)?))
+        Ok((Arc::new(history), verifier))
     }
 
     /// Returns the replayed state.
@@ -93,8 +95,9 @@ impl History {
             let (final_block, input) = source.fetch_block(height, report_invalid_block).await;
             let (history, on_block) = (self.clone(), on_block.clone());
             let replay = move || history.replay_block(&final_block, &input, &*on_block);
-            if tokio::task::spawn_blocking(replay).await.is_err() {
-                return;
+            let Ok(next_verifier) = tokio::task::spawn_blocking(replay).await else { return };
+            if let Some(verifier) = next_verifier {
+                source.set_verifier(verifier);
             }
         }
     }
@@ -130,16 +133,22 @@ impl History {
         self.lock_checker().check_sample(&model, sample);
     }
 
+    /// Returns the verifier of the next block, if its validator set differs.
     fn replay_block(
         &self,
         final_block: &FinalBlock,
         input: &BlockInput,
         on_block: &impl Fn(&Model, &ReplayedBlock<'_>),
-    ) {
+    ) -> Option<BlockVerifier> {
         let (header, now_ms) = (&final_block.block.header, get_unix_time_ms());
         let bodies = final_block.block.iter_transactions().map(|transaction| &transaction.body);
         let mut model = self.model.write();
-        let block = model.apply_block(input, bodies);
+        let mut membership = self.membership.lock();
+        let mut execution =
+            membership.begin_block(&BlockContext::from_header(self.chain_id, header));
+        let block = model.apply_block(input, bodies, &mut execution);
+        let events = execution.finish_block(final_block.block.iter_validator_transactions());
+        model.forfeit_bonds(sum_penalties(&events));
         on_block(&model, &block);
         let model = parking_lot::RwLockWriteGuard::downgrade(model);
         self.lock_checker().check_replayed_block(&model, header, &block, now_ms);
@@ -148,5 +157,11 @@ impl History {
             view: final_block.certificate.vote.view,
         });
         self.replayed_height.send_replace(header.height);
+        let is_set_changed = membership.get_validator_set(header.height)
+            != membership.get_validator_set(header.height.get_next());
+        is_set_changed.then(|| {
+            BlockVerifier::from_membership(self.chain_id, &membership)
+                .expect("keys are validated before they enter the state")
+        })
     }
 }

@@ -1,10 +1,11 @@
-//! Fetches final blocks from untrusted nodes and verifies them against genesis.
+//! Fetches final blocks from untrusted nodes and verifies their commit certificates.
 
 use std::time::Duration;
 
 use dervanta_client::NodeClient;
 use dervanta_crypto::bls::KeySet;
 use dervanta_crypto::{BlsPublicKey, CryptoError};
+use dervanta_membership::Membership;
 use dervanta_types::*;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -35,11 +36,11 @@ pub enum BlockError {
     #[error("certificate with {0} signers is not a valid quorum")]
     InvalidQuorum(usize),
     /// The proposer is not a validator.
-    #[error("proposer {0} is not a genesis validator")]
+    #[error("proposer {0} is not a registered validator")]
     UnknownProposer(ValidatorId),
 }
 
-/// Checks commit certificates with the vote keys of genesis.
+/// Checks commit certificates with the vote keys of one validator set.
 pub struct BlockVerifier {
     chain_id: ChainId,
     vote_keys: KeySet,
@@ -56,6 +57,18 @@ impl BlockVerifier {
     ) -> Result<Self, CryptoError> {
         let quorum = compute_quorum(vote_keys.len());
         Ok(Self { chain_id, vote_keys: KeySet::decode_trusted(vote_keys)?, quorum, owners })
+    }
+
+    /// Returns the verifier of the block that follows the state `membership`.
+    pub fn from_membership(
+        chain_id: ChainId,
+        membership: &Membership,
+    ) -> Result<Self, CryptoError> {
+        let validators = membership.get_validators();
+        let validator_set = membership.get_validator_set(membership.get_height().get_next());
+        let vote_keys: Vec<_> =
+            validator_set.iter().map(|id| validators[id.to_index()].vote_key).collect();
+        Self::new(chain_id, &vote_keys, validators.iter().map(|entry| entry.owner).collect())
     }
 
     /// Checks that a quorum committed `final_block` at `height`, and returns its execution input.
@@ -104,6 +117,11 @@ impl BlockSource {
     /// Takes the nodes in order of index. `nodes` must not be empty.
     pub fn new(nodes: Vec<NodeClient>, verifier: BlockVerifier) -> Self {
         Self { nodes, verifier, preferred_index: 0 }
+    }
+
+    /// Replaces the verifier, after the validator set has changed.
+    pub fn set_verifier(&mut self, verifier: BlockVerifier) {
+        self.verifier = verifier;
     }
 
     /// Waits for the final block of `height`. Calls `on_invalid` with the index of each node that

@@ -33,6 +33,8 @@ pub struct Model {
     pub items: Table<Item>,
     /// The draw table.
     pub draws: Table<Draw>,
+    /// The coins that are bonded or forfeited.
+    pub bonds: BondTotals,
     /// The ticket list of each draw that is open or closed.
     pub(super) ticket_lists: BTreeMap<DrawId, Vec<Purchase>>,
     receipts: HashMap<TransactionId, (Height, Outcome)>,
@@ -49,6 +51,7 @@ impl Model {
             accounts: Table::new(accounts),
             items: Table::new(items),
             draws: Table::new(Vec::new()),
+            bonds: header.state.ledger.bonds,
             ticket_lists: BTreeMap::new(),
             receipts: HashMap::new(),
             timestamps_ms: vec![header.timestamp_ms],
@@ -72,7 +75,7 @@ impl Model {
         self.receipts.get(id).copied()
     }
 
-    /// Returns the sum of all balances, escrowed prizes and unsettled ticket revenue.
+    /// Returns the sum of all balances, escrowed prizes, unsettled ticket revenue and bonds.
     pub fn compute_total_coins(&self) -> u128 {
         let mut total: u128 =
             self.accounts.get_records().iter().map(|account| u128::from(account.balance.0)).sum();
@@ -81,14 +84,21 @@ impl Model {
             total += u128::from(draw.ticket_count) * u128::from(draw.terms.ticket_price.0);
             total += sum_coin_prizes(&draw.terms.prizes);
         }
-        total
+        total + u128::from(self.bonds.bonded.0) + u128::from(self.bonds.forfeited.0)
     }
 
-    /// Executes the next block.
+    /// Records the `penalties` of the last replayed block.
+    pub fn forfeit_bonds(&mut self, penalties: Amount) {
+        self.bonds.bonded.0 -= penalties.0;
+        self.bonds.forfeited.0 += penalties.0;
+    }
+
+    /// Executes the next block. `registry` decides who may bond, exit and withdraw.
     pub fn apply_block<'a>(
         &mut self,
         input: &BlockInput,
         transactions: impl IntoIterator<Item = &'a TransactionBody>,
+        registry: &mut dyn ValidatorRegistry,
     ) -> ReplayedBlock<'a> {
         self.timestamps_ms.push(input.timestamp_ms);
         self.accounts.begin_block();
@@ -115,7 +125,7 @@ impl Model {
             let result = if fee < self.transaction_fee.0 {
                 Err(Failure::InsufficientFee)
             } else {
-                self.apply_operation(body.sender, &body.operation, input.timestamp_ms)
+                self.apply_operation(body.sender, &body.operation, input.timestamp_ms, registry)
             };
             let outcome = result.map_or_else(Outcome::Failed, Outcome::Applied);
             self.receipts.insert(transaction_id, (height, outcome));

@@ -1,4 +1,4 @@
-//! The ten operations. Each runs all of its checks before its first write.
+//! The operations. Each runs all of its checks before its first write.
 //!
 //! The model omits `CapacityExceeded`, since it cannot hold 2^32 - 1 records in memory.
 
@@ -15,6 +15,7 @@ impl Model {
         sender: AccountId,
         operation: &Operation,
         timestamp_ms: u64,
+        registry: &mut dyn ValidatorRegistry,
     ) -> Result<Created, Failure> {
         match *operation {
             Operation::CreateAccount { public_key, amount } => {
@@ -64,6 +65,22 @@ impl Model {
                 return self.buy_tickets(draw, Purchase { buyer: sender, ticket_count });
             }
             Operation::CancelDraw { draw } => self.cancel_draw(sender, draw)?,
+            Operation::Bond(ref request) => {
+                let bond = registry.get_bond().0;
+                let balance = self.accounts.get_records()[sender.to_index()].balance.0;
+                require(balance >= bond, InsufficientBalance)?;
+                let validator = registry.bond_validator(sender, request)?;
+                self.debit_account(sender, bond.into())?;
+                self.bonds.bonded.0 += bond;
+                return Ok(Created::Validator(validator));
+            }
+            Operation::Exit { validator } => registry.request_exit(sender, validator)?,
+            Operation::Withdraw { validator } => {
+                let bond = registry.withdraw_bond(sender, validator)?.0;
+                self.bonds.bonded.0 -= bond;
+                self.credit_account(sender, bond);
+            }
+            Operation::SubmitEvidence(ref evidence) => registry.submit_evidence(evidence)?,
         }
         Ok(Created::Nothing)
     }

@@ -5,7 +5,8 @@ use dervanta_crypto::merkle::MerkleTree;
 use dervanta_ledger::{BlockContext, Ledger};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
-    AccountId, BlockId, BlockResults, FinalBlock, Height, StateStatement, compute_randomness,
+    AccountId, BlockId, BlockResults, EmptyRegistry, FinalBlock, Height, StateStatement,
+    compute_randomness,
 };
 
 use super::Membership;
@@ -52,7 +53,11 @@ impl BlockStore {
             fee_recipient: AccountId(header.proposer.0 % super::workload::ACCOUNT_COUNT),
             transaction_fee: membership.parameters.transaction_fee,
         };
-        let executed = self.ledger.execute_block(&context, block.block.iter_transactions());
+        let executed = self.ledger.execute_block(
+            &context,
+            block.block.iter_transactions(),
+            &mut EmptyRegistry,
+        );
         self.newest_block = ParentBlock {
             statement: StateStatement {
                 height: header.height,

@@ -63,10 +63,16 @@ impl TestChain {
             fee_recipient,
         };
         let transactions: Vec<_> = bodies.iter().cloned().map(add_signature).collect();
-        let expected_receipts =
-            self.ledger.execute_block(&context, transactions.iter()).results.receipts;
-        let block =
-            self.model.apply_block(&BlockInput { timestamp_ms, randomness, fee_recipient }, bodies);
+        let expected_receipts = self
+            .ledger
+            .execute_block(&context, transactions.iter(), &mut EmptyRegistry)
+            .results
+            .receipts;
+        let block = self.model.apply_block(
+            &BlockInput { timestamp_ms, randomness, fee_recipient },
+            bodies,
+            &mut EmptyRegistry,
+        );
 
         assert_eq!(block.executions.len(), expected_receipts.len(), "height {height}");
         for ((body, receipt), expected) in block.executions.iter().zip(&expected_receipts) {

@@ -151,7 +151,7 @@ impl MockChain {
             fee_recipient: AccountId(0),
             transaction_fee: Amount(1),
         };
-        let block = self.ledger.execute_block(&context, transactions.iter());
+        let block = self.ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry);
         for (index, receipt) in block.results.receipts.iter().enumerate() {
             self.receipt_positions.insert(receipt.transaction_id, (height, index));
         }

@@ -1,0 +1,222 @@
+//! The public interface of the state machine.
+
+use std::sync::Arc;
+
+use dervanta_crypto::{Ed25519PublicKey, Hash};
+use dervanta_types::{
+    Amount, GroupId, GroupKey, Height, Parameters, ValidatorId, ValidatorTransaction,
+    select_group_index,
+};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::state::State;
+use crate::{
+    BlockContext, BlockExecution, CurveArithmetic, DealingArithmetic, Event, Group, GroupEntry,
+    GroupTerm, KeySetup, StateError, Validator, ValidatorStatus,
+};
+
+/// Validators, validator sets, groups and DKGs after some block.
+///
+/// Clones share every large part. Deserialization checks the invariants that the reads rely on.
+/// Only a comparison of [`Self::compute_hash`] with a trusted value shows that a state is
+/// authentic, and only an authentic state may execute blocks.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Membership {
+    state: State,
+}
+
+impl Membership {
+    pub(crate) fn load_state(mut state: State) -> Result<Self, StateError> {
+        state.finish_loading()?;
+        Ok(Self { state })
+    }
+
+    /// Returns the protocol constants.
+    pub fn get_parameters(&self) -> &Parameters {
+        &self.state.parameters
+    }
+
+    /// Returns the height of the last executed block.
+    pub fn get_height(&self) -> Height {
+        self.state.height
+    }
+
+    /// Returns every validator that was ever bonded, indexed by [`ValidatorId`].
+    pub fn get_validators(&self) -> &[Validator] {
+        &self.state.registry.validators
+    }
+
+    /// Returns the commitment to [`Self::get_validators`]. A bond or an address change alters it.
+    pub fn get_registry_hash(&self) -> Hash {
+        self.state.registry.validators.get_root().hash
+    }
+
+    /// Returns the validator that registered `identity_key`.
+    pub fn find_validator(&self, identity_key: &Ed25519PublicKey) -> Option<ValidatorId> {
+        self.state.registry.key_index.find_validator(identity_key)
+    }
+
+    /// Returns the state of `validator`, if it is registered.
+    pub fn get_validator_status(&self, validator: ValidatorId) -> Option<ValidatorStatus> {
+        let State { registry, parameters, .. } = &self.state;
+        let tenure = registry.tenures.get(validator.to_index())?;
+        Some(ValidatorStatus {
+            stage: tenure.stage,
+            bond: tenure.bond,
+            join_height: tenure.join_height,
+            exit_height: tenure.exit_height,
+            unlock_height: tenure.get_unlock_height(parameters.evidence_period),
+            group_count: tenure.group_count,
+            last_seen_height: registry.last_seen_heights[validator.to_index()],
+        })
+    }
+
+    /// Returns the sum of all bonds, which equals the ledger's bonded coins.
+    pub fn compute_bonded_coins(&self) -> Amount {
+        let bonds = self.state.registry.tenures.iter().map(|tenure| tenure.bond.0);
+        Amount(bonds.fold(0, u64::saturating_add))
+    }
+
+    /// Returns the validators that vote at `height`, in position order.
+    ///
+    /// The state holds the epoch of the next height, and the epochs before and after that one. Any
+    /// other height gets the nearest of those sets.
+    pub fn get_validator_set(&self, height: Height) -> &Arc<[ValidatorId]> {
+        self.state.get_validator_set(height)
+    }
+
+    /// Returns the highest `signed_height` among the executed heartbeats of `validator`.
+    pub fn get_last_heartbeat(&self, validator: ValidatorId) -> Option<Height> {
+        self.state.registry.tenures.get(validator.to_index())?.last_heartbeat
+    }
+
+    /// Returns whether `validator` can be ejected, and is unseen for half of the ejection timeout.
+    pub fn needs_heartbeat(&self, validator: ValidatorId) -> bool {
+        let State { registry, parameters, height, .. } = &self.state;
+        let index = validator.to_index();
+        let Some(tenure) = registry.tenures.get(index) else { return false };
+        let unseen_time = height.0.saturating_sub(registry.last_seen_heights[index].0);
+        tenure.has_joined(*height)
+            && !tenure.is_departed()
+            && unseen_time >= parameters.ejection_timeout / 2
+    }
+
+    /// Returns the groups that can be selected, ascending by ID. There is at least one.
+    pub fn get_active_groups(&self) -> &[Arc<Group>] {
+        &self.state.groups.active_groups
+    }
+
+    /// Returns the active group `group_id`.
+    pub fn get_group(&self, group_id: GroupId) -> Option<&Arc<Group>> {
+        let groups = self.get_active_groups();
+        groups.binary_search_by_key(&group_id, |group| group.id).ok().map(|index| &groups[index])
+    }
+
+    /// Returns the active group that `randomness` selects.
+    pub fn select_group(&self, randomness: &Hash) -> &Arc<Group> {
+        self.state.groups.select_entry(randomness).get_group()
+    }
+
+    /// Returns the keys of the active groups, ascending by ID.
+    pub fn get_group_keys(&self) -> Vec<GroupKey> {
+        self.get_active_groups().iter().map(|group| group.get_key()).collect()
+    }
+
+    /// Returns the group of the last executed block, even if that block retired it. At height 0
+    /// there is none, because the selection depends on the chain ID.
+    pub fn get_tip_group(&self) -> Option<&Arc<Group>> {
+        self.state.groups.tip_group.as_deref()
+    }
+
+    /// Returns the term of every group that was ever active, in order of activation.
+    pub fn get_group_terms(&self) -> &[GroupTerm] {
+        &self.state.groups.terms
+    }
+
+    /// Returns the group of `height`, whose randomness is `randomness`, if the block before it is
+    /// executed. The time is linear in the number of groups that were ever active.
+    pub fn select_past_group(&self, height: Height, randomness: &Hash) -> Option<GroupKey> {
+        let parent_height = height.get_previous().unwrap_or(height);
+        let mut keys: Vec<_> = (self.get_group_terms().iter())
+            .take_while(|term| term.activation_height <= parent_height)
+            .filter(|term| term.retirement_height.is_none_or(|end| parent_height < end))
+            .map(|term| term.key)
+            .collect();
+        keys.sort_unstable_by_key(|key| key.group_id);
+        let is_known = parent_height <= self.state.height && !keys.is_empty();
+        is_known.then(|| keys[select_group_index(randomness, keys.len())])
+    }
+
+    /// Returns the entries of [`Self::get_active_groups`], in the same order.
+    pub fn get_active_entries(&self) -> &[GroupEntry] {
+        &self.state.groups.active
+    }
+
+    /// Returns the groups that await activation, in order of qualification.
+    pub fn get_qualified_groups(&self) -> &[GroupEntry] {
+        &self.state.groups.qualified
+    }
+
+    /// Returns the group `group_id`, if it is active or awaits activation.
+    pub fn get_group_entry(&self, group_id: GroupId) -> Option<&GroupEntry> {
+        self.state.groups.find_entry(group_id)
+    }
+
+    /// Returns the DKGs in progress, ascending by group ID.
+    pub fn get_key_setups(&self) -> impl Iterator<Item = &KeySetup> {
+        self.state.key_setups.iter()
+    }
+
+    /// Returns the commitment to the whole state. Groups, dealings and tables enter it by their
+    /// cached hashes.
+    pub fn compute_hash(&self) -> Hash {
+        self.state.compute_hash()
+    }
+
+    /// Returns `false` if the next block would certainly ignore `transaction`, whatever the rest
+    /// of the block holds. It performs no curve operation, and disregards the block's budgets.
+    pub fn is_useful(&self, transaction: &ValidatorTransaction) -> bool {
+        self.state.is_useful(&transaction.body)
+    }
+
+    /// Starts the next block. The ledger executes its transactions against the result, and
+    /// [`BlockExecution::finish_block`] completes the block.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `context.height` is not the next height.
+    pub fn begin_block(&mut self, context: &BlockContext<'_>) -> BlockExecution<'_> {
+        self.begin_block_with(context, &CurveArithmetic)
+    }
+
+    /// Performs [`Self::begin_block`] with a replacement of the curve arithmetic.
+    pub fn begin_block_with<'a>(
+        &'a mut self,
+        context: &BlockContext<'_>,
+        arithmetic: &'a dyn DealingArithmetic,
+    ) -> BlockExecution<'a> {
+        BlockExecution::begin(&mut self.state, context, arithmetic)
+    }
+
+    /// Executes the next block, which has no account transaction that concerns validators.
+    pub fn execute_block<'a>(
+        &mut self,
+        context: &BlockContext<'_>,
+        transactions: impl Iterator<Item = &'a ValidatorTransaction>,
+    ) -> Vec<Event> {
+        self.begin_block(context).finish_block(transactions)
+    }
+}
+
+impl Serialize for Membership {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.state.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Membership {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::load_state(State::deserialize(deserializer)?).map_err(Error::custom)
+    }
+}

@@ -1,0 +1,101 @@
+//! The life cycle of one validator.
+
+use dervanta_types::{Amount, Height};
+use serde::{Deserialize, Serialize};
+
+/// The stage of a validator's life cycle.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ValidatorStage {
+    /// Bonded, and not in the validator set yet.
+    Pending,
+    /// In the validator set.
+    Active,
+    /// Its owner has requested an exit. It keeps all its duties until `exit_height`.
+    Exiting,
+    /// Out of the validator set at its owner's request.
+    Exited,
+    /// Penalized for inactivity. It is in the validator set until `exit_height`.
+    Ejected,
+    /// Its bond is forfeited. It is in the validator set until `exit_height`.
+    Slashed,
+    /// Its owner has taken the bond back.
+    Withdrawn,
+}
+
+/// The state of one validator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValidatorStatus {
+    /// The stage at the next height.
+    pub stage: ValidatorStage,
+    /// The coins that are still bonded.
+    pub bond: Amount,
+    /// First height in the validator set, once that is fixed.
+    pub join_height: Option<Height>,
+    /// First height outside the validator set, once that is fixed.
+    pub exit_height: Option<Height>,
+    /// First height at which the bond can be withdrawn, once `exit_height` is fixed and
+    /// `group_count` is zero.
+    pub unlock_height: Option<Height>,
+    /// Number of pending and active groups that the validator is a member of.
+    pub group_count: u32,
+    /// Highest height of its signature in a header's certificate or on a heartbeat, and at least
+    /// `join_height`.
+    pub last_seen_height: Height,
+}
+
+/// The stored part of a [`ValidatorStatus`] that changes rarely.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tenure {
+    pub stage: ValidatorStage,
+    pub bond: Amount,
+    pub join_height: Option<Height>,
+    pub exit_height: Option<Height>,
+    pub group_count: u32,
+    /// Height at which one of its groups last retired or was discarded.
+    pub group_release_height: Height,
+    pub address_change_height: Option<Height>,
+    /// The highest `signed_height` of an executed heartbeat.
+    pub last_heartbeat: Option<Height>,
+}
+
+impl Tenure {
+    pub fn new(bond: Amount) -> Self {
+        Self {
+            stage: ValidatorStage::Pending,
+            bond,
+            join_height: None,
+            exit_height: None,
+            group_count: 0,
+            group_release_height: Height(0),
+            address_change_height: None,
+            last_heartbeat: None,
+        }
+    }
+
+    pub fn is_slashed(&self) -> bool {
+        self.stage == ValidatorStage::Slashed
+    }
+
+    /// Returns whether the validator counts toward the departure limit of its groups. It does as
+    /// soon as its exit is fixed, so that those groups retire while it still serves them.
+    pub fn is_departed(&self) -> bool {
+        self.exit_height.is_some() || self.is_slashed()
+    }
+
+    pub fn has_joined(&self, height: Height) -> bool {
+        self.join_height.is_some_and(|join_height| join_height <= height)
+    }
+
+    pub fn has_left(&self, height: Height) -> bool {
+        self.exit_height.is_some_and(|exit_height| exit_height <= height)
+    }
+
+    /// The evidence period follows the last duty of either kind, because a light client trusts a
+    /// group's key for that long after it last saw the group active.
+    pub fn get_unlock_height(&self, evidence_period: u64) -> Option<Height> {
+        let exit_height = self.exit_height.filter(|_| self.group_count == 0)?;
+        let last_duty_height = exit_height.max(self.group_release_height);
+        Some(Height(last_duty_height.0.saturating_add(evidence_period)))
+    }
+}
