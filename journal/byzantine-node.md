@@ -42,8 +42,9 @@ The last row also depends on how many faulty proposers a run draws: other runs a
 - The first `share-flood` included invalid shares of the beacon after next. Honest collectors banned the
   sender, which ended the flood. It now names only invented blocks, and is never banned.
 - The choice to propose a block to each side was first fixed at a view's first stream update, so a
-  partition that started later left both sides with one block. Different notarizations were seen in one
-  of three partitions. The choice is now made for each message.
+  partition that started later could leave both sides with one block. By reasoning, that is why only one
+  of three partitions showed different notarizations. The choice is now made for each message, and the
+  one later run of `partition-liars` showed them.
 
 ## Measurements
 
