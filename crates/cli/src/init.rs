@@ -1,10 +1,11 @@
-//! Creation of a node's keys.
+//! Creation of a node's keys and of its bond request.
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use dervanta_node::describe_peer;
+use anyhow::{Context, Result};
+use dervanta_node::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
+use dervanta_node::{describe_peer, parse_address};
 use dervanta_types::AccountId;
 use serde_json::json;
 
@@ -19,22 +20,40 @@ pub struct InitOptions {
     #[arg(long, value_name = "DIRECTORY")]
     key_directory: PathBuf,
     /// Address at which peers reach the node
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     address: Option<String>,
+    /// Genesis directory of the chain for which the bond request is valid
+    #[arg(long, value_name = "DIRECTORY")]
+    genesis: Option<PathBuf>,
+    /// Write a bond request that only this account can submit
+    #[arg(long, value_name = "ACCOUNT", requires_all = ["address", "genesis"])]
+    owner: Option<AccountId>,
+    /// File for the bond request, which holds no secret
+    #[arg(long, value_name = "FILE", default_value = "bond-request.json")]
+    output: PathBuf,
 }
 
 impl InitOptions {
     pub fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let genesis = self.genesis.as_deref().map(Genesis::open).transpose()?;
         let keys = KeyDirectory::open_or_create(&self.key_directory)?;
-        let address = self.address.as_deref().unwrap_or(ADDRESS_PLACEHOLDER);
+        let identity = keys.get_identity();
+        let address = self.address.unwrap_or_else(|| ADDRESS_PLACEHOLDER.to_owned());
         let validator =
-            keys.get_identity().create_registration(address.to_owned(), AccountId(0)).validator;
-        options.print_result(&json!({
+            identity.create_registration(address, self.owner.unwrap_or_default()).validator;
+        let mut result = json!({
             "identity_key": validator.identity_key,
             "vote_key": validator.vote_key,
             "network_key": validator.network_key,
             "encryption_key": validator.encryption_key,
             "seed": describe_peer(&validator).to_string(),
-        }))
+        });
+        if let Some((genesis, owner)) = genesis.zip(self.owner) {
+            let request = identity.create_bond_request(&genesis.chain_id, owner, validator.address);
+            std::fs::write(&self.output, serde_json::to_vec_pretty(&request)?)
+                .with_context(|| format!("cannot write {}", self.output.display()))?;
+            result["bond_request"] = self.output.display().to_string().into();
+        }
+        options.print_result(&result)
     }
 }

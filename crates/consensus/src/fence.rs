@@ -94,7 +94,9 @@ impl Fence {
                 self.is_final = true;
                 return Finding::FenceIsFinal;
             }
-            is_rolled_back |= body.signed_height > self.loaded_height;
+            // The host signs the other operations, and the log has no record of them.
+            is_rolled_back |= matches!(body.operation, ValidatorOperation::Heartbeat { .. })
+                && body.signed_height > self.loaded_height;
         }
         if is_rolled_back { Finding::LogIsOld } else { Finding::Nothing }
     }

@@ -41,4 +41,4 @@ pub use parameters::{
 };
 pub use state::StateError;
 pub use status::{ValidatorStage, ValidatorStatus};
-pub use validator::{Registration, RegistrationError, Validator};
+pub use validator::{Registration, RegistrationError, Validator, is_valid_address};

@@ -89,7 +89,8 @@ impl Registration {
     }
 }
 
-pub(crate) fn is_valid_address(address: &str) -> bool {
+/// Returns whether `address` is `host:port` within [`MAX_ADDRESS_BYTES`].
+pub fn is_valid_address(address: &str) -> bool {
     address.len() <= MAX_ADDRESS_BYTES
         && (address.rsplit_once(':'))
             .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())

@@ -65,9 +65,8 @@ impl ContextBuilder {
 
     /// Decodes the next epoch's validator set, so that the epoch's first height does not wait for it.
     pub fn prepare_next_epoch(&mut self, chain: &Chain) {
-        let state = chain.read_state();
-        let height = get_next_epoch_height(&state, self.genesis.header.parameters.epoch_length);
-        self.validator_sets.load_set(&state.membership, height);
+        let membership = &chain.read_state().membership;
+        self.validator_sets.load_set(membership, get_next_epoch_height(membership));
     }
 
     fn load_group(&mut self, group: &membership::Group) -> Result<Arc<Group>, GenesisError> {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use dervanta_consensus::{Action, Input, Message, Now, Replica, SafetyRecord, is_guest};
 use dervanta_network::{Handler, PeerId, Priority};
 use dervanta_types::encoding::decode_versioned;
-use dervanta_types::{FinalBlock, Height, ValidatorId};
+use dervanta_types::{Evidence, FinalBlock, Height, ValidatorId, ValidatorOperation};
 use rayon::ThreadPool;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -20,6 +20,7 @@ use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 use crate::safety_log::SafetyJournal;
 use crate::stages::StageTimer;
+use crate::upkeep::Upkeep;
 use crate::wire::PeerMessage;
 
 const MALFORMED_MESSAGE_BAN: Duration = Duration::from_secs(600);
@@ -41,6 +42,7 @@ pub(crate) struct Driver {
     pub mailbox: Arc<Mailbox>,
     pub sync_inbox: Arc<Mailbox>,
     pub peers: Peers,
+    pub upkeep: Arc<Upkeep>,
     pub chain: Arc<Chain>,
     pub executor: Sender<FinalBlock>,
     /// Runs only work that a vote may wait for. Clients have their own pool.
@@ -153,7 +155,7 @@ impl Driver {
                 // A failed executor posts its own error, which names the cause.
                 _ = self.executor.send(block);
             }
-            Action::ReportEvidence(evidence) => warn!(?evidence, "a validator equivocated"),
+            Action::ReportEvidence(evidence) => self.submit_evidence(evidence),
             Action::PublishBeacon(height, beacon) => self.chain.publish_beacon(height, beacon),
             Action::PublishStateCertificate(certificate) => {
                 self.chain.publish_state_certificate(certificate);
@@ -165,6 +167,17 @@ impl Driver {
     fn spawn_job(&self, job: impl FnOnce(&Chain) -> Input + Send + 'static) {
         let (chain, mailbox) = (self.chain.clone(), self.mailbox.clone());
         self.workers.spawn_fifo(move || mailbox.post_input(job(&chain)));
+    }
+
+    /// Runs on a worker, because the state is locked while a block executes.
+    fn submit_evidence(&self, evidence: Box<Evidence>) {
+        warn!(?evidence, "a validator equivocated");
+        let upkeep = self.upkeep.clone();
+        self.spawn_job(move |chain| {
+            let submission =
+                upkeep.sign_if_useful(chain, ValidatorOperation::SubmitEvidence(evidence));
+            submission.unwrap_or(Input::Submitted(Vec::new()))
+        });
     }
 
     fn send_final_block(&self, recipient: ValidatorId, height: Height) {

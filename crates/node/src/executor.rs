@@ -14,12 +14,14 @@ use crate::chain::{Chain, ChainWriter, VerifiedSnapshot};
 use crate::context::ContextBuilder;
 use crate::mailbox::Mailbox;
 use crate::registry::RegistryFollower;
+use crate::upkeep::Upkeep;
 
 pub(crate) struct Executor {
     pub chain: Arc<Chain>,
     pub writer: ChainWriter,
     pub contexts: ContextBuilder,
     pub registry: RegistryFollower,
+    pub upkeep: Arc<Upkeep>,
     pub mailbox: Arc<Mailbox>,
     pub checkpoint: Option<Checkpoint>,
 }
@@ -64,6 +66,7 @@ impl Executor {
         let context = Box::new(self.contexts.build_context(&self.chain)?);
         self.registry.follow_state(&self.chain);
         self.mailbox.post_input(Input::Executed { context, included_ids });
+        self.upkeep.list_due_inputs(&self.chain).for_each(|input| self.mailbox.post_input(input));
         self.contexts.prepare_next_epoch(&self.chain);
         Ok(())
     }

@@ -18,11 +18,12 @@ mod run;
 mod safety_log;
 mod stages;
 mod sync;
+mod upkeep;
 mod validator_sets;
 mod wire;
 
 pub use extension::Extension;
-pub use options::NodeOptions;
+pub use options::{NodeOptions, parse_address};
 pub use registry::describe_peer;
 pub use run::{run_node, run_node_with};
 pub use safety_log::recover_safety_log;

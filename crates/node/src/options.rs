@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
+use dervanta_membership::{RegistrationError, is_valid_address};
 use dervanta_network::Peer;
 
 use crate::Checkpoint;
@@ -23,6 +24,9 @@ pub struct NodeOptions {
     /// Address for connections from peers.
     #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:7000")]
     pub listen: SocketAddr,
+    /// Address at which peers reach the node. A validator submits it if the chain holds another.
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    pub advertise: Option<String>,
     /// A node through which to reach the chain while the known validators do not answer. Repeatable.
     #[arg(long = "seed", value_name = "KEY@HOST:PORT")]
     pub seeds: Vec<Peer>,
@@ -53,6 +57,16 @@ pub struct NodeOptions {
     /// For tests: a file that is polled for a JSON array of unreachable validator IDs.
     #[arg(long, value_name = "FILE")]
     pub partition_file: Option<PathBuf>,
+}
+
+/// Accepts what the chain accepts as a validator's address.
+pub fn parse_address(text: &str) -> Result<String, RegistrationError> {
+    let address = text.to_owned();
+    if is_valid_address(text) {
+        Ok(address)
+    } else {
+        Err(RegistrationError::InvalidAddress { address })
+    }
 }
 
 /// Number of threads in each pool.

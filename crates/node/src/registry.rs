@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use dervanta_consensus::{FIRST_GUEST_ID, Input, Overlay, UNREGISTERED_ID};
-use dervanta_membership::{Identity, Membership, Validator};
+use dervanta_crypto::Hash;
+use dervanta_membership::{Identity, Membership, Validator, ValidatorStage};
 use dervanta_network::{Peer, PeerId, PeerKey};
 use dervanta_types::{Height, ValidatorId};
 use tracing::info;
 
-use crate::chain::{Chain, ChainState};
+use crate::chain::Chain;
 use crate::mailbox::Mailbox;
 use crate::peers::Peers;
 
@@ -19,9 +20,10 @@ pub(crate) fn find_local_id(membership: &Membership, identity: &Identity) -> Val
     membership.find_validator(&identity.signing_key.get_public_key()).unwrap_or(UNREGISTERED_ID)
 }
 
-/// Returns a height of the epoch after the tip's.
-pub(crate) fn get_next_epoch_height(state: &ChainState, epoch_length: u64) -> Height {
-    Height(state.tip.height.0 + epoch_length)
+/// Returns a height of the epoch after the tip's. At the first height of an epoch that is the same
+/// epoch, so the overlay never omits the neighbours that the height is about to use.
+pub(crate) fn get_next_epoch_height(membership: &Membership) -> Height {
+    Height(membership.get_height().0 + membership.get_parameters().epoch_length)
 }
 
 /// Returns how the transport reaches `validator`. It displays as the value of `--seed`.
@@ -29,47 +31,60 @@ pub fn describe_peer(validator: &Validator) -> Peer {
     Peer { key: PeerKey(validator.network_key.0), address: validator.address.clone() }
 }
 
-/// Returns the transport's address book, in which a peer's index is its validator ID.
+/// Returns the transport's address book, in which a peer's index is its validator ID. A withdrawn
+/// validator has nothing at stake, so it has no entry and connects as a guest.
 pub(crate) fn list_peers(membership: &Membership) -> Vec<Option<Peer>> {
-    (membership.get_validators().iter()).map(|validator| Some(describe_peer(validator))).collect()
+    let is_bonded = |id| {
+        let status = membership.get_validator_status(ValidatorId(id));
+        status.is_some_and(|status| status.stage != ValidatorStage::Withdrawn)
+    };
+    let validators = membership.get_validators().iter().zip(0..);
+    validators.map(|(validator, id)| is_bonded(id).then(|| describe_peer(validator))).collect()
 }
 
 pub(crate) struct RegistryFollower {
     identity: Arc<Identity>,
     peers: Peers,
     mailbox: Arc<Mailbox>,
-    epoch_length: u64,
+    /// The registry hash and the epoch of the address book. A withdrawal does not alter the hash.
+    book_version: Option<(Hash, u64)>,
     overlay: Option<Overlay>,
 }
 
 impl RegistryFollower {
-    pub fn new(
-        identity: Arc<Identity>,
-        peers: Peers,
-        mailbox: Arc<Mailbox>,
-        epoch_length: u64,
-    ) -> Self {
-        Self { identity, peers, mailbox, epoch_length, overlay: None }
+    pub fn new(identity: Arc<Identity>, peers: Peers, mailbox: Arc<Mailbox>) -> Self {
+        Self { identity, peers, mailbox, book_version: None, overlay: None }
     }
 
     /// Applies the chain's current state. It precedes the replica's start of the next height.
     pub fn follow_state(&mut self, chain: &Chain) {
-        let state = chain.read_state();
-        let membership = &state.membership;
-        let local_id = find_local_id(membership, &self.identity);
-        let next_epoch_height = get_next_epoch_height(&state, self.epoch_length);
-        let overlay = Overlay {
-            local_id,
-            needs_fence: local_id != UNREGISTERED_ID,
-            seeds: self.peers.list_seeds(),
-            next_validators: membership.get_validator_set(next_epoch_height).clone(),
-        };
-        if self.overlay.as_ref().is_some_and(|previous| previous.local_id != local_id) {
-            info!(validator = %local_id, "the local identity is registered");
+        let membership = &chain.read_state().membership;
+        let epoch = membership.get_height().0 / membership.get_parameters().epoch_length;
+        let book_version = Some((membership.get_registry_hash(), epoch));
+        if std::mem::replace(&mut self.book_version, book_version) != book_version {
+            self.peers.network.set_peers(list_peers(membership));
+        }
+        let overlay = self.build_overlay(membership);
+        if self.overlay.as_ref().is_some_and(|previous| previous.local_id != overlay.local_id) {
+            info!(validator = %overlay.local_id, "the local identity is registered");
         }
         if self.overlay.as_ref() != Some(&overlay) {
             self.mailbox.post_input(Input::OverlayChanged(overlay.clone()));
             self.overlay = Some(overlay);
+        }
+    }
+
+    fn build_overlay(&self, membership: &Membership) -> Overlay {
+        let local_id = find_local_id(membership, &self.identity);
+        let height = membership.get_height().get_next();
+        let status = membership.get_validator_status(local_id);
+        Overlay {
+            local_id,
+            needs_fence: status.is_some_and(|held| held.exit_height.is_none_or(|end| height < end)),
+            seeds: self.peers.list_seeds(),
+            next_validators: membership
+                .get_validator_set(get_next_epoch_height(membership))
+                .clone(),
         }
     }
 }

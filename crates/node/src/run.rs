@@ -36,6 +36,7 @@ use crate::peers::Peers;
 use crate::registry::{RegistryFollower, find_local_id, list_peers};
 use crate::safety_log::SafetyJournal;
 use crate::sync::start_sync;
+use crate::upkeep::Upkeep;
 
 /// Runs a node on the calling thread. It returns only with the error that stopped it.
 pub fn run_node(options: NodeOptions) -> Result<()> {
@@ -80,9 +81,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let network = (peer_runtime.block_on(Network::start(network_config, mailbox.clone())))
         .with_context(|| format!("cannot listen for peers on {}", options.listen))?;
     let peers = Peers { network, metrics: Arc::new(Metrics::new()), extension };
-    let epoch_length = genesis.header.parameters.epoch_length;
-    let mut registry =
-        RegistryFollower::new(identity.clone(), peers.clone(), mailbox.clone(), epoch_length);
+    let mut registry = RegistryFollower::new(identity.clone(), peers.clone(), mailbox.clone());
     registry.follow_state(&chain);
     if let Some(path) = options.partition_file.clone() {
         peer_runtime.spawn(peers.clone().follow_partition_file(path));
@@ -98,12 +97,18 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         client_runtime.spawn(report_failure(server, &mailbox));
     }
 
+    let upkeep = Arc::new(Upkeep {
+        chain_id: genesis.chain_id,
+        identity: identity.clone(),
+        advertised_address: options.advertise.clone(),
+    });
     let (block_sender, block_receiver) = mpsc::channel();
     let executor = Arc::new(Mutex::new(Executor {
         chain: chain.clone(),
         writer,
         contexts,
         registry,
+        upkeep: upkeep.clone(),
         mailbox: mailbox.clone(),
         checkpoint: options.checkpoint,
     }));
@@ -132,6 +137,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         sync_inbox,
         peers,
         chain,
+        upkeep,
         executor: block_sender,
         workers: build_pool("consensus", pool_sizes.consensus)?,
         disk_runtime: peer_runtime.handle().clone(),

@@ -2,3 +2,4 @@
 
 mod observers;
 mod support;
+mod validators;

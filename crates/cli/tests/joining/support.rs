@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use dervanta_client::{Client, ClientConfig, NodeClient, SendOutcome, Signer, Wallet};
 use dervanta_testkit::devnet::{Devnet, DevnetOptions, find_free_base_port};
 use dervanta_types::api::StatusResponse;
-use dervanta_types::{AccountId, Amount, Created, Operation, Outcome};
+use dervanta_types::{AccountId, Amount, BondRequest, Created, Operation, Outcome};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -64,7 +64,9 @@ impl TestNetwork {
         let (address, api_address) = (self.allocate_address(), self.allocate_address());
         let genesis_directory = self.devnet.get_manifest().genesis_directory.clone();
         let mut command = Command::new(EXECUTABLE);
-        command.args(["init", "--json", "--address", &address, "--key-directory"]);
+        command.args(["init", "--json", "--address", &address, "--owner", "0"]);
+        command.arg("--genesis").arg(&genesis_directory);
+        command.arg("--output").arg(directory.join("request.json")).arg("--key-directory");
         let output = command.arg(directory.join("keys")).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         let description: Value = serde_json::from_slice(&output.stdout).unwrap();
@@ -81,19 +83,10 @@ impl TestNetwork {
 
     /// Executes `operation` of account 0 through `node` alone, and verifies its receipt.
     pub async fn execute_operation(&self, node: &NodeClient, operation: Operation) -> Created {
-        self.execute_as(node, &self.load_signer(), operation).await
-    }
-
-    pub async fn execute_as(
-        &self,
-        node: &NodeClient,
-        signer: &Signer,
-        operation: Operation,
-    ) -> Created {
         let chain_id = self.devnet.get_manifest().chain_id;
         let config = ClientConfig::new(vec![node.get_endpoint().to_owned()], chain_id);
         let client = Client::connect(config).await.unwrap();
-        match client.execute_operation(signer, operation).await.unwrap().outcome {
+        match client.execute_operation(&self.load_signer(), operation).await.unwrap().outcome {
             SendOutcome::Final { outcome: Outcome::Applied(created), .. } => created,
             outcome => panic!("the operation was not applied: {outcome:?}"),
         }
@@ -138,6 +131,10 @@ impl AddedNode {
             _ = process.kill();
             _ = process.wait();
         }
+    }
+
+    pub fn read_bond_request(&self) -> BondRequest {
+        serde_json::from_slice(&fs::read(self.directory.join("request.json")).unwrap()).unwrap()
     }
 
     pub fn read_log(&self) -> String {

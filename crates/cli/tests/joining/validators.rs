@@ -1,0 +1,85 @@
+//! A node that enters and leaves the validator set.
+
+use std::collections::BTreeMap;
+
+use dervanta_client::NodeClient;
+use dervanta_types::{
+    Created, FinalBlock, Height, Operation, ValidatorId, ValidatorOperation, View,
+};
+
+use crate::support::*;
+
+const EPOCH_LENGTH: u64 = 8;
+
+/// Returns the first block from `height` on that satisfies `condition`.
+async fn wait_for_block(
+    node: &NodeClient,
+    height: Height,
+    condition: impl Fn(&FinalBlock) -> bool,
+) -> FinalBlock {
+    for height in (height.0..height.0 + 20 * EPOCH_LENGTH).map(Height) {
+        wait_for_status(node, |status| status.height >= height).await;
+        let block = node.get_block_body(height).await.unwrap();
+        if condition(&block) {
+            return block;
+        }
+    }
+    panic!("none of the 20 epochs from height {height} has the expected block");
+}
+
+fn list_operations(block: &FinalBlock, validator: ValidatorId) -> Vec<&ValidatorOperation> {
+    let bodies = block.block.iter_validator_transactions().map(|transaction| &transaction.body);
+    bodies.filter(|body| body.validator == validator).map(|body| &body.operation).collect()
+}
+
+#[tokio::test]
+async fn node_bonds_votes_changes_address_and_exits() {
+    let mut network =
+        TestNetwork::start(|options| options.chain.epoch_length = Some(EPOCH_LENGTH)).await;
+    let archive = network.get_genesis_node(0);
+    let mut node = network.create_node();
+    node.start_process(&["--seed", &network.get_genesis_seed(0)]);
+    wait_for_status(&node.api, |status| status.synced).await;
+
+    let bond = Operation::Bond(Box::new(node.read_bond_request()));
+    let validator = ValidatorId(4);
+    assert_eq!(network.execute_operation(&node.api, bond).await, Created::Validator(validator));
+    let joined = wait_for_status(&node.api, |status| status.voting).await;
+    assert_eq!(joined.validator_count, 5);
+    let fence =
+        wait_for_block(&archive, Height(1), |block| !list_operations(block, validator).is_empty())
+            .await;
+    assert!(fence.get_height().0 < (joined.height.0 + 1) / EPOCH_LENGTH * EPOCH_LENGTH);
+
+    // The quorum is 4 of 5, so no block is final now without the new validator's vote.
+    network.devnet.kill_node(3);
+    let height = archive.get_status().await.unwrap().height;
+    wait_for_status(&archive, |status| status.height.0 >= height.0 + 3).await;
+    let certificate = archive.get_block_body(Height(height.0 + 3)).await.unwrap().certificate;
+    assert_eq!(certificate.signers.count_positions(), 4);
+    network.devnet.restart_node(3).unwrap();
+    wait_for_status(&network.get_genesis_node(3), |status| status.voting).await;
+
+    let address = network.allocate_address();
+    node.address.clone_from(&address);
+    node.start_process(&["--advertise", &address]);
+    let change = ValidatorOperation::SetAddress { address };
+    wait_for_block(&archive, height, |block| list_operations(block, validator).contains(&&change))
+        .await;
+    wait_for_status(&node.api, |status| status.voting).await;
+
+    network.execute_operation(&node.api, Operation::Exit { validator }).await;
+    let exited = wait_for_status(&node.api, |status| !status.voting).await;
+    assert_eq!(exited.validator_count, 4);
+    network.transfer_coin(&node.api).await;
+
+    let mut late_views = BTreeMap::new();
+    for status in [joined, exited] {
+        let first_height = (status.height.0 + 1) / EPOCH_LENGTH * EPOCH_LENGTH;
+        for height in (first_height - 1..=first_height + 1).map(Height) {
+            let view = wait_for_block(&archive, height, |_| true).await.certificate.vote.view;
+            late_views.extend((view > View(0)).then_some((height, view)));
+        }
+    }
+    assert_eq!(late_views, BTreeMap::new());
+}
