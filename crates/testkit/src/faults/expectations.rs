@@ -11,6 +11,10 @@ use super::cluster::Cluster;
 use super::node_log::{Event, LIE_MESSAGE, Round};
 use super::runner::Runner;
 use super::step::ResumeLimit;
+use crate::devnet::ARCHIVE_NODE_COUNT;
+
+/// More than a node with the default options retains.
+const MAX_PRUNING_BLOCK_COUNT: u64 = 300;
 
 impl Runner {
     /// Returns the highest final height, once every serving node answers.
@@ -46,6 +50,20 @@ impl Runner {
             self.known_height = self.cluster.wait_until(self.timing.step_timeout, check).await?;
         }
         Ok(())
+    }
+
+    pub async fn expect_pruning(&mut self) -> Result<()> {
+        let height = self.read_height().await?.get_next();
+        let mut nodes = self.cluster.list_serving_nodes();
+        nodes.retain(|&index| index >= ARCHIVE_NODE_COUNT);
+        while self.known_height.0 < height.0 + MAX_PRUNING_BLOCK_COUNT {
+            self.expect_progress(1).await?;
+            let statuses = self.cluster.read_statuses(&nodes).await.unwrap_or_default();
+            if statuses.iter().map(|(_, status)| status.oldest_height).min() > Some(height) {
+                return Ok(());
+            }
+        }
+        bail!("block {height} is still retained after {MAX_PRUNING_BLOCK_COUNT} more blocks")
     }
 
     pub async fn expect_pause(&mut self) -> Result<()> {
@@ -104,7 +122,7 @@ impl Runner {
             }
             Ok(())
         };
-        self.cluster.wait_until(self.timing.step_timeout, check).await
+        self.cluster.wait_until(self.timing.get_ready_timeout(), check).await
     }
 
     pub async fn expect_lies(&mut self, behaviours: &str) -> Result<()> {

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 
 pub(super) const LOST_LOG_MESSAGE: &str = "the safety log is lost";
 pub(super) const INCOMPLETE_LOG_MESSAGE: &str = "the safety log is incomplete";
+pub(super) const SNAPSHOT_MESSAGE: &str = "installed a snapshot";
 pub(super) const PARTITION_MESSAGE: &str = "the emulated partition changed";
 pub(super) const BEHAVIOURS_MESSAGE: &str = "the behaviours changed";
 pub(super) const LIE_MESSAGE: &str = "a faulty behaviour acted";

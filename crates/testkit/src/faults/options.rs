@@ -99,6 +99,7 @@ impl FaultOptions {
                 nodes: Some(node_count),
                 base_port: Some(self.chain.base_port.map_or_else(find_base_port, Ok)?),
                 group_size: self.chain.group_size.or(default_group_size),
+                round_interval: self.chain.round_interval.or(schedule.select_round_interval()),
                 ..self.chain.clone()
             },
             snapshot_interval: self.snapshot_interval.or(schedule.select_retention()),

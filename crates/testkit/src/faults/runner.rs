@@ -94,6 +94,7 @@ impl Runner {
             Step::FailTransaction => self.fail_transaction().await,
             Step::Resubmit => self.resubmit_transaction().await,
             Step::ExpectProgress(block_count) => self.expect_progress(*block_count).await,
+            Step::ExpectPruning => self.expect_pruning().await,
             Step::ExpectPause => self.expect_pause().await,
             Step::ExpectResume(limit) => self.expect_resume(*limit).await,
             Step::ExpectReady => self.expect_ready().await,
@@ -121,8 +122,9 @@ impl Runner {
     }
 
     async fn partition_nodes(&mut self, left: &[usize], right: &[usize]) -> Result<()> {
-        let offsets =
-            self.list_offsets(&self.cluster.list_serving_nodes(), Cluster::get_log_length);
+        let mut nodes = self.cluster.list_serving_nodes();
+        nodes.retain(|index| left.contains(index) || right.contains(index));
+        let offsets = self.list_offsets(&nodes, Cluster::get_log_length);
         self.cluster.devnet.set_partition(&[left, right])?;
         self.expect_message(&offsets, PARTITION_MESSAGE).await
     }

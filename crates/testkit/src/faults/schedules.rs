@@ -1,18 +1,22 @@
 //! The named schedules.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use dervanta_types::Parameters;
 
-use super::node_log::{INCOMPLETE_LOG_MESSAGE, LOST_LOG_MESSAGE};
+use super::node_log::{INCOMPLETE_LOG_MESSAGE, LOST_LOG_MESSAGE, SNAPSHOT_MESSAGE};
 use super::plan::{Plan, count_tolerated_nodes, split_nodes};
+use super::step::Nodes;
 use super::step::ResumeLimit::{MassRestart, Repair};
 use super::step::Step::{self, *};
 use super::stores::Store::{Data, SafetyLog};
+use crate::devnet::ARCHIVE_NODE_COUNT;
 
 /// Snapshot interval and number of retained blocks of [`Setup::ShortRetention`].
 const SHORT_RETENTION: u64 = 2;
-/// Enough blocks for a node's peers to prune the block after its tip.
-const PRUNING_BLOCK_COUNT: u64 = 4 * SHORT_RETENTION;
+/// Nodes prune whole segments of 32 blocks, which would take minutes at the default interval.
+const SHORT_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 const FALSE_SYNC: &str = "false-sync";
 const BEHAVIOURS: [&str; 18] = [
     "equivocate",
@@ -39,7 +43,7 @@ const BEHAVIOURS: [&str; 18] = [
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Setup {
     Default,
-    /// Nodes prune within a few blocks, so a node that is behind needs a snapshot.
+    /// Rounds are short and nodes prune early, so a node that is behind needs a snapshot.
     ShortRetention,
     /// The minority does not start with the others.
     AbsentMinority,
@@ -79,6 +83,10 @@ impl Schedule {
     pub fn select_retention(&self) -> Option<u64> {
         let is_short = self.setup == Setup::ShortRetention || self.behaviours.contains(FALSE_SYNC);
         is_short.then_some(SHORT_RETENTION)
+    }
+
+    pub fn select_round_interval(&self) -> Option<Duration> {
+        self.select_retention().and(Some(SHORT_ROUND_INTERVAL))
     }
 
     /// Returns the steps between the start of the load and its end.
@@ -173,26 +181,31 @@ fn pause_nodes(plan: &Plan, _: &str) -> Vec<Step> {
 
 fn roll_back_data(plan: &Plan, _: &str) -> Vec<Step> {
     let nodes = || plan.list_minority();
-    vec![
+    let fault = vec![
         Pause(nodes()),
         Save(nodes(), Data),
         Continue(nodes()),
-        ExpectProgress(PRUNING_BLOCK_COUNT),
+        ExpectPruning,
         Kill(nodes()),
         Restore(nodes(), Data),
-        Start(nodes()),
-        ExpectRollback(nodes()),
-    ]
+    ];
+    [fault, start_from_snapshot(nodes())].concat()
 }
 
 fn delete_data(plan: &Plan, _: &str) -> Vec<Step> {
     let nodes = || plan.list_minority();
+    let fault = vec![ExpectPruning, Kill(nodes()), Delete(nodes(), Data)];
+    [fault, start_from_snapshot(nodes())].concat()
+}
+
+/// Hides the archive nodes, whose blocks would make a snapshot unnecessary.
+fn start_from_snapshot(nodes: Nodes) -> Vec<Step> {
     vec![
-        ExpectProgress(PRUNING_BLOCK_COUNT),
-        Kill(nodes()),
-        Delete(nodes(), Data),
-        Start(nodes()),
-        ExpectRollback(nodes()),
+        Partition(nodes.clone(), (0..ARCHIVE_NODE_COUNT).collect()),
+        Start(nodes.clone()),
+        ExpectRollback(nodes.clone()),
+        ExpectLog(nodes, SNAPSHOT_MESSAGE),
+        Heal,
     ]
 }
 
@@ -285,7 +298,8 @@ fn run_liars(plan: &Plan, behaviours: &str) -> Vec<Step> {
     let mut steps = vec![Lie(behaviours.into()), ExpectProgress(15)];
     if behaviours.contains(FALSE_SYNC) {
         let node = || plan.list_majority()[..1].to_vec();
-        steps.extend([Kill(node()), Delete(node(), Data), Start(node()), ExpectRollback(node())]);
+        steps.extend([ExpectPruning, Kill(node()), Delete(node(), Data)]);
+        steps.extend(start_from_snapshot(node()));
     }
     steps.push(ExpectLies(behaviours.into()));
     steps

@@ -42,6 +42,8 @@ pub(super) enum Step {
 
     /// This many more blocks become final, and so does a new transaction.
     ExpectProgress(u64),
+    /// The chain advances until only archive nodes hold the block that is next now.
+    ExpectPruning,
     /// No block becomes final for longer than the stall timeout.
     ExpectPause,
     /// A new transaction has a verified receipt within the limit after the last repair.

@@ -1,0 +1,52 @@
+# The fault runner
+
+## Problem
+
+A fault test that passes proves little unless the fault happened and the checks could have seen a
+violation. The history checker sees only what clients see.
+
+## Decisions
+
+| Question | Choice | Rejected (reasoning) |
+| --- | --- | --- |
+| Evidence of votes, bans and starts | The nodes' logs, which span all of a node's starts | Metrics, which a SIGKILL resets; the safety log, which compacts and which the schedules delete |
+| End of a resume | The verified receipt of a transaction signed after the repair | A new height, which omits forwarding, the state certificate and the client's failover |
+| A pause | At most one block above the height read after the fault | No block at all: votes for one block may already have left the faulty nodes |
+| The faulty 30% | Seeded, and skips a node whose loss takes a group below its threshold | Any 30%: with small groups that pauses a correct chain |
+| Both sides notarized | Correct nodes on the two sides prepare different blocks in one view | The liars' own counters, which show only what they sent |
+
+## Wrong guesses
+
+Both were found by the schedule's own evidence, or by its absence.
+
+- **`partition-liars` with unequal sides.** At 10 nodes the sides had 4 and 3 correct nodes. The larger
+  side and the 3 liars were a quorum, so it finalized about 75 blocks in 120 s while the other stayed at
+  height 4, and the two never shared a view. The odd node is now down during the partition.
+- **Short retention does not force a snapshot.** `old-data` and `empty-data` first passed after 8 blocks
+  with `--retained-blocks 2`, before snapshot sync existed. Logs are pruned in segments of 32 heights, and
+  archive nodes serve every block. The schedules now wait for pruning, hide the archive nodes, and require
+  the log line of an installed snapshot.
+
+## Results
+
+10 nodes, `--wan`, 5 s rounds, 100 tx/s, one run each, on a 32-core machine that other jobs shared. No run
+had a violation or a transaction without an outcome.
+
+| Schedule | p50 | p99 | Resume |
+| --- | --- | --- | --- |
+| `healthy` | 3.44 s | 5.93 s | |
+| `kill-minority` | 3.29 s | 5.76 s | |
+| `rolling-kill` | 3.39 s | 5.85 s | |
+| `kill-quorum` | 18.31 s | 43.88 s | 20.31 s |
+| `pause` | 5.42 s | 29.41 s | 2.39 s |
+| `missing-safety-log` | 3.53 s | 15.00 s | |
+| `lost-logs-recovery` | 31.48 s | 69.43 s | 20.63 s |
+| `restart-all` | 7.42 s | 18.57 s | 17.48 s, 17.47 s |
+| `partition-50` | 9.45 s | 27.98 s | 2.37 s |
+| `partition-70` | 3.44 s | 16.05 s | 5.15 s |
+| `group-at-threshold` | 5.22 s | 28.27 s | 3.93 s |
+| `liars` (14 nodes) | 5.71 s | 20.54 s | |
+
+Reasoning: a resume that needs restarted nodes includes the stall timeout of 15 s. The p99 of `partition-70`
+and `missing-safety-log` comes from transactions sent to a cut-off node, which holds them until the SDK
+fails over after 11 s.
