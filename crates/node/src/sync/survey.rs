@@ -13,6 +13,9 @@ use super::trust::{Finality, FinalityVerifier};
 const SAMPLE_SIZE: usize = 24;
 /// Covers a dial, a handshake and one round trip.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The timeout once half of the sample has answered. Peers delete their old snapshots, so a long
+/// wait for unreachable peers can outlast every offer.
+const MAJORITY_TIMEOUT: Duration = Duration::from_millis(750);
 /// Bounds the disk space and memory that a false manifest costs before it is detected.
 pub(super) const MAX_DOWNLOAD_BYTES: u64 = 4 << 30;
 
@@ -29,7 +32,7 @@ pub(super) struct Survey {
     pub oldest_height: Height,
     pending_peers: BTreeSet<ValidatorId>,
     respondent_count: usize,
-    deadline: Duration,
+    start_time: Duration,
     checkpoint: Option<Checkpoint>,
 }
 
@@ -43,13 +46,15 @@ impl Survey {
             oldest_height: Height(u64::MAX),
             pending_peers: peers,
             respondent_count: 0,
-            deadline: env.now + SURVEY_TIMEOUT,
+            start_time: env.now,
             checkpoint,
         }
     }
 
     pub fn is_complete(&self, now: Duration) -> bool {
-        self.pending_peers.is_empty() || now >= self.deadline
+        let has_majority = self.respondent_count >= self.pending_peers.len();
+        let timeout = if has_majority { MAJORITY_TIMEOUT } else { SURVEY_TIMEOUT };
+        self.pending_peers.is_empty() || now >= self.start_time + timeout
     }
 
     /// Counts the first response of a sampled peer.

@@ -50,6 +50,14 @@ fn spreads_chunks_over_all_sources_and_does_not_wait_for_stalling_ones() {
     assert_eq!(requests.map(|held| held.0).collect::<BTreeSet<_>>().len(), 10);
 }
 
+/// An offer can expire within the full survey timeout.
+#[test]
+fn starts_download_without_waiting_for_silent_minority() {
+    let mut simulation = Simulation::new(1, [vec![Silent; 3], vec![Correct; 7]].concat());
+    simulation.run_for(2).unwrap();
+    assert_eq!(simulation.download_heights, [Height(240)]);
+}
+
 #[test]
 fn bans_proven_liars_when_they_are_the_only_respondents() {
     for fault in [WrongContent, FalseManifest, ForgedCertificate] {
