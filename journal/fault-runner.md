@@ -15,6 +15,14 @@ violation. The history checker sees only what clients see.
 | The faulty 30% | Seeded, and skips a node whose loss takes a group below its threshold | Any 30%: with small groups that pauses a correct chain |
 | Both sides notarized | Correct nodes on the two sides prepare different blocks in one view | The liars' own counters, which show only what they sent |
 
+## Bug found
+
+**Snapshot sync never finished while one sampled peer was unreachable.** Counterexample: `old-data`, 10
+nodes, 1 s rounds, a snapshot every 2 heights, the archive nodes unreachable. Each survey waited its full 3 s
+for them. By then the peers had deleted the offered snapshot, so the node discarded the download and repeated
+this every 4 s. A survey now ends after 750 ms once half of its sample has answered. A snapshot must still
+outlive its download, so the snapshot interval has to grow with the state.
+
 ## Wrong guesses
 
 Both were found by the schedule's own evidence, or by its absence.
