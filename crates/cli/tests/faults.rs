@@ -10,8 +10,9 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 const FIRST_PORT: u32 = 13_400;
-const PORTS_PER_SLOT: u32 = 14;
-const SLOT_COUNT: u32 = 42;
+/// Three ports for each of up to eight nodes.
+const PORTS_PER_SLOT: u32 = 24;
+const SLOT_COUNT: u32 = 25;
 const VIOLATIONS_EXIT_CODE: i32 = 9;
 
 /// Returns ports that no other test in this process gets, even while a killed node's are free.
