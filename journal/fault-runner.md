@@ -21,7 +21,8 @@ violation. The history checker sees only what clients see.
 nodes, 1 s rounds, a snapshot every 2 heights, the archive nodes unreachable. Each survey waited its full 3 s
 for them. By then the peers had deleted the offered snapshot, so the node discarded the download and repeated
 this every 4 s. A survey now ends after 750 ms once half of its sample has answered. A snapshot must still
-outlive its download, so the snapshot interval has to grow with the state.
+outlive its download, so the snapshot interval has to grow with the state. With the change, the
+same schedule passes; before it, the node was still behind after 120 s.
 
 ## Wrong guesses
 
