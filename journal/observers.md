@@ -45,3 +45,5 @@ The shared `Normal` and `Control` pools remain: 256 and 1,024 registered peers c
 The next epoch's neighbours are kept connected for a whole epoch. The "next" set advances one height after the boundary, not at it. Otherwise the update, which precedes the first height, would briefly omit the new neighbours, and the transport closes an idle link as soon as it is not persistent.
 
 Building the key set of 10,000 validators took 385 to 393 ms from encoded keys and 13 to 14 ms from decoded ones (three runs, release build, one core of a shared machine). The node reuses the decoded keys, and builds the next set an epoch early, after it has reported a block to consensus.
+
+In the simulator, with 40 nodes of which 22 leave and return every 4 heights, all 17 heights of each of 4 seeds are final in view 0. The grid alternates between 5 rows and 2, and no group can sign without members outside the set.

@@ -50,9 +50,11 @@ impl Simulation {
         };
         node.block_store.reload_ledger();
         let parent = node.block_store.newest_block.clone();
+        let overlay = self.membership.create_overlay(node.id, parent.statement.height);
         let context = self.membership.create_context(parent, &node.groups);
         let now = node.read_clocks(time);
-        let replica = Replica::new(config, node.safety_log.load_state(), context, now);
+        let mut replica = Replica::new(config, node.safety_log.load_state(), context, now);
+        replica.handle_input(now, Input::OverlayChanged(overlay));
         node.process = Some(Box::new(Process::new(replica, time)));
         node.start_count += 1;
         self.schedule_poll(index);
@@ -233,8 +235,13 @@ impl Simulation {
         let results = node.block_store.append_block(&self.membership, block);
         let parent = node.block_store.newest_block.clone();
         self.checker.check_state(node.id, &parent.statement)?;
+        let height = parent.statement.height;
         let context = Box::new(self.membership.create_context(parent, &node.groups));
         let included_ids = results.receipts.iter().map(|receipt| receipt.transaction_id).collect();
+        if height.0.is_multiple_of(self.membership.parameters.epoch_length) {
+            let overlay = self.membership.create_overlay(node.id, height);
+            self.deliver_input(index, Input::OverlayChanged(overlay));
+        }
         self.push_answer(index, Input::Executed { context, included_ids });
         Ok(())
     }

@@ -3,7 +3,9 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use dervanta_consensus::{Group, HeightContext, ParentBlock, ValidatorSet, rank_proposers};
+use dervanta_consensus::{
+    Group, HeightContext, Overlay, ParentBlock, ValidatorSet, rank_proposers,
+};
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_types::{
     ChainId, GroupId, Height, Parameters, ValidatorId, View, compute_beacon_message,
@@ -21,7 +23,7 @@ pub struct Membership {
     pub(super) chain_id: ChainId,
     pub(super) parameters: Parameters,
     secrets: Vec<Secret>,
-    /// Two orders of the same validators. Epochs alternate, so positions and neighbours change.
+    /// Two orders of the validators. Epochs alternate, so positions and neighbours change.
     validator_sets: [Arc<ValidatorSet>; 2],
     groups: Vec<(Vec<ValidatorId>, Arc<GroupSecret>)>,
     /// The beacons computed so far, by height.
@@ -33,10 +35,13 @@ impl Membership {
     pub(super) fn generate(config: &SimulationConfig, random: &mut Random) -> Self {
         let mut ids: Vec<_> = (0..config.validator_count as u32).map(ValidatorId).collect();
         let secrets: Vec<_> = ids.iter().map(|_| Secret::generate(random)).collect();
-        let validator_sets = std::array::from_fn(|_| {
+        let validator_sets = std::array::from_fn(|parity| {
             ids.shuffle(random);
+            let member_count = ids.len() - parity * config.observer_count;
+            let ids: Vec<_> =
+                ids.iter().copied().filter(|id| id.to_index() < member_count).collect();
             let keys = SetKeys(ids.iter().map(|id| secrets[id.to_index()]).collect());
-            Arc::new(ValidatorSet::new(ids.clone().into(), Box::new(keys)))
+            Arc::new(ValidatorSet::new(ids.into(), Box::new(keys)))
         });
         let mut groups = Vec::new();
         while groups.len() < config.parameters.group_count as usize {
@@ -115,6 +120,17 @@ impl Membership {
             validators: self.get_validators(parent_height.get_next()).clone(),
             active_groups: groups.clone(),
             oldest_height: Height(1),
+        }
+    }
+
+    /// Returns the overlay of the validator `local_id` once it has executed `height`.
+    pub(super) fn create_overlay(&self, local_id: ValidatorId, height: Height) -> Overlay {
+        let next_set = self.get_validators(Height(height.0 + self.parameters.epoch_length));
+        Overlay {
+            local_id,
+            needs_fence: true,
+            seeds: Vec::new(),
+            next_validators: next_set.get_ids().into(),
         }
     }
 

@@ -25,6 +25,8 @@ pub struct SimulationConfig {
     pub seed: u64,
     /// Number of validators.
     pub validator_count: usize,
+    /// The last nodes, up to this number, are outside the validator set of each odd epoch.
+    pub observer_count: usize,
     /// Protocol constants. Positions in the grid change every `epoch_length` heights.
     pub parameters: Parameters,
     /// The faulty validators.
@@ -37,7 +39,14 @@ impl SimulationConfig {
     /// Returns a network of correct validators with default timing and three groups.
     pub fn new(seed: u64, validator_count: usize) -> Self {
         let parameters = Parameters { group_count: 3, ..Parameters::default() };
-        Self { seed, validator_count, parameters, behaviours: BTreeMap::new(), is_tracing: false }
+        Self {
+            seed,
+            validator_count,
+            observer_count: 0,
+            parameters,
+            behaviours: BTreeMap::new(),
+            is_tracing: false,
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod finality;
 mod groups;
 mod long_pause;
+mod observers;
 mod proposers;
 mod restart;
 mod seeds;
