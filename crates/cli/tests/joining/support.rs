@@ -16,7 +16,7 @@ const EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta");
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Genesis validators, and then the nodes that a test adds.
-const MAX_NODE_COUNT: u16 = 12;
+const MAX_NODE_COUNT: u16 = 6;
 const FIRST_ADDED_PORT_OFFSET: u16 = 12;
 
 pub struct TestNetwork {
