@@ -4,7 +4,10 @@ use std::fmt;
 
 use curve25519_dalek::MontgomeryPoint;
 use dervanta_crypto::{Ed25519Signature, bls, dkg, ed25519, hash_parts};
-use dervanta_types::{AccountId, BOND_NAMESPACE, BondRequest, ChainId};
+use dervanta_types::{
+    AccountId, BOND_NAMESPACE, BondRequest, ChainId, VALIDATOR_TRANSACTION_NAMESPACE,
+    ValidatorTransaction, ValidatorTransactionBody,
+};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use crate::{NetworkKey, Registration, Validator};
@@ -71,6 +74,17 @@ impl Identity {
         let payload = request.compute_payload(chain_id, owner);
         request.signature = self.signing_key.sign(BOND_NAMESPACE, &payload.0);
         request
+    }
+
+    /// Signs `body` for the chain `chain_id`.
+    pub fn sign_transaction(
+        &self,
+        chain_id: &ChainId,
+        body: ValidatorTransactionBody,
+    ) -> ValidatorTransaction {
+        let id = body.compute_id(chain_id);
+        let signature = self.signing_key.sign(VALIDATOR_TRANSACTION_NAMESPACE, &id.0);
+        ValidatorTransaction { body, signature }
     }
 }
 

@@ -17,6 +17,7 @@ pub mod local_ceremony;
 mod membership;
 mod pacing;
 mod parameters;
+pub mod participant;
 mod registry;
 mod state;
 mod status;

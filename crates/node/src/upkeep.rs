@@ -4,10 +4,7 @@ use std::sync::Arc;
 
 use dervanta_consensus::Input;
 use dervanta_membership::Identity;
-use dervanta_types::{
-    ChainId, Entry, VALIDATOR_TRANSACTION_NAMESPACE, ValidatorOperation, ValidatorTransaction,
-    ValidatorTransactionBody,
-};
+use dervanta_types::{ChainId, Entry, ValidatorOperation, ValidatorTransactionBody};
 
 use crate::chain::Chain;
 use crate::registry::find_local_id;
@@ -40,8 +37,7 @@ impl Upkeep {
         let signed_height = state.tip.height.get_next();
         let body = ValidatorTransactionBody { validator, signed_height, operation };
         let id = body.compute_id(&self.chain_id);
-        let signature = self.identity.signing_key.sign(VALIDATOR_TRANSACTION_NAMESPACE, &id.0);
-        let transaction = Box::new(ValidatorTransaction { body, signature });
+        let transaction = Box::new(self.identity.sign_transaction(&self.chain_id, body));
         let is_useful = state.membership.is_useful(&transaction);
         is_useful.then(|| Input::Submitted(vec![(id, Entry::Validator(transaction))]))
     }

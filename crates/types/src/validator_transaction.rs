@@ -56,7 +56,17 @@ pub enum ValidatorOperation {
 impl ValidatorOperation {
     /// Returns whether the encoded transaction counts toward `max_key_setup_bytes`.
     pub fn is_key_setup(&self) -> bool {
-        matches!(self, Self::Deal { .. } | Self::Report { .. } | Self::LateComplaint { .. })
+        self.get_group_id().is_some()
+    }
+
+    /// Returns the group of a dealing, a report or a late complaint.
+    pub fn get_group_id(&self) -> Option<GroupId> {
+        match self {
+            Self::Deal { group_id, .. }
+            | Self::Report { group_id, .. }
+            | Self::LateComplaint { group_id, .. } => Some(*group_id),
+            Self::Heartbeat { .. } | Self::SetAddress { .. } | Self::SubmitEvidence(_) => None,
+        }
     }
 }
 
