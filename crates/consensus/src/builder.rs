@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{
-    Batch, BatchReference, Entry, MAX_BATCH_BYTES, MAX_BATCH_COUNT, TransactionId, ValidatorId,
+    Batch, BatchReference, Entry, MAX_BATCH_BYTES, MAX_BATCH_COUNT, Parameters, TransactionId,
+    ValidatorId,
 };
 
 use crate::bodies::Bodies;
 use crate::clock::Retry;
 use crate::environment::Environment;
+use crate::key_setup_queue::KeySetupQueue;
 
 /// Upper bound on the length prefix of a batch.
 const BATCH_PREFIX_BYTES: usize = 3;
@@ -27,18 +29,20 @@ pub(crate) struct Builder {
     /// Size of `batches` and `queue` together.
     accepted_bytes: usize,
     queue: VecDeque<(TransactionId, Entry, usize)>,
+    key_setup_queue: KeySetupQueue,
     accepted_ids: BTreeSet<TransactionId>,
     unverified_counts: BTreeMap<ValidatorId, usize>,
 }
 
 impl Builder {
-    pub fn new(max_block_bytes: u32) -> Self {
+    pub fn new(parameters: &Parameters) -> Self {
         Self {
             batches: Vec::new(),
             update_schedule: Retry::default(),
-            max_block_bytes: max_block_bytes as usize,
+            max_block_bytes: parameters.max_block_bytes as usize,
             accepted_bytes: 0,
             queue: VecDeque::new(),
+            key_setup_queue: KeySetupQueue::new(parameters.get_key_setup_budget()),
             accepted_ids: BTreeSet::new(),
             unverified_counts: BTreeMap::new(),
         }
@@ -53,6 +57,8 @@ impl Builder {
             if total_bytes <= self.max_block_bytes / 2
                 && self.batches.len() < MAX_BATCH_COUNT / 2
                 && !ids.iter().any(|id| self.accepted_ids.contains(id))
+                && let Some(batch) = bodies.get_batch(reference)
+                && self.key_setup_queue.adopt_entries(&batch.entries)
             {
                 self.accepted_bytes = total_bytes;
                 self.accepted_ids.extend(ids);
@@ -91,10 +97,12 @@ impl Builder {
             self.unverified_counts.insert(peer, peer_count - requested_count);
         }
         for (id, entry) in entries {
-            if !self.accepted_ids.insert(id) {
+            let size_bytes = get_encoded_size(&entry);
+            // An entry that fits into no batch would block the queue.
+            if BATCH_PREFIX_BYTES + size_bytes > MAX_BATCH_BYTES || !self.accepted_ids.insert(id) {
                 continue;
             }
-            let size_bytes = get_encoded_size(&entry);
+            let Some(entry) = self.key_setup_queue.offer_entry(id, entry) else { continue };
             self.accepted_bytes += size_bytes;
             // Heartbeats go first: the chain may need their signers' votes.
             match entry {
@@ -106,6 +114,7 @@ impl Builder {
 
     /// Moves one update's worth of queued entries into new batches.
     pub fn publish_batches(&mut self, env: &mut Environment, bodies: &mut Bodies) {
+        self.queue_key_setup_entries();
         let published_bytes: usize = self.batches.iter().map(|held| held.size_bytes as usize).sum();
         let update_bytes = (self.max_block_bytes / MIN_UPDATES_PER_BLOCK).max(MAX_BATCH_BYTES);
         let mut budget_bytes = update_bytes.min(self.max_block_bytes - published_bytes);
@@ -117,6 +126,16 @@ impl Builder {
             let reference = bodies.publish_batch(env, batch, ids);
             budget_bytes -= reference.size_bytes as usize;
             self.batches.push(reference);
+        }
+    }
+
+    /// Key setup has its own budget, so it precedes the backlog of accounts. Heartbeats stay first.
+    fn queue_key_setup_entries(&mut self) {
+        let is_validator_entry = |held: &&(_, Entry, _)| matches!(held.1, Entry::Validator(_));
+        let first_index = self.queue.iter().take_while(is_validator_entry).count();
+        for (offset, selected) in self.key_setup_queue.select_entries().into_iter().enumerate() {
+            self.accepted_bytes += selected.2;
+            self.queue.insert(first_index + offset, selected);
         }
     }
 

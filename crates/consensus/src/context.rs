@@ -40,7 +40,7 @@ pub trait ValidatorKeys: Send + Sync {
 
 /// The threshold key of a group, and the local validator's share of it.
 pub trait GroupKeys: Send + Sync {
-    /// Signs with the local share; `None` if the local validator holds none.
+    /// Signs with the local share; `None` if the local validator holds none that is valid.
     fn sign_share(&self, message: &Hash) -> Option<BlsSignature>;
 
     /// Interpolates a threshold of shares without verifying them.
@@ -49,8 +49,13 @@ pub trait GroupKeys: Send + Sync {
     /// Verifies a signature of the group.
     fn verify_signature(&self, message: &Hash, signature: &BlsSignature) -> bool;
 
-    /// Returns the member indices of the invalid ones among `shares`.
-    fn find_invalid_shares(&self, message: &Hash, shares: &[(u16, BlsSignature)]) -> Vec<u16>;
+    /// Returns the member indices of the invalid ones among `shares`, or `None` if the host does
+    /// not have the public polynomial yet.
+    fn find_invalid_shares(
+        &self,
+        message: &Hash,
+        shares: &[(u16, BlsSignature)],
+    ) -> Option<Vec<u16>>;
 }
 
 /// The validators of an epoch. A position is both a bit in a certificate and a cell of the grid.

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{
-    BatchReference, Entry, Height, MAX_BATCH_BYTES, TransactionId, ValidatorId, View,
+    BatchReference, Entry, Height, MAX_BATCH_BYTES, TransactionId, ValidatorId, ValidatorOperation,
+    View,
 };
 
 use crate::bodies::Bodies;
@@ -54,7 +55,7 @@ impl Forwarder {
             return;
         }
         self.next_sequence += 1;
-        // A heartbeat overtakes the backlog.
+        // A validator transaction overtakes the backlog.
         let sequence = if matches!(entry, Entry::Validator(_)) { 0 } else { self.next_sequence };
         match (self.target, sequence) {
             (None, _) => {}
@@ -65,13 +66,18 @@ impl Forwarder {
             .insert(id, HeldEntry { entry, sequence, attempt_count: 0, is_streamed: false });
     }
 
+    pub fn remove_entries(&mut self, ids: &[TransactionId]) {
+        if !self.entries.is_empty() {
+            ids.iter().for_each(|id| _ = self.entries.remove(id));
+        }
+    }
+
     /// Drops the entries that are final, and those that cannot execute at `height` or later.
     pub fn start_height(&mut self, height: Height, included_ids: &[TransactionId]) {
-        if !self.entries.is_empty() {
-            included_ids.iter().for_each(|id| _ = self.entries.remove(id));
-        }
+        self.remove_entries(included_ids);
         // The replica signs a new heartbeat at each height for as long as it needs one.
-        self.entries.retain(|_, held| held.sequence != 0 && held.entry.get_expiry() >= height);
+        self.entries
+            .retain(|_, held| !is_heartbeat(&held.entry) && held.entry.get_expiry() >= height);
         self.set_target(None);
     }
 
@@ -154,6 +160,11 @@ impl Forwarder {
         let message = Message::Forward { target, relay_count: MAX_RELAY_COUNT, entries };
         env.send_message(&next_hop, message);
     }
+}
+
+fn is_heartbeat(entry: &Entry) -> bool {
+    matches!(entry, Entry::Validator(transaction)
+        if matches!(transaction.body.operation, ValidatorOperation::Heartbeat { .. }))
 }
 
 /// Returns the peer, if any, through which a message reaches `target`: the target itself, a cell

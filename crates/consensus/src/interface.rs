@@ -40,6 +40,8 @@ pub enum Input {
     OverlayChanged(Overlay),
     /// Clients submitted these transactions, and the host has checked them.
     Submitted(Vec<(TransactionId, Entry)>),
+    /// These submitted transactions are of no use any more.
+    Withdrawn(Vec<TransactionId>),
     /// The chain has not seen the local validator for long, so it should send a heartbeat.
     HeartbeatRequested,
     /// Answers [`Action::VerifyBatch`].
@@ -68,7 +70,7 @@ pub enum Input {
     Executed {
         /// The next height.
         context: Box<HeightContext>,
-        /// Transactions that got a receipt.
+        /// Transactions that got a receipt, and the validator transactions of the block.
         included_ids: Vec<TransactionId>,
     },
 }

@@ -22,6 +22,7 @@ mod finality;
 mod forwarder;
 mod grid;
 mod interface;
+mod key_setup_queue;
 mod message;
 mod overlay;
 mod replica;

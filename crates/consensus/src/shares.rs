@@ -23,6 +23,8 @@ pub struct CombineResult {
     pub(crate) subject: Subject,
     pub(crate) signature: Option<BlsSignature>,
     pub(crate) invalid_senders: Vec<ValidatorId>,
+    /// Whether the shares did not combine, and the host could not tell which are invalid.
+    pub(crate) is_inconclusive: bool,
     valid_members: Vec<u16>,
 }
 
@@ -36,9 +38,14 @@ impl CombineJob {
             let signature = group.keys.recover_signature(shares)?;
             group.keys.verify_signature(&message, &signature).then_some(signature)
         };
-        let mut invalid_members = Vec::new();
+        let (mut invalid_members, mut is_inconclusive) = (Vec::new(), false);
         let signature = combine(&unverified_shares).or_else(|| {
-            invalid_members = group.keys.find_invalid_shares(&message, &unverified_shares);
+            let Some(members) = group.keys.find_invalid_shares(&message, &unverified_shares) else {
+                is_inconclusive = true;
+                unverified_shares.clear();
+                return None;
+            };
+            invalid_members = members;
             unverified_shares.retain(|(member, _)| !invalid_members.contains(member));
             combine(&unverified_shares)
         });
@@ -47,6 +54,7 @@ impl CombineJob {
             subject,
             signature,
             invalid_senders: invalid_members.iter().map(get_sender).collect(),
+            is_inconclusive,
             valid_members: unverified_shares.iter().map(|&(member, _)| member).collect(),
         }
     }

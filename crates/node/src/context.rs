@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dervanta_consensus::{Group, HeightContext, ParentBlock};
-use dervanta_membership::{self as membership, Identity};
+use dervanta_membership::{self as membership, Identity, Membership};
 use dervanta_types::{GroupId, StateStatement, ValidatorId};
 
 use crate::chain::Chain;
 use crate::genesis::{Genesis, GenesisError};
-use crate::keyring::{BlsGroupKeys, Seat};
+use crate::key_setup::KeySetup;
+use crate::keyring::BlsGroupKeys;
 use crate::registry::{find_local_id, get_next_epoch_height};
 use crate::validator_sets::ValidatorSetCache;
 
@@ -17,15 +18,21 @@ use crate::validator_sets::ValidatorSetCache;
 pub(crate) struct ContextBuilder {
     genesis: Arc<Genesis>,
     identity: Arc<Identity>,
+    key_setup: Arc<KeySetup>,
     local_id: ValidatorId,
     validator_sets: ValidatorSetCache,
     groups: BTreeMap<GroupId, Arc<Group>>,
 }
 
 impl ContextBuilder {
-    pub fn new(genesis: Arc<Genesis>, identity: Arc<Identity>, local_id: ValidatorId) -> Self {
+    pub fn new(
+        genesis: Arc<Genesis>,
+        identity: Arc<Identity>,
+        key_setup: Arc<KeySetup>,
+        local_id: ValidatorId,
+    ) -> Self {
         let validator_sets = ValidatorSetCache::default();
-        Self { genesis, identity, local_id, validator_sets, groups: BTreeMap::new() }
+        Self { genesis, identity, key_setup, local_id, validator_sets, groups: BTreeMap::new() }
     }
 
     /// Returns the context of the height after the chain's tip.
@@ -36,9 +43,9 @@ impl ContextBuilder {
         self.local_id = find_local_id(membership, &self.identity);
         let parent_validators = self.validator_sets.load_set(membership, tip.height);
         let validators = self.validator_sets.load_set(membership, tip.height.get_next());
-        let parent_group = self.load_group(&tip.group)?;
+        let parent_group = self.load_group(membership, &tip.group)?;
         let active_groups =
-            membership.get_active_groups().iter().map(|group| self.load_group(group));
+            membership.get_active_groups().iter().map(|group| self.load_group(membership, group));
         let active_groups = active_groups.collect::<Result<Arc<[_]>, _>>()?;
         self.groups = active_groups.iter().map(|group| (group.id, group.clone())).collect();
         let statement = StateStatement {
@@ -69,17 +76,20 @@ impl ContextBuilder {
         self.validator_sets.load_set(membership, get_next_epoch_height(membership));
     }
 
-    fn load_group(&mut self, group: &membership::Group) -> Result<Arc<Group>, GenesisError> {
+    /// The key-setup thread fills the seat of an on-chain group, so that costs nothing here.
+    fn load_group(
+        &mut self,
+        membership: &Membership,
+        group: &Arc<membership::Group>,
+    ) -> Result<Arc<Group>, GenesisError> {
         if let Some(cached) = self.groups.get(&group.id) {
             return Ok(cached.clone());
         }
-        let seat = match group.find_member_index(self.local_id) {
-            Some(member_index) => Some(Seat {
-                secret_share: group.recover_share(member_index, &self.identity),
-                coefficients: self.genesis.load_polynomial(group.id)?,
-            }),
-            None => None,
-        };
+        let seat = self.key_setup.seats.load_seat(membership, group, self.local_id);
+        if let Some(seat) = seat.as_ref().filter(|_| group.polynomial_hash.is_some()) {
+            seat.set_polynomial(self.genesis.load_polynomial(group.id)?, true);
+            seat.load_share();
+        }
         let keys = Box::new(BlsGroupKeys::new(group, seat));
         let loaded = Arc::new(Group { id: group.id, members: group.members.clone(), keys });
         self.groups.insert(group.id, loaded.clone());

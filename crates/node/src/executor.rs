@@ -12,6 +12,7 @@ use tracing::info;
 use crate::Checkpoint;
 use crate::chain::{Chain, ChainWriter, VerifiedSnapshot};
 use crate::context::ContextBuilder;
+use crate::key_setup::KeySetup;
 use crate::mailbox::Mailbox;
 use crate::registry::RegistryFollower;
 use crate::upkeep::Upkeep;
@@ -22,6 +23,7 @@ pub(crate) struct Executor {
     pub contexts: ContextBuilder,
     pub registry: RegistryFollower,
     pub upkeep: Arc<Upkeep>,
+    pub key_setup: Arc<KeySetup>,
     pub mailbox: Arc<Mailbox>,
     pub checkpoint: Option<Checkpoint>,
 }
@@ -51,7 +53,9 @@ impl Executor {
             checkpoint.check_header(&block.block.header)?;
         }
         let results = self.writer.apply_block(block)?.results;
-        self.report_progress(results.receipts.iter().map(|held| held.transaction_id).collect())?;
+        let mut included_ids = self.chain.list_validator_transaction_ids(&block.block);
+        included_ids.extend(results.receipts.iter().map(|held| held.transaction_id));
+        self.report_progress(included_ids)?;
         info!(
             height = %block.get_height(),
             view = %block.certificate.vote.view,
@@ -67,6 +71,7 @@ impl Executor {
         self.registry.follow_state(&self.chain);
         self.mailbox.post_input(Input::Executed { context, included_ids });
         self.upkeep.list_due_inputs(&self.chain).for_each(|input| self.mailbox.post_input(input));
+        self.key_setup.publish_state(self.chain.read_state().membership.clone());
         self.contexts.prepare_next_epoch(&self.chain);
         Ok(())
     }

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use dervanta_api::Backend;
 use dervanta_consensus::{Action, HeightContext, Input, Now, Replica, ReplicaConfig};
+use dervanta_membership::Membership;
+use dervanta_types::ValidatorTransaction;
 
 use crate::wire::PeerMessage;
 
@@ -32,6 +34,16 @@ pub trait Extension: Send + Sync {
     /// Returns what the node sends instead of `message`. Any thread may call it.
     fn filter_message<'a>(&self, message: &'a PeerMessage) -> Option<Cow<'a, PeerMessage>> {
         Some(Cow::Borrowed(message))
+    }
+
+    /// Returns what the node submits instead of a key-setup `transaction` that is due after
+    /// `membership`. The key-setup thread calls it again at each height.
+    fn filter_key_setup(
+        &self,
+        _membership: &Membership,
+        transaction: ValidatorTransaction,
+    ) -> Option<ValidatorTransaction> {
+        Some(transaction)
     }
 
     /// Returns the source of the HTTP API's data.

@@ -5,11 +5,11 @@ use std::sync::{Arc, OnceLock};
 use dervanta_consensus::{GroupKeys, Signer, ValidatorKeys};
 use dervanta_crypto::bls::{self, KeySet, VerifyingKey};
 use dervanta_crypto::threshold::{PublicPolynomial, recover_signature};
-use dervanta_crypto::{
-    BlsPublicKey, BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, ed25519,
-};
+use dervanta_crypto::{BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, ed25519};
 use dervanta_membership::{Group, Identity};
 use rayon::prelude::*;
+
+use crate::key_setup::Seat;
 
 pub(crate) const KEYS_ARE_VALID: &str = "keys are validated before they enter the state";
 
@@ -59,23 +59,17 @@ impl ValidatorKeys for BlsValidatorKeys {
     }
 }
 
-/// What a member needs to sign for its group, and to find invalid shares as a collector.
-pub(crate) struct Seat {
-    pub secret_share: bls::SecretKey,
-    pub coefficients: Vec<BlsPublicKey>,
-}
-
 /// The keys of a group. What only the search for invalid shares needs is derived on first use.
 pub(crate) struct BlsGroupKeys {
     group_key: VerifyingKey,
     threshold: usize,
-    seat: Option<Seat>,
+    seat: Option<Arc<Seat>>,
     polynomial: OnceLock<PublicPolynomial>,
     share_keys: Vec<OnceLock<Box<VerifyingKey>>>,
 }
 
 impl BlsGroupKeys {
-    pub fn new(group: &Group, seat: Option<Seat>) -> Self {
+    pub fn new(group: &Group, seat: Option<Arc<Seat>>) -> Self {
         let share_key_count = if seat.is_some() { group.members.len() } else { 0 };
         Self {
             group_key: VerifyingKey::decode_trusted(&group.public_key).expect(KEYS_ARE_VALID),
@@ -89,7 +83,7 @@ impl BlsGroupKeys {
 
 impl GroupKeys for BlsGroupKeys {
     fn sign_share(&self, message: &Hash) -> Option<BlsSignature> {
-        Some(self.seat.as_ref()?.secret_share.sign(&message.0))
+        self.seat.as_ref()?.sign_share(message)
     }
 
     fn recover_signature(&self, shares: &[(u16, BlsSignature)]) -> Option<BlsSignature> {
@@ -100,16 +94,19 @@ impl GroupKeys for BlsGroupKeys {
         self.group_key.verify(&message.0, signature)
     }
 
-    fn find_invalid_shares(&self, message: &Hash, shares: &[(u16, BlsSignature)]) -> Vec<u16> {
-        let Some(seat) = &self.seat else { return Vec::new() };
-        let polynomial = (self.polynomial).get_or_init(|| {
-            PublicPolynomial::decode_trusted(&seat.coefficients).expect(KEYS_ARE_VALID)
-        });
+    fn find_invalid_shares(
+        &self,
+        message: &Hash,
+        shares: &[(u16, BlsSignature)],
+    ) -> Option<Vec<u16>> {
+        let coefficients = self.seat.as_ref()?.get_polynomial()?;
+        let polynomial = (self.polynomial)
+            .get_or_init(|| PublicPolynomial::decode_trusted(coefficients).expect(KEYS_ARE_VALID));
         let is_invalid = |&&(member_index, share): &&(u16, BlsSignature)| {
             let share_key = self.share_keys[usize::from(member_index)]
                 .get_or_init(|| Box::new(polynomial.get_share_key(member_index)));
             !share_key.verify(&message.0, &share)
         };
-        shares.par_iter().filter(is_invalid).map(|&(member_index, _)| member_index).collect()
+        Some(shares.par_iter().filter(is_invalid).map(|&(member_index, _)| member_index).collect())
     }
 }

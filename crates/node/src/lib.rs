@@ -6,6 +6,7 @@ mod driver;
 mod executor;
 mod extension;
 pub mod genesis;
+mod key_setup;
 mod keyring;
 pub mod keys;
 mod mailbox;

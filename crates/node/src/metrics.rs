@@ -1,6 +1,7 @@
 //! Prometheus metrics, on a port of their own.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use axum::Router;
 use axum::routing::get;
@@ -22,6 +23,8 @@ pub(crate) struct Metrics {
     pub height: Gauge,
     pub view: Gauge,
     pub bans: Counter,
+    pub dkgs: Counter,
+    pub dkg_cpu_seconds: Counter<f64, AtomicU64>,
     sent_messages: CounterByKind,
     sent_bytes: CounterByKind,
     received_messages: CounterByKind,
@@ -60,6 +63,8 @@ impl Metrics {
             height: register_metric(target, "consensus_height", "Height in progress"),
             view: register_metric(target, "consensus_view", "Current view"),
             bans: register_metric(target, "peer_bans", "Peers cut off for invalid messages"),
+            dkgs: register_metric(target, "dkgs", "DKGs whose dealings were all checked"),
+            dkg_cpu_seconds: register_metric(target, "dkg_cpu_seconds", "CPU time as a DKG member"),
             sent_messages: register_metric(target, "sent_messages", "Messages sent"),
             sent_bytes: register_metric(target, "sent_bytes", "Payload bytes sent"),
             received_messages: register_metric(target, "received_messages", "Messages received"),

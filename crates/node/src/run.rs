@@ -28,6 +28,7 @@ use crate::driver::{Driver, MAX_QUEUED_BLOCK_READS, read_clocks};
 use crate::executor::Executor;
 use crate::extension::{Extension, NoExtension};
 use crate::genesis::Genesis;
+use crate::key_setup::KeySetup;
 use crate::keyring::IdentitySigner;
 use crate::keys::KeyDirectory;
 use crate::mailbox::{Event, Mailbox};
@@ -66,7 +67,10 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let submit = create_submission_sink(mailbox.clone());
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
     let local_id = find_local_id(&chain.read_state().membership, &identity);
-    let mut contexts = ContextBuilder::new(genesis.clone(), identity.clone(), local_id);
+    let key_setup =
+        Arc::new(KeySetup::new(genesis.chain_id, identity.clone(), &options.data_directory));
+    let mut contexts =
+        ContextBuilder::new(genesis.clone(), identity.clone(), key_setup.clone(), local_id);
     let context = contexts.build_context(&chain)?;
 
     let peer_runtime = build_runtime("peers", pool_sizes.peers)?;
@@ -102,11 +106,13 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         identity: identity.clone(),
         advertised_address: options.advertise.clone(),
     });
+    key_setup.start_thread(chain.clone(), peers.clone(), mailbox.clone())?;
     let (block_sender, block_receiver) = mpsc::channel();
     let executor = Arc::new(Mutex::new(Executor {
         chain: chain.clone(),
         writer,
         contexts,
+        key_setup,
         registry,
         upkeep: upkeep.clone(),
         mailbox: mailbox.clone(),

@@ -96,6 +96,7 @@ impl Replica {
             Input::Submitted(entries) => {
                 entries.into_iter().for_each(|(id, entry)| self.forwarder.hold_entry(id, entry));
             }
+            Input::Withdrawn(ids) => self.forwarder.remove_entries(&ids),
             Input::HeartbeatRequested => self.submit_heartbeat(),
             Input::BatchVerified { height, reference, ids } => {
                 if height == self.round.height {

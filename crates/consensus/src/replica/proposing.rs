@@ -83,7 +83,7 @@ impl Replica {
         let selection = round.selection.as_mut()?;
         let slots = &mut selection.slots;
         let builder = round.builder.get_or_insert_with(|| {
-            let mut builder = Builder::new(env.parameters.max_block_bytes);
+            let mut builder = Builder::new(&env.parameters);
             for better_slot in &slots.ranks[..rank] {
                 builder.adopt_batches(&round.bodies, better_slot.get_batches());
             }

@@ -119,6 +119,8 @@ impl Replica {
                 self.env.relay_artifact(Route::Row, &artifact);
             }
             Some(_) => {}
+            // The same shares would fail again. The next share, even a repeat, starts another job.
+            None if result.is_inconclusive => {}
             None => self.start_combining(result.subject),
         }
     }

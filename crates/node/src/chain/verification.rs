@@ -47,9 +47,13 @@ impl Chain {
     /// Keeps, once each and in order, the valid entries that the next block can execute: inside
     /// their validity window, not yet included, and with a sender that can pay their fees.
     ///
-    /// The state does not record the IDs of validator transactions, so only the window applies to
-    /// them. Repeating one is a no-op.
-    pub fn filter_candidates(&self, entries: Vec<Entry>) -> Vec<(TransactionId, Entry)> {
+    /// The state does not record the IDs of validator transactions. Those that would be a no-op are
+    /// dropped before their signatures cost anything.
+    pub fn filter_candidates(&self, mut entries: Vec<Entry>) -> Vec<(TransactionId, Entry)> {
+        entries.retain(|entry| match entry {
+            Entry::Account(_) => true,
+            Entry::Validator(transaction) => self.read_state().membership.is_useful(transaction),
+        });
         let ids = verify_entries(&self.resolve_signers(&entries));
         let state = self.read_state();
         let mut seen_ids = HashSet::new();
@@ -72,6 +76,14 @@ impl Chain {
                 Entry::Account(transaction) => is_executable(id, transaction),
                 Entry::Validator(_) => true,
             })
+            .collect()
+    }
+
+    /// Returns the IDs of the validator transactions in `block`, which get no receipts.
+    pub fn list_validator_transaction_ids(&self, block: &Block) -> Vec<TransactionId> {
+        (block.batches.iter().flat_map(|batch| &batch.entries))
+            .filter(|entry| matches!(entry, Entry::Validator(_)))
+            .map(|entry| entry.compute_id(&self.genesis.chain_id))
             .collect()
     }
 

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use dervanta_crypto::dkg::Dealing;
 use dervanta_network::Priority;
 use dervanta_storage::SnapshotManifest;
 use dervanta_types::{Certificate, FinalBlock, Header, Height};
 use serde::{Deserialize, Serialize};
+
+use crate::key_setup::DealingId;
 
 /// Maximum number of offers in one response.
 pub(super) const MAX_OFFER_COUNT: usize = 2;
@@ -22,6 +25,8 @@ pub enum SyncMessage {
     Chunk(ChunkId, Option<Bytes>),
     /// Answers [`Request::Block`]; `None` if the block is not final, pruned or damaged.
     Block(Height, Option<FinalBlock>),
+    /// Answers [`Request::Dealing`]; `None` if the peer does not hold it.
+    Dealing(Option<Arc<Dealing>>),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +34,7 @@ pub enum Request {
     Offers,
     Chunk(ChunkId),
     Block(Height),
+    Dealing(DealingId),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +69,9 @@ impl SyncMessage {
     pub fn get_priority(&self) -> Priority {
         match self {
             Self::Request(_) => Priority::Control,
-            Self::Offers(_) | Self::Chunk(..) | Self::Block(..) => Priority::Bulk,
+            Self::Offers(_) | Self::Chunk(..) | Self::Block(..) | Self::Dealing(_) => {
+                Priority::Bulk
+            }
         }
     }
 
@@ -74,6 +82,7 @@ impl SyncMessage {
             Self::Offers(_) => "snapshot_offers",
             Self::Chunk(..) => "snapshot_chunk",
             Self::Block(..) => "sync_block",
+            Self::Dealing(_) => "dealing",
         }
     }
 }

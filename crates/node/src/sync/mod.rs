@@ -29,7 +29,7 @@ use parking_lot::Mutex;
 
 pub use self::checkpoint::{Checkpoint, CheckpointError};
 use self::fetcher::{Fetcher, FetcherConfig};
-pub use self::message::SyncMessage;
+pub use self::message::{Request, SyncMessage};
 use self::server::Server;
 use self::trust::TrustRoot;
 use self::worker::Worker;
@@ -51,9 +51,9 @@ pub(crate) fn start_sync(
     peers: Peers,
     executor: Arc<Mutex<Executor>>,
 ) -> Result<Arc<Mailbox>> {
-    let (chain, mailbox) = {
+    let (chain, mailbox, key_setup) = {
         let executor = executor.lock();
-        (executor.chain.clone(), executor.mailbox.clone())
+        (executor.chain.clone(), executor.mailbox.clone(), executor.key_setup.clone())
     };
     let config = FetcherConfig {
         local_id,
@@ -75,7 +75,8 @@ pub(crate) fn start_sync(
         fetcher: Fetcher::new(config, trust_root),
         download: None,
         requests: Default::default(),
-        server: Server::new(chain.clone()),
+        server: Server::new(chain.clone(), key_setup.store.clone()),
+        key_setup,
     };
     thread::Builder::new().name("sync".into()).spawn(move || {
         if let Err(error) = worker.run_until_failure() {

@@ -3,20 +3,23 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use dervanta_membership::participant::GroupStore;
 use dervanta_types::Height;
 
 use super::message::{ChunkId, MAX_OFFER_COUNT, Offer, Offers, Request, SyncMessage};
 use crate::chain::Chain;
+use crate::key_setup::{DealingId, FileStore};
 
 pub(super) struct Server {
     chain: Arc<Chain>,
+    group_store: FileStore,
     /// An offer costs the read of a whole block, which the size of the response does not pay for.
     cached_offers: BTreeMap<Height, Offer>,
 }
 
 impl Server {
-    pub fn new(chain: Arc<Chain>) -> Self {
-        Self { chain, cached_offers: BTreeMap::new() }
+    pub fn new(chain: Arc<Chain>, group_store: FileStore) -> Self {
+        Self { chain, group_store, cached_offers: BTreeMap::new() }
     }
 
     pub fn answer_request(&mut self, request: Request) -> SyncMessage {
@@ -26,6 +29,9 @@ impl Server {
                 id,
                 self.chain.read_snapshot_chunk(height, index).map(Into::into),
             ),
+            Request::Dealing(DealingId { group_id, dealing_hash }) => {
+                SyncMessage::Dealing(self.group_store.read_dealing(group_id, &dealing_hash))
+            }
             Request::Block(height) => {
                 SyncMessage::Block(height, self.chain.load_final_block(height))
             }

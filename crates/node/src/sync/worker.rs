@@ -17,6 +17,7 @@ use super::server::Server;
 use super::trust::TrustRoot;
 use crate::chain::{Chain, ChainError};
 use crate::executor::Executor;
+use crate::key_setup::KeySetup;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 use crate::wire::PeerMessage;
@@ -34,6 +35,7 @@ pub(super) struct Worker {
     pub download: Option<SnapshotDownload>,
     pub requests: RequestQueue,
     pub server: Server,
+    pub key_setup: Arc<KeySetup>,
 }
 
 impl Worker {
@@ -77,6 +79,9 @@ impl Worker {
         match message {
             PeerMessage::Sync(SyncMessage::Request(request)) => {
                 self.requests.push_request(now, peer, request);
+            }
+            PeerMessage::Sync(SyncMessage::Dealing(dealing)) => {
+                self.key_setup.handle_response(peer, dealing);
             }
             PeerMessage::Sync(response) => self.fetcher.handle_response(now, peer, response)?,
             // The driver passes on no other message than a status that is ahead.

@@ -55,7 +55,13 @@ impl GroupKeys for ForgeableKeys {
         is_valid(&signature.0)
     }
 
-    fn find_invalid_shares(&self, _: &Hash, shares: &[(u16, BlsSignature)]) -> Vec<u16> {
-        shares.iter().filter(|(_, share)| !is_valid(&share.0)).map(|&(member, _)| member).collect()
+    fn find_invalid_shares(&self, _: &Hash, shares: &[(u16, BlsSignature)]) -> Option<Vec<u16>> {
+        Some(
+            shares
+                .iter()
+                .filter(|(_, share)| !is_valid(&share.0))
+                .map(|&(member, _)| member)
+                .collect(),
+        )
     }
 }

@@ -120,7 +120,7 @@ impl GroupKeys for MemberKeys {
         let message = read_suffix(&shares.first()?.1);
         let members: BTreeSet<_> = shares.iter().map(|share| share.0).collect();
         let is_valid = 2 * members.len() > self.secret.shares.len()
-            && self.find_invalid_shares(&message, shares).is_empty();
+            && self.find_invalid_shares(&message, shares) == Some(Vec::new());
         Some(if is_valid { self.secret.compute_signature(&message) } else { BlsSignature([0; 48]) })
     }
 
@@ -128,10 +128,14 @@ impl GroupKeys for MemberKeys {
         self.secret.compute_signature(message) == *signature
     }
 
-    fn find_invalid_shares(&self, message: &Hash, shares: &[(u16, BlsSignature)]) -> Vec<u16> {
+    fn find_invalid_shares(
+        &self,
+        message: &Hash,
+        shares: &[(u16, BlsSignature)],
+    ) -> Option<Vec<u16>> {
         (shares.iter())
             .filter(|(member, share)| self.secret.compute_share(*member, message) != *share)
-            .map(|share| share.0)
+            .map(|share| Some(share.0))
             .collect()
     }
 }

@@ -256,6 +256,7 @@ impl Simulation {
                 let is_held = is_false || height == self.snapshot_height;
                 SyncMessage::Chunk(id, is_held.then(|| get_chunk(index, is_true)))
             }
+            Request::Dealing(_) => SyncMessage::Dealing(None),
             Request::Block(height) => {
                 let mut block = load_block(height);
                 if behavior == Behavior::WrongContent {

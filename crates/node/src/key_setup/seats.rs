@@ -1,0 +1,88 @@
+//! The local validator's key material for each of its groups.
+//!
+//! The key-setup thread fills a seat while its group awaits activation, and consensus reads it.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash, bls};
+use dervanta_membership::{Group, Identity, Membership};
+use dervanta_types::{GroupId, ValidatorId};
+use parking_lot::Mutex;
+
+/// What a member needs to sign for its group, and to find invalid shares as a collector.
+pub(crate) struct Seat {
+    identity: Arc<Identity>,
+    group: Arc<Group>,
+    member_index: u16,
+    secret_share: OnceLock<bls::SecretKey>,
+    /// Set once the member's report is final, or it has checked the share against the polynomial.
+    is_share_valid: AtomicBool,
+    polynomial: OnceLock<Vec<BlsPublicKey>>,
+}
+
+impl Seat {
+    /// Signs only with a share that is known to be valid, because collectors ban the sender of an
+    /// invalid one.
+    pub fn sign_share(&self, message: &Hash) -> Option<BlsSignature> {
+        self.is_share_valid.load(Ordering::Relaxed).then(|| self.load_share().sign(&message.0))
+    }
+
+    pub fn get_polynomial(&self) -> Option<&[BlsPublicKey]> {
+        self.polynomial.get().map(Vec::as_slice)
+    }
+
+    pub fn set_polynomial(&self, polynomial: Vec<BlsPublicKey>, is_share_valid: bool) {
+        _ = self.polynomial.set(polynomial);
+        self.is_share_valid.store(is_share_valid, Ordering::Relaxed);
+    }
+
+    /// Decrypts outside the cell, so that consensus never waits for the low-priority thread.
+    pub fn load_share(&self) -> &bls::SecretKey {
+        self.secret_share.get().unwrap_or_else(|| {
+            let share = self.group.recover_share(self.member_index, &self.identity);
+            self.secret_share.get_or_init(|| share)
+        })
+    }
+}
+
+pub(crate) struct Seats {
+    identity: Arc<Identity>,
+    seats: Mutex<BTreeMap<GroupId, Arc<Seat>>>,
+}
+
+impl Seats {
+    pub(super) fn new(identity: Arc<Identity>) -> Self {
+        Self { identity, seats: Mutex::default() }
+    }
+
+    /// Returns the seat of `local_id` in `group`, if it is a member. It performs no curve operation.
+    pub fn load_seat(
+        &self,
+        membership: &Membership,
+        group: &Arc<Group>,
+        local_id: ValidatorId,
+    ) -> Option<Arc<Seat>> {
+        let member_index = group.find_member_index(local_id)?;
+        let entry = membership.get_group_entry(group.id);
+        let seat = Seat {
+            identity: self.identity.clone(),
+            group: group.clone(),
+            member_index,
+            secret_share: OnceLock::new(),
+            is_share_valid: entry.is_some_and(|entry| entry.has_reported(member_index)).into(),
+            polynomial: OnceLock::new(),
+        };
+        Some(self.seats.lock().entry(group.id).or_insert_with(|| Arc::new(seat)).clone())
+    }
+
+    /// Drops the seats of the groups that are neither in `membership` nor in use by consensus.
+    pub(super) fn remove_unused_seats(&self, membership: &Membership) {
+        self.seats.lock().retain(|&group_id, seat| {
+            Arc::strong_count(seat) > 1
+                || membership.get_group_entry(group_id).is_some()
+                || membership.get_tip_group().is_some_and(|group| group.id == group_id)
+        });
+    }
+}

@@ -1,0 +1,83 @@
+//! The dealings and polynomials of the local validator's groups, as `groups/<group_id>/<file>`.
+//!
+//! Every read is checked against a hash, and what is lost is fetched or computed again. Writes
+//! therefore need no fsync, which would delay the safety log on the same disk.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use dervanta_crypto::dkg::Dealing;
+use dervanta_crypto::{BlsPublicKey, Hash};
+use dervanta_membership::Group;
+use dervanta_membership::participant::GroupStore;
+use dervanta_types::GroupId;
+use dervanta_types::encoding::{decode_versioned, encode_versioned, hash_value};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tracing::warn;
+
+const POLYNOMIAL_FILE_NAME: &str = "polynomial";
+
+#[derive(Clone)]
+pub(crate) struct FileStore {
+    directory: PathBuf,
+}
+
+impl FileStore {
+    pub fn new(data_directory: &Path) -> Self {
+        Self { directory: data_directory.join("groups") }
+    }
+
+    fn read_file<T: DeserializeOwned>(&self, group_id: GroupId, file_name: &str) -> Option<T> {
+        let path = self.directory.join(group_id.to_string()).join(file_name);
+        decode_versioned(&fs::read(path).ok()?).ok()
+    }
+
+    fn write_file(&self, group_id: GroupId, file_name: &str, value: &impl Serialize) {
+        let directory = self.directory.join(group_id.to_string());
+        let path = directory.join(file_name);
+        let result =
+            fs::create_dir_all(directory).and_then(|()| fs::write(&path, encode_versioned(value)));
+        if let Err(error) = result {
+            warn!(path = %path.display(), %error, "cannot write a group file");
+        }
+    }
+}
+
+fn compute_checksum(group: &Group, polynomial: &[BlsPublicKey]) -> Hash {
+    hash_value("dervanta/polynomial-file", &(&group.dealing_hashes, polynomial))
+}
+
+impl GroupStore for FileStore {
+    fn read_dealing(&self, group_id: GroupId, dealing_hash: &Hash) -> Option<Arc<Dealing>> {
+        let dealing: Dealing = self.read_file(group_id, &dealing_hash.to_string())?;
+        (dealing.compute_hash() == *dealing_hash).then(|| Arc::new(dealing))
+    }
+
+    fn write_dealing(&self, group_id: GroupId, dealing: &Arc<Dealing>) {
+        self.write_file(group_id, &dealing.compute_hash().to_string(), dealing);
+    }
+
+    fn read_polynomial(&self, group: &Group) -> Option<Vec<BlsPublicKey>> {
+        let (checksum, polynomial): (Hash, Vec<_>) =
+            self.read_file(group.id, POLYNOMIAL_FILE_NAME)?;
+        (checksum == compute_checksum(group, &polynomial)).then_some(polynomial)
+    }
+
+    fn write_polynomial(&self, group: &Group, polynomial: &[BlsPublicKey]) {
+        let content = (compute_checksum(group, polynomial), polynomial);
+        self.write_file(group.id, POLYNOMIAL_FILE_NAME, &content);
+    }
+
+    fn retain_groups(&self, group_ids: &[GroupId]) {
+        for entry in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
+            let group_id = entry.file_name().to_str().and_then(|name| name.parse().ok());
+            if group_id.is_some_and(|id| !group_ids.contains(&GroupId(id)))
+                && let Err(error) = fs::remove_dir_all(entry.path())
+            {
+                warn!(path = %entry.path().display(), %error, "cannot delete a group's files");
+            }
+        }
+    }
+}
