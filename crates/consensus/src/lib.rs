@@ -25,6 +25,7 @@ mod interface;
 mod key_setup_queue;
 mod message;
 mod overlay;
+mod push_tree;
 mod replica;
 mod request_budget;
 mod roles;

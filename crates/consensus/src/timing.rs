@@ -20,6 +20,8 @@ pub(crate) struct Timing {
     pub retry_interval: Duration,
     /// Time between two updates of a stream.
     pub stream_interval: Duration,
+    /// Time for which a node that hears of a batch waits for the push before it pulls.
+    pub push_timeout: Duration,
     /// Time between two status messages.
     pub status_interval: Duration,
     /// Time for which an entry node gathers transactions into one message.
@@ -39,6 +41,7 @@ impl Timing {
             stall_timeout: 2 * round_interval + 10 * network_delay,
             retry_interval: 3 * network_delay,
             stream_interval: 4 * network_delay / 5,
+            push_timeout: network_delay / 2,
             status_interval: network_delay / 2,
             forward_interval: network_delay / 12,
             aggregation_interval: network_delay / 16,

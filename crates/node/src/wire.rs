@@ -89,6 +89,7 @@ impl PeerMessage {
             Message::BatchAnnouncement(..) => "batch_announcement",
             Message::BatchRequest(_) => "batch_request",
             Message::Batch(_) => "batch",
+            Message::BatchSubscription { .. } => "batch_subscription",
             Message::Forward { .. } => "forward",
             Message::FinalBlockRequest(_) => "final_block_request",
             Message::FinalBlock(_) => "final_block",

@@ -32,6 +32,7 @@ fn get_stage(message: &Message) -> Stage {
     match message {
         Message::Artifact(_, Artifact::Beacon(height, _))
         | Message::Share(Subject::Beacon(height), _)
+        | Message::BatchSubscription { height, .. }
         | Message::BatchAnnouncement(height, _) => Stage::Height(*height),
         Message::Artifact(_, Artifact::State(height, _))
         | Message::Share(Subject::State(height), _) => Stage::Height(height.get_next()),
@@ -92,6 +93,11 @@ impl Replica {
             Message::Header(header) => self.handle_header(peer, header),
             Message::BatchAnnouncement(_, reference) => {
                 self.round.bodies.handle_announcement(peer, reference);
+            }
+            Message::BatchSubscription { is_active, .. } => {
+                if self.env.is_neighbour(peer) {
+                    self.round.bodies.push_tree.handle_subscription(peer, is_active);
+                }
             }
             Message::BatchRequest(reference) => self.handle_batch_request(peer, &reference),
             Message::Batch(batch) => self.round.bodies.handle_batch(&mut self.env, peer, batch),

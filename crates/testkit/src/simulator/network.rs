@@ -77,6 +77,7 @@ impl MessageClass {
             | Message::HeaderRequest(_)
             | Message::BatchAnnouncement(..)
             | Message::BatchRequest(_)
+            | Message::BatchSubscription { .. }
             | Message::Batch(_) => Self::Body,
             Message::Forward { .. } => Self::Forward,
             Message::Status(_)
