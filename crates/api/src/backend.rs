@@ -65,6 +65,12 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads the current state's summary and certificate.
     fn read_certified_state(&self) -> ReadResult<StateResponse>;
 
+    /// Reads the first key updates above `after`.
+    fn read_key_updates(&self, after: Height) -> ReadResult<KeyUpdatePage>;
+
+    /// Reads the active keys of the current state.
+    fn read_checkpoint(&self) -> ReadResult<Checkpoint>;
+
     /// Reads an account from the current state.
     fn read_account(&self, id: AccountId, with_proof: bool) -> ReadResult<RecordResponse<Account>>;
 

@@ -29,6 +29,8 @@ pub(crate) fn build_router(context: Arc<Context>) -> Router {
         .route_layer(middleware::map_response(allow_caching));
     let limited_routes = immutable_routes
         .route("/v1/state", get(get_state))
+        .route("/v1/key-updates", get(get_key_updates))
+        .route("/v1/checkpoint", get(get_checkpoint))
         .route("/v1/accounts/{index}", get(get_account))
         .route("/v1/items/{index}", get(get_item))
         .route("/v1/draws/{index}", get(get_draw))
@@ -121,6 +123,28 @@ async fn get_state(
 ) -> JsonResult<StateResponse> {
     let options = ReadOptions { proof: true, ..options };
     context.read_current_state(options, |backend, _| backend.read_certified_state()).await.map(Json)
+}
+
+#[derive(Deserialize)]
+struct KeyUpdateOptions {
+    #[serde(default)]
+    after: Height,
+}
+
+/// Updates never change, so a node that is not synced serves them too.
+async fn get_key_updates(
+    State(context): ContextState,
+    QueryValue(KeyUpdateOptions { after }): QueryValue<KeyUpdateOptions>,
+) -> JsonResult<KeyUpdatePage> {
+    context.run_read(move |backend, _| backend.read_key_updates(after)).await.map(Json)
+}
+
+async fn get_checkpoint(
+    State(context): ContextState,
+    QueryValue(options): QueryValue<ReadOptions>,
+) -> JsonResult<Checkpoint> {
+    let options = ReadOptions { proof: false, ..options };
+    context.read_current_state(options, |backend, _| backend.read_checkpoint()).await.map(Json)
 }
 
 async fn get_account(

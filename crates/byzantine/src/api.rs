@@ -128,6 +128,17 @@ impl Backend for FaultyBackend {
         })
     }
 
+    fn read_key_updates(&self, after: Height) -> ReadResult<KeyUpdatePage> {
+        self.falsify_result(0, self.backend.read_key_updates(after), |page| {
+            let changes = page.updates.iter_mut().flat_map(|update| &mut update.changes);
+            changes.for_each(|change| change.removed.clear());
+        })
+    }
+
+    fn read_checkpoint(&self) -> ReadResult<Checkpoint> {
+        self.backend.read_checkpoint()
+    }
+
     fn read_account(&self, id: AccountId, with_proof: bool) -> ReadResult<RecordResponse<Account>> {
         self.falsify_record(id.0, self.backend.read_account(id, with_proof), |account| {
             account.balance.0 ^= 1 << 20;

@@ -67,7 +67,7 @@ impl BeaconCommand {
         let beacon = match &self {
             Self::Verify { file: Some(path), .. } => {
                 let beacon = read_beacon(path).with_context(|| format!("cannot read {path:?}"))?;
-                client.get_verifier().verify_beacon(beacon.height, &beacon)?
+                client.verify_beacon(&beacon).await?
             }
             Self::Show { height } | Self::Verify { height, .. } => {
                 client.get_beacon(resolve_height(&client, *height).await?).await?

@@ -10,8 +10,8 @@ use serde::Serialize;
 
 use crate::endpoints::Endpoints;
 use crate::{
-    ClientConfig, ClientError, SendOptions, SendOutcome, Signer, VerificationError, VerifiedState,
-    Verifier,
+    ClientConfig, ClientError, NodeClient, NodeError, SendOptions, SendOutcome, Signer,
+    VerificationError, VerifiedState, Verifier,
 };
 
 /// Distance from a recent height to a new transaction's expiry. The margin to
@@ -54,7 +54,8 @@ pub struct Client {
 }
 
 impl Client {
-    /// Downloads the genesis header that hashes to `config.chain_id`.
+    /// Downloads the genesis header that hashes to `config.chain_id`. Fails if
+    /// `config.checkpoint` is older than the evidence period.
     pub async fn connect(config: ClientConfig) -> Result<Self, ClientError> {
         let endpoints = Endpoints::new(&config)?;
         let expected = config.chain_id;
@@ -67,6 +68,11 @@ impl Client {
                 }
             })
             .await?;
+        let verifier = match config.checkpoint.clone() {
+            Some(checkpoint) => verifier.with_checkpoint(checkpoint)?,
+            None => verifier,
+        };
+        verifier.check_trust_age(get_unix_time_ms())?;
         match verifier.get_genesis().version {
             PROTOCOL_VERSION => Ok(Self {
                 config: Arc::new(config),
@@ -142,12 +148,15 @@ impl Client {
         ReadOptions { min_height, allow_stale: self.config.allow_stale, proof: true }
     }
 
-    /// Verifies `state`, of any age, and raises the highest height to it.
-    pub(crate) fn accept_state(
+    /// Verifies the `state` that `node` sent, and raises the highest height to it.
+    pub(crate) async fn accept_state(
         &self,
+        node: &NodeClient,
         state: &CertifiedState,
-    ) -> Result<VerifiedState, VerificationError> {
-        let state = self.verifier.verify_state(state)?;
+    ) -> Result<VerifiedState, NodeError> {
+        let height = state.certificate.statement.height;
+        let state =
+            self.verify_with_keys(node, height, || self.verifier.verify_state(state)).await?;
         let mut highest_statement = self.highest_statement.lock();
         if highest_statement.is_none_or(|statement| statement.height < state.get_height()) {
             *highest_statement = Some(*state.get_statement());
@@ -156,28 +165,32 @@ impl Client {
     }
 
     /// Verifies `state` as the answer to a read of current state with `options`.
-    pub(crate) fn accept_current_state(
+    pub(crate) async fn accept_current_state(
         &self,
+        node: &NodeClient,
         state: &CertifiedState,
         options: ReadOptions,
-    ) -> Result<VerifiedState, VerificationError> {
-        let state = self.accept_state(state)?;
+    ) -> Result<VerifiedState, NodeError> {
+        let state = self.accept_state(node, state).await?;
         let (height, min_height) = (state.get_height(), options.min_height);
         if height < min_height {
-            return Err(VerificationError::HeightBelowMinimum { height, min_height });
+            return Err(VerificationError::HeightBelowMinimum { height, min_height }.into());
         }
         let synced_age = self.get_round_interval().saturating_mul(SYNCED_ROUND_COUNT);
         let max_age = self.config.max_state_age.unwrap_or(synced_age.saturating_add(CLOCK_SKEW));
         let age = compute_age(state.get_statement());
         if age > max_age && !options.allow_stale {
             let (age_ms, max_age_ms) = (age.as_millis() as u64, max_age.as_millis() as u64);
-            return Err(VerificationError::StaleState { height, age_ms, max_age_ms });
+            return Err(VerificationError::StaleState { height, age_ms, max_age_ms }.into());
         }
         Ok(state)
     }
 }
 
 fn compute_age(statement: &StateStatement) -> Duration {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    now.saturating_sub(Duration::from_millis(statement.timestamp_ms))
+    Duration::from_millis(get_unix_time_ms().saturating_sub(statement.timestamp_ms))
+}
+
+pub(crate) fn get_unix_time_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_types::ChainId;
+use dervanta_types::{ChainId, Checkpoint};
 
 use crate::Observer;
 use crate::node::DEFAULT_REQUEST_TIMEOUT;
@@ -12,8 +12,11 @@ use crate::node::DEFAULT_REQUEST_TIMEOUT;
 pub struct ClientConfig {
     /// Base URLs of the nodes.
     pub endpoints: Vec<String>,
-    /// The only trusted input. Obtain it from a source other than the nodes.
+    /// A trusted input. Obtain it from a source other than the nodes.
     pub chain_id: ChainId,
+    /// Trusted keys that replace those of genesis. A chain that is older than its evidence period
+    /// needs a checkpoint that is not.
+    pub checkpoint: Option<Checkpoint>,
     /// Called after every HTTP request.
     pub observer: Option<Observer>,
     /// Accepts state of any age, also from nodes that are not synced. It is still verified.
@@ -35,6 +38,7 @@ impl ClientConfig {
         Self {
             endpoints,
             chain_id,
+            checkpoint: None,
             observer: None,
             allow_stale: false,
             max_state_age: None,

@@ -11,14 +11,8 @@ use dervanta_types::*;
 pub enum VerificationError {
     #[error("the genesis header hashes to chain_id {actual}; expected {expected}")]
     ChainIdMismatch { expected: ChainId, actual: ChainId },
-    #[error("group {0} is not in the trusted set")]
-    UntrustedGroup(GroupId),
-    #[error("the state at height {0} commits to other group keys than the trusted set")]
-    GroupKeysMismatch(Height),
-    #[error("the state summary does not hash to the certified state_root at height {0}")]
-    StateRootMismatch(Height),
-    #[error("the state certificate at height {0} has an invalid signature")]
-    InvalidCertificate(Height),
+    #[error(transparent)]
+    Trust(#[from] TrustError),
     #[error("the state has height {height}, below min_height {min_height}")]
     HeightBelowMinimum { height: Height, min_height: Height },
     #[error("the state at height {height} is {age_ms} ms old; max_state_age is {max_age_ms} ms")]

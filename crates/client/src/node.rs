@@ -119,6 +119,16 @@ impl NodeClient {
         self.get_json(&format!("/v1/state?{}", format_query(options))).await
     }
 
+    /// `GET /v1/key-updates`
+    pub async fn get_key_updates(&self, after: Height) -> Result<KeyUpdatePage, NodeError> {
+        self.get_json(&format!("/v1/key-updates?after={after}")).await
+    }
+
+    /// `GET /v1/checkpoint`. The answer is only as trustworthy as this node and the path to it.
+    pub async fn get_checkpoint(&self, options: ReadOptions) -> Result<Checkpoint, NodeError> {
+        self.get_json(&format!("/v1/checkpoint?{}", format_query(options))).await
+    }
+
     /// `GET /v1/beacons/{height}`
     pub async fn get_beacon(&self, height: Height) -> Result<BeaconResponse, NodeError> {
         self.get_json(&format!("/v1/beacons/{height}")).await

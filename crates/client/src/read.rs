@@ -75,7 +75,7 @@ impl Client {
     pub async fn get_beacon(&self, height: Height) -> Result<VerifiedBeacon, ClientError> {
         self.endpoints
             .read_with_failover(|node| async move {
-                Ok(self.verifier.verify_beacon(height, &node.get_beacon(height).await?)?)
+                self.accept_beacon(node, height, &node.get_beacon(height).await?).await
             })
             .await
     }
@@ -96,7 +96,8 @@ impl Client {
                 let proof = (response.results.first())
                     .and_then(|result| result.receipt_proof.as_ref())
                     .ok_or(NodeError::NoReceipt(id))?;
-                let state = self.accept_state(&response.state.ok_or(MissingField("state"))?)?;
+                let state = response.state.as_ref().ok_or(MissingField("state"))?;
+                let state = self.accept_state(node, state).await?;
                 let (height, value) = self.verifier.verify_receipt(&state, &id, proof)?;
                 Ok(Verified { height, value })
             })
@@ -162,14 +163,14 @@ impl Client {
         let options = self.get_read_options();
         let proof =
             node.get_record::<R>(index, options).await?.proof.ok_or(MissingField("proof"))?;
-        let state = self.accept_current_state(&proof.state, options)?;
+        let state = self.accept_current_state(node, &proof.state, options).await?;
         self.verifier.verify_record(&state, index, &proof.record)?;
         Ok(Verified { height: state.get_height(), value: Some(proof.record.leaf) })
     }
 
     async fn fetch_state(&self, node: &NodeClient) -> Result<VerifiedState, NodeError> {
         let options = self.get_read_options();
-        Ok(self.accept_current_state(&node.get_state(options).await?.state, options)?)
+        self.accept_current_state(node, &node.get_state(options).await?.state, options).await
     }
 
     /// Downloads the ticket list. Pages must be full, so the certified `purchase_count` bounds both

@@ -211,7 +211,12 @@ impl<F: FnMut(usize, SendOutcome)> Chunk<'_, F> {
             let response = node.get_receipts(&ReceiptsRequest { queries, wait_ms }).await?;
             check_entry_count(query_count, response.results.len())?;
             let entry_count = self.entries.len();
-            self.apply_receipts(&response)?;
+            // An outcome never changes, so the state need not be current.
+            let state = match &response.state {
+                Some(state) => Some(self.client.accept_state(node, state).await?),
+                None => None,
+            };
+            self.apply_receipts(&response, state)?;
             if self.entries.len() < entry_count {
                 self.client.endpoints.record_success(endpoint_index);
             } else {
@@ -221,10 +226,12 @@ impl<F: FnMut(usize, SendOutcome)> Chunk<'_, F> {
     }
 
     /// Reports each proven outcome in `response`, which has one result for each polled entry.
-    fn apply_receipts(&mut self, response: &ReceiptsResponse) -> Result<(), VerificationError> {
+    fn apply_receipts(
+        &mut self,
+        response: &ReceiptsResponse,
+        state: Option<VerifiedState>,
+    ) -> Result<(), VerificationError> {
         let client = self.client;
-        // An outcome never changes, so a state of any age proves it.
-        let state = response.state.as_ref().map(|state| client.accept_state(state)).transpose()?;
         let mut results = response.results.iter();
         let mut verdict = Ok(());
         self.entries.retain_mut(|entry| {

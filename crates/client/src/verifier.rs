@@ -1,4 +1,4 @@
-//! Light verification: checks of certificates, beacons and proofs against the genesis header.
+//! Light verification: checks of certificates, beacons and proofs against trusted group keys.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,7 +10,7 @@ use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_types::api::BeaconResponse;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 
 use crate::VerificationError as Error;
@@ -54,12 +54,12 @@ impl std::ops::Deref for VerifiedBeacon {
 /// Signature checks by height and certificate hash. Concurrent callers wait on the same cell.
 type CertificateCache = BTreeMap<(Height, Hash), Arc<OnceLock<bool>>>;
 
-/// Checks answers against a trusted genesis header, without I/O or a clock.
+/// Checks answers against a trusted genesis header or checkpoint, without I/O or a clock.
 #[derive(Debug)]
 pub struct Verifier {
     genesis: GenesisHeader,
     chain_id: ChainId,
-    group_keys_hash: Hash,
+    keys: RwLock<KeyHistory>,
     certificates: Mutex<CertificateCache>,
     signature_check_count: AtomicU64,
 }
@@ -69,11 +69,47 @@ impl Verifier {
     pub fn new(genesis: GenesisHeader) -> Self {
         Self {
             chain_id: genesis.compute_chain_id(),
-            group_keys_hash: hash_group_keys(&genesis.group_keys),
+            keys: RwLock::new(KeyHistory::from_genesis(&genesis)),
             genesis,
             certificates: Mutex::default(),
             signature_check_count: AtomicU64::new(0),
         }
+    }
+
+    /// Trusts the keys of `checkpoint` instead of those of genesis.
+    pub fn with_checkpoint(self, checkpoint: Checkpoint) -> Result<Self, Error> {
+        let keys = KeyHistory::from_checkpoint(&self.genesis, checkpoint)?;
+        Ok(Self { keys: RwLock::new(keys), ..self })
+    }
+
+    /// Returns the keys of the highest verified state.
+    pub fn get_checkpoint(&self) -> Checkpoint {
+        self.keys.read().get_checkpoint().clone()
+    }
+
+    /// Returns the height of [`Self::get_checkpoint`].
+    pub fn get_trusted_height(&self) -> Height {
+        self.keys.read().get_checkpoint().height
+    }
+
+    /// Returns the lowest height whose keys are known.
+    pub fn get_oldest_key_height(&self) -> Height {
+        self.keys.read().get_oldest_height()
+    }
+
+    /// Performs [`KeyHistory::check_age`]. Call it before and after verifying a state or a beacon.
+    pub fn check_trust_age(&self, now_ms: u64) -> Result<(), Error> {
+        Ok(self.keys.read().check_age(now_ms)?)
+    }
+
+    /// Performs [`KeyHistory::apply_update`].
+    pub fn apply_key_update(&self, update: &KeyUpdate, now_ms: u64) -> Result<(), Error> {
+        Ok(self.keys.write().apply_update(update, now_ms)?)
+    }
+
+    /// Performs [`KeyHistory::prepend_changes`].
+    pub fn prepend_key_changes(&self, changes: &[KeyChange]) -> Result<(), Error> {
+        Ok(self.keys.write().prepend_changes(changes)?)
     }
 
     /// Returns the trusted genesis header.
@@ -91,20 +127,15 @@ impl Verifier {
         self.signature_check_count.load(Ordering::Relaxed)
     }
 
-    /// Checks that a trusted group signed the root of `state.summary`.
+    /// Checks that a group that was active at the height of `state` signed the root of its summary.
     pub fn verify_state(&self, state: &CertifiedState) -> Result<VerifiedState, Error> {
-        let StateCertificate { statement, group_id, .. } = &state.certificate;
-        if state.summary.compute_root() != statement.state_root {
-            return Err(Error::StateRootMismatch(statement.height));
+        let statement = &state.certificate.statement;
+        let group = self.keys.read().find_signer(state)?;
+        if !self.is_certificate_valid(&group, &state.certificate) {
+            return Err(TrustError::InvalidCertificate(statement.height).into());
         }
-        if state.summary.group_keys_hash != self.group_keys_hash {
-            return Err(Error::GroupKeysMismatch(statement.height));
-        }
-        let group = (self.genesis.group_keys.iter())
-            .find(|group| group.group_id == *group_id)
-            .ok_or(Error::UntrustedGroup(*group_id))?;
-        if !self.is_certificate_valid(group, &state.certificate) {
-            return Err(Error::InvalidCertificate(statement.height));
+        if statement.height > self.get_trusted_height() {
+            self.keys.write().record_statement(statement, state.summary.group_keys_hash);
         }
         Ok(VerifiedState(*state))
     }
@@ -116,6 +147,17 @@ impl Verifier {
         height: Height,
         beacon: &BeaconResponse,
     ) -> Result<VerifiedBeacon, Error> {
+        let groups = self.keys.read().get_keys(get_beacon_key_height(height))?.into_owned();
+        self.verify_beacon_with_keys(height, beacon, &groups)
+    }
+
+    /// Performs [`Self::verify_beacon`] with `groups` as the keys of [`get_beacon_key_height`].
+    pub fn verify_beacon_with_keys(
+        &self,
+        height: Height,
+        beacon: &BeaconResponse,
+        groups: &[GroupKey],
+    ) -> Result<VerifiedBeacon, Error> {
         if beacon.height != height {
             return Err(Error::HeightMismatch { expected: height, actual: beacon.height });
         }
@@ -125,9 +167,8 @@ impl Verifier {
             (2.., Ok(bytes)) => Some(BlsSignature(bytes)),
             _ => return reject_field("previous_signature"),
         };
-        let groups = &self.genesis.group_keys;
         if groups.is_empty() {
-            return Err(Error::UntrustedGroup(beacon.group_id));
+            return Err(TrustError::UntrustedGroup { group_id: beacon.group_id, height }.into());
         }
         let previous_randomness = compute_randomness(&self.chain_id, previous_beacon.as_ref());
         let group = &groups[select_group_index(&previous_randomness, groups.len())];
@@ -257,6 +298,11 @@ impl Verifier {
         self.signature_check_count.fetch_add(1, Ordering::Relaxed);
         VerifyingKey::decode(&group.public_key).is_ok_and(|key| key.verify(&message.0, value))
     }
+}
+
+/// Returns the height after whose block the signer of the beacon of `height` is selected.
+pub fn get_beacon_key_height(height: Height) -> Height {
+    Height(height.0.saturating_sub(2))
 }
 
 /// Returns the height of the beacon that decides `draw`, or `None` if it is open or cancelled.

@@ -7,9 +7,9 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::{Bitmap, GroupId, GroupKey, Height, select_group_index};
 use serde::{Deserialize, Serialize};
 
-use crate::Group;
 use crate::hashed::Hashed;
 use crate::table::Table;
+use crate::{Group, KeyLog};
 
 /// A group retires once this percentage of its members has departed.
 const DEPARTURE_LIMIT_PERCENT: usize = 8;
@@ -109,6 +109,10 @@ pub(crate) struct Groups {
     pub tip_group: Option<Hashed<Group>>,
     /// In order of activation.
     pub terms: Table<GroupTerm>,
+    pub key_log: KeyLog,
+    /// The newest height whose certified state a client can reach through the key log. The groups
+    /// that were active after it are the logged groups.
+    pub logged_height: Height,
     /// The groups of `active`, derived by [`Self::rebuild_active_groups`].
     #[serde(skip)]
     pub active_groups: Vec<Arc<Group>>,
@@ -121,15 +125,37 @@ impl Groups {
             qualified: Vec::new(),
             tip_group: None,
             terms: Table::new(Vec::new()),
+            key_log: KeyLog::create_initial(&[]),
+            logged_height: Height(0),
             active_groups: Vec::new(),
         };
         entries.into_iter().for_each(|entry| groups.activate_group(entry));
         groups.terms.commit_changes();
+        groups.key_log = KeyLog::create_initial(&groups.list_active_keys());
         groups
     }
 
     pub fn rebuild_active_groups(&mut self) {
         self.active_groups = self.active.iter().map(|entry| entry.get_group().clone()).collect();
+    }
+
+    pub fn list_active_keys(&self) -> Vec<GroupKey> {
+        self.active.iter().map(|entry| entry.group.get_key()).collect()
+    }
+
+    /// Returns whether a client that has followed the key log trusts the group of the newest block.
+    pub fn is_tip_group_logged(&self) -> bool {
+        let Some(group) = &self.tip_group else { return false };
+        let term = self.terms.iter().rfind(|term| term.key.group_id == group.id);
+        term.is_some_and(|term| term.activation_height <= self.logged_height)
+    }
+
+    /// Returns whether the group at `index` of `active` is the only one that can extend the key log.
+    pub fn is_last_logged_group(&self, index: usize) -> bool {
+        let entries = self.active.iter().enumerate();
+        (entries.filter(|(_, entry)| entry.status.activation_height <= self.logged_height))
+            .map(|(logged_index, _)| logged_index)
+            .eq([index])
     }
 
     pub fn find_entry(&self, group_id: GroupId) -> Option<&GroupEntry> {
@@ -170,11 +196,13 @@ impl Groups {
     }
 
     pub fn compute_hash(&self) -> Hash {
-        let Self { active, qualified, tip_group, terms, active_groups: _ } = self;
+        let Self { active, qualified, tip_group, terms, key_log, logged_height, active_groups: _ } =
+            self;
         let lists = [active, qualified].map(|entries| {
             entries.iter().map(|entry| (entry.group.get_hash(), &entry.status)).collect::<Vec<_>>()
         });
         let tip_group_hash = tip_group.as_ref().map(Hashed::get_hash);
-        hash_value("dervanta/groups", &(lists, tip_group_hash, terms.get_root()))
+        let log_fields = (key_log.compute_hash(), logged_height);
+        hash_value("dervanta/groups", &(lists, tip_group_hash, terms.get_root(), log_fields))
     }
 }

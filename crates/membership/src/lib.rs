@@ -12,6 +12,7 @@ mod group;
 mod groups;
 mod hashed;
 mod identity;
+mod key_log;
 mod key_setup;
 pub mod local_ceremony;
 mod membership;
@@ -34,6 +35,7 @@ pub use execution::{
 pub use group::{Group, hash_polynomial};
 pub use groups::{GroupEntry, GroupStatus, GroupTerm, compute_departure_limit};
 pub use identity::Identity;
+pub use key_log::KeyLog;
 pub use key_setup::{KeySetup, Phase};
 pub use membership::Membership;
 pub use parameters::{

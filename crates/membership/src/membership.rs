@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::{
-    Amount, GroupId, GroupKey, Height, Parameters, ValidatorId, ValidatorTransaction,
-    select_group_index,
+    Amount, CertifiedState, GroupId, GroupKey, Height, Parameters, ValidatorId,
+    ValidatorTransaction, select_group_index,
 };
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::state::State;
 use crate::{
     BlockContext, BlockExecution, CurveArithmetic, DealingArithmetic, Event, Group, GroupEntry,
-    GroupTerm, KeySetup, StateError, Validator, ValidatorStatus,
+    GroupTerm, KeyLog, KeySetup, StateError, Validator, ValidatorStatus,
 };
 
 /// Validators, validator sets, groups and DKGs after some block.
@@ -120,7 +120,26 @@ impl Membership {
 
     /// Returns the keys of the active groups, ascending by ID.
     pub fn get_group_keys(&self) -> Vec<GroupKey> {
-        self.get_active_groups().iter().map(|group| group.get_key()).collect()
+        self.state.groups.list_active_keys()
+    }
+
+    /// Returns the changes of [`Self::get_group_keys`].
+    pub fn get_key_log(&self) -> &KeyLog {
+        &self.state.groups.key_log
+    }
+
+    /// Returns whether a certificate of the current state extends the key log, because a client
+    /// that has followed the log trusts [`Self::get_tip_group`].
+    pub fn is_tip_group_logged(&self) -> bool {
+        self.state.groups.is_tip_group_logged()
+    }
+
+    /// Offers the key log the certified current `state`, which the next header carries. Call it
+    /// before [`Self::begin_block`]. It affects only the log and the commitment.
+    pub fn log_certified_state(&mut self, state: CertifiedState) {
+        if self.is_tip_group_logged() {
+            self.state.groups.key_log.append_update(state);
+        }
     }
 
     /// Returns the group of the last executed block, even if that block retired it. At height 0

@@ -157,6 +157,7 @@ impl State {
         self.check_validators()?;
         self.check_groups()?;
         self.groups.rebuild_active_groups();
+        self.groups.key_log.rebuild_running_hashes();
         Ok(self.registry.rebuild_key_index()?)
     }
 

@@ -109,6 +109,20 @@ pub struct StateResponse {
     pub state: CertifiedState,
 }
 
+/// `GET /v1/key-updates?after=H`
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyUpdatePage {
+    /// Final height of the node.
+    pub height: Height,
+    /// Height of the newest update that is no longer retained, or 0.
+    pub pruned_height: Height,
+    /// The updates above `after`, ascending. The last page ends with the node's current state if
+    /// that certifies changes which the log does not cover yet.
+    pub updates: Vec<KeyUpdate>,
+    /// The `after` of the next page; `None` on the last.
+    pub next_after: Option<Height>,
+}
+
 /// `GET /v1/beacons/{height}`
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BeaconResponse {

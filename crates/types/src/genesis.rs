@@ -88,7 +88,7 @@ pub struct GroupKey {
     pub public_key: BlsPublicKey,
 }
 
-/// Returns the commitment to `group_keys`, which ascend by ID.
+/// Returns the `group_keys_hash` of a genesis with `group_keys`, which ascend by ID.
 pub fn hash_group_keys(group_keys: &[GroupKey]) -> Hash {
     hash_value("dervanta/group-keys", group_keys)
 }

@@ -108,7 +108,7 @@ pub struct LedgerSummary {
 pub struct StateSummary {
     /// Commitment to the ledger.
     pub ledger: LedgerSummary,
-    /// Hash of the active group keys; see [`hash_group_keys`](crate::hash_group_keys).
+    /// Commitment to the active group keys of every height; see [`KeyChange`](crate::KeyChange).
     pub group_keys_hash: Hash,
     /// Commitment to validators and groups.
     pub membership_hash: Hash,

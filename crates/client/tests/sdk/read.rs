@@ -47,7 +47,7 @@ async fn rejects_genesis_of_another_chain() {
 async fn rejects_false_records_without_raising_highest_height() {
     let chain = create_chain(5000);
     for (fault, expected_error) in [
-        (ForgedCertificate, Error::InvalidCertificate(Height(1001))),
+        (ForgedCertificate, TrustError::InvalidCertificate(Height(1001)).into()),
         (ForgedContent, Error::InvalidPath("record")),
         (ProofOfOther, Error::WrongLeaf { record_index: 3, leaf_index: 1 }),
         (FalseNotFound, Error::MissingField("proof of a record that exists")),

@@ -19,18 +19,21 @@ fn rejects_state_with_wrong_summary_group_or_keys() {
     // The valid certificate is cached first, and must not vouch for its variants.
     assert_eq!(verify_modified(&|_| {}), None);
     let error = verify_modified(&|state| state.summary.ledger.account_count = 0);
-    assert_eq!(error, Some(Error::StateRootMismatch(Height(1))));
+    assert_eq!(error, Some(TrustError::StateRootMismatch(Height(1)).into()));
     let error = verify_modified(&|state| state.certificate.statement.timestamp_ms += 1);
-    assert_eq!(error, Some(Error::InvalidCertificate(Height(1))));
+    assert_eq!(error, Some(TrustError::InvalidCertificate(Height(1)).into()));
     let error = verify_modified(&|state| state.certificate.group_id = GroupId(99));
-    assert_eq!(error, Some(Error::UntrustedGroup(GroupId(99))));
+    assert_eq!(
+        error,
+        Some(TrustError::UntrustedGroup { group_id: GroupId(99), height: Height(1) }.into())
+    );
     let error = verify_modified(&|CertifiedState { certificate, summary }| {
         summary.group_keys_hash = Hash::ZERO;
         certificate.statement.state_root = summary.compute_root();
         let message = certificate.statement.compute_message(&chain.chain_id);
         certificate.signature = derive_group_key(certificate.group_id).sign(&message.0);
     });
-    assert_eq!(error, Some(Error::GroupKeysMismatch(Height(1))));
+    assert_eq!(error, Some(TrustError::GroupKeysMismatch(Height(1)).into()));
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub struct BlockContext<'a> {
     pub randomness: Hash,
     /// Signers of the header's parent certificate; `None` at height 1.
     pub parent_signers: Option<&'a Bitmap>,
+    /// Whether the header carries the signature on the parent's state.
+    pub is_parent_certified: bool,
 }
 
 impl<'a> BlockContext<'a> {
@@ -42,6 +44,7 @@ impl<'a> BlockContext<'a> {
             height: header.height,
             randomness: compute_randomness(&chain_id, Some(&header.beacon)),
             parent_signers: header.parent_certificate.as_ref().map(|parent| &parent.signers),
+            is_parent_certified: header.parent_state_signature.is_some(),
         }
     }
 }
@@ -80,8 +83,11 @@ impl<'a> BlockExecution<'a> {
         context: &BlockContext<'_>,
         arithmetic: &'a dyn DealingArithmetic,
     ) -> Self {
-        let BlockContext { chain_id, height, randomness, parent_signers } = *context;
+        let BlockContext { chain_id, height, randomness, parent_signers, .. } = *context;
         assert_eq!(height, state.height.get_next(), "context.height is not the next height");
+        if context.is_parent_certified && state.groups.is_tip_group_logged() {
+            state.groups.logged_height = state.height;
+        }
         state.groups.tip_group = Some(state.groups.select_entry(&randomness).group.clone());
         if let Some(signers) = parent_signers {
             let parent_set = state.get_validator_set(state.height).clone();
@@ -116,12 +122,14 @@ impl<'a> BlockExecution<'a> {
         self.judge_complaints();
         self.advance_key_setups();
         self.recount_departures();
+        let parent_keys = self.state.groups.list_active_keys();
         self.activate_groups();
         if self.height.get_next().0.is_multiple_of(self.state.parameters.epoch_length) {
             self.finish_epoch();
             self.recount_departures();
         }
         self.retire_groups();
+        self.record_key_change(&parent_keys);
         self.start_key_setups();
 
         self.state.height = self.height;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{Bitmap, Height, ValidatorId};
+use dervanta_types::{Bitmap, GroupKey, Height, ValidatorId};
 
 use super::{BlockExecution, collect_ids};
 use crate::ceremony::{GroupPlan, Tally};
@@ -67,7 +67,8 @@ impl BlockExecution<'_> {
     /// Retires groups, the least fit first, down to the minimum count.
     ///
     /// The order keeps the promise of the exit rule: while a group is over the departure limit, no
-    /// group under it retires.
+    /// group under it retires. The last logged group stays until it has certified its successors,
+    /// since no other group can extend the key log.
     pub(super) fn retire_groups(&mut self) {
         while self.state.groups.active.len() > self.state.parameters.get_minimum_group_count() {
             let candidates =
@@ -76,10 +77,22 @@ impl BlockExecution<'_> {
                     Some((cause, Reverse(entry.status.departed_count), index))
                 });
             let Some((cause, _, index)) = candidates.min() else { return };
+            if self.state.groups.is_last_logged_group(index) {
+                return;
+            }
             let group = self.state.groups.retire_group(index, self.height);
             self.state.registry.release_bonds(&group.members, self.height);
             self.events.push(Event::Retired { group_id: group.id, cause });
         }
+    }
+
+    /// Records how the active keys differ from `parent_keys`, and prunes the key log.
+    pub(super) fn record_key_change(&mut self, parent_keys: &[GroupKey]) {
+        let State { groups, parameters, .. } = &mut *self.state;
+        let keys = groups.list_active_keys();
+        groups.key_log.record_change(self.height, parent_keys, &keys);
+        let oldest_height = Height(self.height.0.saturating_sub(parameters.evidence_period));
+        groups.key_log.prune_before(oldest_height);
     }
 
     fn find_retirement_cause(&self, entry: &GroupEntry) -> Option<RemovalCause> {

@@ -29,6 +29,14 @@ impl Backend for Chain {
         Ok(StateResponse { height: state.tip.height, state: self.get_certified_state(&state)? })
     }
 
+    fn read_key_updates(&self, after: Height) -> ReadResult<KeyUpdatePage> {
+        Ok(self.get_key_updates(after))
+    }
+
+    fn read_checkpoint(&self) -> ReadResult<Checkpoint> {
+        Ok(self.read_state().create_checkpoint())
+    }
+
     fn read_account(&self, id: AccountId, with_proof: bool) -> ReadResult<RecordResponse<Account>> {
         self.read_record(
             "account",

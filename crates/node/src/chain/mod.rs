@@ -12,6 +12,7 @@ mod backend;
 mod error;
 mod head;
 mod history;
+mod key_updates;
 mod pending;
 mod receipts;
 mod recent;

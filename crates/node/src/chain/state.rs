@@ -96,6 +96,26 @@ impl ChainState {
         StateStatement { height, block_id, timestamp_ms, state_root: self.summary.compute_root() }
     }
 
+    /// Returns the summary of this state, with the `signature` of the tip's group on it.
+    pub fn attach_signature(&self, signature: BlsSignature) -> CertifiedState {
+        let (statement, group_id) = (self.get_statement(), self.tip.group.id);
+        let certificate = StateCertificate { statement, group_id, signature };
+        CertifiedState { certificate, summary: self.summary }
+    }
+
+    /// Returns the active keys of this state as a root of trust.
+    pub fn create_checkpoint(&self) -> Checkpoint {
+        Checkpoint {
+            version: PROTOCOL_VERSION,
+            chain_id: self.chain_id,
+            height: self.tip.height,
+            timestamp_ms: self.tip.timestamp_ms,
+            change_height: self.membership.get_key_log().get_change_height(),
+            group_keys_hash: self.summary.group_keys_hash,
+            group_keys: self.membership.get_group_keys(),
+        }
+    }
+
     /// Checks that the block of `header` extends this state.
     pub(super) fn check_header(&self, header: &Header) -> Result<(), ChainError> {
         let Header { height, proposer, .. } = *header;
@@ -132,6 +152,9 @@ impl ChainState {
             fee_recipient: block_response.fee_recipient.expect("the proposer is registered"),
             transaction_fee: parameters.transaction_fee,
         };
+        if let Some(signature) = block.header.parent_state_signature {
+            self.membership.log_certified_state(self.attach_signature(signature));
+        }
         // The selection is among the groups that were active before this block.
         let group = self.membership.select_group(&context.randomness).clone();
         let membership_context =
@@ -218,7 +241,7 @@ impl ChainState {
 fn compute_summary(ledger: &Ledger, membership: &Membership) -> StateSummary {
     StateSummary {
         ledger: ledger.get_summary(),
-        group_keys_hash: hash_group_keys(&membership.get_group_keys()),
+        group_keys_hash: membership.get_key_log().get_group_keys_hash(),
         membership_hash: membership.compute_hash(),
     }
 }

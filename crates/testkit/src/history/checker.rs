@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::{Debug, Display};
 
-use dervanta_client::{SendOutcome, Verifier};
+use dervanta_client::{SendOutcome, Verifier, get_beacon_key_height};
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_types::api::{BeaconResponse, BlockResponse};
 use dervanta_types::*;
@@ -37,6 +37,12 @@ pub struct Checker {
     /// The first report of each value.
     values: HashMap<(Height, Field), (String, Source)>,
     verified_beacons: HashMap<Height, BeaconResponse>,
+    /// The active keys after each replayed block that changed them.
+    group_keys: BTreeMap<Height, Vec<GroupKey>>,
+    /// Height up to which `group_keys` is complete.
+    key_height: Height,
+    /// Beacons that need the keys of a height that the replay has not reached.
+    deferred_beacons: Vec<(Source, BeaconResponse)>,
     /// Each source's highest current height, with the end time of that answer.
     current_heights: HashMap<Source, (Height, u64)>,
     /// The highest height that must have a final block, and who implied that.
@@ -61,6 +67,9 @@ impl Checker {
             untrusted_nodes,
             values: HashMap::new(),
             verified_beacons: HashMap::new(),
+            group_keys: [(Height(0), header.group_keys.clone())].into(),
+            key_height: Height(0),
+            deferred_beacons: Vec::new(),
             current_heights: HashMap::new(),
             claimed_height: (Height(0), Source::Replay),
             deferred_samples: Vec::new(),
@@ -144,6 +153,18 @@ impl Checker {
         }
         for sample in std::mem::take(&mut self.deferred_samples) {
             self.compare_with_replay(model, sample);
+        }
+    }
+
+    /// Records the keys that are active after the next replayed block, and checks the beacons that
+    /// waited for them.
+    pub fn record_group_keys(&mut self, height: Height, keys: Vec<GroupKey>) {
+        if self.get_group_keys(height) != keys {
+            self.group_keys.insert(height, keys);
+        }
+        self.key_height = height;
+        for (source, beacon) in std::mem::take(&mut self.deferred_beacons) {
+            self.check_beacon(source, &beacon);
         }
     }
 
@@ -259,12 +280,21 @@ impl Checker {
         }
     }
 
+    fn get_group_keys(&self, height: Height) -> &[GroupKey] {
+        self.group_keys.range(..=height).next_back().expect("height 0 has keys").1
+    }
+
     fn check_beacon(&mut self, source: Source, beacon: &BeaconResponse) {
         let height = beacon.height;
         if self.verified_beacons.get(&height) == Some(beacon) {
             return;
         }
-        if let Err(error) = self.verifier.verify_beacon(height, beacon) {
+        let key_height = get_beacon_key_height(height);
+        if key_height > self.key_height {
+            return self.deferred_beacons.push((source, beacon.clone()));
+        }
+        let keys = self.get_group_keys(key_height);
+        if let Err(error) = self.verifier.verify_beacon_with_keys(height, beacon, keys) {
             return self.report_violation(
                 source,
                 InvalidBeacon,

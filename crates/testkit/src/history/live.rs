@@ -151,6 +151,7 @@ impl History {
         model.forfeit_bonds(sum_penalties(&events));
         on_block(&model, &block);
         let model = parking_lot::RwLockWriteGuard::downgrade(model);
+        self.lock_checker().record_group_keys(header.height, membership.get_group_keys());
         self.lock_checker().check_replayed_block(&model, header, &block, now_ms);
         self.blocks.lock().push(BlockStatistics {
             size_bytes: header.batches.iter().map(|batch| u64::from(batch.size_bytes)).sum(),

@@ -40,6 +40,7 @@ impl TestHistory {
     fn replay_block(&mut self, header: &Header) {
         let bodies = [create_transfer(header.height.0 as u32)];
         let block = self.chain.execute_block(header.timestamp_ms, &bodies);
+        self.checker.record_group_keys(header.height, self.chain.header.group_keys.clone());
         self.checker.check_replayed_block(&self.chain.model, header, &block, self.now_ms);
     }
 
