@@ -2,6 +2,7 @@
 
 mod mock;
 mod read;
+mod rotation;
 mod send;
 mod throughput;
 mod verifier;

@@ -27,10 +27,15 @@ pub struct MockChain {
     /// Like `beacons` and `blocks`, it has height `h` at index `h - 1`.
     pub states: Vec<CertifiedState>,
     pub beacons: Vec<BeaconResponse>,
+    /// One update for each change.
+    pub updates: Vec<KeyUpdate>,
+    /// Nodes serve only the updates above it.
+    pub pruned_height: Height,
     pub pending: HashMap<TransactionId, Transaction>,
     pub block_events: watch::Sender<()>,
     /// Subtracted from the clock for the timestamps of new blocks.
     pub clock_lag: Duration,
+    group_keys_hash: Hash,
     blocks: Vec<ExecutedBlock>,
     receipt_positions: HashMap<TransactionId, (Height, usize)>,
 }
@@ -44,6 +49,12 @@ pub fn derive_group_key(group_id: GroupId) -> SecretKey {
     SecretKey::from_seed(&[group_id.0 as u8; 32])
 }
 
+fn list_group_keys(first_index: u32, count: u32) -> Vec<GroupKey> {
+    let create_key =
+        |group_id| GroupKey { group_id, public_key: derive_group_key(group_id).get_public_key() };
+    (first_index..first_index + count).map(GroupId).map(create_key).collect()
+}
+
 /// Returns a chain at height 1 that advances only on request.
 pub fn create_chain(round_interval_ms: u64) -> SharedChain {
     let mut builder = LedgerBuilder::new();
@@ -52,13 +63,7 @@ pub fn create_chain(round_interval_ms: u64) -> SharedChain {
         builder.add_account(Account { public_key, balance: Amount(INITIAL_BALANCE) });
     }
     let ledger = builder.build().unwrap();
-    let group_keys: Vec<_> = (0..GROUP_COUNT.into())
-        .map(GroupId)
-        .map(|group_id| GroupKey {
-            group_id,
-            public_key: derive_group_key(group_id).get_public_key(),
-        })
-        .collect();
+    let group_keys = list_group_keys(0, GROUP_COUNT.into());
     let genesis = GenesisHeader {
         version: PROTOCOL_VERSION,
         parameters: Parameters { round_interval_ms, network_delay_ms: 200, ..Default::default() },
@@ -73,10 +78,13 @@ pub fn create_chain(round_interval_ms: u64) -> SharedChain {
     };
     let mut chain = MockChain {
         chain_id: genesis.compute_chain_id(),
+        group_keys_hash: genesis.state.group_keys_hash,
         genesis,
         ledger,
         states: Vec::new(),
         beacons: Vec::new(),
+        updates: Vec::new(),
+        pruned_height: Height(0),
         pending: HashMap::new(),
         block_events: watch::Sender::new(()),
         clock_lag: Duration::ZERO,
@@ -112,12 +120,52 @@ impl MockChain {
         *self.states.last().unwrap()
     }
 
+    /// Returns the keys that are active after `height`.
+    pub fn get_keys(&self, height: Height) -> Vec<GroupKey> {
+        list_group_keys(self.count_retired_groups(height), GROUP_COUNT.into())
+    }
+
+    /// Groups retire in order of ID, so this is also the lowest ID that is active after `height`.
+    fn count_retired_groups(&self, height: Height) -> u32 {
+        let updates = self.updates.iter().filter(|update| update.get_height() <= height);
+        updates.map(|update| update.changes[0].removed.len() as u32).sum()
+    }
+
+    /// Returns the group of `height`, whose randomness is `randomness`.
+    fn select_group(&self, height: Height, randomness: &Hash) -> GroupId {
+        let first_index = self.count_retired_groups(height.get_previous().unwrap_or_default());
+        GroupId(first_index + select_group_index(randomness, GROUP_COUNT.into()) as u32)
+    }
+
+    /// Returns `state` as `group_id` certifies it.
+    pub fn sign_state(&self, state: CertifiedState, group_id: GroupId) -> CertifiedState {
+        let statement = state.certificate.statement;
+        let message = statement.compute_message(&self.chain_id);
+        let signature = derive_group_key(group_id).sign(&message.0);
+        CertifiedState { certificate: StateCertificate { statement, group_id, signature }, ..state }
+    }
+
+    /// Produces a block that replaces the oldest `group_count` groups.
+    pub fn rotate_groups(&mut self, group_count: u32) {
+        let first_index = self.count_retired_groups(self.get_height());
+        let change = KeyChange {
+            height: self.get_height().get_next(),
+            previous_height: self.updates.last().map_or(Height(0), KeyUpdate::get_height),
+            previous_hash: self.group_keys_hash,
+            added: list_group_keys(first_index + u32::from(GROUP_COUNT), group_count),
+            removed: list_group_keys(first_index, group_count),
+        };
+        self.group_keys_hash = change.compute_hash();
+        self.produce_block(&[]);
+        self.updates.push(KeyUpdate { state: self.get_state(), changes: vec![change] });
+    }
+
     /// Returns the beacon of `height` as `group_id` signs it, or else the selected group.
     pub fn sign_beacon(&self, height: Height, group_id: Option<GroupId>) -> BeaconResponse {
         let previous: Option<&BlsSignature> =
             height.to_index().checked_sub(2).map(|index| &self.beacons[index].signature);
         let randomness = compute_randomness(&self.chain_id, previous);
-        let selected_group = GroupId(select_group_index(&randomness, GROUP_COUNT.into()) as u32);
+        let selected_group = self.select_group(Height(height.0 - 1), &randomness);
         let group_id = group_id.unwrap_or(selected_group);
         let message = compute_beacon_message(&self.chain_id, height, previous);
         let signature = derive_group_key(group_id).sign(&message.0);
@@ -127,7 +175,7 @@ impl MockChain {
             previous_signature: get_beacon_bytes(&self.chain_id, previous).to_vec(),
             randomness: compute_randomness(&self.chain_id, Some(&signature)),
             group_id,
-            group_public_key: self.genesis.group_keys[group_id.to_index()].public_key,
+            group_public_key: derive_group_key(group_id).get_public_key(),
         }
     }
 
@@ -156,11 +204,12 @@ impl MockChain {
             self.receipt_positions.insert(receipt.transaction_id, (height, index));
         }
         self.blocks.push(block);
-        let summary = StateSummary { ledger: self.ledger.get_summary(), ..self.genesis.state };
+        let (ledger, group_keys_hash) = (self.ledger.get_summary(), self.group_keys_hash);
+        let summary = StateSummary { ledger, group_keys_hash, ..self.genesis.state };
         let state_root = summary.compute_root();
         let statement =
             StateStatement { height, block_id: BlockId([0; 32]), timestamp_ms, state_root };
-        let group_id = GroupId(select_group_index(&randomness, GROUP_COUNT.into()) as u32);
+        let group_id = self.select_group(height, &randomness);
         let signature =
             derive_group_key(group_id).sign(&statement.compute_message(&self.chain_id).0);
         let certificate = StateCertificate { statement, group_id, signature };

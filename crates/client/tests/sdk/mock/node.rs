@@ -44,7 +44,17 @@ pub enum Fault {
     DropPending,
     /// Drops transactions and calls them unknown.
     DropUnknown,
+    /// Replaces an added key in each key update.
+    ForgedKey,
+    /// As `ForgedKey`, and makes the update's state commit to the result.
+    ForgedKeyAndState,
+    /// Omits the first key update of each page.
+    OmittedUpdate,
+    /// Serves empty pages of key updates, and always announces another.
+    TruncatedUpdates,
 }
+
+const UPDATES_PER_PAGE: usize = 5;
 
 #[derive(Clone)]
 struct Node {
@@ -67,6 +77,7 @@ pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
     let node = Node { chain: chain.clone(), fault };
     let router = Router::new()
         .route("/v1/state", get(get_state))
+        .route("/v1/key-updates", get(get_key_updates))
         .route("/v1/accounts/{index}", get(get_account))
         .route("/v1/items/{index}", get(get_item))
         .route("/v1/draws/{index}", get(get_draw))
@@ -199,6 +210,38 @@ async fn get_state(State(node): State<Node>) -> Json<StateResponse> {
     let state =
         if node.fault == Fault::StaleReplay { chain.states[0] } else { node.get_state(&chain) };
     Json(StateResponse { height: chain.get_height(), state })
+}
+
+#[derive(serde::Deserialize)]
+struct KeyUpdateQuery {
+    after: Height,
+}
+
+async fn get_key_updates(
+    State(node): State<Node>,
+    Query(KeyUpdateQuery { after }): Query<KeyUpdateQuery>,
+) -> Json<KeyUpdatePage> {
+    let chain = node.chain.lock();
+    let (height, pruned_height) = (chain.get_height(), chain.pruned_height);
+    let mut retained_updates =
+        chain.updates.iter().filter(|update| update.get_height() > after.max(pruned_height));
+    let mut updates: Vec<_> = retained_updates.by_ref().take(UPDATES_PER_PAGE).cloned().collect();
+    let next_after = retained_updates.next().and(updates.last().map(KeyUpdate::get_height));
+    match node.fault {
+        Fault::OmittedUpdate => _ = updates.remove(0),
+        Fault::TruncatedUpdates => updates.clear(),
+        Fault::ForgedKey | Fault::ForgedKeyAndState => {
+            for KeyUpdate { state, changes } in &mut updates {
+                changes[0].added[0].public_key = derive_group_key(GroupId(99)).get_public_key();
+                if node.fault == Fault::ForgedKeyAndState {
+                    state.summary.group_keys_hash = changes[0].compute_hash();
+                    state.certificate.statement.state_root = state.summary.compute_root();
+                }
+            }
+        }
+        _ => {}
+    }
+    Json(KeyUpdatePage { height, pruned_height, updates, next_after })
 }
 
 async fn get_account(
