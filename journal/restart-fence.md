@@ -33,3 +33,22 @@ The fallback brings back the risk that the fence removes, so it is narrowed in t
 A validator with an old log that is cut off from all evidence falls back and may vote twice. No rule can separate it from a validator that crashed during a real stall, and the latter must vote for the chain to resume. It counts toward the 30%.
 
 The fence costs a restarted validator a height or two of voting, and one heartbeat in a block.
+
+## Two later changes
+
+**An old log beside a current data directory went unnoticed.** The first version looked for the
+node's own signatures only in certificates and blocks that passed through the replica. Blocks that
+were already on disk, or that a snapshot skipped, never do. A review of the code against the rule
+found this; no test had. The replica now compares the log with the state's record of its last vote
+and heartbeat, at start and after each block.
+
+**The stall timeout was counted twice.** With 6 of 16 nodes killed and restarted 30 s later, the
+first new block came 22 s after the restart: 15 s of stall timeout, then a view change. At 100 nodes
+and 3,000 tx/s the backlog came on top, and a new transaction missed the 30 s limit. The wait exists
+so that a node hears from peers that are ahead. Options:
+
+| Option | Assessment |
+| --- | --- |
+| A shorter timeout for all | An isolated node with an old disk falls back sooner, for no gain. |
+| Count from the newest block's timestamp | An old disk always has an old block, so it would fall back at once. |
+| **The same, once most neighbours report this height** | An old disk is at a height that its neighbours have left. The wait is 2 s. |

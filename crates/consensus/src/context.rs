@@ -143,6 +143,8 @@ pub struct HeightContext {
     pub active_groups: Arc<[Arc<Group>]>,
     /// Lowest height whose block the host can serve.
     pub oldest_height: Height,
+    /// Highest height of a vote or heartbeat of the local validator that the state records.
+    pub last_signed_height: Height,
 }
 
 impl HeightContext {

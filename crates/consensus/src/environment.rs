@@ -117,6 +117,10 @@ impl Environment {
         self.row_peers.contains(&peer) || self.column_peers.contains(&peer)
     }
 
+    pub fn count_neighbours(&self) -> usize {
+        self.row_peers.len() + self.column_peers.len()
+    }
+
     /// Returns the number of row members, the local one included, whose votes can arrive.
     pub fn count_reachable_row_members(&self) -> usize {
         1 + self.filter_connected(&self.row_peers).len()

@@ -16,6 +16,8 @@ pub(crate) struct Timing {
     pub clock_tolerance: Duration,
     /// Time without a final block after which an unfenced node falls back on its safety log.
     pub stall_timeout: Duration,
+    /// The same, once neighbours confirm an older stall. They have sent their certificates by then.
+    pub confirmed_stall_timeout: Duration,
     /// Time between two sends of a vote, an aggregate, a share or a transaction.
     pub retry_interval: Duration,
     /// Time between two updates of a stream.
@@ -39,6 +41,7 @@ impl Timing {
             network_delay,
             clock_tolerance: 2 * network_delay,
             stall_timeout: 2 * round_interval + 10 * network_delay,
+            confirmed_stall_timeout: 4 * network_delay,
             retry_interval: 3 * network_delay,
             stream_interval: 4 * network_delay / 5,
             push_timeout: network_delay / 2,
@@ -67,16 +70,16 @@ pub(crate) struct ViewSchedule {
 }
 
 impl ViewSchedule {
-    /// `follows_prepare` delays the proposers, since a commit certificate is then likely.
+    /// `awaits_commit` delays the proposers, for a commit certificate from the previous view.
     pub fn new(
         timing: &Timing,
         view: View,
         entry_time: Duration,
         round_end: Duration,
-        follows_prepare: bool,
+        awaits_commit: bool,
     ) -> Self {
         let rank_delay = timing.network_delay * (2 + view.0.min(4)) / 2;
-        let start = entry_time + if follows_prepare { 4 * rank_delay } else { Duration::ZERO };
+        let start = entry_time + if awaits_commit { 4 * rank_delay } else { Duration::ZERO };
         // A late view still leaves time to forward and stream transactions. With too little, an
         // overloaded network would finalize nearly empty blocks and never drain its backlog.
         let seal_time = round_end.max(start + (2 * rank_delay).max(timing.round_interval / 2));

@@ -91,6 +91,19 @@ impl Membership {
         self.state.registry.tenures.get(validator.to_index())?.last_heartbeat
     }
 
+    /// Returns the highest height at which the chain shows a vote or heartbeat of `validator`.
+    pub fn get_last_signed_height(&self, validator: ValidatorId) -> Option<Height> {
+        let registry = &self.state.registry;
+        let tenure = registry.tenures.get(validator.to_index())?;
+        let last_seen_height = Some(registry.last_seen_heights[validator.to_index()]);
+        // Joining counts as activity, but involves no signature.
+        if last_seen_height == tenure.join_height {
+            tenure.last_heartbeat
+        } else {
+            last_seen_height
+        }
+    }
+
     /// Returns whether `validator` can be ejected, and is unseen for half of the ejection timeout.
     pub fn needs_heartbeat(&self, validator: ValidatorId) -> bool {
         let State { registry, parameters, height, .. } = &self.state;

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use dervanta_types::{MAX_BATCH_BYTES, MAX_BATCH_COUNT, Parameters};
+use dervanta_types::{MAX_BATCH_BYTES, Parameters};
 
 /// No exit, ejection or slashing takes the validator set below this size.
 pub const MIN_VALIDATOR_COUNT: usize = 4;
@@ -41,9 +41,12 @@ pub(crate) fn check_range(
     if range.contains(&value) { Ok(()) } else { Err(RangeError { field, value, range }) }
 }
 
+/// A block with its header and certificate must fit the transport's largest message, 8 MiB.
+const MAX_BLOCK_BYTES: u64 = 7 * 1024 * 1024;
+
 /// Checks that each field of `parameters` is within its range.
 pub fn validate_parameters(parameters: &Parameters) -> Result<(), RangeError> {
-    let block_sizes = MAX_BATCH_BYTES as u64..=(MAX_BATCH_BYTES * MAX_BATCH_COUNT) as u64;
+    let block_sizes = MAX_BATCH_BYTES as u64..=MAX_BLOCK_BYTES;
     check_range("round_interval_ms", parameters.round_interval_ms, 1..=MAX_DURATION_MS)?;
     check_range("network_delay_ms", parameters.network_delay_ms, 1..=MAX_DURATION_MS)?;
     check_range("max_block_bytes", parameters.max_block_bytes.into(), block_sizes.clone())?;

@@ -67,6 +67,9 @@ impl ContextBuilder {
             validators,
             active_groups,
             oldest_height,
+            last_signed_height: membership
+                .get_last_signed_height(self.local_id)
+                .unwrap_or_default(),
         })
     }
 

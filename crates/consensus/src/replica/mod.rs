@@ -70,7 +70,7 @@ impl Replica {
         };
         env.join_grid(context.validators.get_ids(), &overlay.next_validators);
         let round = Round::new(&env, context, &safety, None);
-        Self {
+        let mut replica = Self {
             fence: Fence::new(nonce, &safety, now.monotonic),
             env,
             safety,
@@ -81,7 +81,9 @@ impl Replica {
             deferred: DeferredMessages::default(),
             share_retries: BTreeMap::new(),
             status_retry: Retry::default(),
-        }
+        };
+        replica.check_log_against_state();
+        replica
     }
 
     /// Validates and stores `input`.
@@ -202,6 +204,7 @@ impl Replica {
         self.round = Round::new(&self.env, context, &self.safety, Some(&self.round));
         self.forwarder.start_height(height, included_ids);
         self.catch_up.start_height(height);
+        self.check_log_against_state();
         self.replay_deferred_messages();
     }
 

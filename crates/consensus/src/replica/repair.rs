@@ -70,6 +70,9 @@ impl Replica {
             return;
         }
         let artifacts = if status.height == height {
+            if self.env.is_neighbour(peer) {
+                self.round.neighbours_at_height.insert(peer);
+            }
             self.list_missing_artifacts(status)
         } else {
             self.env.send_message(&[peer], Message::Status(self.get_status()));

@@ -1,12 +1,13 @@
 //! The volatile state of the height in progress.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_types::{
-    Block, BlockId, Header, Height, Vote, compute_randomness, select_group_index,
+    Block, BlockId, Header, Height, ValidatorId, Vote, VoteKind, compute_randomness,
+    select_group_index,
 };
 
 use crate::aggregator::Aggregator;
@@ -37,6 +38,8 @@ pub(super) struct Round {
     pub start_time: Duration,
     /// Whether the previous height was decided here as it happened, and not fetched or loaded.
     pub is_live: bool,
+    /// Neighbours that have reported being at this height.
+    pub neighbours_at_height: BTreeSet<ValidatorId>,
     pub parent_roles: GroupRoles,
     pub parent_header: Option<Arc<Header>>,
     pub state_signature: Option<BlsSignature>,
@@ -77,6 +80,7 @@ impl Round {
             height,
             start_time: env.clock.get_time(),
             is_live: previous.is_some_and(|round| !round.is_final_block_fetched),
+            neighbours_at_height: BTreeSet::new(),
             parent_roles: GroupRoles::new(context.parent_group.clone(), &parent_randomness),
             parent_header: parent_block.map(|block| block.header.clone()),
             context,
@@ -152,8 +156,12 @@ impl Round {
         let max_wait = env.timing.round_interval + env.timing.clock_tolerance;
         let round_end =
             now + env.clock.get_time_until(self.get_min_timestamp_ms(env)).min(max_wait);
-        let follows_prepare = view.get_previous().is_some_and(|ended| !finality.is_skipped(ended));
-        let schedule = ViewSchedule::new(&env.timing, view, now, round_end, follows_prepare);
+        // A node that voted skip has seen a timeout, which others are likely to have seen too.
+        let awaits_commit = view.get_previous().is_some_and(|ended| {
+            !finality.is_skipped(ended)
+                && !finality.iter_own_votes().any(|vote| vote == (ended, VoteKind::Skip))
+        });
+        let schedule = ViewSchedule::new(&env.timing, view, now, round_end, awaits_commit);
         let ranking = rank_proposers(randomness, view, self.context.validators.get_ids());
         Slots::new(view, schedule, ranking)
     }

@@ -1,5 +1,7 @@
 //! Casts, aggregates and collects votes. The rules for casting them are in [`crate::Finality`].
 
+use std::time::Duration;
+
 use dervanta_crypto::BlsSignature;
 use dervanta_types::{
     Bitmap, BlockId, Certificate, Entry, VALIDATOR_TRANSACTION_NAMESPACE, ValidatorId,
@@ -25,14 +27,43 @@ fn is_vote_needed(safety: &HeightSafety, vote: &Vote) -> bool {
 impl Replica {
     /// Returns whether the node may sign votes and proposals now.
     pub(super) fn poll_signing_permission(&mut self) -> bool {
-        let (env, round) = (&mut self.env, &self.round);
-        round.context.validators.get_position(env.local_id).is_some()
+        let stall_timeout = self.get_stall_timeout();
+        self.is_member()
             && self.fence.poll_permission(
-                round.height,
+                self.round.height,
                 &self.safety,
-                &mut env.clock,
-                env.timing.stall_timeout,
+                &mut self.env.clock,
+                stall_timeout,
             )
+    }
+
+    /// Returns how long the node itself must see no progress before it falls back on its log.
+    ///
+    /// Most of that wait is for peers that may be ahead. If most neighbours are at this height, and
+    /// its parent is older than the stall timeout, the stall was under way before the node started.
+    fn get_stall_timeout(&self) -> Duration {
+        let timing = &self.env.timing;
+        let parent_timestamp_ms = self.round.context.parent.statement.timestamp_ms;
+        let parent_age =
+            Duration::from_millis(self.env.clock.get_unix_ms().saturating_sub(parent_timestamp_ms));
+        let is_confirmed = parent_age >= timing.stall_timeout
+            && 2 * self.round.neighbours_at_height.len() > self.env.count_neighbours();
+        if is_confirmed { timing.confirmed_stall_timeout } else { timing.stall_timeout }
+    }
+
+    /// Marks the log if the state holds a signature above it. The state may come from the disk or
+    /// from a snapshot, so the block with that signature need never pass through the replica.
+    pub(super) fn check_log_against_state(&mut self) {
+        let context = &self.round.context;
+        let position = context.parent_validators.get_position(self.env.local_id);
+        let certificate = context.parent.certificate.as_ref();
+        let signed_height = match certificate.zip(position) {
+            Some((held, position)) if held.signers.contains(position) => held.vote.height,
+            _ => context.last_signed_height,
+        };
+        if !self.fence.is_final() && signed_height > self.safety.get_signed_height() {
+            self.mark_log_incomplete();
+        }
     }
 
     /// Signs a heartbeat, at most once for each height.

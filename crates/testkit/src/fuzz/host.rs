@@ -173,5 +173,6 @@ fn create_genesis_context() -> HeightContext {
         validators,
         active_groups: Arc::new([group]),
         oldest_height: Height(1),
+        last_signed_height: Height(0),
     }
 }

@@ -120,6 +120,7 @@ impl Membership {
             validators: self.get_validators(parent_height.get_next()).clone(),
             active_groups: groups.clone(),
             oldest_height: Height(1),
+            last_signed_height: Height(0),
         }
     }
 
