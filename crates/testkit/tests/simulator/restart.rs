@@ -115,3 +115,29 @@ fn recovered_log_stays_complete_when_the_chain_is_fetched_again() -> TestResult 
     }
     Ok(())
 }
+
+/// The node's signature is in a block on its own disk, which no peer will send it again.
+#[test]
+fn old_log_beside_a_current_data_directory_is_marked_at_start() -> TestResult {
+    let (mut simulation, height) = start_network(&SimulationConfig::new(5, 4))?;
+    // Every certificate now needs node 0.
+    simulation.apply_fault(Fault::Crash(3));
+    run_to_height(&mut simulation, Height(height.0 + 3))?;
+    simulation.apply_fault(Fault::RollBackSafetyLog(0));
+    simulation.apply_fault(Fault::Start(0));
+    assert!(simulation.get_replica(0).unwrap().get_safety_state().is_incomplete());
+    Ok(())
+}
+
+/// The bound is in virtual time, and below the stall timeout of 15 s.
+#[test]
+fn nodes_that_restart_into_a_stall_do_not_wait_for_another() -> TestResult {
+    let (mut simulation, _) = start_network(&SimulationConfig::new(6, 7))?;
+    (0..3).for_each(|index| simulation.apply_fault(Fault::Crash(index)));
+    simulation.run_for(TIMEOUT)?;
+    let next_height = simulation.get_final_height().get_next();
+    (0..3).for_each(|index| simulation.apply_fault(Fault::Start(index)));
+    let resume_time = run_to_height(&mut simulation, next_height)?;
+    assert!(resume_time.as_secs() < 10, "resumed after {resume_time:?}");
+    Ok(())
+}
