@@ -71,6 +71,15 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads the active keys of the current state.
     fn read_checkpoint(&self) -> ReadResult<Checkpoint>;
 
+    /// Reads at most `limit` validators, from the ID `cursor`.
+    fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>>;
+
+    /// Reads at most `limit` groups, from the ID `cursor`.
+    fn read_groups(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<GroupView>>;
+
+    /// Reads at most `limit` DKGs, from the ID `cursor`.
+    fn read_dkgs(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>>;
+
     /// Reads an account from the current state.
     fn read_account(&self, id: AccountId, with_proof: bool) -> ReadResult<RecordResponse<Account>>;
 

@@ -10,6 +10,7 @@ mod extract;
 mod limits;
 mod routes;
 mod server;
+mod views;
 mod wait;
 
 pub use backend::{Access, Backend, Progress, ReadError, ReadResult};

@@ -16,8 +16,9 @@ use tower_http::cors::CorsLayer;
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
 use crate::extract::{JsonBody, PathValue, QueryValue};
+use crate::views::build_view_router;
 
-type ContextState = State<Arc<Context>>;
+pub(crate) type ContextState = State<Arc<Context>>;
 type JsonResult<T> = HttpResult<Json<T>>;
 
 pub(crate) fn build_router(context: Arc<Context>) -> Router {
@@ -28,6 +29,7 @@ pub(crate) fn build_router(context: Arc<Context>) -> Router {
         .route("/v1/blocks/{height}/body", get(get_block_body))
         .route_layer(middleware::map_response(allow_caching));
     let limited_routes = immutable_routes
+        .merge(build_view_router())
         .route("/v1/state", get(get_state))
         .route("/v1/key-updates", get(get_key_updates))
         .route("/v1/checkpoint", get(get_checkpoint))
@@ -178,10 +180,10 @@ async fn get_draw(
 }
 
 #[derive(Deserialize)]
-struct PageOptions {
+pub(crate) struct PageOptions {
     #[serde(default)]
-    cursor: u32,
-    limit: Option<usize>,
+    pub cursor: u32,
+    pub limit: Option<usize>,
 }
 
 async fn get_tickets(
@@ -267,7 +269,12 @@ async fn get_receipt(
     context.poll_receipts(request).await.map(Json)
 }
 
-fn check_count(context: &Context, name: &str, count: usize, max_count: usize) -> HttpResult<()> {
+pub(crate) fn check_count(
+    context: &Context,
+    name: &str,
+    count: usize,
+    max_count: usize,
+) -> HttpResult<()> {
     if (1..=max_count).contains(&count) {
         return Ok(());
     }

@@ -139,6 +139,18 @@ impl Backend for FaultyBackend {
         self.backend.read_checkpoint()
     }
 
+    fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>> {
+        self.backend.read_validators(cursor, limit)
+    }
+
+    fn read_groups(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<GroupView>> {
+        self.backend.read_groups(cursor, limit)
+    }
+
+    fn read_dkgs(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>> {
+        self.backend.read_dkgs(cursor, limit)
+    }
+
     fn read_account(&self, id: AccountId, with_proof: bool) -> ReadResult<RecordResponse<Account>> {
         self.falsify_record(id.0, self.backend.read_account(id, with_proof), |account| {
             account.balance.0 ^= 1 << 20;

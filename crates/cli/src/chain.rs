@@ -1,20 +1,17 @@
-//! The `status`, `beacon` and `block` commands.
+//! The `status`, `beacon`, `block` and `checkpoint` commands.
 
-use std::fs::File;
-use std::io::{BufReader, Read};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use dervanta_client::{Client, NodeClient, VerificationError};
 use dervanta_types::Height;
-use dervanta_types::api::{BeaconResponse, StatusResponse};
+use dervanta_types::api::{ReadOptions, StatusResponse};
 use futures::future::select_ok;
 use serde_json::json;
 
-use crate::options::GlobalOptions;
+use crate::options::{GlobalOptions, read_json_file};
 use crate::output::merge_objects;
 
-const MAX_BEACON_FILE_BYTES: u64 = 64 * 1024;
 /// Number of nodes that `status` asks at once.
 const STATUS_CONCURRENCY: usize = 16;
 
@@ -66,8 +63,7 @@ impl BeaconCommand {
         let client = options.connect_client().await?;
         let beacon = match &self {
             Self::Verify { file: Some(path), .. } => {
-                let beacon = read_beacon(path).with_context(|| format!("cannot read {path:?}"))?;
-                client.verify_beacon(&beacon).await?
+                client.verify_beacon(&read_json_file(path)?).await?
             }
             Self::Show { height } | Self::Verify { height, .. } => {
                 client.get_beacon(resolve_height(&client, *height).await?).await?
@@ -107,13 +103,34 @@ impl BlockCommand {
     }
 }
 
+#[derive(clap::Args)]
+pub struct CheckpointOptions {
+    /// Take the keys from the one --endpoint without verification. Use only a node that you operate
+    #[arg(long)]
+    trust_endpoint: bool,
+}
+
+impl CheckpointOptions {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        if !self.trust_endpoint {
+            let client = options.connect_client().await?;
+            return options.print_result(&client.export_checkpoint().await?);
+        }
+        let [endpoint] = &options.resolve_endpoints()?[..] else {
+            bail!("--trust-endpoint requires exactly one --endpoint");
+        };
+        let checkpoint = NodeClient::new(endpoint).get_checkpoint(ReadOptions::default()).await?;
+        let actual = checkpoint.chain_id;
+        match options.resolve_chain_id()?.filter(|&expected| expected != actual) {
+            None => options.print_result(&checkpoint),
+            Some(expected) => Err(VerificationError::ChainIdMismatch { expected, actual }.into()),
+        }
+    }
+}
+
 async fn resolve_height(client: &Client, height: Option<Height>) -> Result<Height> {
     match height {
         Some(height) => Ok(height),
         None => Ok(client.get_state().await?.height),
     }
-}
-
-fn read_beacon(path: &Path) -> Result<BeaconResponse> {
-    Ok(serde_json::from_reader(BufReader::new(File::open(path)?.take(MAX_BEACON_FILE_BYTES)))?)
 }

@@ -7,6 +7,7 @@ mod exit;
 mod genesis;
 mod init;
 mod item;
+mod membership;
 mod operator;
 mod options;
 mod output;
@@ -63,6 +64,20 @@ enum Command {
     /// Inspect final blocks
     #[command(subcommand)]
     Block(chain::BlockCommand),
+    /// Bond, exit and inspect validators
+    #[command(subcommand)]
+    Validator(membership::ValidatorCommand),
+    /// Report a validator's offence
+    #[command(subcommand)]
+    Evidence(membership::EvidenceCommand),
+    /// Inspect threshold groups
+    #[command(subcommand)]
+    Group(membership::GroupCommand),
+    /// Inspect distributed key generations
+    #[command(subcommand)]
+    Dkg(membership::DkgCommand),
+    /// Export the current group keys; with --json, the output is a --checkpoint-file
+    Checkpoint(chain::CheckpointOptions),
     /// Show the proven outcome of an included transaction
     Receipt(send::ReceiptOptions),
     /// Send a signed transaction again after a timeout; it executes at most once
@@ -117,6 +132,11 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Draw(command) => run_async(command.run_command(options)),
         Command::Beacon(command) => run_async(command.run_command(options)),
         Command::Block(command) => run_async(command.run_command(options)),
+        Command::Validator(command) => run_async(command.run_command(options)),
+        Command::Evidence(command) => run_async(command.run_command(options)),
+        Command::Group(command) => run_async(command.run_command(options)),
+        Command::Dkg(command) => run_async(command.run_command(options)),
+        Command::Checkpoint(checkpoint) => run_async(checkpoint.run_command(options)),
         Command::Receipt(receipt) => run_async(receipt.run_command(options)),
         Command::Resend(resend) => run_async(resend.run_command(options)),
         Command::Init(init) => init.run_command(options),

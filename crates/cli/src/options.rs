@@ -1,11 +1,17 @@
 //! Options that every command takes.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{BufReader, Read};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use dervanta_client::{Client, ClientConfig};
 use dervanta_testkit::devnet::DevnetManifest;
-use dervanta_types::ChainId;
+use dervanta_types::{ChainId, Checkpoint};
+use serde::de::DeserializeOwned;
+
+/// Maximum size of a beacon, a checkpoint, a bond request or evidence in a file.
+const MAX_JSON_FILE_BYTES: u64 = 4 * 1024 * 1024;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
@@ -20,6 +26,9 @@ pub struct GlobalOptions {
     /// Chain ID against which every answer is verified
     #[arg(long, global = true, env = "DERVANTA_CHAIN_ID", value_name = "HEX")]
     chain_id: Option<ChainId>,
+    /// Trusted group keys that replace those of genesis, and the default of --chain-id
+    #[arg(long, global = true, env = "DERVANTA_CHECKPOINT_FILE", value_name = "FILE")]
+    checkpoint_file: Option<PathBuf>,
     /// A devnet.json that supplies the defaults of --endpoint and --chain-id
     #[arg(long, global = true, env = "DERVANTA_DEVNET", value_name = "FILE")]
     devnet: Option<PathBuf>,
@@ -49,7 +58,7 @@ impl GlobalOptions {
     }
 
     pub fn resolve_chain_id(&self) -> Result<Option<ChainId>> {
-        match self.chain_id {
+        match self.chain_id.or(self.read_checkpoint()?.map(|checkpoint| checkpoint.chain_id)) {
             Some(chain_id) => Ok(Some(chain_id)),
             None => Ok(self.read_manifest()?.map(|manifest| manifest.chain_id)),
         }
@@ -61,10 +70,23 @@ impl GlobalOptions {
             .context("no chain ID to verify answers against: pass --chain-id or --devnet")?;
         let config = ClientConfig {
             allow_stale: self.allow_stale,
+            checkpoint: self.read_checkpoint()?,
             ..ClientConfig::new(endpoints, chain_id)
         };
         Ok(Client::connect(config).await?)
     }
+
+    fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
+        self.checkpoint_file.as_deref().map(read_json_file).transpose()
+    }
+}
+
+pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let read_file = || {
+        let reader = BufReader::new(File::open(path)?.take(MAX_JSON_FILE_BYTES));
+        anyhow::Ok(serde_json::from_reader(reader)?)
+    };
+    read_file().with_context(|| format!("cannot read {path:?}"))
 }
 
 fn parse_endpoint(text: &str) -> Result<String, &'static str> {

@@ -19,6 +19,8 @@ const MAX_JSON_BYTES: usize = 8 * 1024 * 1024;
 /// The largest record, a settled draw with its proof, is under 64 KiB. A record's flattened fields
 /// are buffered while they are parsed, at up to 64 times their size.
 const MAX_RECORD_BYTES: usize = 256 * 1024;
+/// A full page of groups with 400 members takes 0.6 MB. Views have flattened fields too.
+const MAX_VIEW_BYTES: usize = 2 * 1024 * 1024;
 /// Maximum size of a block: its batches, and 1 MiB for the header and the certificate.
 const MAX_BLOCK_BYTES: usize = MAX_BATCH_COUNT * MAX_BATCH_BYTES + 1024 * 1024;
 /// Time for the transfer of a block, in addition to the request timeout.
@@ -189,6 +191,28 @@ impl NodeClient {
     /// `GET /v1/draws/{index}/winners`
     pub async fn get_winners(&self, draw: DrawId) -> Result<WinnersResponse, NodeError> {
         self.get_json(&format!("/v1/draws/{draw}/winners")).await
+    }
+
+    /// `GET /v1/validators`, `GET /v1/groups` or `GET /v1/dkgs`
+    pub async fn get_view_page<V: MembershipView>(
+        &self,
+        cursor: u32,
+        limit: usize,
+        options: ReadOptions,
+    ) -> Result<ViewPage<V>, NodeError> {
+        let query = format!("cursor={cursor}&limit={limit}&{}", format_query(options));
+        let path = format!("/v1/{}s?{query}", V::KIND);
+        parse_json(&self.send_request(&path, None, Duration::ZERO, MAX_VIEW_BYTES).await?)
+    }
+
+    /// `GET /v1/validators/{id}`, `GET /v1/groups/{id}` or `GET /v1/dkgs/{id}`
+    pub async fn get_view<V: MembershipView>(
+        &self,
+        id: u32,
+        options: ReadOptions,
+    ) -> Result<ViewResponse<V>, NodeError> {
+        let path = format!("/v1/{}s/{id}?{}", V::KIND, format_query(options));
+        parse_json(&self.send_request(&path, None, Duration::ZERO, MAX_RECORD_BYTES).await?)
     }
 
     /// `POST /v1/transactions`

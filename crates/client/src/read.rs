@@ -109,6 +109,26 @@ impl Client {
         self.endpoints.read_with_failover(|node| node.get_block(height)).await
     }
 
+    /// Returns one node's description of the validator, group or DKG `id`, which is not verified.
+    pub async fn get_unverified_view<V: MembershipView>(
+        &self,
+        id: u32,
+    ) -> Result<ViewResponse<V>, ClientError> {
+        self.endpoints.read_with_failover(|node| node.get_view(id, self.get_read_options())).await
+    }
+
+    /// Returns at most `limit` validators, groups or DKGs from the ID `cursor`, as one node
+    /// describes them. They are not verified.
+    pub async fn get_unverified_page<V: MembershipView>(
+        &self,
+        cursor: u32,
+        limit: usize,
+    ) -> Result<ViewPage<V>, ClientError> {
+        (self.endpoints)
+            .read_with_failover(|node| node.get_view_page(cursor, limit, self.get_read_options()))
+            .await
+    }
+
     /// Recomputes the winners of a closed or settled draw from its ticket list and its beacon.
     pub async fn verify_draw(&self, draw_id: DrawId) -> Result<VerifiedDraw, ClientError> {
         let Verified { height, value: draw } = self.get_draw(draw_id).await?;

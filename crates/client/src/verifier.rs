@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use dervanta_crypto::bls::VerifyingKey;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_types::api::BeaconResponse;
@@ -296,7 +295,7 @@ impl Verifier {
 
     fn is_signature_valid(&self, group: &GroupKey, message: &Hash, value: &BlsSignature) -> bool {
         self.signature_check_count.fetch_add(1, Ordering::Relaxed);
-        VerifyingKey::decode(&group.public_key).is_ok_and(|key| key.verify(&message.0, value))
+        group.verify_signature(message, value)
     }
 }
 

@@ -8,20 +8,9 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::{Bitmap, GroupId, Height};
 use serde::{Deserialize, Serialize};
 
+use crate::Phase;
 use crate::ceremony::{GroupPlan, Tally};
 use crate::hashed::Hashed;
-
-/// What the next block accepts for a DKG.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Phase {
-    /// Dealings.
-    Deal,
-    /// Reports. No dealing is added any more.
-    Report,
-    /// Nothing. The report deadline has passed, and complaints still await their verdict.
-    Judge,
-}
 
 /// A DKG that has neither qualified nor been discarded.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

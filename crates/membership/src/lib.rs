@@ -26,7 +26,9 @@ mod table;
 mod validator;
 
 pub use arithmetic::{CurveArithmetic, DealingArithmetic};
-pub use dervanta_types::{MAX_ADDRESS_BYTES, NetworkKey};
+pub use dervanta_types::{
+    DkgPhase as Phase, MAX_ADDRESS_BYTES, NetworkKey, ValidatorStage, ValidatorStatus,
+};
 pub use event::{Event, Offence, RemovalCause, sum_penalties};
 pub use execution::{
     BlockContext, BlockExecution, MAX_BOND_CHECKS_PER_BLOCK, MAX_EVIDENCE_CHECKS_PER_BLOCK,
@@ -36,12 +38,11 @@ pub use group::{Group, hash_polynomial};
 pub use groups::{GroupEntry, GroupStatus, GroupTerm, compute_departure_limit};
 pub use identity::Identity;
 pub use key_log::KeyLog;
-pub use key_setup::{KeySetup, Phase};
+pub use key_setup::KeySetup;
 pub use membership::Membership;
 pub use parameters::{
     MAX_DEALER_COUNT, MAX_GROUP_COUNT, MAX_GROUP_SIZE, MAX_REGISTRY_COUNT, MAX_VALIDATOR_COUNT,
     MIN_VALIDATOR_COUNT, RangeError, validate_parameters,
 };
 pub use state::StateError;
-pub use status::{ValidatorStage, ValidatorStatus};
 pub use validator::{Registration, RegistrationError, Validator, is_valid_address};

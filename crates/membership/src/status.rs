@@ -1,50 +1,9 @@
 //! The life cycle of one validator.
 
-use dervanta_types::{Amount, Height};
+use dervanta_types::{Amount, Height, ValidatorStage};
 use serde::{Deserialize, Serialize};
 
-/// The stage of a validator's life cycle.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ValidatorStage {
-    /// Bonded, and not in the validator set yet.
-    Pending,
-    /// In the validator set.
-    Active,
-    /// Its owner has requested an exit. It keeps all its duties until `exit_height`.
-    Exiting,
-    /// Out of the validator set at its owner's request.
-    Exited,
-    /// Penalized for inactivity. It is in the validator set until `exit_height`.
-    Ejected,
-    /// Its bond is forfeited. It is in the validator set until `exit_height`.
-    Slashed,
-    /// Its owner has taken the bond back.
-    Withdrawn,
-}
-
-/// The state of one validator.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ValidatorStatus {
-    /// The stage at the next height.
-    pub stage: ValidatorStage,
-    /// The coins that are still bonded.
-    pub bond: Amount,
-    /// First height in the validator set, once that is fixed.
-    pub join_height: Option<Height>,
-    /// First height outside the validator set, once that is fixed.
-    pub exit_height: Option<Height>,
-    /// First height at which the bond can be withdrawn, once `exit_height` is fixed and
-    /// `group_count` is zero.
-    pub unlock_height: Option<Height>,
-    /// Number of pending and active groups that the validator is a member of.
-    pub group_count: u32,
-    /// Highest height of its signature in a header's certificate or on a heartbeat, and at least
-    /// `join_height`.
-    pub last_seen_height: Height,
-}
-
-/// The stored part of a [`ValidatorStatus`] that changes rarely.
+/// The stored part of a [`ValidatorStatus`](crate::ValidatorStatus) that changes rarely.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Tenure {
     pub stage: ValidatorStage,

@@ -51,6 +51,10 @@ pub struct NodeOptions {
     /// A final block that the chain must contain. The node stops if the chain contradicts it.
     #[arg(long, value_name = "HEIGHT:BLOCK_ID")]
     pub checkpoint: Option<Checkpoint>,
+    /// The output of `dervanta checkpoint --json`. Snapshot sync trusts its keys, and needs them if
+    /// the node's own state is older than the evidence period.
+    #[arg(long, value_name = "FILE")]
+    pub checkpoint_file: Option<PathBuf>,
     /// For tests: inject wide-area delays and cap the uplink at 100 Mbit/s.
     #[arg(long)]
     pub wan: bool,

@@ -1,6 +1,7 @@
 //! The genesis header: everything that a light client needs, and the preimage of the chain ID.
 
-use dervanta_crypto::{BlsPublicKey, Hash};
+use dervanta_crypto::bls::VerifyingKey;
+use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::hash_value;
@@ -86,6 +87,13 @@ pub struct GroupKey {
     pub group_id: GroupId,
     /// Its threshold public key.
     pub public_key: BlsPublicKey,
+}
+
+impl GroupKey {
+    /// Returns whether `signature` is the group's on `message`.
+    pub fn verify_signature(&self, message: &Hash, signature: &BlsSignature) -> bool {
+        VerifyingKey::decode(&self.public_key).is_ok_and(|key| key.verify(&message.0, signature))
+    }
 }
 
 /// Returns the `group_keys_hash` of a genesis with `group_keys`, which ascend by ID.

@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use dervanta_crypto::Hash;
-use dervanta_crypto::bls::VerifyingKey;
 
 use crate::*;
 
@@ -166,9 +165,7 @@ impl KeyHistory {
         if earlier_changes.any(|change| change.removed.contains(&signer)) {
             return Err(TrustError::UntrustedGroup { group_id, height });
         }
-        let message = statement.compute_message(&head.chain_id);
-        let key = VerifyingKey::decode(&signer.public_key);
-        if !key.is_ok_and(|key| key.verify(&message.0, &signature)) {
+        if !signer.verify_signature(&statement.compute_message(&head.chain_id), &signature) {
             return Err(TrustError::InvalidCertificate(height));
         }
 

@@ -19,6 +19,7 @@ mod receipt;
 mod state;
 mod transaction;
 mod validator_transaction;
+mod views;
 
 pub use block::*;
 pub use bond::*;
@@ -34,3 +35,4 @@ pub use receipt::*;
 pub use state::*;
 pub use transaction::*;
 pub use validator_transaction::*;
+pub use views::*;

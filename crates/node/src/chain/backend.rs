@@ -8,7 +8,7 @@ use dervanta_types::api::*;
 use dervanta_types::*;
 use tokio::sync::watch;
 
-use super::{Chain, ChainState};
+use super::{Chain, ChainState, views};
 
 impl Backend for Chain {
     fn get_status(&self) -> StatusResponse {
@@ -35,6 +35,18 @@ impl Backend for Chain {
 
     fn read_checkpoint(&self) -> ReadResult<Checkpoint> {
         Ok(self.read_state().create_checkpoint())
+    }
+
+    fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>> {
+        Ok(views::list_validators(&self.read_state().membership, cursor, limit))
+    }
+
+    fn read_groups(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<GroupView>> {
+        Ok(views::list_groups(&self.read_state().membership, cursor, limit))
+    }
+
+    fn read_dkgs(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>> {
+        Ok(views::list_dkgs(&self.read_state().membership, cursor, limit))
     }
 
     fn read_account(&self, id: AccountId, with_proof: bool) -> ReadResult<RecordResponse<Account>> {

@@ -139,6 +139,6 @@ impl Head {
     }
 }
 
-pub(super) fn get_unix_time_ms() -> u64 {
+pub(crate) fn get_unix_time_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

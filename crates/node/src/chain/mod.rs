@@ -22,6 +22,7 @@ mod state;
 mod store;
 mod transfer;
 mod verification;
+mod views;
 mod writer;
 
 use std::path::PathBuf;
@@ -33,6 +34,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 pub use self::error::ChainError;
 use self::head::Head;
+pub(crate) use self::head::get_unix_time_ms;
 use self::pending::PendingSet;
 pub use self::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT};
 pub use self::state::{AppliedBlock, ChainState, Tip};
@@ -80,7 +82,7 @@ pub fn open_chain(
     options: ChainOptions,
     submit: SubmitCallback,
 ) -> Result<(Arc<Chain>, ChainWriter), ChainError> {
-    let start_time_ms = head::get_unix_time_ms();
+    let start_time_ms = get_unix_time_ms();
     let store = Store::open(&options.data_directory, &genesis.chain_id)?;
     let state = recovery::recover_state(&genesis, &store)?;
     let chain = Arc::new(Chain {

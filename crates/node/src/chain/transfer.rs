@@ -17,6 +17,11 @@ impl VerifiedSnapshot {
     pub fn get_height(&self) -> Height {
         self.state.tip.height
     }
+
+    /// Returns the state that the snapshot holds.
+    pub fn get_state(&self) -> &ChainState {
+        &self.state
+    }
 }
 
 impl Chain {

@@ -22,6 +22,7 @@ pub(super) struct BlockFetch {
 
 impl BlockFetch {
     /// Requests the ascending `heights` in rotation, so that an unavailable one blocks no other.
+    /// The rotation descends, because an old block is verified against its child.
     pub fn request_block(&mut self, env: &mut Environment, heights: &[Height]) {
         if env.now < self.next_request_time {
             return;
@@ -29,8 +30,8 @@ impl BlockFetch {
         if std::mem::take(&mut self.is_request_open) {
             self.peer = None;
         }
-        let next_height = heights.iter().find(|&&height| height > self.last_height);
-        let Some(&height) = next_height.or(heights.first()) else { return };
+        let next_height = heights.iter().rfind(|&&height| height < self.last_height);
+        let Some(&height) = next_height.or(heights.last()) else { return };
         self.peer = self.peer.or_else(|| env.sample_peers(1).pop());
         let Some(peer) = self.peer else { return };
         env.send_request(peer, Request::Block(height));
@@ -46,18 +47,24 @@ impl BlockFetch {
         verifier: &mut impl FinalityVerifier,
         peer: ValidatorId,
         height: Height,
-        block: Option<FinalBlock>,
+        mut block: Option<FinalBlock>,
     ) -> Option<FinalBlock> {
         if !self.is_request_open || self.peer != Some(peer) || self.last_height != height {
             return None;
         }
         self.is_request_open = false;
-        let finality = match &block {
+        let finality = match &mut block {
             None => Finality::Unverifiable,
             Some(held) if held.get_height() != height || !held.block.is_body_consistent() => {
                 Finality::Invalid
             }
-            Some(held) => verifier.verify_finality(&held.block.header, &held.certificate),
+            Some(held) => match verifier.find_stored_certificate(&held.block.header) {
+                Some(certificate) => {
+                    held.certificate = certificate;
+                    Finality::Proven
+                }
+                None => verifier.verify_finality(&held.block.header, &held.certificate),
+            },
         };
         match finality {
             Finality::Proven => {

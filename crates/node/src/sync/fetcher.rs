@@ -15,7 +15,7 @@ use super::download::Download;
 use super::environment::{Effect, Environment};
 use super::message::SyncMessage;
 use super::survey::Survey;
-use super::trust::FinalityVerifier;
+use super::trust::{Finality, FinalityVerifier};
 use super::{Checkpoint, CheckpointError};
 
 /// A snapshot this far above the tip is preferred to the blocks, even if peers retain them.
@@ -102,11 +102,20 @@ impl<V: FinalityVerifier> Fetcher<V> {
             (SyncMessage::Chunk(id, chunk), _, Some(download)) => {
                 download.handle_chunk(env, peer, id, chunk);
             }
-            (SyncMessage::Block(height, block), ..) => {
+            (SyncMessage::Block(height, block, descendants), ..) => {
+                // The validators of the checkpoint's epoch may be unknown.
+                let checkpoint_header = (block.as_ref().map(|held| held.block.header.clone()))
+                    .filter(|header| {
+                        self.unconfirmed_checkpoint.is_some_and(|held| held.height == header.height)
+                    })
+                    .filter(|header| {
+                        verifier.verify_descendants(header, &descendants) == Finality::Proven
+                    });
                 if let Some(block) = block_fetch.handle_block(env, verifier, peer, height, block) {
                     self.check_final_header(&block.block.header)?;
                     self.env.effects.push(Effect::RepairBlock(block));
                 }
+                checkpoint_header.map_or(Ok(()), |header| self.check_final_header(&header))?;
             }
             _ => {}
         }
@@ -146,7 +155,8 @@ impl<V: FinalityVerifier> Fetcher<V> {
             && (std::mem::take(&mut self.has_claim) || self.download.is_some())
         {
             self.next_survey_time = now + SURVEY_INTERVAL;
-            self.survey = Some(Survey::start(&mut self.env, self.checkpoint));
+            let key_height = self.verifier.get_key_height();
+            self.survey = Some(Survey::start(&mut self.env, self.checkpoint, key_height));
         }
         let mut heights = local.damaged_heights;
         heights.extend(self.unconfirmed_checkpoint.map(|checkpoint| checkpoint.height));
@@ -166,6 +176,9 @@ impl<V: FinalityVerifier> Fetcher<V> {
 
     /// Starts a download, gives the current one more sources, or replaces it.
     fn conclude_survey(&mut self, mut survey: Survey) -> Result<(), CheckpointError> {
+        if survey.has_more_keys {
+            (self.has_claim, self.next_survey_time) = (true, self.env.now);
+        }
         for candidate in &survey.candidates {
             self.check_final_header(&candidate.offer.anchor)?;
         }

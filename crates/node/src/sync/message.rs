@@ -6,6 +6,7 @@ use bytes::Bytes;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_network::Priority;
 use dervanta_storage::SnapshotManifest;
+use dervanta_types::api::KeyUpdatePage;
 use dervanta_types::{Certificate, FinalBlock, Header, Height};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,8 @@ use crate::key_setup::DealingId;
 
 /// Maximum number of offers in one response.
 pub(super) const MAX_OFFER_COUNT: usize = 2;
+/// Maximum number of headers that lead from a block to a state certificate.
+pub(super) const MAX_DESCENDANT_COUNT: usize = 8;
 
 /// A request or its response. A request may be dropped, so the requester needs a timeout.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,15 +26,17 @@ pub enum SyncMessage {
     Offers(Offers),
     /// Answers [`Request::Chunk`]; `None` if the snapshot is replaced or damaged.
     Chunk(ChunkId, Option<Bytes>),
-    /// Answers [`Request::Block`]; `None` if the block is not final, pruned or damaged.
-    Block(Height, Option<FinalBlock>),
+    /// Answers [`Request::Block`]; `None` if the block is not final, pruned or damaged. The
+    /// headers are as in [`Offer::descendants`].
+    Block(Height, Option<FinalBlock>, Vec<Arc<Header>>),
     /// Answers [`Request::Dealing`]; `None` if the peer does not hold it.
     Dealing(Option<Arc<Dealing>>),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    Offers,
+    /// With the key updates above this height.
+    Offers(Height),
     Chunk(ChunkId),
     Block(Height),
     Dealing(DealingId),
@@ -50,6 +55,8 @@ pub struct Offers {
     /// Lowest height whose block the peer retains.
     pub oldest_height: Height,
     pub snapshots: Vec<Offer>,
+    /// They lead to the keys that verify the descendants of the anchors.
+    pub key_updates: KeyUpdatePage,
 }
 
 /// A snapshot with its trust anchor.
@@ -62,6 +69,9 @@ pub struct Offer {
     pub anchor: Arc<Header>,
     /// A commit certificate of `anchor`.
     pub certificate: Certificate,
+    /// The headers after `anchor`, up to the first that carries a state certificate. It is empty if
+    /// the peer has no such header yet.
+    pub descendants: Vec<Arc<Header>>,
 }
 
 impl SyncMessage {

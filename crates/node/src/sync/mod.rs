@@ -18,11 +18,12 @@ mod tests;
 mod trust;
 mod worker;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use dervanta_crypto::Hash;
 use dervanta_types::ValidatorId;
 use parking_lot::Mutex;
@@ -64,9 +65,11 @@ pub(crate) fn start_sync(
             .map_or(Ok(false), |checkpoint| check_local_chain(&chain, &checkpoint))?,
         seed: Hash(rand::random()),
     };
-    let trust_root = TrustRoot::new(chain.clone(), genesis.chain_id);
+    let trusted_keys = options.checkpoint_file.as_deref().map(read_checkpoint_file).transpose()?;
+    let trust_root = TrustRoot::new(chain.clone(), genesis.header.clone(), trusted_keys)?;
     let inbox = Arc::new(Mailbox::new());
     let worker = Worker {
+        chain_id: genesis.chain_id,
         origin: Instant::now(),
         inbox: inbox.clone(),
         peers,
@@ -90,6 +93,11 @@ pub(crate) fn start_sync(
     let scrub_thread = thread::Builder::new().name("scrub".into());
     scrub_thread.spawn(move || scrub::scrub_storage(&chain, pass_interval))?;
     Ok(inbox)
+}
+
+fn read_checkpoint_file(path: &Path) -> Result<dervanta_types::Checkpoint> {
+    let read_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    read_file().with_context(|| format!("cannot read --checkpoint-file {}", path.display()))
 }
 
 /// Returns whether the stored chain confirms `checkpoint`, and fails if it contradicts it.

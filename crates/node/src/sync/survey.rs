@@ -30,6 +30,8 @@ pub(super) struct Survey {
     pub candidates: Vec<Candidate>,
     /// Lowest height whose block some respondent claims to retain.
     pub oldest_height: Height,
+    /// Whether a respondent sent new keys, and has more than one response holds.
+    pub has_more_keys: bool,
     pending_peers: BTreeSet<ValidatorId>,
     respondent_count: usize,
     start_time: Duration,
@@ -37,13 +39,18 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    pub fn start(env: &mut Environment, checkpoint: Option<Checkpoint>) -> Self {
+    pub fn start(
+        env: &mut Environment,
+        checkpoint: Option<Checkpoint>,
+        key_height: Height,
+    ) -> Self {
         let mut peers = BTreeSet::from_iter(env.sample_peers(SAMPLE_SIZE));
         peers.extend(env.seeds.iter().filter(|&&seed| env.is_usable(seed)));
-        peers.iter().for_each(|&peer| env.send_request(peer, Request::Offers));
+        peers.iter().for_each(|&peer| env.send_request(peer, Request::Offers(key_height)));
         Self {
             candidates: Vec::new(),
             oldest_height: Height(u64::MAX),
+            has_more_keys: false,
             pending_peers: peers,
             respondent_count: 0,
             start_time: env.now,
@@ -63,7 +70,7 @@ impl Survey {
         env: &mut Environment,
         verifier: &mut impl FinalityVerifier,
         peer: ValidatorId,
-        Offers { oldest_height, mut snapshots }: Offers,
+        Offers { oldest_height, mut snapshots, key_updates }: Offers,
     ) {
         if !self.pending_peers.remove(&peer) {
             return;
@@ -72,6 +79,8 @@ impl Survey {
             return env.ban_peer(peer, "malformed snapshot offer");
         }
         snapshots.retain(|offer| offer.manifest.size_bytes <= MAX_DOWNLOAD_BYTES);
+        self.has_more_keys |=
+            verifier.apply_key_updates(&key_updates) && key_updates.next_after.is_some();
         let mut proven_offers = Vec::new();
         for offer in snapshots {
             match self.verify_anchor(verifier, &offer) {
@@ -112,7 +121,12 @@ impl Survey {
         {
             return Finality::Proven;
         }
-        verifier.verify_finality(&offer.anchor, &offer.certificate)
+        match verifier.verify_finality(&offer.anchor, &offer.certificate) {
+            Finality::Unverifiable => {
+                verifier.verify_descendants(&offer.anchor, &offer.descendants)
+            }
+            finality => finality,
+        }
     }
 }
 

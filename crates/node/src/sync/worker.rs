@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use dervanta_storage::SnapshotDownload;
-use dervanta_types::ValidatorId;
+use dervanta_types::{ChainId, ValidatorId};
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
@@ -14,7 +14,7 @@ use super::fetcher::{Fetcher, LocalState};
 use super::message::{Offer, SyncMessage};
 use super::request_queue::RequestQueue;
 use super::server::Server;
-use super::trust::TrustRoot;
+use super::trust::{TrustRoot, verify_tip_certificate};
 use crate::chain::{Chain, ChainError};
 use crate::executor::Executor;
 use crate::key_setup::KeySetup;
@@ -26,6 +26,7 @@ use crate::wire::PeerMessage;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Worker {
+    pub chain_id: ChainId,
     pub origin: Instant,
     pub inbox: Arc<Mailbox>,
     pub peers: Peers,
@@ -128,7 +129,14 @@ impl Worker {
     fn install_snapshot(&mut self, offer: &Offer, supporters: &[ValidatorId]) -> Result<()> {
         let download = self.download.take().context("no snapshot is staged")?;
         info!(height = %offer.height, peer_count = supporters.len(), "verifying the snapshot");
-        match self.chain.verify_download(download, &offer.anchor) {
+        let result = self.chain.verify_download(download, &offer.anchor).and_then(|snapshot| {
+            if verify_tip_certificate(snapshot.get_state(), &self.chain_id) {
+                return Ok(snapshot);
+            }
+            let cause = "its validators did not sign the anchor's parent_certificate".into();
+            Err(ChainError::InvalidSnapshot { anchor_height: offer.anchor.height, cause })
+        });
+        match result {
             Ok(snapshot) => self.executor.lock().install_snapshot(snapshot),
             Err(error @ ChainError::InvalidSnapshot { .. }) => {
                 warn!(%error, "rejecting a downloaded snapshot");

@@ -35,7 +35,7 @@ fn repairs_retained_blocks_despite_faulty_peers_and_a_pruned_height() {
 fn ignores_unsolicited_block() {
     let mut simulation = Simulation::new(1, vec![Silent; 3]);
     simulation.damaged_heights = vec![Height(100)];
-    let message = SyncMessage::Block(Height(100), Some(create_block(Height(100))));
+    let message = SyncMessage::Block(Height(100), Some(create_block(Height(100))), Vec::new());
     simulation.fetcher.handle_response(Duration::ZERO, ValidatorId(1), message).unwrap();
     simulation.run_for(1).unwrap();
     assert_eq!(simulation.damaged_heights, [Height(100)]);

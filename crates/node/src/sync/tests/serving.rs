@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_types::ValidatorId;
+use dervanta_types::{Height, ValidatorId};
 
 use crate::sync::message::Request;
 use crate::sync::request_queue::{PEER_BYTES_PER_SECOND, RequestQueue, TOTAL_BYTES_PER_SECOND};
@@ -15,7 +15,8 @@ fn serve_flood(peer_count: u32) -> Vec<u64> {
     let mut queue = RequestQueue::default();
     let mut sent_bytes = vec![0; peer_count as usize];
     for now in (0..1000 * DURATION_SECONDS).map(Duration::from_millis) {
-        (0..peer_count).for_each(|id| queue.push_request(now, ValidatorId(id), Request::Offers));
+        (0..peer_count)
+            .for_each(|id| queue.push_request(now, ValidatorId(id), Request::Offers(Height(0))));
         while let Some((peer, _)) = queue.pop_request(now) {
             queue.charge_response(now, peer, RESPONSE_BYTES as usize);
             sent_bytes[peer.to_index()] += RESPONSE_BYTES;

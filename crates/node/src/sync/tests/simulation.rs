@@ -8,6 +8,7 @@ use bytes::Bytes;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_crypto::{BlsSignature, Hash, Sampler, hash_bytes};
 use dervanta_storage::{SNAPSHOT_CHUNK_BYTES, SnapshotManifest};
+use dervanta_types::api::KeyUpdatePage;
 use dervanta_types::*;
 
 use crate::sync::environment::Effect;
@@ -48,6 +49,22 @@ pub struct StubVerifier;
 impl FinalityVerifier for StubVerifier {
     fn verify_finality(&mut self, _: &Header, certificate: &Certificate) -> Finality {
         if certificate.signature == VALID_SIGNATURE { Finality::Proven } else { Finality::Invalid }
+    }
+
+    fn verify_descendants(&mut self, _: &Header, _: &[Arc<Header>]) -> Finality {
+        Finality::Unverifiable
+    }
+
+    fn find_stored_certificate(&self, _: &Header) -> Option<Certificate> {
+        None
+    }
+
+    fn get_key_height(&mut self) -> Height {
+        Height(0)
+    }
+
+    fn apply_key_updates(&mut self, _: &KeyUpdatePage) -> bool {
+        false
     }
 }
 
@@ -235,7 +252,7 @@ impl Simulation {
             block
         };
         match request {
-            Request::Offers => {
+            Request::Offers(_) => {
                 let is_higher = is_false || behavior == Behavior::ForgedCertificate;
                 let distance = if is_higher { self.false_height_distance } else { 0 };
                 let height = Height(self.snapshot_height.0 + distance);
@@ -248,8 +265,24 @@ impl Simulation {
                     _ => self.true_manifest.clone(),
                 };
                 let FinalBlock { block, certificate } = load_block(height.get_next());
-                let snapshots = vec![Offer { height, manifest, anchor: block.header, certificate }];
-                SyncMessage::Offers(Offers { oldest_height: self.oldest_height, snapshots })
+                let snapshots = vec![Offer {
+                    height,
+                    manifest,
+                    anchor: block.header,
+                    certificate,
+                    descendants: Vec::new(),
+                }];
+                let key_updates = KeyUpdatePage {
+                    height,
+                    pruned_height: Height(0),
+                    updates: Vec::new(),
+                    next_after: None,
+                };
+                SyncMessage::Offers(Offers {
+                    oldest_height: self.oldest_height,
+                    snapshots,
+                    key_updates,
+                })
             }
             Request::Chunk(id @ ChunkId { height, index }) => {
                 let is_true = !is_false && behavior != Behavior::WrongContent;
@@ -262,7 +295,11 @@ impl Simulation {
                 if behavior == Behavior::WrongContent {
                     block.block.batches.push(Arc::default());
                 }
-                SyncMessage::Block(height, (height >= self.oldest_height).then_some(block))
+                SyncMessage::Block(
+                    height,
+                    (height >= self.oldest_height).then_some(block),
+                    Vec::new(),
+                )
             }
         }
     }

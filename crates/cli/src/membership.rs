@@ -1,0 +1,138 @@
+//! The `validator`, `evidence`, `group` and `dkg` commands.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use dervanta_types::*;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::options::{GlobalOptions, read_json_file};
+use crate::output::merge_objects;
+use crate::send::WaitOptions;
+
+#[derive(clap::Subcommand)]
+pub enum ValidatorCommand {
+    /// Bond a node from the wallet's balance; the wallet's account becomes its owner
+    Bond {
+        /// The bond request that `dervanta init --owner` wrote on the node
+        #[arg(long, value_name = "FILE")]
+        request: PathBuf,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Request that a validator leaves the set; keep its node running until exit_height
+    Exit {
+        /// ID of a validator that the wallet's account owns
+        validator: ValidatorId,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Take back the bond of a validator that has reached its unlock_height
+    Withdraw {
+        /// ID of a validator that the wallet's account owns
+        validator: ValidatorId,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+    /// Show a node's unverified description of a validator
+    Show {
+        /// ID of the validator
+        validator: ValidatorId,
+    },
+    /// Show a node's unverified list of validators
+    List(PageOptions),
+}
+
+impl ValidatorCommand {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let (wait, operation) = match self {
+            Self::Bond { request, wait } => (wait, Operation::Bond(read_json_file(&request)?)),
+            Self::Exit { validator, wait } => (wait, Operation::Exit { validator }),
+            Self::Withdraw { validator, wait } => (wait, Operation::Withdraw { validator }),
+            Self::Show { validator } => {
+                return show_entry::<ValidatorView>(options, validator.0).await;
+            }
+            Self::List(page) => return page.show_page::<ValidatorView>(options).await,
+        };
+        wait.execute_operation(options, operation).await
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum EvidenceCommand {
+    /// Slash a validator that signed two conflicting messages
+    Submit {
+        /// The evidence as JSON
+        file: PathBuf,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+}
+
+impl EvidenceCommand {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let Self::Submit { file, wait } = self;
+        wait.execute_operation(options, Operation::SubmitEvidence(read_json_file(&file)?)).await
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum GroupCommand {
+    /// Show a node's unverified description of a group
+    Show {
+        /// ID of the group
+        group: GroupId,
+    },
+    /// Show a node's unverified list of qualified, active and retired groups
+    List(PageOptions),
+}
+
+impl GroupCommand {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        match self {
+            Self::Show { group } => show_entry::<GroupView>(options, group.0).await,
+            Self::List(page) => page.show_page::<GroupView>(options).await,
+        }
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum DkgCommand {
+    /// Show a node's unverified list of the DKGs in progress
+    List(PageOptions),
+}
+
+impl DkgCommand {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let Self::List(page) = self;
+        page.show_page::<DkgView>(options).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct PageOptions {
+    /// Lowest ID to list: the next_cursor of the previous page
+    #[arg(long, value_name = "ID", default_value_t = 0)]
+    cursor: u32,
+    /// Maximum number of entries
+    #[arg(long, value_name = "COUNT", default_value_t = MAX_VIEW_PAGE_SIZE as u16)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_VIEW_PAGE_SIZE as i64))]
+    limit: u16,
+}
+
+impl PageOptions {
+    async fn show_page<V: MembershipView>(&self, options: &GlobalOptions) -> Result<()> {
+        let client = options.connect_client().await?;
+        let page = client.get_unverified_page::<V>(self.cursor, self.limit.into()).await?;
+        print_unverified(options, &page)
+    }
+}
+
+async fn show_entry<V: MembershipView>(options: &GlobalOptions, id: u32) -> Result<()> {
+    print_unverified(options, &options.connect_client().await?.get_unverified_view::<V>(id).await?)
+}
+
+fn print_unverified(options: &GlobalOptions, result: &impl Serialize) -> Result<()> {
+    options.print_result(&merge_objects(json!(result), json!({ "verified": false })))
+}

@@ -1,0 +1,206 @@
+//! Descriptions of validators, groups and DKGs. They carry no proof.
+
+use dervanta_crypto::{BlsPublicKey, Ed25519PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Amount, GroupId, Height, NetworkKey, ValidatorId};
+
+/// Maximum number of entries in one [`ViewPage`].
+pub const MAX_VIEW_PAGE_SIZE: usize = 200;
+
+/// `GET /v1/validators`, `GET /v1/groups` and `GET /v1/dkgs`, each with `?cursor=ID&limit=N`
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewPage<V> {
+    /// Height of the state that was read.
+    pub height: Height,
+    /// The entries from the ID `cursor`, ascending.
+    pub entries: Vec<V>,
+    /// Cursor of the next page; `None` on the last.
+    pub next_cursor: Option<u32>,
+}
+
+/// `GET /v1/validators/{id}`, `GET /v1/groups/{id}` and `GET /v1/dkgs/{id}`
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewResponse<V> {
+    /// Height of the state that was read.
+    pub height: Height,
+    /// The entry, whose fields appear at the top level.
+    #[serde(flatten)]
+    pub entry: V,
+}
+
+/// An entry of a [`ViewPage`].
+pub trait MembershipView: Serialize + serde::de::DeserializeOwned + Send + 'static {
+    /// Name of the entry. Its route is the plural.
+    const KIND: &'static str;
+
+    /// Returns the ID by which the entries are ordered.
+    fn get_id(&self) -> u32;
+}
+
+/// The stage of a validator's life cycle.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ValidatorStage {
+    /// Bonded, and not in the validator set yet.
+    Pending,
+    /// In the validator set.
+    Active,
+    /// Its owner has requested an exit. It keeps all its duties until `exit_height`.
+    Exiting,
+    /// Out of the validator set at its owner's request.
+    Exited,
+    /// Penalized for inactivity. It is in the validator set until `exit_height`.
+    Ejected,
+    /// Its bond is forfeited. It is in the validator set until `exit_height`.
+    Slashed,
+    /// Its owner has taken the bond back.
+    Withdrawn,
+}
+
+/// The state of one validator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValidatorStatus {
+    /// The stage at the next height.
+    pub stage: ValidatorStage,
+    /// The coins that are still bonded.
+    pub bond: Amount,
+    /// First height in the validator set, once that is fixed.
+    pub join_height: Option<Height>,
+    /// First height outside the validator set, once that is fixed.
+    pub exit_height: Option<Height>,
+    /// First height at which the bond can be withdrawn, once `exit_height` is fixed and
+    /// `group_count` is zero.
+    pub unlock_height: Option<Height>,
+    /// Number of pending and active groups that the validator is a member of.
+    pub group_count: u32,
+    /// Highest height of its signature in a header's certificate or on a heartbeat, and at least
+    /// `join_height`.
+    pub last_seen_height: Height,
+}
+
+/// A registered validator.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValidatorView {
+    /// The validator.
+    pub validator: ValidatorId,
+    /// Its state, whose fields appear at the top level.
+    #[serde(flatten)]
+    pub status: ValidatorStatus,
+    /// Account that owns the bond.
+    pub owner: AccountId,
+    /// The `host:port` that peers dial.
+    pub address: String,
+    /// Verifies its proposals and transactions.
+    pub identity_key: Ed25519PublicKey,
+    /// Authenticates its connections.
+    pub network_key: NetworkKey,
+}
+
+/// The stage of a group's life cycle after its DKG.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupStage {
+    /// It awaits `activation_height`.
+    Qualified,
+    /// It can be selected.
+    Active,
+    /// It is no longer selected.
+    Retired,
+}
+
+/// A group that has qualified and was not discarded.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupView {
+    /// The group.
+    pub group_id: GroupId,
+    /// Its stage at the next height.
+    pub stage: GroupStage,
+    /// Its threshold public key.
+    pub public_key: BlsPublicKey,
+    /// It is active after the block of this height.
+    pub activation_height: Height,
+    /// The block that retired it, if one has.
+    pub retirement_height: Option<Height>,
+    /// The fields that the state drops when the group retires, which appear at the top level.
+    #[serde(flatten)]
+    pub roster: Option<GroupRoster>,
+}
+
+/// The members of a group that has not retired.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRoster {
+    /// Height at which its lifetime ends.
+    pub expiry_height: Height,
+    /// Number of members that are slashed, or whose exit or ejection is fixed.
+    pub departed_count: usize,
+    /// Number of further members that await exit.
+    pub exiting_count: usize,
+    /// The `departed_count` at which it retires.
+    pub departure_limit: usize,
+    /// The members, ascending.
+    pub members: Vec<ValidatorId>,
+}
+
+/// What the next block accepts for a DKG.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DkgPhase {
+    /// Dealings.
+    Deal,
+    /// Reports. No dealing is added any more.
+    Report,
+    /// Nothing. The report deadline has passed, and complaints still await their verdict.
+    Judge,
+}
+
+/// A DKG in progress.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DkgView {
+    /// The group that it creates.
+    pub group_id: GroupId,
+    /// Its phase at the next height.
+    pub phase: DkgPhase,
+    /// The block that started it.
+    pub start_height: Height,
+    /// Last height that accepts a dealing.
+    pub deal_deadline: Height,
+    /// Last height that accepts a report.
+    pub report_deadline: Height,
+    /// Number of dealers.
+    pub dealer_count: usize,
+    /// Number of accepted dealings that are not excluded.
+    pub dealing_count: usize,
+    /// The `dealing_count` that qualifies the group.
+    pub required_dealing_count: usize,
+    /// Number of members.
+    pub member_count: usize,
+    /// Number of members that have reported.
+    pub report_count: usize,
+    /// The `report_count` that qualifies the group.
+    pub required_report_count: usize,
+}
+
+impl MembershipView for ValidatorView {
+    const KIND: &'static str = "validator";
+
+    fn get_id(&self) -> u32 {
+        self.validator.0
+    }
+}
+
+impl MembershipView for GroupView {
+    const KIND: &'static str = "group";
+
+    fn get_id(&self) -> u32 {
+        self.group_id.0
+    }
+}
+
+impl MembershipView for DkgView {
+    const KIND: &'static str = "dkg";
+
+    fn get_id(&self) -> u32 {
+        self.group_id.0
+    }
+}
