@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::routing::get;
@@ -19,6 +20,8 @@ use crate::process_metrics::{read_process_metrics, record_start_time};
 type CounterByKind = Family<[(&'static str, &'static str); 1], Counter>;
 type HistogramByStage = Family<[(&'static str, &'static str); 1], Histogram>;
 
+const UPLOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
 pub(crate) struct Metrics {
     pub height: Gauge,
     pub view: Gauge,
@@ -33,6 +36,8 @@ pub(crate) struct Metrics {
     network_received_bytes: Counter,
     connections: Gauge,
     stages: HistogramByStage,
+    pub commit_to_beacon: Histogram,
+    upload_rates: Histogram,
     registry: Registry,
 }
 
@@ -50,13 +55,26 @@ impl Metrics {
     pub fn new() -> Self {
         record_start_time();
         let mut registry = Registry::with_prefix("dervanta");
-        // From 10 ms to 17 s, in steps of 25%.
-        let stages: HistogramByStage =
-            Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.01, 1.25, 34)));
+        // From 10 ms to 20 s, in steps of 15%.
+        let create_time_histogram = || Histogram::new(exponential_buckets(0.01, 1.15, 56));
+        let stages = HistogramByStage::new_with_constructor(create_time_histogram);
         registry.register(
             "stage_seconds",
             "Time from a block's timestamp to a stage",
             stages.clone(),
+        );
+        let commit_to_beacon = create_time_histogram();
+        registry.register(
+            "commit_to_beacon_seconds",
+            "Time from a block's commit certificate to the beacon that settles its draws",
+            commit_to_beacon.clone(),
+        );
+        // From 1 to 400 Mbit/s, in steps of 10%.
+        let upload_rates = Histogram::new(exponential_buckets(125_000.0, 1.1, 64));
+        registry.register(
+            "network_upload_bytes_per_second",
+            "Socket bytes sent in each second",
+            upload_rates.clone(),
         );
         let target = &mut registry;
         Self {
@@ -77,6 +95,8 @@ impl Metrics {
             ),
             connections: register_metric(target, "network_connections", "Open peer connections"),
             stages,
+            commit_to_beacon,
+            upload_rates,
             registry,
         }
     }
@@ -103,6 +123,7 @@ impl Metrics {
         listener: TcpListener,
         network: Network,
     ) -> std::io::Result<()> {
+        tokio::spawn(sample_upload_rate(network.clone(), self.upload_rates.clone()));
         let handler = move || std::future::ready(self.encode_text(&network));
         axum::serve(listener, Router::new().route("/metrics", get(handler))).await
     }
@@ -119,5 +140,15 @@ impl Metrics {
             .and_then(|()| text::encode(&mut output, &self.registry))
             .expect("writing to a string does not fail");
         output
+    }
+}
+
+/// Records the peaks that a counter hides between two scrapes.
+async fn sample_upload_rate(network: Network, rates: Histogram) {
+    loop {
+        let (start_time, start_bytes) = (Instant::now(), network.get_statistics().bytes_sent);
+        tokio::time::sleep(UPLOAD_SAMPLE_INTERVAL).await;
+        let sent_bytes = network.get_statistics().bytes_sent - start_bytes;
+        rates.observe(sent_bytes as f64 / start_time.elapsed().as_secs_f64());
     }
 }

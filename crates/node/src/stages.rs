@@ -80,6 +80,14 @@ impl Timeline {
         if let Some(timestamp_ms) = self.timestamp_ms
             && self.stage_times_ms.contains_key("header")
         {
+            let get_time_ms = |stage| self.stage_times_ms.get(stage).copied();
+            if let Some((commit_ms, beacon_ms)) =
+                get_time_ms("commit").zip(get_time_ms("next_beacon"))
+            {
+                metrics
+                    .commit_to_beacon
+                    .observe(beacon_ms.saturating_sub(commit_ms) as f64 / 1000.0);
+            }
             for (stage, time_ms) in self.stage_times_ms {
                 metrics.record_stage(stage, time_ms.saturating_sub(timestamp_ms) as f64 / 1000.0);
             }
