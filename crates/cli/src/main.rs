@@ -15,15 +15,17 @@ mod send;
 mod testnet;
 mod wallet;
 
+use std::fmt::Display;
 use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 use dervanta_node::{NodeOptions, run_node};
-use dervanta_testkit::bench::{BenchOptions, run_bench};
+use dervanta_testkit::bench::{BenchOptions, ReadBenchOptions, run_bench, run_read_bench};
 use dervanta_testkit::devnet::{DevnetOptions, run_devnet};
 use dervanta_testkit::faults::{FaultOptions, ScheduleReport, run_faults};
+use serde::Serialize;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -99,6 +101,9 @@ enum Command {
     /// Offer marketplace load to a devnet and check every answer
     #[command(mut_arg("devnet", |argument| argument.env("DERVANTA_DEVNET")))]
     Bench(BenchOptions),
+    /// Measure the cost of account reads at one node of a devnet
+    #[command(mut_arg("devnet", |argument| argument.env("DERVANTA_DEVNET")))]
+    BenchReads(ReadBenchOptions),
     /// Run fault schedules on a new devnet under load, and check every promise
     Faults(FaultOptions),
     /// Print a shell completion script
@@ -146,6 +151,7 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Devnet(devnet) => run_parallel(run_devnet(devnet)),
         Command::Testnet(command) => command.run_command(options),
         Command::Bench(bench) => report_bench(bench, options),
+        Command::BenchReads(bench) => print_report(&run_parallel(run_read_bench(bench))?, options),
         Command::Faults(faults) => report_faults(&faults, options),
         Command::Completions { shell } => {
             // The generator panics on a write error, such as a closed pipe.
@@ -156,13 +162,17 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
     }
 }
 
+fn print_report(report: &(impl Serialize + Display), options: &GlobalOptions) -> Result<()> {
+    if options.json {
+        options.print_result(report)
+    } else {
+        Ok(writeln!(std::io::stdout(), "{report}")?)
+    }
+}
+
 fn report_bench(bench: BenchOptions, options: &GlobalOptions) -> Result<()> {
     let report = run_parallel(run_bench(bench))?;
-    if options.json {
-        options.print_result(&report)?;
-    } else {
-        writeln!(std::io::stdout(), "{report}")?;
-    }
+    print_report(&report, options)?;
     match report.violations {
         0 => Ok(()),
         violation_count => Err(Failure::Violations(violation_count).into()),

@@ -59,6 +59,8 @@ impl FaultyDevnet {
             seed: Some(1),
             history: None,
             trace: None,
+            rush: None,
+            latency_limit: None,
         };
         let untrusted_nodes = self.faulty_indices.clone();
         run_controlled_bench(options, BenchControl { untrusted_nodes, ..Default::default() }).await

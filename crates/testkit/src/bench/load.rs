@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::sender::{Sender, SharedRecords};
-use super::{OutcomeCounts, Request, TraceEntry, Workload};
+use super::{OutcomeCounts, RateProfile, Request, TraceEntry, Workload};
 use crate::history::{History, get_unix_time_ms};
 
 /// Time between batches.
@@ -24,8 +24,8 @@ pub(super) type SharedWorkload = Arc<Mutex<Option<Workload>>>;
 
 /// The source of requests and of their send times.
 pub(super) enum Schedule {
-    /// `request_count` requests of the default mix, at equal intervals.
-    Generated { workload: SharedWorkload, rate: u32, request_count: u64 },
+    /// Requests of the default mix.
+    Generated { workload: SharedWorkload, profile: RateProfile },
     /// A trace in order of send time.
     Trace(Vec<TraceEntry>),
 }
@@ -34,9 +34,7 @@ impl Schedule {
     /// Returns the send time of request `index` after the start, or `None` past the last request.
     fn get_offset(&self, index: u64) -> Option<Duration> {
         match self {
-            Self::Generated { rate, request_count, .. } => {
-                (index < *request_count).then(|| Duration::from_secs(index) / *rate)
-            }
+            Self::Generated { profile, .. } => profile.get_offset(index),
             Self::Trace(entries) => {
                 Some(Duration::from_millis(entries.get(index as usize)?.offset_ms))
             }

@@ -1,19 +1,30 @@
 //! `dervanta bench`: open-loop marketplace load, with a check of the resulting history.
 
+mod exposition;
+mod intervals;
 mod keyring;
 mod load;
 mod options;
+mod rate;
+mod reads;
 mod report;
 mod resources;
 mod run;
 mod sender;
+mod stages;
 mod trace;
+mod traffic;
 mod workload;
 
+pub use intervals::{Interval, Intervals, Recovery};
 pub use keyring::Keyring;
 pub use options::{BenchControl, BenchOptions};
+pub use rate::{RateProfile, Rush};
+pub use reads::{ReadBenchOptions, ReadBenchReport, ReadPhase, run_read_bench};
 pub use report::{BenchReport, BlockSummary, LatencyPercentiles, OutcomeCounts};
 pub use resources::{NodeStatistic, ResourceUsage};
 pub use run::{run_bench, run_controlled_bench};
+pub use stages::{CriticalPath, Stage, StageOrigin, StagePercentiles};
 pub use trace::{TraceEntry, TraceError, parse_trace};
+pub use traffic::{KindTraffic, Traffic};
 pub use workload::{Request, Workload};

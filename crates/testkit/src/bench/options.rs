@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
 
-/// Maximum value of `--rate`.
-const MAX_RATE: i64 = 100_000;
+use super::Rush;
+use super::rate::MAX_RATE;
+
 /// The setup and the checks get at least this time, however short `--drain-timeout` is.
 const MIN_STEP_TIMEOUT: Duration = Duration::from_secs(30);
+const DEFAULT_LATENCY_LIMIT: Duration = Duration::from_secs(7);
 
 /// Sends open-loop marketplace load to a devnet, and checks the history.
 #[derive(Debug, Clone, clap::Args)]
@@ -18,11 +20,17 @@ pub struct BenchOptions {
     #[arg(long, value_name = "FILE")]
     pub devnet: PathBuf,
     /// Transactions to offer each second
-    #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..=MAX_RATE))]
+    #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..=MAX_RATE.into()))]
     pub rate: u32,
     /// Time for which to offer load; a trace runs to its end instead
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     pub duration: Duration,
+    /// Offer RATE instead of --rate from START for LENGTH, such as 12000:30s:60s
+    #[arg(long, value_name = "RATE:START:LENGTH", conflicts_with = "trace")]
+    pub rush: Option<Rush>,
+    /// The p99 latency at which the network has recovered from the rush [default: 7s]
+    #[arg(long, value_parser = humantime::parse_duration, requires = "rush")]
+    pub latency_limit: Option<Duration>,
     /// Time to wait for outcomes after the last transaction
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     pub drain_timeout: Duration,
@@ -38,6 +46,10 @@ pub struct BenchOptions {
 }
 
 impl BenchOptions {
+    pub(super) fn get_latency_limit(&self) -> Duration {
+        self.latency_limit.unwrap_or(DEFAULT_LATENCY_LIMIT)
+    }
+
     /// Returns the timeout of each step of the setup and of the checks.
     pub(super) fn get_step_timeout(&self) -> Duration {
         self.drain_timeout.max(MIN_STEP_TIMEOUT)

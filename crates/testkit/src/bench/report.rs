@@ -7,7 +7,7 @@ use dervanta_client::SendOutcome;
 use dervanta_types::Outcome;
 use serde::Serialize;
 
-use super::{NodeStatistic, ResourceUsage};
+use super::{CriticalPath, Intervals, NodeStatistic, Recovery, ResourceUsage, Traffic};
 use crate::history::{BlockStatistics, Timeline, TransactionRecord, Violation};
 
 /// Number of transactions with each outcome. The last five fields sum to the first.
@@ -70,11 +70,21 @@ impl LatencyPercentiles {
         let mut latencies: Vec<Duration> = records.iter().filter_map(|r| r.latency).collect();
         latencies.sort_unstable();
         let get_percentile = |percent: usize| {
-            let index = (records.len() * percent).div_ceil(100).checked_sub(1)?;
-            Some(latencies.get(index)?.as_micros().div_ceil(1000) as u64)
+            Some(find_percentile(&latencies, records.len(), percent)?.as_micros().div_ceil(1000)
+                as u64)
         };
         Self { p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
     }
+}
+
+/// Returns the nearest-rank percentile of `total_count` values, if it is among the lowest ones,
+/// `sorted_values`.
+pub(super) fn find_percentile<T: Copy>(
+    sorted_values: &[T],
+    total_count: usize,
+    percent: usize,
+) -> Option<T> {
+    sorted_values.get((total_count * percent).div_ceil(100).checked_sub(1)?).copied()
 }
 
 /// The blocks that became final between the start of the load and the end of the drain.
@@ -119,6 +129,14 @@ pub struct BenchReport {
     pub blocks: BlockSummary,
     /// Resource use of the nodes.
     pub nodes: ResourceUsage,
+    /// Messages and bytes for each node and block, by message kind.
+    pub traffic_per_block: Traffic,
+    /// The stages between a send and its receipt.
+    pub stages: CriticalPath,
+    /// Latency by send time.
+    pub intervals: Intervals,
+    /// `None` without a rush.
+    pub rush_recovery: Option<Recovery>,
     /// Number of transactions that were sent before the clock started.
     pub setup_transaction_count: u64,
     /// Number of raw and verified answers that were checked.
@@ -151,8 +169,12 @@ impl fmt::Display for BenchReport {
         let [p50, p99, max] = [p50, p99, max]
             .map(|latency| latency.map_or("infinite".to_owned(), |ms| format!("{ms} ms")));
         let BlockSummary { count, mean_bytes, view_zero_count } = self.blocks;
+        writeln!(formatter, "{}\n{}\n{}", self.traffic_per_block, self.stages, self.intervals)?;
         writeln!(formatter, "Transactions    {}", self.counts)?;
         writeln!(formatter, "Latency         p50 {p50}, p99 {p99}, max {max}")?;
+        if let Some(recovery) = self.rush_recovery {
+            writeln!(formatter, "Recovery        {recovery}")?;
+        }
         writeln!(formatter, "Finalized       {:.0} tx/s", self.finalized_per_second)?;
         writeln!(
             formatter,
@@ -164,6 +186,7 @@ impl fmt::Display for BenchReport {
             ("Node peak", self.nodes.peak_resident_mib, 1, "MiB"),
             ("Node sent", self.nodes.sent_bytes_per_block, 0, "bytes/block"),
             ("Node received", self.nodes.received_bytes_per_block, 0, "bytes/block"),
+            ("Node upload", self.nodes.peak_upload_mbit_per_second, 1, "Mbit/s in the peak second"),
         ] {
             let Some(NodeStatistic { median, mean, max, max_node, node_count }) = statistic else {
                 continue;

@@ -6,6 +6,10 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 
+use super::exposition::{Histogram, sum_counter};
+use super::stages::{CriticalPath, StageSample};
+use super::traffic::{Traffic, TrafficSample};
+
 const METRICS_TIMEOUT: Duration = Duration::from_secs(3);
 /// High enough that unreachable nodes, each of which costs a timeout, delay a scrape little.
 const MAX_CONCURRENT_SCRAPE_COUNT: usize = 512;
@@ -28,7 +32,7 @@ pub struct NodeStatistic {
 
 impl NodeStatistic {
     /// Takes pairs of node index and value. Returns `None` if no value is finite.
-    fn summarize_values(values: impl Iterator<Item = (usize, f64)>) -> Option<Self> {
+    pub(super) fn summarize_values(values: impl Iterator<Item = (usize, f64)>) -> Option<Self> {
         let mut values: Vec<_> = values.filter(|(_, value)| value.is_finite()).collect();
         values.sort_by(|left, right| left.1.total_cmp(&right.1));
         let &(max_node, max) = values.last()?;
@@ -51,10 +55,12 @@ pub struct ResourceUsage {
     pub sent_bytes_per_block: Option<NodeStatistic>,
     /// Bytes that a node received from its peers, divided by the number of blocks.
     pub received_bytes_per_block: Option<NodeStatistic>,
+    /// Highest rate at which a node sent to its peers over one second, rounded up by at most 10%.
+    pub peak_upload_mbit_per_second: Option<NodeStatistic>,
 }
 
 /// The figures of one node at one time.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone)]
 struct NodeSample {
     time: Instant,
     /// Changes when the node restarts, which resets its counters.
@@ -64,6 +70,9 @@ struct NodeSample {
     peak_resident_bytes: Option<f64>,
     sent_bytes: Option<f64>,
     received_bytes: Option<f64>,
+    upload_rates: Histogram,
+    stages: StageSample,
+    traffic: TrafficSample,
 }
 
 impl NodeSample {
@@ -76,6 +85,13 @@ impl NodeSample {
             peak_resident_bytes: sum_counter(page, "process_resident_memory_max_bytes"),
             sent_bytes: sum_counter(page, "dervanta_network_sent_bytes_total"),
             received_bytes: sum_counter(page, "dervanta_network_received_bytes_total"),
+            upload_rates: Histogram::parse_page(
+                page,
+                "dervanta_network_upload_bytes_per_second",
+                None,
+            ),
+            stages: StageSample::parse_page(page),
+            traffic: TrafficSample::parse_page(page),
         }
     }
 }
@@ -101,15 +117,39 @@ impl ResourceSnapshot {
         Self(samples.collect().await)
     }
 
+    /// Returns the index and both samples of each node that has not restarted since `start`.
+    fn pair_samples<'a>(
+        &'a self,
+        start: &'a Self,
+    ) -> impl Iterator<Item = (usize, &'a NodeSample, &'a NodeSample)> {
+        (self.0.iter())
+            .filter_map(|(index, last)| Some((*index, start.0.get(index)?, last)))
+            .filter(|(_, first, last)| first.process_start_seconds == last.process_start_seconds)
+    }
+
+    /// Returns the stages that the nodes measured since `start`.
+    pub fn compute_stages(&self, start: &Self) -> CriticalPath {
+        CriticalPath::summarize_nodes(
+            self.pair_samples(start).map(|(_, first, last)| (&first.stages, &last.stages)),
+        )
+    }
+
+    /// Returns the traffic since `start`, during which `block_count` blocks became final.
+    pub fn compute_traffic(&self, start: &Self, block_count: u64) -> Traffic {
+        let pairs = self
+            .pair_samples(start)
+            .map(|(index, first, last)| (index, &first.traffic, &last.traffic));
+        Traffic::summarize_nodes(&pairs.collect::<Vec<_>>(), block_count)
+    }
+
     /// Returns the use between `start` and this snapshot, in which `block_count` blocks were final.
     /// The rates omit a node that restarted in between.
     pub fn compute_usage(&self, start: &Self, block_count: u64) -> ResourceUsage {
         let summarize_rate = |compute_rate: &dyn Fn(&NodeSample, &NodeSample) -> Option<f64>| {
-            NodeStatistic::summarize_values(self.0.iter().filter_map(|(index, last)| {
-                let first = (start.0.get(index))
-                    .filter(|first| first.process_start_seconds == last.process_start_seconds)?;
-                Some((*index, compute_rate(first, last)?))
-            }))
+            NodeStatistic::summarize_values(
+                self.pair_samples(start)
+                    .filter_map(|(index, first, last)| Some((index, compute_rate(first, last)?))),
+            )
         };
         let summarize_memory = |get_bytes: fn(&NodeSample) -> Option<f64>| {
             NodeStatistic::summarize_values(
@@ -131,29 +171,18 @@ impl ResourceSnapshot {
             received_bytes_per_block: summarize_rate(&|first, last| {
                 Some((last.received_bytes? - first.received_bytes?) / block_count)
             }),
+            peak_upload_mbit_per_second: summarize_rate(&|first, last| {
+                let mut rates = Histogram::default();
+                rates.add_increase(&first.upload_rates, &last.upload_rates);
+                Some(rates.estimate_quantile(1.0)? * 8e-6)
+            }),
         }
     }
-}
-
-/// Returns the sum over all label sets of the counter `name` in a Prometheus text `page`.
-fn sum_counter(page: &str, name: &str) -> Option<f64> {
-    let parse_value = |line: &str| {
-        let remainder = line.strip_prefix(name).filter(|rest| rest.starts_with([' ', '{']))?;
-        remainder.rsplit('}').next()?.split_whitespace().next()?.parse::<f64>().ok()
-    };
-    page.lines().filter_map(parse_value).reduce(|sum, value| sum + value)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn sums_counter_over_label_sets() {
-        let page = "# TYPE bytes counter\nbytes{kind=\"a b\"} 5\nbytes 2.5e1 1700\nbytes_max 9\n";
-        assert_eq!(sum_counter(page, "bytes"), Some(30.0));
-        assert_eq!(sum_counter(page, "absent"), None);
-    }
 
     /// Takes the node index, the process start time and the CPU seconds of each sample.
     fn create_snapshot(time: Instant, samples: &[(usize, u32, u32)]) -> ResourceSnapshot {

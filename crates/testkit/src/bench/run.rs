@@ -41,19 +41,20 @@ pub async fn run_controlled_bench(
 }
 
 fn create_schedule(options: &BenchOptions, workload: &SharedWorkload) -> Result<Schedule> {
-    let BenchOptions { rate, duration, .. } = *options;
+    let BenchOptions { rate, duration, rush, .. } = *options;
     ensure!(rate > 0, "--rate must be at least 1");
     if let Some(path) = &options.trace {
         let entries = read_trace(path, rate);
         return Ok(Schedule::Trace(entries.with_context(|| format!("trace {}", path.display()))?));
     }
-    let request_count = (duration.as_secs_f64() * f64::from(rate)).round() as u64;
+    let profile = RateProfile::new(rate, duration, rush)?;
+    let request_count = profile.count_requests();
     ensure!(
         (1..=MAX_OFFERED_COUNT).contains(&request_count),
         "--rate {rate} for --duration {duration:?} is {request_count} transactions; \
          expected 1 to {MAX_OFFERED_COUNT}"
     );
-    Ok(Schedule::Generated { workload: workload.clone(), rate, request_count })
+    Ok(Schedule::Generated { workload: workload.clone(), profile })
 }
 
 fn read_trace(path: &Path, rate: u32) -> Result<Vec<TraceEntry>> {
@@ -135,14 +136,14 @@ impl Run {
     /// Creates the first draws and listings of the default mix, or checks the senders of a trace.
     async fn execute_setup(&mut self, schedule: &Schedule) -> Result<Vec<TransactionRecord>> {
         let requests = match schedule {
-            Schedule::Generated { workload, rate, .. } => {
+            Schedule::Generated { workload, .. } => {
                 let (model, parameters) =
                     (self.history.read_model(), &self.genesis.header.parameters);
                 let new_workload =
                     Workload::new(self.seed, self.keyring.clone(), &model, parameters);
                 workload.lock().insert(new_workload).generate_setup(
                     &model,
-                    *rate,
+                    self.options.rate,
                     get_unix_time_ms(),
                 )
             }
@@ -199,6 +200,14 @@ impl Run {
 
         let mut blocks = history.get_blocks_after(start_height);
         blocks.truncate((end_height.0 - start_height.0) as usize);
+        let timestamps_ms = blocks.iter().map(|block| (block.height, block.timestamp_ms)).collect();
+        let round_interval_ms = self.genesis.header.parameters.round_interval_ms;
+        let node_stages = end_snapshot.compute_stages(&start_snapshot);
+        let stages = node_stages.add_client_stages(&records, &timestamps_ms, round_interval_ms);
+        let intervals = Intervals::summarize_records(&records);
+        let rush_recovery = self.options.rush.map(|rush| {
+            intervals.measure_recovery(rush.get_end(), self.options.get_latency_limit())
+        });
         let checker = history.lock_checker();
         Ok(BenchReport {
             version: BenchReport::VERSION,
@@ -209,6 +218,10 @@ impl Run {
             finalized_per_second: compute_finalized_rate(&records),
             blocks: BlockSummary::summarize_blocks(&blocks),
             nodes: end_snapshot.compute_usage(&start_snapshot, blocks.len() as u64),
+            traffic_per_block: end_snapshot.compute_traffic(&start_snapshot, blocks.len() as u64),
+            stages,
+            intervals,
+            rush_recovery,
             setup_transaction_count: setup_records.len() as u64,
             checked_answer_count: checker.get_sample_count(),
             violation_details: checker.get_violations().to_vec(),

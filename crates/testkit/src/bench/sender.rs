@@ -30,6 +30,8 @@ pub(super) struct Sender {
     keyring: Arc<Keyring>,
     /// Starts at random and not from the seed, so that a repeated seed or trace gives new IDs.
     next_salt: u32,
+    /// One reading of both clocks. Send times derive from it, so they never decrease.
+    clock_origin: (Instant, u64),
     records: SharedRecords,
     batches: JoinSet<()>,
 }
@@ -43,7 +45,18 @@ impl Sender {
         keyring: Arc<Keyring>,
     ) -> Self {
         let (next_salt, records, batches) = (rand::random(), Arc::default(), JoinSet::new());
-        Self { client, chain_id, node_count, history, keyring, next_salt, records, batches }
+        let clock_origin = (Instant::now(), get_unix_time_ms());
+        Self {
+            client,
+            chain_id,
+            node_count,
+            history,
+            keyring,
+            next_salt,
+            clock_origin,
+            records,
+            batches,
+        }
     }
 
     pub fn get_records(&self) -> SharedRecords {
@@ -77,7 +90,7 @@ impl Sender {
         let model = self.history.read_model();
         let height = model.get_height().max(self.client.get_highest_height());
         let expiry = Height(height.0 + EXPIRY_DISTANCE);
-        let (now, now_ms) = (Instant::now(), get_unix_time_ms());
+        let (origin, origin_ms) = self.clock_origin;
         let mut records = self.records.lock();
         let first_index = records.len();
         let (mut scheduled_times, mut bodies) = (Vec::new(), Vec::new());
@@ -86,7 +99,7 @@ impl Sender {
             let body = TransactionBody { sender, expiry, salt: self.next_salt, operation };
             records.push(TransactionRecord {
                 id: body.compute_id(&self.chain_id),
-                scheduled_ms: now_ms - (now - scheduled_time).as_millis() as u64,
+                scheduled_ms: origin_ms + (scheduled_time - origin).as_millis() as u64,
                 outcome: SendOutcome::Unknown,
                 latency: None,
             });

@@ -151,6 +151,8 @@ impl Run<'_> {
             seed: Some(self.seed),
             history: self.options.keep.then(|| self.directory.join("history.jsonl")),
             trace: None,
+            rush: None,
+            latency_limit: None,
         }
     }
 

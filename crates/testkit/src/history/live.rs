@@ -17,6 +17,10 @@ use crate::replay::{BlockInput, BlockSource, BlockVerifier, Model, ReplayedBlock
 /// Figures of one final block.
 #[derive(Debug, Clone, Copy)]
 pub struct BlockStatistics {
+    /// Its height.
+    pub height: Height,
+    /// Its timestamp.
+    pub timestamp_ms: u64,
     /// Total size of its batches.
     pub size_bytes: u64,
     /// View of the commit certificate that was fetched with it.
@@ -154,6 +158,8 @@ impl History {
         self.lock_checker().record_group_keys(header.height, membership.get_group_keys());
         self.lock_checker().check_replayed_block(&model, header, &block, now_ms);
         self.blocks.lock().push(BlockStatistics {
+            height: header.height,
+            timestamp_ms: header.timestamp_ms,
             size_bytes: header.batches.iter().map(|batch| u64::from(batch.size_bytes)).sum(),
             view: final_block.certificate.vote.view,
         });
