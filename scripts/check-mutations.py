@@ -7,6 +7,7 @@ pass with one. Arguments select mutations by name; the default is all.
 
 import os
 import re
+import shlex
 import shutil
 import subprocess
 import sys
@@ -15,9 +16,9 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 # The two slowest scenarios take most of the time, and no mutation needs them.
-TEST_COMMAND = (
+TEST_COMMAND = shlex.split(
     "cargo test -p dervanta-testkit --test simulator -- --skip long_pause --skip group_of_400"
-).split()
+)
 
 # Name: (file in crates/consensus/src, original text, replacement).
 MUTATIONS = {
@@ -81,19 +82,24 @@ MUTATIONS = {
 }
 
 
-def find_failures(source_directory):
+def find_failures(source_directory: Path) -> list[tuple[str, str]]:
     """Runs the tests, and returns the name and first error line of each that fails."""
     target_directory = os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target" / "mutations")
     environment = {**os.environ, "CARGO_TARGET_DIR": str(Path(target_directory).resolve())}
     result = subprocess.run(
-        TEST_COMMAND, cwd=source_directory, env=environment, capture_output=True, text=True
+        TEST_COMMAND,
+        cwd=source_directory,
+        env=environment,
+        capture_output=True,
+        text=True,
+        check=False,
     )
     if "test result:" not in result.stdout:
         sys.exit(f"the tests did not run:\n{result.stderr}")
     return re.findall(r"---- (\S+) stdout ----\s+(.*)", result.stdout)
 
 
-def check_mutation(source_directory, name):
+def check_mutation(source_directory: Path, name: str) -> bool:
     """Returns whether some test fails with the mutation `name`."""
     file_name, original, replacement = MUTATIONS[name]
     path = source_directory / "crates/consensus/src" / file_name
@@ -110,7 +116,7 @@ def check_mutation(source_directory, name):
     return bool(failures)
 
 
-def main():
+def main() -> None:
     names = sys.argv[1:] or list(MUTATIONS)
     if unknown_names := [name for name in names if name not in MUTATIONS]:
         sys.exit(f"unknown mutations {unknown_names}; expected some of {list(MUTATIONS)}")
