@@ -1,5 +1,6 @@
 //! The result of a run.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -96,15 +97,27 @@ pub struct BlockSummary {
     pub mean_bytes: u64,
     /// Number of blocks whose commit certificate is from view 0.
     pub view_zero_count: u64,
+    /// Mean size of a block's dealings, reports and late complaints.
+    pub mean_key_setup_bytes: u64,
+    /// Maximum of that size.
+    pub max_key_setup_bytes: u64,
+    /// Number of groups from on-chain DKGs that signed one of the beacons.
+    pub on_chain_signer_count: u64,
 }
 
 impl BlockSummary {
     pub(super) fn summarize_blocks(blocks: &[BlockStatistics]) -> Self {
         let count = blocks.len() as u64;
+        let key_setup_sizes = blocks.iter().map(|block| block.key_setup_bytes);
+        let signers: BTreeSet<_> =
+            blocks.iter().filter_map(|block| block.on_chain_signer).collect();
         Self {
             count,
             mean_bytes: blocks.iter().map(|block| block.size_bytes).sum::<u64>() / count.max(1),
             view_zero_count: blocks.iter().filter(|block| block.view.0 == 0).count() as u64,
+            mean_key_setup_bytes: key_setup_sizes.clone().sum::<u64>() / count.max(1),
+            max_key_setup_bytes: key_setup_sizes.max().unwrap_or(0),
+            on_chain_signer_count: signers.len() as u64,
         }
     }
 }
@@ -168,7 +181,7 @@ impl fmt::Display for BenchReport {
         let LatencyPercentiles { p50, p99, max } = self.latency_ms;
         let [p50, p99, max] = [p50, p99, max]
             .map(|latency| latency.map_or("infinite".to_owned(), |ms| format!("{ms} ms")));
-        let BlockSummary { count, mean_bytes, view_zero_count } = self.blocks;
+        let BlockSummary { count, mean_bytes, view_zero_count, .. } = self.blocks;
         writeln!(formatter, "{}\n{}\n{}", self.traffic_per_block, self.stages, self.intervals)?;
         writeln!(formatter, "Transactions    {}", self.counts)?;
         writeln!(formatter, "Latency         p50 {p50}, p99 {p99}, max {max}")?;
@@ -180,8 +193,19 @@ impl fmt::Display for BenchReport {
             formatter,
             "Blocks          {count}, mean {mean_bytes} bytes, {view_zero_count} in view 0"
         )?;
+        let BlockSummary { mean_key_setup_bytes, max_key_setup_bytes, .. } = self.blocks;
+        writeln!(
+            formatter,
+            "Key setup       mean {mean_key_setup_bytes}, max {max_key_setup_bytes} bytes/block"
+        )?;
+        writeln!(
+            formatter,
+            "On-chain groups {} signed a beacon",
+            self.blocks.on_chain_signer_count
+        )?;
         for (label, statistic, precision, unit) in [
             ("Node CPU", self.nodes.cpu_cores, 3, "cores"),
+            ("Node DKG CPU", self.nodes.cpu_seconds_per_dkg, 2, "s/DKG"),
             ("Node memory", self.nodes.resident_mib, 1, "MiB"),
             ("Node peak", self.nodes.peak_resident_mib, 1, "MiB"),
             ("Node sent", self.nodes.sent_bytes_per_block, 0, "bytes/block"),

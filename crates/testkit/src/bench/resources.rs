@@ -47,6 +47,9 @@ impl NodeStatistic {
 pub struct ResourceUsage {
     /// CPU time divided by elapsed time.
     pub cpu_cores: Option<NodeStatistic>,
+    /// CPU time as a DKG member divided by the number of DKGs, both since the start of the process.
+    /// A DKG in progress adds only to the time.
+    pub cpu_seconds_per_dkg: Option<NodeStatistic>,
     /// Resident memory at the end of the drain.
     pub resident_mib: Option<NodeStatistic>,
     /// Highest resident memory since the start of the process.
@@ -66,6 +69,8 @@ struct NodeSample {
     /// Changes when the node restarts, which resets its counters.
     process_start_seconds: Option<f64>,
     cpu_seconds: Option<f64>,
+    dkg_cpu_seconds: Option<f64>,
+    dkg_count: Option<f64>,
     resident_bytes: Option<f64>,
     peak_resident_bytes: Option<f64>,
     sent_bytes: Option<f64>,
@@ -81,6 +86,8 @@ impl NodeSample {
             time,
             process_start_seconds: sum_counter(page, "process_start_time_seconds"),
             cpu_seconds: sum_counter(page, "process_cpu_seconds_total"),
+            dkg_cpu_seconds: sum_counter(page, "dervanta_dkg_cpu_seconds_total"),
+            dkg_count: sum_counter(page, "dervanta_dkgs_total"),
             resident_bytes: sum_counter(page, "process_resident_memory_bytes"),
             peak_resident_bytes: sum_counter(page, "process_resident_memory_max_bytes"),
             sent_bytes: sum_counter(page, "dervanta_network_sent_bytes_total"),
@@ -163,6 +170,9 @@ impl ResourceSnapshot {
                 let elapsed_seconds = (last.time - first.time).as_secs_f64();
                 Some((last.cpu_seconds? - first.cpu_seconds?) / elapsed_seconds)
             }),
+            cpu_seconds_per_dkg: NodeStatistic::summarize_values((self.0.iter()).filter_map(
+                |(index, last)| Some((*index, last.dkg_cpu_seconds? / last.dkg_count?)),
+            )),
             resident_mib: summarize_memory(|sample| sample.resident_bytes),
             peak_resident_mib: summarize_memory(|sample| sample.peak_resident_bytes),
             sent_bytes_per_block: summarize_rate(&|first, last| {

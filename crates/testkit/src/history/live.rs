@@ -25,6 +25,10 @@ pub struct BlockStatistics {
     pub size_bytes: u64,
     /// View of the commit certificate that was fetched with it.
     pub view: View,
+    /// Total size of its dealings, reports and late complaints.
+    pub key_setup_bytes: u64,
+    /// The group that signed its beacon, unless that is a genesis group.
+    pub on_chain_signer: Option<GroupId>,
 }
 
 /// State that the replay, the monitor and the load share. The model is locked before the checker.
@@ -148,6 +152,9 @@ impl History {
         let bodies = final_block.block.iter_transactions().map(|transaction| &transaction.body);
         let mut model = self.model.write();
         let mut membership = self.membership.lock();
+        // The parent's group signs the beacon.
+        let signer = membership.get_tip_group().filter(|group| group.polynomial_hash.is_none());
+        let on_chain_signer = signer.map(|group| group.id);
         let mut execution =
             membership.begin_block(&BlockContext::from_header(self.chain_id, header));
         let block = model.apply_block(input, bodies, &mut execution);
@@ -162,6 +169,11 @@ impl History {
             timestamp_ms: header.timestamp_ms,
             size_bytes: header.batches.iter().map(|batch| u64::from(batch.size_bytes)).sum(),
             view: final_block.certificate.vote.view,
+            key_setup_bytes: (final_block.block.iter_validator_transactions())
+                .filter(|transaction| transaction.body.operation.is_key_setup())
+                .map(|transaction| encoding::get_encoded_size(transaction) as u64)
+                .sum(),
+            on_chain_signer,
         });
         self.replayed_height.send_replace(header.height);
         let is_set_changed = membership.get_validator_set(header.height)
