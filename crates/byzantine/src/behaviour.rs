@@ -31,6 +31,13 @@ pub enum Behaviour {
     DropTransactions,
     FalseApi,
     FalseSync,
+    DkgSilentDeal,
+    DkgSilentReport,
+    DkgBadShares,
+    DkgInvalidPoints,
+    DkgCopiedEphemeralKey,
+    DkgFalseComplaint,
+    DkgCensor,
     Random,
 }
 

@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use dervanta_api::Backend;
 use dervanta_consensus::{Action, HeightContext, Input, Now, Replica, ReplicaConfig};
-use dervanta_membership::Identity;
+use dervanta_membership::{Identity, Membership};
 use dervanta_node::{Extension, PeerMessage};
+use dervanta_types::ValidatorTransaction;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::api::FaultyBackend;
 use crate::control::Control;
+use crate::dkg::FaultyMember;
 use crate::environment::{Envelope, Environment};
 use crate::proposals::Proposer;
 use crate::sign_everything::UnconditionalSigner;
@@ -121,6 +123,16 @@ impl Extension for FaultyExtension {
             sync::falsify_message(&self.control, message)
                 .map_or(Cow::Borrowed(message), Cow::Owned),
         )
+    }
+
+    fn filter_key_setup(
+        &self,
+        membership: &Membership,
+        transaction: ValidatorTransaction,
+    ) -> Option<ValidatorTransaction> {
+        let chain_id = self.state.lock().as_ref()?.env.chain_id;
+        FaultyMember { chain_id, identity: &self.identity, membership }
+            .filter_transaction(transaction, |behaviour| self.control.trigger_action(behaviour))
     }
 
     fn wrap_backend(&self, backend: Arc<dyn Backend>) -> Arc<dyn Backend> {

@@ -6,6 +6,7 @@
 mod api;
 mod behaviour;
 mod control;
+mod dkg;
 mod environment;
 mod extension;
 mod partition;

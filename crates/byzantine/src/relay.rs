@@ -18,9 +18,15 @@ pub fn trigger_drop(env: &Environment) -> bool {
 }
 
 pub fn filter_input(env: &Environment, mut input: Input) -> Option<Input> {
+    if let Input::Message(_, Message::Forward { entries, .. }) = &mut input {
+        entries.retain(|entry| {
+            !matches!(entry, Entry::Validator(held) if held.body.operation.is_key_setup())
+                || !env.control.trigger_action(Behaviour::DkgCensor)
+        });
+    }
     match &mut input {
-        Input::Submitted(_) if env.control.trigger_action(Behaviour::DropTransactions) => {
-            return None;
+        Input::Submitted(entries) if env.control.trigger_action(Behaviour::DropTransactions) => {
+            entries.retain(|(_, entry)| matches!(entry, Entry::Validator(_)));
         }
         Input::Message(_, Message::Forward { target, .. })
             if *target != env.local_id && trigger_drop(env) =>

@@ -46,7 +46,7 @@ pub fn falsify_message(control: &Control, message: &PeerMessage) -> Option<PeerM
     Some(false_message)
 }
 
-/// Changes a snapshot offer, a chunk or a block. Variant 0 of an offer is true, so that peers also
+/// Changes a snapshot offer, a chunk, a dealing or a block. Variant 0 of an offer is true, so that peers also
 /// request chunks.
 fn falsify_response(mut response: SyncMessage, variant_index: usize) -> Option<SyncMessage> {
     match &mut response {
@@ -61,6 +61,7 @@ fn falsify_response(mut response: SyncMessage, variant_index: usize) -> Option<S
             }
         }
         SyncMessage::Chunk(_, Some(chunk)) => *chunk = chunk.iter().map(|byte| !byte).collect(),
+        SyncMessage::Dealing(Some(dealing)) => Arc::make_mut(dealing).encrypted_shares.reverse(),
         SyncMessage::Block(_, Some(block), _) => {
             *block = falsify_block(block.clone(), variant_index)
         }
