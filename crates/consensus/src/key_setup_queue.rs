@@ -116,3 +116,6 @@ impl KeySetupQueue {
         self.budget_bytes - self.lanes.iter().map(|lane| lane.selected_bytes).sum::<usize>()
     }
 }
+
+#[cfg(test)]
+mod tests;

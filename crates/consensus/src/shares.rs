@@ -148,3 +148,64 @@ impl ShareCollector {
         self.notarization_counts.clear();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use dervanta_types::{GroupId, Height};
+
+    use super::*;
+    use crate::GroupKeys;
+
+    const VALID_SHARE: BlsSignature = BlsSignature([1; 48]);
+
+    struct TestKeys {
+        has_polynomial: Arc<AtomicBool>,
+    }
+
+    impl GroupKeys for TestKeys {
+        fn sign_share(&self, _: &Hash) -> Option<BlsSignature> {
+            None
+        }
+
+        fn recover_signature(&self, shares: &[(u16, BlsSignature)]) -> Option<BlsSignature> {
+            shares.iter().all(|share| share.1 == VALID_SHARE).then_some(VALID_SHARE)
+        }
+
+        fn verify_signature(&self, _: &Hash, signature: &BlsSignature) -> bool {
+            *signature == VALID_SHARE
+        }
+
+        fn find_invalid_shares(
+            &self,
+            _: &Hash,
+            shares: &[(u16, BlsSignature)],
+        ) -> Option<Vec<u16>> {
+            let members = shares.iter().filter(|share| share.1 != VALID_SHARE).map(|share| share.0);
+            self.has_polynomial.load(Ordering::Relaxed).then(|| members.collect())
+        }
+    }
+
+    #[test]
+    fn judges_no_share_until_polynomial_arrives() {
+        let has_polynomial = Arc::new(AtomicBool::new(false));
+        let keys = Box::new(TestKeys { has_polynomial: has_polynomial.clone() });
+        let members = (0..4).map(ValidatorId).collect();
+        let group = Arc::new(Group { id: GroupId(0), members, keys });
+        let (mut collector, subject) = (ShareCollector::default(), Subject::Beacon(Height(1)));
+        for index in 0..4 {
+            let share = if index == 0 { BlsSignature([2; 48]) } else { VALID_SHARE };
+            collector.add_share(subject, ValidatorId(index.into()), index, share);
+        }
+        let mut run_job = || {
+            let job = collector.start_job(subject, &group, Hash([0; 32])).unwrap();
+            let result = job.combine_shares();
+            collector.finish_job(&result);
+            (result.signature, result.invalid_senders, result.is_inconclusive)
+        };
+        assert_eq!(run_job(), (None, vec![], true));
+        has_polynomial.store(true, Ordering::Relaxed);
+        assert_eq!(run_job(), (Some(VALID_SHARE), vec![ValidatorId(0)], false));
+    }
+}

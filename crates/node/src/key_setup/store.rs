@@ -81,3 +81,28 @@ impl GroupStore for FileStore {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::dkg::{DecryptionKey, Parameters};
+
+    use super::*;
+
+    #[test]
+    fn ignores_damaged_dealing_and_deletes_other_groups() {
+        let parameters = Parameters { context: Hash([0; 32]), member_count: 1, threshold: 1 };
+        let member_key = DecryptionKey::from_seed(&[1; 32]).get_encryption_key();
+        let dealing = Arc::new(Dealing::create(&parameters, 0, &[member_key], &[2; 32]).unwrap());
+        let (directory, hash) = (tempfile::tempdir().unwrap(), dealing.compute_hash());
+        let store = FileStore::new(directory.path());
+        (1..=3).for_each(|index| store.write_dealing(GroupId(index), &dealing));
+
+        let path = directory.path().join(format!("groups/2/{hash}"));
+        let mut bytes = fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(path, bytes).unwrap();
+        store.retain_groups(&[GroupId(1), GroupId(2)]);
+        let dealings = [1, 2, 3].map(|index| store.read_dealing(GroupId(index), &hash));
+        assert_eq!(dealings, [Some(dealing), None, None]);
+    }
+}
