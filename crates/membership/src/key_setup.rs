@@ -49,6 +49,20 @@ impl KeySetup {
         self.deal_deadline
     }
 
+    /// Returns the height from which `member_index` submits its dealing, if it is a dealer.
+    ///
+    /// The deal phase is `phase_length` plus the heights that the byte budget needs for the dealings.
+    /// Dealers spread evenly over the latter, so a proposer receives about what its block can hold.
+    /// The chain also accepts an earlier dealing.
+    pub fn find_deal_height(&self, member_index: u16, phase_length: u64) -> Option<Height> {
+        let dealer_indices = self.plan.get_dealer_indices();
+        let rank = dealer_indices.binary_search(&member_index).ok()? as u64;
+        let first_height = self.start_height.get_next().0;
+        let last_height = (self.deal_deadline.0 + 1).saturating_sub(phase_length);
+        let height_count = last_height.saturating_sub(first_height) + 1;
+        Some(Height(first_height + rank * height_count / dealer_indices.len() as u64))
+    }
+
     /// Returns the last height that accepts a report.
     pub fn get_report_deadline(&self) -> Height {
         self.report_deadline

@@ -6,6 +6,7 @@
 
 mod recovery;
 mod session;
+mod store;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,26 +18,8 @@ use dervanta_types::{
 };
 
 use self::session::Session;
+pub use self::store::{GroupStore, MemoryStore};
 use crate::{Group, Identity, Membership};
-
-/// A cache of the data that members keep for a group's lifetime. It may lose any write, but
-/// returns nothing that was not written.
-pub trait GroupStore {
-    /// Returns the dealing whose hash is `dealing_hash`.
-    fn read_dealing(&self, group_id: GroupId, dealing_hash: &Hash) -> Option<Arc<Dealing>>;
-
-    /// Stores `dealing` under its hash.
-    fn write_dealing(&self, group_id: GroupId, dealing: &Arc<Dealing>);
-
-    /// Returns the public polynomial of `group`.
-    fn read_polynomial(&self, group: &Group) -> Option<Vec<BlsPublicKey>>;
-
-    /// Stores the public polynomial of `group`.
-    fn write_polynomial(&self, group: &Group, polynomial: &[BlsPublicKey]);
-
-    /// Deletes the data of every group that is not in `group_ids`.
-    fn retain_groups(&self, group_ids: &[GroupId]);
-}
 
 /// What a member has derived from the dealings of a qualified group.
 #[derive(Debug, Clone)]

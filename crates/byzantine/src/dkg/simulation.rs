@@ -1,18 +1,15 @@
 //! Production participants and the production state machine, on a seeded chain that loses,
 //! censors and reorders transactions. The cryptography is real.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 use std::sync::Arc;
 
-use dervanta_crypto::dkg::Dealing;
 use dervanta_crypto::threshold::recover_signature;
-use dervanta_crypto::{BlsPublicKey, Hash, Sampler, bls};
+use dervanta_crypto::{Sampler, bls};
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::local_ceremony::run_local_ceremony;
-use dervanta_membership::participant::{GroupStore, Participant, Progress};
-use dervanta_membership::{BlockContext, Event, Group, Identity, Membership};
+use dervanta_membership::participant::{GroupStore, MemoryStore, Participant, Progress};
+use dervanta_membership::{BlockContext, Event, Identity, Membership};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
     AccountId, Bitmap, ChainId, GroupId, Parameters, ValidatorId, ValidatorTransaction,
@@ -29,42 +26,6 @@ const CHAIN_ID: ChainId = ChainId([1; 32]);
 const LOSS_STRIDE: u64 = 10;
 /// A member that is online for this many heights has had time to check a group and to complain.
 const RECOVERY_LENGTH: u64 = 6;
-
-#[derive(Default)]
-struct GroupFiles {
-    dealings: BTreeMap<Hash, Arc<Dealing>>,
-    polynomial: Option<Vec<BlsPublicKey>>,
-}
-
-#[derive(Clone, Default)]
-struct MemoryStore(Rc<RefCell<BTreeMap<GroupId, GroupFiles>>>);
-
-impl GroupStore for MemoryStore {
-    fn read_dealing(&self, group_id: GroupId, dealing_hash: &Hash) -> Option<Arc<Dealing>> {
-        self.0.borrow().get(&group_id)?.dealings.get(dealing_hash).cloned()
-    }
-
-    fn write_dealing(&self, group_id: GroupId, dealing: &Arc<Dealing>) {
-        let mut groups = self.0.borrow_mut();
-        groups
-            .entry(group_id)
-            .or_default()
-            .dealings
-            .insert(dealing.compute_hash(), dealing.clone());
-    }
-
-    fn read_polynomial(&self, group: &Group) -> Option<Vec<BlsPublicKey>> {
-        self.0.borrow().get(&group.id)?.polynomial.clone()
-    }
-
-    fn write_polynomial(&self, group: &Group, polynomial: &[BlsPublicKey]) {
-        self.0.borrow_mut().entry(group.id).or_default().polynomial = Some(polynomial.to_vec());
-    }
-
-    fn retain_groups(&self, group_ids: &[GroupId]) {
-        self.0.borrow_mut().retain(|group_id, _| group_ids.contains(group_id));
-    }
-}
 
 struct Node {
     identity: Arc<Identity>,
@@ -177,7 +138,7 @@ impl Simulation {
                     "validator {id}"
                 );
             }
-            for &group_id in node.store.0.borrow().keys() {
+            for group_id in node.store.list_group_ids() {
                 let is_needed = membership.get_group_entry(group_id).is_some()
                     || membership.get_tip_group().is_some_and(|group| group.id == group_id)
                     || membership.get_key_setups().any(|setup| setup.get_group_id() == group_id);
@@ -214,6 +175,7 @@ impl Simulation {
             height: height.get_next(),
             randomness: hash_value("dervanta/dkg-simulation", &self.sampler.sample_below(u64::MAX)),
             parent_signers: (height.0 > 0).then_some(&signers),
+            is_parent_certified: true,
         };
         let events = self.membership.execute_block(&context, transactions.iter());
         self.events.extend(events.iter().cloned());

@@ -49,7 +49,7 @@ impl Session {
             self.own_dealing = None;
             return false;
         }
-        let deal_height = compute_deal_height(setup, self.member_index, phase_length);
+        let deal_height = setup.find_deal_height(self.member_index, phase_length);
         if self.own_dealing.is_some() || deal_height.is_none_or(|first| height < first) {
             return false;
         }
@@ -115,17 +115,4 @@ impl Session {
     fn find_unchecked_dealing<'a>(&self, setup: &'a KeySetup) -> Option<(u16, &'a Arc<Dealing>)> {
         setup.get_dealings().find(|(index, _)| !self.checks.contains_key(index))
     }
-}
-
-/// Returns the first height that should carry the dealing of `member_index`, if that is a dealer.
-///
-/// The deal phase is `phase_length` plus the heights that the byte budget needs for the dealings.
-/// Dealers spread evenly over the latter, so a proposer receives about what its block can hold.
-fn compute_deal_height(setup: &KeySetup, member_index: u16, phase_length: u64) -> Option<Height> {
-    let dealer_indices = setup.get_plan().get_dealer_indices();
-    let rank = dealer_indices.binary_search(&member_index).ok()? as u64;
-    let first_height = setup.get_start_height().get_next().0;
-    let height_count =
-        (setup.get_deal_deadline().0 + 2).saturating_sub(first_height + phase_length);
-    Some(Height(first_height + rank * height_count / dealer_indices.len() as u64))
 }
