@@ -6,7 +6,7 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use dervanta_client::{Client, ClientConfig, NodeClient, SendOutcome, Signer, Wallet};
-use dervanta_testkit::devnet::{Devnet, DevnetOptions, find_free_base_port};
+use dervanta_testkit::devnet::{Devnet, DevnetOptions, derive_account_seed, find_free_base_port};
 use dervanta_types::api::StatusResponse;
 use dervanta_types::{AccountId, Amount, BondRequest, Created, Operation, Outcome};
 use serde_json::Value;
@@ -16,7 +16,7 @@ const EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta");
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Genesis validators, and then the nodes that a test adds.
-const MAX_NODE_COUNT: u16 = 6;
+const MAX_NODE_COUNT: u16 = 8;
 const FIRST_ADDED_PORT_OFFSET: u16 = 12;
 
 pub struct TestNetwork {
@@ -97,6 +97,47 @@ impl TestNetwork {
         self.execute_operation(node, transfer).await;
     }
 
+    /// Runs the space-separated `arguments` against `node` with the wallet of `account_index`.
+    /// Returns the JSON result, or the error output.
+    pub fn run_command(
+        &self,
+        node: &NodeClient,
+        account_index: u32,
+        arguments: &str,
+    ) -> Result<Value, String> {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(arguments.split(' ')).args(["--json", "--endpoint", node.get_endpoint()]);
+        command.args(["--chain-id", &self.devnet.get_manifest().chain_id.to_string()]);
+        // The owners of the genesis validators have no wallet file.
+        let (account, manifest) = (AccountId(account_index), self.devnet.get_manifest());
+        let wallet_path = self.devnet.get_wallet_path(account);
+        let seed = derive_account_seed(&manifest.account_seed, account);
+        Wallet::from_seed(seed, Some(account)).save(&wallet_path).unwrap();
+        command.arg("--wallet").arg(wallet_path);
+        let output = command.output().unwrap();
+        if !output.status.success() {
+            return Err(String::from_utf8_lossy(&output.stderr).into_owned());
+        }
+        Ok(serde_json::from_slice(&output.stdout).unwrap())
+    }
+
+    /// Repeats [`Self::run_command`], and returns the first result that satisfies `condition`.
+    pub async fn wait_for_output(
+        &self,
+        node: &NodeClient,
+        arguments: &str,
+        condition: impl Fn(&Value) -> bool,
+    ) -> Value {
+        let deadline = Instant::now() + TEST_TIMEOUT;
+        loop {
+            match self.run_command(node, 0, arguments) {
+                Ok(value) if condition(&value) => return value,
+                result => assert!(Instant::now() < deadline, "{arguments}: {result:?}"),
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     fn load_signer(&self) -> Signer {
         Wallet::load(&self.devnet.get_wallet_path(AccountId(0))).unwrap().create_signer().unwrap()
     }
@@ -131,6 +172,10 @@ impl AddedNode {
             _ = process.kill();
             _ = process.wait();
         }
+    }
+
+    pub fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.directory.join(relative_path)
     }
 
     pub fn read_bond_request(&self) -> BondRequest {
