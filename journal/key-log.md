@@ -58,3 +58,9 @@ banned correct peers for `invalid snapshot anchor` and `invalid final block`.
 
 A repaired block takes its commit certificate from its stored child. The peer's own certificate cannot
 be checked for an old epoch, and serving a false one would get this node banned.
+
+## Measurements
+
+One run of 4 validators on loopback, with 8 groups, a lifetime of 40 heights, 400 ms rounds and the dev
+profile: none of 121 headers omitted the signature, and the log had 24 updates in 42 KB of JSON. `bench`
+checked 4,361 answers during those rotations and found no violation.
