@@ -1,6 +1,7 @@
 //! Tests of the load generator, the replay and the history checker.
 
 mod block_verifier;
+mod bonds;
 mod checker;
 mod differential;
 mod exchange_log;

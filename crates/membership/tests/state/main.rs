@@ -1,0 +1,9 @@
+//! The membership state machine, coupled to the ledger and driven with real cryptography.
+
+mod bonds;
+mod encoding;
+mod epochs;
+mod fixture;
+mod key_setup;
+mod rotation;
+mod slashing;

@@ -1,0 +1,99 @@
+//! Retirement and replacement of groups, and exits that wait for them.
+
+use dervanta_membership::{Event, RemovalCause, ValidatorStage, compute_departure_limit};
+use dervanta_types::*;
+
+use crate::fixture::*;
+
+/// Bonds as many validators as genesis has, and lets every genesis validator exit.
+fn replace_all_validators(validator_count: u32, parameters: Parameters, max_height: u64) {
+    let group_count = parameters.group_count;
+    let mut chain =
+        TestChain::new(validator_count, Parameters { group_lifetime: 60, ..parameters });
+    chain.bond_validators(validator_count..2 * validator_count);
+    chain.request_exits(0..validator_count);
+    chain.advance_until(max_height, |chain| {
+        // No group can be selected once the departure limit of its members is out of the set.
+        let validators = chain.list_validators();
+        for group in chain.membership.get_active_groups() {
+            let absent_members = group.members.iter().filter(|id| !validators.contains(&id.0));
+            assert!(absent_members.count() < compute_departure_limit(group.members.len()));
+        }
+        (0..validator_count).all(|id| chain.get_status(id).unlock_height.is_some())
+            && validators == Vec::from_iter(validator_count..2 * validator_count)
+    });
+    println!("replaced {validator_count} validators at height {}", chain.get_height());
+    assert!(chain.membership.get_active_groups().iter().all(|group| group.id.0 >= group_count));
+    assert_eq!(chain.list_slashings(), []);
+
+    for (height, expected) in (1..).map(Height).zip(&chain.selected_keys) {
+        let key = chain.membership.select_past_group(height, &derive_randomness(height));
+        assert_eq!(key.as_ref(), Some(expected), "height {height}");
+    }
+}
+
+#[test]
+fn replaces_all_of_4_validators() {
+    replace_all_validators(4, Parameters { group_count: 8, ..create_parameters() }, 100);
+}
+
+#[test]
+fn replaces_all_of_4_validators_with_one_group() {
+    replace_all_validators(4, Parameters { group_count: 1, ..create_parameters() }, 100);
+}
+
+#[test]
+fn replaces_all_of_50_validators() {
+    let parameters = Parameters { group_size: 13, group_count: 4, ..create_parameters() };
+    replace_all_validators(50, parameters, 300);
+}
+
+#[test]
+fn exit_waits_for_groups_without_exiting_validator() {
+    let mut chain = TestChain::new(5, create_parameters());
+    chain.scripted_ids.extend(0..5);
+    chain.request_exits([0]);
+    chain.advance_to(50);
+    assert_eq!(chain.get_status(0).exit_height, None);
+    let expected_members = [1, 2, 3, 4].map(ValidatorId);
+    let mut setups = chain.membership.get_key_setups().peekable();
+    assert!(setups.peek().is_some());
+    assert!(setups.all(|setup| setup.get_plan().get_members() == expected_members));
+    drop(setups);
+
+    chain.scripted_ids.clear();
+    chain.advance_until(80, |chain| chain.get_status(0).stage == ValidatorStage::Exited);
+}
+
+#[test]
+fn genesis_lifetimes_are_staggered_and_replacements_are_on_time() {
+    let parameters = Parameters { group_count: 4, group_lifetime: 60, ..create_parameters() };
+    let mut chain = TestChain::new(4, parameters);
+    let entries = chain.membership.get_active_entries();
+    let expiry_heights: Vec<_> =
+        entries.iter().map(|entry| entry.get_status().expiry_height.0).collect();
+    assert_eq!(expiry_heights, [24, 36, 48, 60]);
+    chain.advance_until(150, |chain| {
+        assert_eq!(chain.membership.get_active_groups().len(), 4);
+        chain.get_height() == 150
+    });
+    let terms = chain.membership.get_group_terms();
+    assert_eq!(
+        (terms[4].activation_height, terms[4].retirement_height),
+        (Height(24), Some(Height(84)))
+    );
+}
+
+#[test]
+fn replaces_groups_under_two_thirds_of_current_size() {
+    let mut chain = TestChain::new(4, create_parameters());
+    chain.bond_validators(4..6);
+    chain.advance_to(40);
+    assert_eq!(chain.membership.get_group_terms().len(), 2);
+    chain.bond_validators([6]);
+    chain.advance_to(70);
+    let groups = chain.membership.get_active_groups();
+    assert_eq!(Vec::from_iter(groups.iter().map(|group| group.members.len())), [7, 7]);
+    let expected = Event::Retired { group_id: GroupId(0), cause: RemovalCause::Replaced };
+    assert!(chain.events.contains(&expected));
+}
