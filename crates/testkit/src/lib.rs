@@ -1,6 +1,7 @@
 //! Devnet, load generator, history checker and simulator.
 
 pub mod bench;
+pub mod churn;
 pub mod demo;
 pub mod devnet;
 pub mod faults;

@@ -90,7 +90,10 @@ impl BlockExecution<'_> {
         let day_length = DAY_MS / parameters.round_interval_ms;
         churn.ejection_heights.retain(|height| self.height.0 - height.0 < day_length);
         let daily_limit = (draft.validator_set.len() * DAILY_EJECTION_PERCENT / 100).max(1);
-        let allowance = daily_limit.saturating_sub(churn.ejection_heights.len());
+        // A day's ejections in a few epochs would retire a third of the groups at once.
+        let epoch_limit = (daily_limit as u64 * parameters.epoch_length).div_ceil(day_length);
+        let allowance =
+            daily_limit.saturating_sub(churn.ejection_heights.len()).min(epoch_limit as usize);
 
         let mut inactive_validators: Vec<_> = (draft.validator_set.iter())
             .map(|&id| (registry.last_seen_heights[id.to_index()], id))

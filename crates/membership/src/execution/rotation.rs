@@ -16,6 +16,8 @@ use crate::{
 
 /// The rate of departures is measured over this many lead times.
 const FORECAST_WINDOW_LEAD_TIMES: u64 = 2;
+/// Departures are random, so the forecast uses only this percentage of the mean time to the limit.
+const FORECAST_PERCENT: u64 = 75;
 
 impl BlockExecution<'_> {
     /// Updates the counts of departed and exiting members, and discards the pending groups that are
@@ -159,7 +161,7 @@ impl BlockExecution<'_> {
         let departure_time = (window_length * (allowance * current_set.len()) as u64)
             .checked_div((entry.group.members.len() * churn.departure_heights.len()) as u64);
         let lifetime = entry.status.expiry_height.0.saturating_sub(self.height.0);
-        lifetime.min(departure_time.unwrap_or(u64::MAX))
+        departure_time.map_or(lifetime, |time| lifetime.min(time * FORECAST_PERCENT / 100))
     }
 
     fn start_key_setup(&mut self, pace: &Pace) {
