@@ -31,7 +31,13 @@ fn execute_block(state: &mut Membership, operations: &[(u16, ValidatorOperation)
         })
         .collect();
     let randomness = hash_bytes(&[&height.0.to_le_bytes()]);
-    let context = BlockContext { chain_id: CHAIN_ID, height, randomness, parent_signers: None };
+    let context = BlockContext {
+        chain_id: CHAIN_ID,
+        height,
+        randomness,
+        parent_signers: None,
+        is_parent_certified: true,
+    };
     let start_time = Instant::now();
     state.execute_block(&context, transactions.iter());
     std::hint::black_box(state.compute_hash());

@@ -206,6 +206,7 @@ impl TestChain {
             height,
             randomness,
             parent_signers,
+            is_parent_certified: true,
         });
         let block =
             self.ledger.execute_block(&context, account_transactions.iter(), &mut execution);

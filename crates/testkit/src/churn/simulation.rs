@@ -83,6 +83,7 @@ impl Simulation<'_> {
             height,
             randomness: Hash(self.random.random()),
             parent_signers: Some(&self.signers),
+            is_parent_certified: true,
         };
 
         let start_time = Instant::now();

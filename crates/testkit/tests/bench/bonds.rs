@@ -50,8 +50,13 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
                 operation,
             })
             .collect();
-        let context =
-            membership::BlockContext { chain_id, height, randomness, parent_signers: None };
+        let context = membership::BlockContext {
+            chain_id,
+            height,
+            randomness,
+            parent_signers: None,
+            is_parent_certified: true,
+        };
         let mut model_state = state.clone();
         let mut execution = model_state.begin_block(&context);
         let input = BlockInput { timestamp_ms: 0, randomness, fee_recipient: owner };
