@@ -53,6 +53,7 @@ impl Ledger {
         write_section(&mut writer, purchases)?;
         write_section(&mut writer, self.replay_set.iter_entries())?;
         write_section(&mut writer, self.history.get_entries())?;
+        write_section(&mut writer, [self.bonds])?;
         write_section(&mut writer, [self.get_summary()])
     }
 
@@ -82,9 +83,9 @@ impl Ledger {
             Ok(())
         })?;
         read_section(&mut reader, |entry| push_compactly(&mut builder.history, entry))?;
+        read_section(&mut reader, |bonds| builder.bonds = bonds)?;
         let mut summaries: Vec<LedgerSummary> = Vec::new();
         read_section(&mut reader, |summary| summaries.push(summary))?;
-        builder.bonds = summaries.first().ok_or(SnapshotError::SummaryMismatch)?.bonds;
 
         let ledger = builder.build()?;
         let is_intact = summaries == [ledger.get_summary()];

@@ -55,6 +55,7 @@ impl Sections {
             encode_section(&self.purchases),
             encode_section(&self.replay_entries),
             encode_section(&self.history),
+            encode_section(&[self.summary.bonds]),
             encode_section(&[self.summary]),
         ];
         sections.concat()
