@@ -150,10 +150,15 @@ impl Groups {
         term.is_some_and(|term| term.activation_height <= self.logged_height)
     }
 
+    /// Returns whether the active group of `entry` can extend the key log.
+    pub fn is_logged(&self, entry: &GroupEntry) -> bool {
+        entry.status.activation_height <= self.logged_height
+    }
+
     /// Returns whether the group at `index` of `active` is the only one that can extend the key log.
     pub fn is_last_logged_group(&self, index: usize) -> bool {
         let entries = self.active.iter().enumerate();
-        (entries.filter(|(_, entry)| entry.status.activation_height <= self.logged_height))
+        (entries.filter(|(_, entry)| self.is_logged(entry)))
             .map(|(logged_index, _)| logged_index)
             .eq([index])
     }

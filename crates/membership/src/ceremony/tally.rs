@@ -39,7 +39,8 @@ impl Tally {
     }
 
     pub fn has_unjudged_complaints(&self) -> bool {
-        !self.complaint_queue.is_empty()
+        let mut complaints = self.complaint_queue.iter().flat_map(|(_, list)| list.iter());
+        complaints.any(|complaint| self.dealings.contains_key(&complaint.dealer_index))
     }
 
     /// Adds a dealing that passed the public check.

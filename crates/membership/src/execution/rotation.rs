@@ -17,7 +17,7 @@ use crate::{
 /// The rate of departures is measured over this many lead times.
 const FORECAST_WINDOW_LEAD_TIMES: u64 = 2;
 /// Departures are random, so the forecast uses only this percentage of the mean time to the limit.
-const FORECAST_PERCENT: u64 = 75;
+const FORECAST_PERCENT: u64 = 70;
 
 impl BlockExecution<'_> {
     /// Updates the counts of departed and exiting members, and discards the pending groups that are

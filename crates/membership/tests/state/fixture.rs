@@ -68,6 +68,8 @@ pub struct TestChain {
     pub silent_ids: BTreeSet<u32>,
     /// Validators that sign certificates, but whose dealings and reports the test sends itself.
     pub scripted_ids: BTreeSet<u32>,
+    /// Whether headers carry the signature on the parent's state.
+    pub has_state_signatures: bool,
     pub events: Vec<Event>,
     /// The key of each height's group, from height 1.
     pub selected_keys: Vec<GroupKey>,
@@ -93,6 +95,7 @@ impl TestChain {
             ledger: builder.build().unwrap(),
             silent_ids: BTreeSet::new(),
             scripted_ids: BTreeSet::new(),
+            has_state_signatures: true,
             events: Vec::new(),
             selected_keys: Vec::new(),
             next_salt: 0,
@@ -206,7 +209,7 @@ impl TestChain {
             height,
             randomness,
             parent_signers,
-            is_parent_certified: true,
+            is_parent_certified: self.has_state_signatures,
         });
         let block =
             self.ledger.execute_block(&context, account_transactions.iter(), &mut execution);

@@ -97,3 +97,16 @@ fn replaces_groups_under_two_thirds_of_current_size() {
     let expected = Event::Retired { group_id: GroupId(0), cause: RemovalCause::Replaced };
     assert!(chain.events.contains(&expected));
 }
+
+/// The last logged group cannot retire. Two exits would leave it 2 members and a threshold of 3.
+#[test]
+fn exits_wait_until_key_log_reaches_fit_group() {
+    let mut chain = TestChain::new(4, create_parameters());
+    chain.has_state_signatures = false;
+    chain.bond_validators(4..6);
+    chain.request_exits(0..2);
+    chain.advance_to(80);
+    assert_eq!(chain.list_validators(), [0, 1, 2, 3, 4, 5]);
+    chain.has_state_signatures = true;
+    chain.advance_until(140, |chain| chain.list_validators() == [2, 3, 4, 5]);
+}
