@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{
-    Batch, BatchReference, Entry, MAX_BATCH_BYTES, MAX_BATCH_COUNT, Parameters, TransactionId,
-    ValidatorId,
+    Batch, BatchReference, ChainId, Entry, Height, MAX_BATCH_BYTES, MAX_BATCH_COUNT, Parameters,
+    TransactionId, ValidatorId, ValidatorOperation,
 };
 
 use crate::bodies::Bodies;
@@ -25,25 +25,30 @@ const MAX_UNVERIFIED_ENTRIES: usize = 64 * 1024;
 pub(crate) struct Builder {
     pub batches: Vec<BatchReference>,
     pub update_schedule: Retry,
+    height: Height,
     max_block_bytes: usize,
     /// Size of `batches` and `queue` together.
     accepted_bytes: usize,
     queue: VecDeque<(TransactionId, Entry, usize)>,
     key_setup_queue: KeySetupQueue,
     accepted_ids: BTreeSet<TransactionId>,
+    /// See [`Self::claim_quota`].
+    used_quotas: BTreeSet<(ValidatorId, u8, bool)>,
     unverified_counts: BTreeMap<ValidatorId, usize>,
 }
 
 impl Builder {
-    pub fn new(parameters: &Parameters) -> Self {
+    pub fn new(parameters: &Parameters, height: Height) -> Self {
         Self {
             batches: Vec::new(),
             update_schedule: Retry::default(),
+            height,
             max_block_bytes: parameters.max_block_bytes as usize,
             accepted_bytes: 0,
             queue: VecDeque::new(),
             key_setup_queue: KeySetupQueue::new(parameters.get_key_setup_budget()),
             accepted_ids: BTreeSet::new(),
+            used_quotas: BTreeSet::new(),
             unverified_counts: BTreeMap::new(),
         }
     }
@@ -67,17 +72,18 @@ impl Builder {
         }
     }
 
-    /// Returns whether the block already has the entry `id`.
-    pub fn has_entry(&self, id: &TransactionId) -> bool {
-        self.accepted_ids.contains(id)
+    /// Returns whether `entry` is worth verifying. A backlog of accounts that fills the block does
+    /// not exclude validator transactions, since those overtake it.
+    pub fn needs_entry(&self, chain_id: &ChainId, entry: &Entry) -> bool {
+        (self.accepted_bytes < self.max_block_bytes || matches!(entry, Entry::Validator(_)))
+            && !self.accepted_ids.contains(&entry.compute_id(chain_id))
     }
 
     /// Reserves verification of `count` entries from `peer`, and returns whether there is capacity.
     pub fn begin_verification(&mut self, peer: ValidatorId, count: usize) -> bool {
         let total_count: usize = self.unverified_counts.values().sum();
         let peer_count = self.unverified_counts.get(&peer).copied().unwrap_or(0);
-        let has_capacity = self.accepted_bytes < self.max_block_bytes
-            && total_count + count <= MAX_UNVERIFIED_ENTRIES
+        let has_capacity = total_count + count <= MAX_UNVERIFIED_ENTRIES
             && peer_count + count <= MAX_UNVERIFIED_ENTRIES_PER_PEER;
         if has_capacity {
             self.unverified_counts.insert(peer, peer_count + count);
@@ -103,6 +109,9 @@ impl Builder {
                 continue;
             }
             let Some(entry) = self.key_setup_queue.offer_entry(id, entry) else { continue };
+            if !self.claim_quota(&entry) {
+                continue;
+            }
             self.accepted_bytes += size_bytes;
             // Heartbeats go first: the chain may need their signers' votes.
             match entry {
@@ -129,6 +138,20 @@ impl Builder {
         }
     }
 
+    /// Returns whether the signer of `entry` is within its quota. Validator transactions are free
+    /// and go first, so a block takes two of each kind from a validator. One of them must be signed
+    /// at this height, so that replays of old heartbeats cannot displace a restart fence.
+    fn claim_quota(&mut self, entry: &Entry) -> bool {
+        let Entry::Validator(transaction) = entry else { return true };
+        let body = &transaction.body;
+        let kind_index = match body.operation {
+            ValidatorOperation::Heartbeat { .. } => 0,
+            ValidatorOperation::SetAddress { .. } => 1,
+            _ => 2,
+        };
+        self.used_quotas.insert((body.validator, kind_index, body.signed_height == self.height))
+    }
+
     /// Key setup has its own budget, so it precedes the backlog of accounts. Heartbeats stay first.
     fn queue_key_setup_entries(&mut self) {
         let is_validator_entry = |held: &&(_, Entry, _)| matches!(held.1, Entry::Validator(_));
@@ -149,5 +172,39 @@ impl Builder {
             size_bytes += entry_bytes;
         }
         (ids, batch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::Ed25519Signature;
+    use dervanta_types::{ValidatorTransaction, ValidatorTransactionBody};
+
+    use super::*;
+
+    const CHAIN_ID: ChainId = ChainId([0; 32]);
+
+    fn create_entry(signed_height: u64, operation: ValidatorOperation) -> (TransactionId, Entry) {
+        let (validator, signed_height) = (ValidatorId(1), Height(signed_height));
+        let body = ValidatorTransactionBody { validator, signed_height, operation };
+        let signature = Ed25519Signature([0; 64]);
+        let entry = Entry::Validator(Box::new(ValidatorTransaction { body, signature }));
+        (entry.compute_id(&CHAIN_ID), entry)
+    }
+
+    #[test]
+    fn takes_current_heartbeat_despite_replays_oversized_entry_and_full_block() {
+        let mut builder = Builder::new(&Parameters::default(), Height(50));
+        builder.accepted_bytes = builder.max_block_bytes;
+        let mut entries: Vec<_> = (1..=50)
+            .map(|height| create_entry(height, ValidatorOperation::Heartbeat { nonce: [0; 16] }))
+            .collect();
+        let expected_ids = [entries[49].0, entries[0].0];
+        let address = "a".repeat(MAX_BATCH_BYTES);
+        entries.push(create_entry(50, ValidatorOperation::SetAddress { address }));
+        assert!(entries.iter().all(|(_, entry)| builder.needs_entry(&CHAIN_ID, entry)));
+
+        builder.finish_verification(ValidatorId(1), entries.len(), entries);
+        assert_eq!(builder.take_batch(MAX_BATCH_BYTES).0, expected_ids);
     }
 }

@@ -83,7 +83,7 @@ impl Replica {
         let selection = round.selection.as_mut()?;
         let slots = &mut selection.slots;
         let builder = round.builder.get_or_insert_with(|| {
-            let mut builder = Builder::new(&env.parameters);
+            let mut builder = Builder::new(&env.parameters, round.height);
             for better_slot in &slots.ranks[..rank] {
                 builder.adopt_batches(&round.bodies, better_slot.get_batches());
             }
@@ -233,7 +233,7 @@ impl Replica {
         if target == self.env.local_id {
             let Some(builder) = &mut self.round.builder else { return };
             // Entry nodes retry most when the proposer is slowest, so a repeat must be cheap.
-            entries.retain(|entry| !builder.has_entry(&entry.compute_id(&self.env.chain_id)));
+            entries.retain(|entry| builder.needs_entry(&self.env.chain_id, entry));
             if !entries.is_empty() && builder.begin_verification(peer, entries.len()) {
                 let height = self.round.height;
                 self.env.actions.push(Action::FilterCandidates { height, peer, entries });
