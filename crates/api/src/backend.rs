@@ -13,10 +13,12 @@ pub struct Progress {
     pub is_certified: bool,
 }
 
-/// The storage that a read may use. The server tries memory first, so that a queue of disk reads
-/// never delays a read of recent data.
+/// What a read may wait for. The server tries the variants in order, so that most record reads need
+/// no thread switch, and a queue of disk reads never delays a read of recent data.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Access {
+    /// The read runs on an I/O thread, and fails with [`ReadError::WouldBlock`] instead of waiting.
+    NonBlocking,
     /// The read fails with [`ReadError::RequiresDisk`] if its data is not in memory.
     MemoryOnly,
     /// The read may use the disk.
@@ -33,6 +35,8 @@ impl Access {
 /// Reason that a read has no result.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum ReadError {
+    /// The read must be repeated with [`Access::MemoryOnly`].
+    WouldBlock,
     /// The read must be repeated with [`Access::Disk`].
     RequiresDisk,
     /// The error to send to the client.
@@ -81,13 +85,28 @@ pub trait Backend: Send + Sync + 'static {
     fn read_dkgs(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>>;
 
     /// Reads an account from the current state.
-    fn read_account(&self, id: AccountId, with_proof: bool) -> ReadResult<RecordResponse<Account>>;
+    fn read_account(
+        &self,
+        id: AccountId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Account>>;
 
     /// Reads an item from the current state.
-    fn read_item(&self, id: ItemId, with_proof: bool) -> ReadResult<RecordResponse<Item>>;
+    fn read_item(
+        &self,
+        id: ItemId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Item>>;
 
     /// Reads a draw from the current state.
-    fn read_draw(&self, id: DrawId, with_proof: bool) -> ReadResult<RecordResponse<Draw>>;
+    fn read_draw(
+        &self,
+        id: DrawId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Draw>>;
 
     /// Reads at most `limit` entries of a draw's ticket list, from index `cursor`.
     fn read_tickets(

@@ -84,6 +84,18 @@ impl Context {
         self.run_read_on(&self.memory_read_threads, read).await
     }
 
+    /// Runs `read` on the current thread, and like [`Self::run_read`] if it would block.
+    pub async fn run_short_read<T: Send + 'static>(
+        &self,
+        read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+    ) -> HttpResult<T> {
+        match read(&*self.backend, Access::NonBlocking) {
+            Ok(value) => Ok(value),
+            Err(ReadError::Api(error)) => Err(HttpError(error)),
+            Err(ReadError::WouldBlock | ReadError::RequiresDisk) => self.run_read(read).await,
+        }
+    }
+
     async fn run_read_on<T: Send + 'static>(
         &self,
         memory_threads: &Arc<Semaphore>,
@@ -99,7 +111,7 @@ impl Context {
         }
         result.map_err(|error| match error {
             ReadError::Api(error) => HttpError(error),
-            ReadError::RequiresDisk => {
+            ReadError::WouldBlock | ReadError::RequiresDisk => {
                 self.create_error(ErrorCode::Unavailable, "the data cannot be read from the disk")
             }
         })

@@ -13,6 +13,7 @@ use dervanta_types::*;
 use serde::Deserialize;
 use tower_http::cors::CorsLayer;
 
+use crate::Backend;
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
 use crate::extract::{JsonBody, PathValue, QueryValue};
@@ -154,9 +155,8 @@ async fn get_account(
     PathValue(id): PathValue<AccountId>,
     QueryValue(options): QueryValue<ReadOptions>,
 ) -> JsonResult<RecordResponse<Account>> {
-    (context.read_current_state(options, move |backend, _| backend.read_account(id, options.proof)))
-        .await
-        .map(Json)
+    let read = move |backend: &dyn Backend, access| backend.read_account(id, options.proof, access);
+    context.read_current_record(options, read).await.map(Json)
 }
 
 async fn get_item(
@@ -164,9 +164,8 @@ async fn get_item(
     PathValue(id): PathValue<ItemId>,
     QueryValue(options): QueryValue<ReadOptions>,
 ) -> JsonResult<RecordResponse<Item>> {
-    (context.read_current_state(options, move |backend, _| backend.read_item(id, options.proof)))
-        .await
-        .map(Json)
+    let read = move |backend: &dyn Backend, access| backend.read_item(id, options.proof, access);
+    context.read_current_record(options, read).await.map(Json)
 }
 
 async fn get_draw(
@@ -174,9 +173,8 @@ async fn get_draw(
     PathValue(id): PathValue<DrawId>,
     QueryValue(options): QueryValue<ReadOptions>,
 ) -> JsonResult<RecordResponse<Draw>> {
-    (context.read_current_state(options, move |backend, _| backend.read_draw(id, options.proof)))
-        .await
-        .map(Json)
+    let read = move |backend: &dyn Backend, access| backend.read_draw(id, options.proof, access);
+    context.read_current_record(options, read).await.map(Json)
 }
 
 #[derive(Deserialize)]

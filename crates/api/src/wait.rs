@@ -31,6 +31,23 @@ impl Context {
         options: ReadOptions,
         read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
+        self.read_when_ready(options, || self.run_read(read.clone())).await
+    }
+
+    /// Like [`Self::read_current_state`], for a `read` that is cheaper than a thread switch.
+    pub async fn read_current_record<T: Send + 'static>(
+        &self,
+        options: ReadOptions,
+        read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+    ) -> HttpResult<T> {
+        self.read_when_ready(options, || self.run_short_read(read.clone())).await
+    }
+
+    async fn read_when_ready<T, F: Future<Output = HttpResult<T>>>(
+        &self,
+        options: ReadOptions,
+        run_read: impl Fn() -> F,
+    ) -> HttpResult<T> {
         let check_staleness = || if options.allow_stale { Ok(()) } else { self.check_synced() };
         let deadline = Instant::now() + self.limits.read_wait_timeout;
         check_staleness()?;
@@ -40,7 +57,7 @@ impl Context {
             let is_ready = self.wait_for_progress(deadline, is_ready).await?;
             check_staleness()?;
             let awaited_progress = self.get_progress();
-            let result = self.run_read(read.clone()).await;
+            let result = run_read().await;
             // A block that arrives between the wait and the read has no certificate yet.
             let is_superseded =
                 !awaited_progress.is_certified || self.get_progress() != awaited_progress;

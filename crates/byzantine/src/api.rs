@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_api::{Access, Backend, Progress, ReadResult};
+use dervanta_api::{Access, Backend, Progress, ReadError, ReadResult};
 use dervanta_crypto::{Sampler, hash_bytes};
 use dervanta_types::api::*;
 use dervanta_types::*;
@@ -72,10 +72,15 @@ impl FaultyBackend {
     fn falsify_record<R: Clone + Send + 'static>(
         &self,
         index: u32,
-        result: ReadResult<RecordResponse<R>>,
+        access: Access,
+        read: impl FnOnce() -> ReadResult<RecordResponse<R>>,
         falsify: impl Fn(&mut R),
     ) -> ReadResult<RecordResponse<R>> {
-        self.falsify_result(index.into(), result, |response| {
+        // A stall must delay one request, not every connection of an I/O thread.
+        if access == Access::NonBlocking {
+            return Err(ReadError::WouldBlock);
+        }
+        self.falsify_result(index.into(), read(), |response| {
             falsify(&mut response.record);
             if let Some(proof) = response.proof.as_mut().filter(|_| self.sample_event(50)) {
                 proof.record.leaf.iter_mut().for_each(&falsify);
@@ -151,25 +156,55 @@ impl Backend for FaultyBackend {
         self.backend.read_dkgs(cursor, limit)
     }
 
-    fn read_account(&self, id: AccountId, with_proof: bool) -> ReadResult<RecordResponse<Account>> {
-        self.falsify_record(id.0, self.backend.read_account(id, with_proof), |account| {
-            account.balance.0 ^= 1 << 20;
-        })
+    fn read_account(
+        &self,
+        id: AccountId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Account>> {
+        self.falsify_record(
+            id.0,
+            access,
+            || self.backend.read_account(id, with_proof, access),
+            |account| {
+                account.balance.0 ^= 1 << 20;
+            },
+        )
     }
 
-    fn read_item(&self, id: ItemId, with_proof: bool) -> ReadResult<RecordResponse<Item>> {
-        self.falsify_record(id.0, self.backend.read_item(id, with_proof), |item| {
-            item.owner = match item.owner {
-                Owner::Account(owner) => Owner::Account(owner.get_next()),
-                Owner::Draw(_) => Owner::Account(item.issuer),
-            };
-        })
+    fn read_item(
+        &self,
+        id: ItemId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Item>> {
+        self.falsify_record(
+            id.0,
+            access,
+            || self.backend.read_item(id, with_proof, access),
+            |item| {
+                item.owner = match item.owner {
+                    Owner::Account(owner) => Owner::Account(owner.get_next()),
+                    Owner::Draw(_) => Owner::Account(item.issuer),
+                };
+            },
+        )
     }
 
-    fn read_draw(&self, id: DrawId, with_proof: bool) -> ReadResult<RecordResponse<Draw>> {
-        self.falsify_record(id.0, self.backend.read_draw(id, with_proof), |draw| {
-            draw.ticket_count ^= 1;
-        })
+    fn read_draw(
+        &self,
+        id: DrawId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Draw>> {
+        self.falsify_record(
+            id.0,
+            access,
+            || self.backend.read_draw(id, with_proof, access),
+            |draw| {
+                draw.ticket_count ^= 1;
+            },
+        )
     }
 
     fn read_tickets(

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use dervanta_api::{Access, Backend, Progress, ReadResult};
+use dervanta_api::{Access, Backend, Progress, ReadError, ReadResult};
 use dervanta_ledger::Ledger;
 use dervanta_types::api::*;
 use dervanta_types::*;
@@ -49,21 +49,49 @@ impl Backend for Chain {
         Ok(views::list_dkgs(&self.read_state().membership, cursor, limit))
     }
 
-    fn read_account(&self, id: AccountId, with_proof: bool) -> ReadResult<RecordResponse<Account>> {
+    fn read_account(
+        &self,
+        id: AccountId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Account>> {
         self.read_record(
             "account",
             id,
             Ledger::get_account,
             with_proof.then_some(Ledger::prove_account),
+            access,
         )
     }
 
-    fn read_item(&self, id: ItemId, with_proof: bool) -> ReadResult<RecordResponse<Item>> {
-        self.read_record("item", id, Ledger::get_item, with_proof.then_some(Ledger::prove_item))
+    fn read_item(
+        &self,
+        id: ItemId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Item>> {
+        self.read_record(
+            "item",
+            id,
+            Ledger::get_item,
+            with_proof.then_some(Ledger::prove_item),
+            access,
+        )
     }
 
-    fn read_draw(&self, id: DrawId, with_proof: bool) -> ReadResult<RecordResponse<Draw>> {
-        self.read_record("draw", id, Ledger::get_draw, with_proof.then_some(Ledger::prove_draw))
+    fn read_draw(
+        &self,
+        id: DrawId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Draw>> {
+        self.read_record(
+            "draw",
+            id,
+            Ledger::get_draw,
+            with_proof.then_some(Ledger::prove_draw),
+            access,
+        )
     }
 
     fn read_tickets(
@@ -175,8 +203,13 @@ impl Chain {
         id: Id,
         get_record: impl Fn(&Ledger, Id) -> Option<R>,
         prove_record: Option<impl Fn(&Ledger, Id) -> Option<RecordProof<R>>>,
+        access: Access,
     ) -> ReadResult<RecordResponse<R>> {
-        let state = self.read_state();
+        // A waiting writer also fails `try_read`, so reads cannot starve the executor.
+        let state = match access {
+            Access::NonBlocking => self.state.try_read().ok_or(ReadError::WouldBlock)?,
+            Access::MemoryOnly | Access::Disk => self.read_state(),
+        };
         let record = get_record(&state.ledger, id);
         let record = record.ok_or_else(|| self.create_not_found_error(record_name, id))?;
         let proof = match prove_record.and_then(|prove| prove(&state.ledger, id)) {
