@@ -33,7 +33,7 @@ pub mod serde_array {
 
     /// Formats `bytes` as lowercase hex.
     pub fn format_hex(bytes: &[u8]) -> String {
-        hex::encode(bytes)
+        const_hex::encode(bytes)
     }
 
     /// Serializes `bytes` without a length prefix.
