@@ -13,6 +13,7 @@ mod mailbox;
 mod metrics;
 mod options;
 mod peers;
+mod priority;
 mod process_metrics;
 mod registry;
 mod run;

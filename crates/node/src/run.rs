@@ -34,6 +34,7 @@ use crate::keys::KeyDirectory;
 use crate::mailbox::{Event, Mailbox};
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use crate::registry::{RegistryFollower, find_local_id, list_peers};
 use crate::safety_log::SafetyJournal;
 use crate::sync::start_sync;
@@ -62,7 +63,11 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         is_archive: options.archive,
         snapshot_interval: options.snapshot_interval.get(),
         retained_block_count: options.retained_blocks,
-        verification_pool: Arc::new(build_pool("admission", pool_sizes.admission)?),
+        verification_pool: Arc::new(build_pool(
+            "admission",
+            pool_sizes.admission,
+            CLIENT_NICE_INCREMENT,
+        )?),
     };
     let submit = create_submission_sink(mailbox.clone());
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
@@ -73,7 +78,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         ContextBuilder::new(genesis.clone(), identity.clone(), key_setup.clone(), local_id);
     let context = contexts.build_context(&chain)?;
 
-    let peer_runtime = build_runtime("peers", pool_sizes.peers)?;
+    let peer_runtime = build_runtime("peers", pool_sizes.peers, 0)?;
     let network_config = Config {
         secret_key: identity.network_secret,
         network_id: genesis.chain_id.0,
@@ -91,7 +96,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         peer_runtime.spawn(peers.clone().follow_partition_file(path));
     }
 
-    let client_runtime = build_runtime("clients", pool_sizes.clients)?;
+    let client_runtime = build_runtime("clients", pool_sizes.clients, CLIENT_NICE_INCREMENT)?;
     let listener = bind_listener(&client_runtime, options.api_listen)?;
     let backend = peers.extension.wrap_backend(chain.clone());
     client_runtime.spawn(report_failure(dervanta_api::serve_api(listener, backend), &mailbox));
@@ -145,7 +150,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         chain,
         upkeep,
         executor: block_sender,
-        workers: build_pool("consensus", pool_sizes.consensus)?,
+        workers: build_pool("consensus", pool_sizes.consensus, 0)?,
         disk_runtime: peer_runtime.handle().clone(),
         block_read_permits: Arc::new(Semaphore::new(MAX_QUEUED_BLOCK_READS)),
     };
@@ -164,16 +169,18 @@ fn create_submission_sink(mailbox: Arc<Mailbox>) -> SubmissionSink {
     })
 }
 
-fn build_pool(name: &'static str, thread_count: usize) -> Result<ThreadPool> {
+fn build_pool(name: &'static str, thread_count: usize, nice_increment: i32) -> Result<ThreadPool> {
     Ok(ThreadPoolBuilder::new()
         .num_threads(thread_count)
         .thread_name(move |_| name.into())
+        .start_handler(move |_| lower_thread_priority(nice_increment))
         .build()?)
 }
 
-fn build_runtime(name: &str, thread_count: usize) -> Result<Runtime> {
+fn build_runtime(name: &str, thread_count: usize, nice_increment: i32) -> Result<Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(thread_count).max_blocking_threads(2 * thread_count).thread_name(name);
+    builder.on_thread_start(move || lower_thread_priority(nice_increment));
     Ok(builder.enable_all().build()?)
 }
 

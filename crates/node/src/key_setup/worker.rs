@@ -17,12 +17,10 @@ use super::{FileStore, KeySetup};
 use crate::chain::Chain;
 use crate::mailbox::Mailbox;
 use crate::peers::Peers;
+use crate::priority::{KEY_SETUP_NICE_INCREMENT, lower_thread_priority};
 use crate::sync::{Request, SyncMessage};
 use crate::wire::PeerMessage;
 
-/// Under contention, the thread gets a tenth of the CPU time of any other.
-#[cfg(target_os = "linux")]
-const NICE_INCREMENT: i32 = 10;
 const POLL_INTERVAL: Duration = REQUEST_TIMEOUT.checked_div(4).unwrap();
 
 struct Worker<'a> {
@@ -43,11 +41,7 @@ pub(super) fn run_worker(
     peers: &Peers,
     mailbox: &Mailbox,
 ) {
-    // Elsewhere the nice value belongs to the whole process.
-    #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::nice(NICE_INCREMENT) {
-        warn!(%error, "cannot lower the priority of the key-setup thread");
-    }
+    lower_thread_priority(KEY_SETUP_NICE_INCREMENT);
     let stall_timeout = Duration::from_millis(membership.get_parameters().round_interval_ms / 2);
     let (chain_id, store) = (shared.chain_id, shared.store.clone());
     let mut worker = Worker {
