@@ -60,7 +60,7 @@ impl Schedule {
         history: &History,
         stop: &CancellationToken,
     ) {
-        let start = Instant::now();
+        let start = sender.restart_clock();
         let mut index = 0;
         loop {
             let elapsed = start.elapsed();

@@ -59,6 +59,12 @@ impl Sender {
         }
     }
 
+    /// Returns the current time, from which the following send times are rounded to milliseconds.
+    pub fn restart_clock(&mut self) -> Instant {
+        self.clock_origin = (Instant::now(), get_unix_time_ms());
+        self.clock_origin.0
+    }
+
     pub fn get_records(&self) -> SharedRecords {
         self.records.clone()
     }
