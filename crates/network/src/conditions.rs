@@ -44,6 +44,18 @@ impl LinkConditions {
     pub const fn wan() -> Self {
         Self { is_wan: true }
     }
+
+    /// Returns the propagation delay of [`LinkConditions::wan`], for a `jitter` from 0 to 1.
+    pub fn compute_one_way_delay(source: PeerId, destination: PeerId, jitter: f64) -> Duration {
+        let [source, destination] = [source, destination].map(|id| id.0 as usize % REGION_COUNT);
+        let delay = Duration::from_millis(ROUND_TRIP_MS[source][destination]) / 2;
+        delay.mul_f64(1.0 + jitter * MAX_JITTER_FRACTION)
+    }
+
+    /// Returns how long `byte_count` bytes occupy the uplink of [`LinkConditions::wan`].
+    pub fn compute_transmission_time(byte_count: usize) -> Duration {
+        Duration::from_secs(byte_count as u64) / UPLINK_BYTES_PER_SECOND
+    }
 }
 
 /// The emulation state of a node.
@@ -66,16 +78,13 @@ impl Emulator {
     }
 
     fn sample_one_way_delay(&self, peer: PeerId) -> Duration {
-        let [source, destination] =
-            [*self.local_id.lock(), peer].map(|id| id.0 as usize % REGION_COUNT);
-        let delay = Duration::from_millis(ROUND_TRIP_MS[source][destination]) / 2;
-        delay.mul_f64(1.0 + rand::random_range(0.0..MAX_JITTER_FRACTION))
+        LinkConditions::compute_one_way_delay(*self.local_id.lock(), peer, rand::random())
     }
 
     /// Returns when the last of `byte_count` bytes leaves the uplink. A frame waits only for
     /// frames of its own or a higher priority, and delays later reservations of lower ones.
     pub fn reserve_uplink(&self, priority: Priority, byte_count: usize, now: Instant) -> Instant {
-        let duration = Duration::from_secs(byte_count as u64) / UPLINK_BYTES_PER_SECOND;
+        let duration = LinkConditions::compute_transmission_time(byte_count);
         let mut busy_until = self.busy_until.lock();
         for time in &mut busy_until[priority as usize..] {
             *time = now.max(*time) + duration;

@@ -96,6 +96,9 @@ impl Simulation {
     }
 
     pub(super) fn deliver_input(&mut self, index: NodeIndex, input: Input) {
+        if let Some(recorder) = &mut self.recorder {
+            recorder.record_input(self.queue.get_time(), index, &input);
+        }
         let now = self.nodes[index].read_clocks(self.get_time());
         self.get_process(index).replica.handle_input(now, input);
         self.schedule_poll(index);
@@ -117,7 +120,7 @@ impl Simulation {
 
     /// Polls shortly, so that one poll may follow several inputs.
     fn schedule_poll(&mut self, index: NodeIndex) {
-        let (time, max_delay) = (self.get_time(), self.network_delay / 10);
+        let (time, max_delay) = (self.get_time(), self.max_poll_delay);
         if self.get_process(index).poll_time.is_none_or(|poll_time| poll_time > time + max_delay) {
             let delay = sample_delay(max_delay, &mut self.random);
             self.get_process(index).poll_time = Some(time + delay);
@@ -153,6 +156,9 @@ impl Simulation {
                 &self.nodes[index],
                 &action,
             )?;
+            if let Some(recorder) = &mut self.recorder {
+                recorder.record_action(time, index, &action);
+            }
             self.perform_action(index, action);
         }
         if is_crashing {
@@ -231,13 +237,18 @@ impl Simulation {
 
     fn execute_block(&mut self, index: NodeIndex, block: FinalBlock) -> Result<(), Violation> {
         self.trace_event(format_args!("node {index} stores block {}", block.get_height()));
+        let padded_ids: Vec<_> = (block.block.iter_transactions())
+            .filter(|_| self.workload.item_name_bytes.is_some())
+            .map(|transaction| transaction.body.compute_id(&self.membership.chain_id))
+            .collect();
         let node = &mut self.nodes[index];
         let results = node.block_store.append_block(&self.membership, block);
         let parent = node.block_store.newest_block.clone();
         self.checker.check_state(node.id, &parent.statement)?;
         let height = parent.statement.height;
         let context = Box::new(self.membership.create_context(parent, &node.groups));
-        let included_ids = results.receipts.iter().map(|receipt| receipt.transaction_id).collect();
+        let receipt_ids = results.receipts.iter().map(|receipt| receipt.transaction_id);
+        let included_ids = receipt_ids.chain(padded_ids).collect();
         if height.0.is_multiple_of(self.membership.parameters.epoch_length) {
             let overlay = self.membership.create_overlay(node.id, height);
             self.deliver_input(index, Input::OverlayChanged(overlay));
@@ -299,7 +310,8 @@ impl Simulation {
     fn transmit_message(&mut self, sender: NodeIndex, recipient: NodeIndex, message: &Rc<Message>) {
         let envelope = Envelope { sender, recipient, message };
         for _ in 0..self.network.sample_copy_count(&envelope, &mut self.random) {
-            let delay = sample_delay(self.network.quality.max_delay, &mut self.random);
+            let delay = sample_delay(self.network.quality.max_delay, &mut self.random)
+                + self.link_model.reserve_link(&envelope, self.queue.get_time(), &mut self.random);
             let kind = EventKind::Message(self.nodes[sender].id, message.clone());
             self.push_event(recipient, delay, kind);
         }

@@ -135,7 +135,7 @@ impl Membership {
         }
     }
 
-    fn get_randomness(&self, height: Height) -> Hash {
+    pub(super) fn get_randomness(&self, height: Height) -> Hash {
         compute_randomness(&self.chain_id, self.get_beacon(height).as_ref())
     }
 }

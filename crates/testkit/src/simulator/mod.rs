@@ -10,6 +10,7 @@ mod checker;
 mod fault;
 mod host;
 mod keys;
+mod link_model;
 mod membership;
 mod network;
 mod node;
@@ -17,6 +18,7 @@ mod queue;
 mod safety_log;
 mod schedule;
 mod simulation;
+pub mod study;
 mod violation;
 mod workload;
 

@@ -12,9 +12,11 @@ use super::adversary::Adversary;
 use super::block_store::BlockStore;
 use super::checker::Checker;
 use super::host::Event;
+use super::link_model::LinkModel;
 use super::network::Network;
 use super::node::Node;
 use super::queue::EventQueue;
+use super::study::Recorder;
 use super::workload::Workload;
 use super::{Behaviour, Envelope, Membership, NodeIndex, Random, Violation};
 
@@ -97,9 +99,13 @@ pub struct Simulation {
     /// The second node of each validator that has two.
     pub(super) twins: BTreeMap<ValidatorId, NodeIndex>,
     pub(super) network: Network,
+    pub(super) link_model: LinkModel,
     pub(super) network_delay: Duration,
     /// Upper bound on the time that a host takes to answer an action.
     pub(super) max_host_delay: Duration,
+    /// Upper bound on the time from an input to the next poll.
+    pub(super) max_poll_delay: Duration,
+    pub(super) recorder: Option<Recorder>,
     pub(super) queue: EventQueue<Event>,
     pub(super) checker: Checker,
     pub(super) random: Random,
@@ -122,6 +128,9 @@ impl Simulation {
             network: Network::new(network_delay),
             network_delay,
             max_host_delay: network_delay / 8,
+            max_poll_delay: network_delay / 10,
+            link_model: LinkModel::default(),
+            recorder: None,
             queue: EventQueue::new(),
             checker: Checker::new(genesis.clone()),
             event_count: 0,

@@ -22,6 +22,9 @@ const INITIAL_BALANCE: Amount = Amount(1000);
 const RESUBMISSION_PROBABILITY: f64 = 0.15;
 
 pub(super) struct Workload {
+    /// If set, each new transaction mints an item with a name of this size, to fill blocks. The
+    /// ledger ignores an oversized name, so a host then counts inclusion as a receipt.
+    pub item_name_bytes: Option<usize>,
     keys: Vec<SigningKey>,
     transactions: Vec<Transaction>,
     /// Everything that the accounts have signed. A look-up replaces Ed25519 verification.
@@ -31,7 +34,7 @@ pub(super) struct Workload {
 impl Workload {
     pub fn generate(random: &mut Random) -> Self {
         let keys = (0..ACCOUNT_COUNT).map(|_| SigningKey::from_seed(&random.random())).collect();
-        Self { keys, transactions: Vec::new(), signatures: BTreeSet::new() }
+        Self { item_name_bytes: None, keys, transactions: Vec::new(), signatures: BTreeSet::new() }
     }
 
     pub fn create_genesis_ledger(&self) -> Ledger {
@@ -51,7 +54,8 @@ impl Workload {
         random: &mut Random,
     ) -> Transaction {
         let height = chain.get_height();
-        if random.random_bool(RESUBMISSION_PROBABILITY)
+        if self.item_name_bytes.is_none()
+            && random.random_bool(RESUBMISSION_PROBABILITY)
             && let Some(earlier) = self.transactions.choose(random)
             && earlier.body.expiry.0 > height.0 + MAX_EXPIRY_DISTANCE * 2 / 3
         {
@@ -61,7 +65,10 @@ impl Workload {
             sender: AccountId(random.random_range(0..ACCOUNT_COUNT)),
             expiry: Height(height.0 + MAX_EXPIRY_DISTANCE),
             salt: random.random(),
-            operation: create_operation(membership, chain, random),
+            operation: match self.item_name_bytes {
+                Some(name_bytes) => Operation::MintItem { name: "x".repeat(name_bytes) },
+                None => create_operation(membership, chain, random),
+            },
         };
         let (id, key) = (body.compute_id(&membership.chain_id), &self.keys[body.sender.to_index()]);
         let transaction = body.sign(&membership.chain_id, key);

@@ -7,4 +7,5 @@ mod observers;
 mod proposers;
 mod restart;
 mod seeds;
+mod studies;
 mod support;

@@ -1,0 +1,137 @@
+//! The `study` command, which prints each study as a Markdown table.
+
+use clap::{Args, ValueEnum, value_parser};
+use dervanta_testkit::simulator::Violation;
+use dervanta_testkit::simulator::study::{
+    BodyFault, Scenario, measure_bodies, measure_finality, measure_shares,
+};
+use rayon::prelude::*;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Topic {
+    /// Time and traffic of bodies, healthy and with 30% faulty.
+    Bodies,
+    /// Double notarizations and finality in view 0, with and without forced races.
+    Races,
+    /// Traffic of threshold shares, healthy and with the first collectors down.
+    Shares,
+}
+
+#[derive(Args)]
+pub struct Study {
+    /// What to measure.
+    topic: Topic,
+    /// Number of validators.
+    #[arg(long, default_value_t = 100, value_parser = value_parser!(u16).range(100..=10_000))]
+    validators: u16,
+    /// Heights in each scenario. `races` rounds up to a multiple of 10.
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u64).range(1..=100_000))]
+    heights: u64,
+    /// Load of `bodies`, in megabytes for each round.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=4))]
+    megabytes: u8,
+    /// Seed of the first simulation.
+    #[arg(long, default_value_t = 0)]
+    seed: u32,
+}
+
+impl Study {
+    pub fn print_results(&self) -> Result<(), Violation> {
+        let (seed, validator_count, height_count) =
+            (u64::from(self.seed), usize::from(self.validators), self.heights);
+        println!("Simulated, {validator_count} validators. Times are mean / p99 / max in ms.\n");
+        match self.topic {
+            Topic::Bodies => print_table(
+                &["Fault", "Block bytes", "Body time", "Commit time", "Received bytes", "Messages"],
+                &[BodyFault::None, BodyFault::Crash, BodyFault::DropAll, BodyFault::AnnounceOnly],
+                |fault| {
+                    let report =
+                        measure_bodies(seed, validator_count, height_count, self.megabytes, fault)?;
+                    Ok(format_row(&[
+                        &format!("{fault:?}"),
+                        &report.block_bytes,
+                        &report.body_time,
+                        &report.commit_time,
+                        &report.received_bytes,
+                        &report.message_count,
+                    ]))
+                },
+            ),
+            Topic::Races => print_table(
+                &[
+                    "Scenario",
+                    "Heights",
+                    "Block bytes",
+                    "Contested",
+                    "Two notarizations",
+                    "Final in view 0",
+                    "Time with one",
+                    "Time with two",
+                ],
+                &[Scenario::Healthy, Scenario::Crashed, Scenario::Race, Scenario::RaceAndCrashed],
+                |scenario| {
+                    let seeds = seed..seed + height_count.div_ceil(10);
+                    let report = measure_finality(seeds, validator_count, scenario)?;
+                    Ok(format_row(&[
+                        &format!("{scenario:?}"),
+                        &report.height_count,
+                        &report.block_bytes,
+                        &report.contested_count,
+                        &report.double_count,
+                        &report.first_view_count,
+                        &report.single_time,
+                        &report.double_time,
+                    ]))
+                },
+            ),
+            Topic::Shares => print_table(
+                &[
+                    "Collectors down",
+                    "Total bytes",
+                    "Node bytes",
+                    "Link bytes",
+                    "Gossip node bytes",
+                    "Gossip link bytes",
+                    "Bytes outside",
+                    "Late shares",
+                    "Commit time",
+                ],
+                &[false, true],
+                |are_down| {
+                    let report = measure_shares(seed, validator_count, height_count, are_down)?;
+                    Ok(format_row(&[
+                        &are_down,
+                        &report.total_bytes,
+                        &report.node_bytes,
+                        &report.link_bytes,
+                        &report.gossip_node_bytes,
+                        &report.gossip_link_bytes,
+                        &report.outside_bytes,
+                        &report.late_share_count,
+                        &report.commit_time,
+                    ]))
+                },
+            ),
+        }
+    }
+}
+
+fn print_table<T: Copy + Sync>(
+    columns: &[&str],
+    cases: &[T],
+    measure_row: impl Fn(T) -> Result<String, Violation> + Sync,
+) -> Result<(), Violation> {
+    let rows: Vec<_> = cases.par_iter().map(|&case| measure_row(case)).collect::<Result<_, _>>()?;
+    println!(
+        "| {} |\n|{}\n{}",
+        columns.join(" | "),
+        " --- |".repeat(columns.len()),
+        rows.join("\n")
+    );
+    Ok(())
+}
+
+fn format_row(cells: &[&dyn ToString]) -> String {
+    let cells: Vec<_> = cells.iter().map(|cell| cell.to_string()).collect();
+    format!("| {} |", cells.join(" | "))
+}
