@@ -156,15 +156,10 @@ pub enum Message {
     BatchAnnouncement(Height, BatchReference),
     /// Asks for a batch.
     BatchRequest(BatchReference),
-    /// Answers [`Message::BatchRequest`] or [`Message::BatchSubscription`].
+    /// Answers [`Message::BatchRequest`].
     Batch(Arc<Batch>),
-    /// Asks for each new batch of a height without a request, or withdraws that.
-    BatchSubscription {
-        /// The height.
-        height: Height,
-        /// Whether the subscription starts or ends.
-        is_active: bool,
-    },
+    /// One hop of the erasure-coded push of a batch.
+    Chunk(Route, Arc<crate::Chunk>),
     /// Transactions on their way to a proposer.
     Forward {
         /// The proposer.

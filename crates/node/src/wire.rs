@@ -52,7 +52,9 @@ impl PeerMessage {
     pub fn get_priority(&self) -> Priority {
         match self {
             Self::Consensus(Message::FinalBlock(_)) => Priority::Bulk,
-            Self::Consensus(Message::Batch(_) | Message::Forward { .. }) => Priority::Normal,
+            Self::Consensus(Message::Batch(_) | Message::Chunk(..) | Message::Forward { .. }) => {
+                Priority::Normal
+            }
             Self::Consensus(_) => Priority::Control,
             Self::Sync(message) => message.get_priority(),
         }
@@ -89,7 +91,7 @@ impl PeerMessage {
             Message::BatchAnnouncement(..) => "batch_announcement",
             Message::BatchRequest(_) => "batch_request",
             Message::Batch(_) => "batch",
-            Message::BatchSubscription { .. } => "batch_subscription",
+            Message::Chunk(..) => "chunk",
             Message::Forward { .. } => "forward",
             Message::FinalBlockRequest(_) => "final_block_request",
             Message::FinalBlock(_) => "final_block",
