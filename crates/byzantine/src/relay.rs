@@ -56,7 +56,6 @@ pub fn filter_envelope(
             env.control.trigger_action(Behaviour::DropRelay)
         }
         Message::Artifact(..) => !env.is_own_offer(&envelope.message) && trigger_drop(env),
-        Message::Chunk(_, chunk) => chunk.manifest.signer != env.local_id && trigger_drop(env),
         Message::RowAggregate { .. } => trigger_drop(env),
         // An aggregator takes one prepare from a voter, and it must be for its own side's block.
         Message::Vote(..) => env.is_spanning_partition(),

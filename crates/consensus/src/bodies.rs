@@ -1,4 +1,4 @@
-//! The batches of one height: announce, pull, verify and serve.
+//! The batches of one height: announce, pull, push, verify and serve.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,8 +8,8 @@ use dervanta_types::{
     Batch, BatchReference, Block, Header, Height, MAX_BATCH_COUNT, TransactionId, ValidatorId,
 };
 
-use crate::coding::{Decoder, Encoder};
 use crate::environment::Environment;
+use crate::push_tree::PushTree;
 use crate::{Action, Message};
 
 /// Each holder announces a batch to this many random neighbours, so the cost for a node does not
@@ -28,7 +28,7 @@ enum Validity {
 struct Download {
     /// Peers that announced the batch and have been asked for it.
     asked_holders: Vec<ValidatorId>,
-    /// Whether the chunks have had time to arrive.
+    /// Whether the upstream peer has had time to push the batch.
     has_awaited_push: bool,
     /// Until then, no other holder is asked.
     holder_deadline: Duration,
@@ -37,7 +37,7 @@ struct Download {
 }
 
 pub(crate) struct Bodies {
-    pub decoder: Decoder,
+    pub push_tree: PushTree,
     height: Height,
     batches: BTreeMap<BatchReference, (Arc<Batch>, Validity)>,
     /// The previous block's batches, for peers that are still fetching them.
@@ -53,7 +53,7 @@ impl Bodies {
     pub fn new(height: Height, parent: Option<&Block>) -> Self {
         let parent_batches = parent.into_iter().flat_map(zip_batches).collect();
         Self {
-            decoder: Decoder::default(),
+            push_tree: PushTree::default(),
             height,
             batches: BTreeMap::new(),
             parent_batches,
@@ -97,14 +97,11 @@ impl Bodies {
     pub fn publish_batch(
         &mut self,
         env: &mut Environment,
-        encoder: &Encoder,
         batch: Batch,
         ids: Vec<TransactionId>,
     ) -> BatchReference {
         let reference = batch.compute_reference();
-        encoder.push_batch(env, reference, &batch);
-        self.batches.insert(reference, (Arc::new(batch), Validity::Valid(ids)));
-        self.announce_batch(env, reference);
+        self.spread_batch(env, reference, Arc::new(batch), Validity::Valid(ids));
         reference
     }
 
@@ -121,31 +118,26 @@ impl Bodies {
         }
     }
 
-    /// Accepts a requested batch. It is announced before it is verified, so that verification
-    /// adds to the latency once and not at every hop.
+    /// Takes a batch that was requested from `peer`, or that the upstream peer pushes.
     pub fn handle_batch(&mut self, env: &mut Environment, peer: ValidatorId, batch: Arc<Batch>) {
-        let Some(count) = self.request_counts.get_mut(&peer).filter(|count| **count > 0) else {
-            return;
-        };
-        *count -= 1;
-        let reference = batch.compute_reference();
-        if self.downloads.contains_key(&reference) {
-            self.accept_batch(env, reference, batch);
+        let upstream = self.push_tree.get_upstream();
+        match self.request_counts.get_mut(&peer).filter(|count| **count > 0) {
+            Some(count) => *count -= 1,
+            None if upstream == Some(peer) => {}
+            None => return,
         }
-    }
-
-    /// Stores a pulled or decoded batch, unless it is present.
-    pub fn accept_batch(
-        &mut self,
-        env: &mut Environment,
-        reference: BatchReference,
-        batch: Arc<Batch>,
-    ) {
-        self.downloads.remove(&reference);
-        if !self.batches.contains_key(&reference) {
-            self.batches.insert(reference, (batch.clone(), Validity::Verifying));
-            self.announce_batch(env, reference);
-            env.actions.push(Action::VerifyBatch { height: self.height, reference, batch });
+        let reference = batch.compute_reference();
+        if let Some(download) = self.downloads.remove(&reference) {
+            if download.asked_holders.contains(&peer) {
+                self.push_tree.record_pull(peer);
+            }
+            if self.downloads.is_empty() {
+                self.push_tree.adopt_upstream(env, self.height);
+            }
+            self.holders.entry(reference).or_default().push(peer);
+            self.accept_batch(env, reference, batch);
+        } else if upstream == Some(peer) && !self.batches.contains_key(&reference) {
+            self.push_tree.hold_early_batch(reference, batch);
         }
     }
 
@@ -158,8 +150,12 @@ impl Bodies {
     /// Requests each of `references` that is missing and has no request in flight.
     pub fn fetch_batches(&mut self, env: &mut Environment, references: &[BatchReference]) {
         for reference in references {
-            if !self.batches.contains_key(reference) {
-                self.fetch_batch(env, *reference);
+            if self.batches.contains_key(reference) {
+                continue;
+            }
+            match self.push_tree.take_early_batch(reference) {
+                Some(batch) => self.accept_batch(env, *reference, batch),
+                None => self.fetch_batch(env, *reference),
             }
         }
     }
@@ -170,7 +166,6 @@ impl Bodies {
         self.downloads.retain(|reference, _| retained.contains(reference));
         self.holders.retain(|reference, _| retained.contains(reference));
         self.announcement_counts.clear();
-        self.decoder = Decoder::default();
     }
 
     fn fetch_batch(&mut self, env: &mut Environment, reference: BatchReference) {
@@ -188,7 +183,11 @@ impl Bodies {
             .filter(|peer| !download.asked_holders.contains(peer) && env.is_connected(*peer))
             .min_by_key(|peer| self.request_counts.get(peer).copied().unwrap_or(0));
         let peers = if let Some(holder) = holder {
-            if env.can_decode_batches() && !std::mem::replace(&mut download.has_awaited_push, true)
+            if self
+                .push_tree
+                .get_upstream()
+                .is_some_and(|peer| peer != holder && env.is_connected(peer))
+                && !std::mem::replace(&mut download.has_awaited_push, true)
             {
                 download.holder_deadline = env.clock.schedule_after(env.timing.push_timeout);
                 return;
@@ -208,10 +207,33 @@ impl Bodies {
         env.send_message(&peers, Message::BatchRequest(reference));
     }
 
-    fn announce_batch(&mut self, env: &mut Environment, reference: BatchReference) {
-        let holders = self.holders.remove(&reference).unwrap_or_default();
+    /// Passes a batch on before it is verified, so that verification adds to the latency once and
+    /// not at every hop.
+    fn accept_batch(
+        &mut self,
+        env: &mut Environment,
+        reference: BatchReference,
+        batch: Arc<Batch>,
+    ) {
+        self.spread_batch(env, reference, batch.clone(), Validity::Verifying);
+        env.actions.push(Action::VerifyBatch { height: self.height, reference, batch });
+    }
+
+    fn spread_batch(
+        &mut self,
+        env: &mut Environment,
+        reference: BatchReference,
+        batch: Arc<Batch>,
+        validity: Validity,
+    ) {
+        let mut holders = self.holders.remove(&reference).unwrap_or_default();
+        let mut downstream = self.push_tree.get_downstream().to_vec();
+        downstream.retain(|peer| !holders.contains(peer));
+        env.send_message(&downstream, Message::Batch(batch.clone()));
+        holders.extend(downstream);
         let peers = env.choose_announcement_peers(ANNOUNCEMENT_FANOUT, &holders);
         env.send_message(&peers, Message::BatchAnnouncement(self.height, reference));
+        self.batches.insert(reference, (batch, validity));
     }
 }
 

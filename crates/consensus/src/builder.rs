@@ -10,7 +10,6 @@ use dervanta_types::{
 
 use crate::bodies::Bodies;
 use crate::clock::Retry;
-use crate::coding::Encoder;
 use crate::environment::Environment;
 use crate::key_setup_queue::KeySetupQueue;
 
@@ -27,7 +26,6 @@ pub(crate) struct Builder {
     pub batches: Vec<BatchReference>,
     pub update_schedule: Retry,
     height: Height,
-    encoder: Encoder,
     max_block_bytes: usize,
     /// Size of `batches` and `queue` together.
     accepted_bytes: usize,
@@ -40,13 +38,12 @@ pub(crate) struct Builder {
 }
 
 impl Builder {
-    pub fn new(parameters: &Parameters, height: Height, encoder: Encoder) -> Self {
+    pub fn new(parameters: &Parameters, height: Height) -> Self {
         Self {
             batches: Vec::new(),
             update_schedule: Retry::default(),
             height,
             max_block_bytes: parameters.max_block_bytes as usize,
-            encoder,
             accepted_bytes: 0,
             queue: VecDeque::new(),
             key_setup_queue: KeySetupQueue::new(parameters.get_key_setup_budget()),
@@ -135,7 +132,7 @@ impl Builder {
             if ids.is_empty() {
                 return;
             }
-            let reference = bodies.publish_batch(env, &self.encoder, batch, ids);
+            let reference = bodies.publish_batch(env, batch, ids);
             budget_bytes -= reference.size_bytes as usize;
             self.batches.push(reference);
         }

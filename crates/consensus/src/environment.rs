@@ -1,14 +1,12 @@
 //! What every role needs: the time, the local view of the overlay, and the queue of actions.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_crypto::Sampler;
 use dervanta_types::{ChainId, Parameters, ValidatorId};
 
 use crate::clock::Clock;
-use crate::coding::{Chunk, Code};
 use crate::overlay::is_guest;
 use crate::request_budget::RequestBudget;
 use crate::sources::Sources;
@@ -36,7 +34,6 @@ pub(crate) struct Environment {
     pub entry_budget: RequestBudget,
     /// Whether the local validator is in the current set and in that of the next epoch.
     pub is_in_both_grids: bool,
-    pub code: Code,
     is_in_grid: bool,
     row_peers: Vec<ValidatorId>,
     column_peers: Vec<ValidatorId>,
@@ -63,7 +60,6 @@ impl Environment {
             subscribers: Subscribers::default(),
             entry_budget: RequestBudget::new(timing.network_delay),
             is_in_both_grids: false,
-            code: Code::new(1),
             is_in_grid: false,
             row_peers: Vec::new(),
             column_peers: Vec::new(),
@@ -78,7 +74,6 @@ impl Environment {
     /// `next_ids` connected too, so that the next epoch starts on open connections.
     pub fn join_grid(&mut self, ids: &[ValidatorId], next_ids: &[ValidatorId]) {
         let [lines, next_lines] = [ids, next_ids].map(|ids| list_line_peers(ids, self.local_id));
-        self.code = Code::new(ids.len());
         self.is_in_grid = lines.is_some();
         self.is_in_both_grids = self.is_in_grid && next_lines.is_some();
         [self.row_peers, self.column_peers] = lines.unwrap_or_default();
@@ -198,22 +193,6 @@ impl Environment {
             self.send_artifact(&self.filter_connected(&self.column_peers), Route::Leaf, artifact);
         }
         self.push_to_subscribers(artifact);
-    }
-
-    /// Passes on the chunk of the local row.
-    pub fn relay_chunk(&mut self, route: Route, chunk: &Arc<Chunk>) {
-        if route == Route::Row {
-            let message = Message::Chunk(Route::Column, chunk.clone());
-            self.send_message(&self.filter_connected(&self.row_peers), message);
-        }
-        let message = Message::Chunk(Route::Leaf, chunk.clone());
-        self.send_message(&self.filter_connected(&self.column_peers), message);
-    }
-
-    /// Returns whether enough of the local column is connected to deliver a batch in chunks.
-    pub fn can_decode_batches(&self) -> bool {
-        self.is_in_grid
-            && 1 + self.filter_connected(&self.column_peers).len() >= self.code.threshold
     }
 
     /// Broadcasts an artifact that only this node has. A faulty row peer would cut off its whole

@@ -13,7 +13,6 @@ mod bodies;
 mod builder;
 mod catch_up;
 mod clock;
-mod coding;
 mod collector;
 mod context;
 mod deferred;
@@ -26,6 +25,7 @@ mod interface;
 mod key_setup_queue;
 mod message;
 mod overlay;
+mod push_tree;
 mod replica;
 mod request_budget;
 mod roles;
@@ -37,7 +37,6 @@ mod subscribers;
 mod timing;
 
 pub use clock::Now;
-pub use coding::{Chunk, Manifest};
 pub use context::{
     Group, GroupKeys, HeightContext, ParentBlock, Signer, ValidatorKeys, ValidatorSet,
 };

@@ -156,10 +156,15 @@ pub enum Message {
     BatchAnnouncement(Height, BatchReference),
     /// Asks for a batch.
     BatchRequest(BatchReference),
-    /// Answers [`Message::BatchRequest`].
+    /// Answers [`Message::BatchRequest`] or [`Message::BatchSubscription`].
     Batch(Arc<Batch>),
-    /// One hop of the erasure-coded push of a batch.
-    Chunk(Route, Arc<crate::Chunk>),
+    /// Asks for each new batch of a height without a request, or withdraws that.
+    BatchSubscription {
+        /// The height.
+        height: Height,
+        /// Whether the subscription starts or ends.
+        is_active: bool,
+    },
     /// Transactions on their way to a proposer.
     Forward {
         /// The proposer.

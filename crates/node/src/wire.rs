@@ -52,9 +52,7 @@ impl PeerMessage {
     pub fn get_priority(&self) -> Priority {
         match self {
             Self::Consensus(Message::FinalBlock(_)) => Priority::Bulk,
-            Self::Consensus(Message::Batch(_) | Message::Chunk(..) | Message::Forward { .. }) => {
-                Priority::Normal
-            }
+            Self::Consensus(Message::Batch(_) | Message::Forward { .. }) => Priority::Normal,
             Self::Consensus(_) => Priority::Control,
             Self::Sync(message) => message.get_priority(),
         }
@@ -91,7 +89,7 @@ impl PeerMessage {
             Message::BatchAnnouncement(..) => "batch_announcement",
             Message::BatchRequest(_) => "batch_request",
             Message::Batch(_) => "batch",
-            Message::Chunk(..) => "chunk",
+            Message::BatchSubscription { .. } => "batch_subscription",
             Message::Forward { .. } => "forward",
             Message::FinalBlockRequest(_) => "final_block_request",
             Message::FinalBlock(_) => "final_block",

@@ -86,6 +86,9 @@ impl Replica {
         let live_rank = self.find_live_rank();
         let (env, round) = (&mut self.env, &mut self.round);
         let Some(selection) = &round.selection else { return };
+        if let Some(rank) = live_rank {
+            round.bodies.push_tree.set_root(env, height, selection.slots.ranks[rank].proposer);
+        }
         round.header_retries.retain(|block_id, _| chosen_ids.contains(block_id));
         for block_id in &chosen_ids {
             if let Some(header) = round.headers.get(block_id) {

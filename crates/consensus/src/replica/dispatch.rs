@@ -32,6 +32,7 @@ fn get_stage(message: &Message) -> Stage {
     match message {
         Message::Artifact(_, Artifact::Beacon(height, _))
         | Message::Share(Subject::Beacon(height), _)
+        | Message::BatchSubscription { height, .. }
         | Message::BatchAnnouncement(height, _) => Stage::Height(*height),
         Message::Artifact(_, Artifact::State(height, _))
         | Message::Share(Subject::State(height), _) => Stage::Height(height.get_next()),
@@ -45,7 +46,6 @@ fn get_stage(message: &Message) -> Stage {
         Message::Vote(vote, _) | Message::RowAggregate { vote, .. } => {
             Stage::View(vote.height, vote.view)
         }
-        Message::Chunk(_, chunk) => Stage::View(chunk.manifest.height, chunk.manifest.view),
         Message::Header(header) => Stage::View(header.height, View(0)),
         Message::Status(_)
         | Message::Subscribe
@@ -94,7 +94,11 @@ impl Replica {
             Message::BatchAnnouncement(_, reference) => {
                 self.round.bodies.handle_announcement(peer, reference);
             }
-            Message::Chunk(route, chunk) => self.handle_chunk(peer, route, &chunk),
+            Message::BatchSubscription { is_active, .. } => {
+                if self.env.is_neighbour(peer) {
+                    self.round.bodies.push_tree.handle_subscription(peer, is_active);
+                }
+            }
             Message::BatchRequest(reference) => self.handle_batch_request(peer, &reference),
             Message::Batch(batch) => self.round.bodies.handle_batch(&mut self.env, peer, batch),
             Message::Forward { entries, .. } if is_guest(peer) => {

@@ -11,9 +11,8 @@ use dervanta_types::{
 use super::Replica;
 use super::dispatch::Verdict;
 use crate::builder::Builder;
-use crate::coding::{Chunk, Encoder, Manifest};
 use crate::forwarder::{MAX_RELAY_COUNT, Target, choose_next_hop};
-use crate::{Action, Artifact, Justification, Message, Proposal, Route, SafetyRecord, Stream};
+use crate::{Action, Artifact, Justification, Message, Proposal, SafetyRecord, Stream};
 
 /// With 30% faulty, a proposal misses 0.5% of the columns, which status messages then repair.
 const PROPOSAL_RELAY_COUNT: usize = 6;
@@ -84,8 +83,7 @@ impl Replica {
         let selection = round.selection.as_mut()?;
         let slots = &mut selection.slots;
         let builder = round.builder.get_or_insert_with(|| {
-            let encoder = Encoder::new(env, &round.context.validators, round.height, slots.view);
-            let mut builder = Builder::new(&env.parameters, round.height, encoder);
+            let mut builder = Builder::new(&env.parameters, round.height);
             for better_slot in &slots.ranks[..rank] {
                 builder.adopt_batches(&round.bodies, better_slot.get_batches());
             }
@@ -194,61 +192,6 @@ impl Replica {
             }
         }
         Verdict::Accepted
-    }
-
-    /// Verifies, relays and stores a chunk. Only the best live rank and those above it may push.
-    pub(super) fn handle_chunk(&mut self, peer: ValidatorId, route: Route, chunk: &Arc<Chunk>) {
-        let manifest = &chunk.manifest;
-        let is_known = self.round.bodies.decoder.has_manifest(manifest);
-        if is_known
-            && route == Route::Leaf
-            && self.round.bodies.get_batch(&manifest.reference).is_some()
-        {
-            return;
-        }
-        if !chunk.is_consistent(self.env.code) {
-            return self.env.ban_peer(peer, "invalid chunk");
-        }
-        if !is_known {
-            let live_rank = self.find_live_rank().unwrap_or(usize::MAX);
-            let slots = self.round.get_slots().filter(|slots| slots.view == manifest.view);
-            if slots
-                .and_then(|slots| slots.find_rank(manifest.signer))
-                .is_none_or(|rank| rank > live_rank)
-            {
-                return;
-            }
-            let payload = manifest.compute_payload(&self.env.chain_id);
-            if !self.verify_identity(
-                manifest.signer,
-                Manifest::NAMESPACE,
-                &payload,
-                &manifest.signature,
-            ) {
-                return self.env.ban_peer(peer, "invalid manifest");
-            }
-            if !self
-                .round
-                .bodies
-                .decoder
-                .add_manifest(manifest, self.env.parameters.max_block_bytes)
-            {
-                return;
-            }
-        }
-        let (env, bodies, validators) =
-            (&mut self.env, &mut self.round.bodies, &self.round.context.validators);
-        let grid = crate::Grid::new(validators.get_ids().len());
-        let local_row =
-            validators.get_position(env.local_id).map(|position| grid.get_row(position));
-        if local_row == Some(chunk.path.leaf_index as usize)
-            && bodies.decoder.mark_relayed(manifest)
-        {
-            env.relay_chunk(route, chunk);
-        }
-        if let Some(batch) = bodies.decoder.add_chunk(env.code, chunk) {
-            bodies.accept_batch(env, manifest.reference, Arc::new(batch));
-        }
     }
 
     fn verify_identity(

@@ -77,7 +77,7 @@ impl MessageClass {
             | Message::HeaderRequest(_)
             | Message::BatchAnnouncement(..)
             | Message::BatchRequest(_)
-            | Message::Chunk(..)
+            | Message::BatchSubscription { .. }
             | Message::Batch(_) => Self::Body,
             Message::Forward { .. } => Self::Forward,
             Message::Status(_)
