@@ -4,6 +4,7 @@ mod bonds;
 mod encoding;
 mod epochs;
 mod fixture;
+mod key_log;
 mod key_setup;
 mod rotation;
 mod slashing;
