@@ -6,7 +6,7 @@ Every group retires within its lifetime. A client that holds only the chain ID, 
 only genesis, must still verify certificates, beacons and snapshots. Any node must be able to serve
 the proof, also one that started from a snapshot, so the proof is in the replicated state.
 
-The options below are reasoning; only the last section is measured.
+The options below are reasoning, except where a measurement is stated.
 
 ## What an update proves
 
@@ -29,10 +29,11 @@ the last logged set. Counterexample with 4 validators and 8 groups:
 | --- | --- |
 | Require the signature in the header after a change | Finality would wait for a state certificate, which it never does otherwise. |
 | Accept a late certificate of `c` | Members stop sending shares when they move on, so it may not exist. |
-| The last logged group does not retire | Chosen. It is selected with probability 1/n among n active groups, so with 30% of the signatures omitted the log advances after about 1.4 n blocks. If none is omitted, a retirement is one block late. |
+| The last logged group does not retire | Tried first. The log advances only when that group is selected. Measured over 1,500 heights with 8 groups, a lifetime of 20 heights and half of the signatures omitted (one seed): an update followed its first change by 6.4 heights on average, and by 84 at most. |
+| The minimum group count applies to the logged groups | Chosen. At least about a quarter of the active groups can then extend the log. The same run: 2.4 heights on average, and 26 at most. If no signature is omitted, a retirement is at most one block late. |
 
-The cost: an unfit group can stay selectable for those blocks, and clients cannot verify the states
-that unlogged groups certify meanwhile.
+The cost: an unfit group stays selectable until the log advances, so exits count only logged groups.
+Clients cannot verify the states that unlogged groups certify meanwhile.
 
 The log lags the state by one block. The API therefore appends the current certified state as a
 provisional update; otherwise clients would fail for one round after every change.

@@ -7,7 +7,7 @@ Each entry is a case that the first statement of the rules allowed, and the rule
 | All of 4 validators request an exit. New groups omit them, so there is no candidate | An exit that would leave fewer than four does not count as awaited | `four_validators_remain_until_another_joins` |
 | One of 4 validators is slashed and cannot leave. Every new group that holds it is over the departure limit from its start | New groups omit slashed validators, even if that leaves three | `new_groups_omit_slashed_validator_that_cannot_leave` |
 | An exit passes the group check, and takes effect an epoch later. Meanwhile the fit groups reach their lifetime, and the unfit ones stay to fill the minimum | A departure counts when it is fixed, and unfit groups retire first | `replaces_all_of_4_validators` |
-| The last group that light clients trust cannot retire. Two exits leave it 2 of 4 members with a threshold of 3, and the chain stops when it is selected | An exit also needs one fit group that is in the key log | `exits_wait_until_key_log_reaches_fit_group` |
+| The last group that light clients trust cannot retire. Two exits leave it 2 of 4 members with a threshold of 3, and the chain stops when it is selected | An exit counts only the fit groups that are in the [key log](key-log.md) | `exits_wait_until_key_log_reaches_fit_group` |
 | A group of 4 is due once the set has 400, but no rule retires it before its 12 hours are over | A group that is undersized or blocks an exit retires once there are more than `group_count` | `replaces_groups_under_two_thirds_of_current_size` |
 | A client sees a group active just before it retires, and trusts it for an evidence period. Members that exited an evidence period earlier withdraw at the retirement, and can sell their shares | The evidence period runs from the later of the exit and the retirement | `bond_unlocks_one_evidence_period_after_last_group_retires` |
 | A slashed validator has nothing left to lose, and posts a bad dealing or false complaint in every DKG | Its key-setup transactions are no-ops | |

@@ -155,12 +155,9 @@ impl Groups {
         entry.status.activation_height <= self.logged_height
     }
 
-    /// Returns whether the group at `index` of `active` is the only one that can extend the key log.
-    pub fn is_last_logged_group(&self, index: usize) -> bool {
-        let entries = self.active.iter().enumerate();
-        (entries.filter(|(_, entry)| self.is_logged(entry)))
-            .map(|(logged_index, _)| logged_index)
-            .eq([index])
+    /// Returns the active groups that can extend the key log.
+    pub fn iter_logged_entries(&self) -> impl Iterator<Item = &GroupEntry> {
+        self.active.iter().filter(|entry| self.is_logged(entry))
     }
 
     pub fn find_entry(&self, group_id: GroupId) -> Option<&GroupEntry> {

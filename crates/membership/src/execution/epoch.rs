@@ -7,7 +7,7 @@ use dervanta_types::{Height, ValidatorId};
 use super::{BlockExecution, collect_ids};
 use crate::hashed::Hashed;
 use crate::state::State;
-use crate::{Event, GroupEntry, MIN_VALIDATOR_COUNT, ValidatorStage};
+use crate::{Event, MIN_VALIDATOR_COUNT, ValidatorStage};
 
 /// One in this many validators may join in an epoch, and as many may leave.
 const CHURN_DIVISOR: usize = 200;
@@ -116,17 +116,15 @@ impl BlockExecution<'_> {
     /// Admits exits in order of request, up to the first that would leave fewer than the minimum
     /// number of groups under the departure limit.
     ///
-    /// One of them must be a logged group. The last logged group cannot retire, so further exits
-    /// would leave it selectable and unable to sign.
+    /// Only logged groups count. That many of them cannot retire, so further exits would leave them
+    /// selectable and unable to sign.
     fn admit_exits(&mut self, draft: &mut Draft) {
         for validator in self.state.list_exiting_validators() {
-            let fit_groups = self.state.groups.active.iter().filter(|entry| {
+            let fit_groups = self.state.groups.iter_logged_entries().filter(|entry| {
                 let is_member = entry.group.find_member_index(validator).is_some();
                 entry.get_departure_allowance() > usize::from(is_member)
             });
-            let is_logged = |entry: &GroupEntry| self.state.groups.is_logged(entry);
             if draft.removal_allowance == 0
-                || !fit_groups.clone().any(is_logged)
                 || fit_groups.count() < self.state.parameters.get_minimum_group_count()
             {
                 return;

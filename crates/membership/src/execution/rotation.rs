@@ -69,17 +69,21 @@ impl BlockExecution<'_> {
     /// Retires groups, the least fit first, down to the minimum count.
     ///
     /// The order keeps the promise of the exit rule: while a group is over the departure limit, no
-    /// group under it retires. The last logged group stays until it has certified its successors,
-    /// since no other group can extend the key log.
+    /// group under it retires. The minimum also applies to the logged groups alone, since no other
+    /// group can certify their successors.
     pub(super) fn retire_groups(&mut self) {
-        while self.state.groups.active.len() > self.state.parameters.get_minimum_group_count() {
+        let minimum_count = self.state.parameters.get_minimum_group_count();
+        while self.state.groups.active.len() > minimum_count {
             let candidates =
                 (self.state.groups.active.iter().enumerate()).filter_map(|(index, entry)| {
                     let cause = self.find_retirement_cause(entry)?;
                     Some((cause, Reverse(entry.status.departed_count), index))
                 });
             let Some((cause, _, index)) = candidates.min() else { return };
-            if self.state.groups.is_last_logged_group(index) {
+            let groups = &self.state.groups;
+            if groups.is_logged(&groups.active[index])
+                && groups.iter_logged_entries().count() <= minimum_count
+            {
                 return;
             }
             let group = self.state.groups.retire_group(index, self.height);

@@ -86,10 +86,10 @@ fn covers_every_change_when_half_of_the_signatures_are_omitted() {
 }
 
 #[test]
-fn keeps_the_last_logged_group_until_it_certifies_its_successors() {
+fn keeps_the_minimum_of_logged_groups_until_one_certifies_their_successors() {
     let (mut chain, genesis) = create_chain(1000);
     (0..60).for_each(|_| execute_block(&mut chain, &genesis, false));
-    assert_eq!(count_genesis_keys(&chain.membership.get_group_keys()), 1);
+    assert_eq!(count_genesis_keys(&chain.membership.get_group_keys()), 4);
     assert_eq!(follow_log(&chain, &genesis).height, Height(0));
     (0..80).for_each(|_| execute_block(&mut chain, &genesis, true));
     assert_eq!(count_genesis_keys(&follow_log(&chain, &genesis).group_keys), 0);
