@@ -14,8 +14,13 @@ const WINDOW_LENGTH: u64 = 8;
 const MAX_REQUESTS_PER_PEER: usize = 2;
 /// A full block takes this long on a slow link, however short the network delay is.
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// Every faulty validator can send a claim, but only 30% of the peers that the node chose are
+/// faulty. Any other peer therefore ranks as if it had this many timeouts more.
+const UNSOLICITED_CLAIM_PENALTY: u32 = 8;
 
 struct Claim {
+    /// Whether the peer is a neighbour or a source.
+    is_solicited: bool,
     oldest_height: Height,
     height: Height,
     /// From this time the peer is asked for blocks.
@@ -46,7 +51,8 @@ impl CatchUp {
         let earlier_time = self.claims.get(&peer).map_or(Duration::MAX, |claim| claim.request_time);
         let request_time = earlier_time.min(env.clock.get_time() + delay);
         let Status { oldest_height, height, .. } = *status;
-        self.claims.insert(peer, Claim { oldest_height, height, request_time });
+        let is_solicited = env.is_neighbour(peer) || env.sources.contains_peer(peer);
+        self.claims.insert(peer, Claim { is_solicited, oldest_height, height, request_time });
     }
 
     /// Buffers a block that was requested from `peer`, or a late answer for `local_height`.
@@ -101,7 +107,8 @@ impl CatchUp {
                 && !env.is_banned(peer)
                 && env.clock.has_reached(claim.request_time)
             {
-                let timeout_count = self.timeout_counts.get(&peer).copied().unwrap_or(0);
+                let penalty = if claim.is_solicited { 0 } else { UNSOLICITED_CLAIM_PENALTY };
+                let timeout_count = self.timeout_counts.get(&peer).copied().unwrap_or(0) + penalty;
                 candidates.entry((timeout_count, request_count)).or_default().push(peer);
             }
         }

@@ -1,0 +1,4 @@
+//! One replica and scripted peers: what faulty validators can cost a correct node.
+
+mod catch_up;
+mod support;

@@ -1,0 +1,208 @@
+//! A replica at height 1, with keys that have the algebra of BLS and count their pairings.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use dervanta_consensus::*;
+use dervanta_crypto::merkle::MerkleRoot;
+use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
+use dervanta_types::*;
+
+pub const CHAIN_ID: ChainId = ChainId([0; 32]);
+pub const BEACON: BlsSignature = BlsSignature([1; 48]);
+/// A grid of 40 by 40, so that some members of a row are not aggregators.
+pub const VALIDATOR_COUNT: u32 = 1600;
+pub const ROW_LENGTH: u32 = 40;
+
+/// A vote signature is the sum of its signers' keys, and zero is the identity. In each row, the
+/// keys of the first two columns cancel each other.
+pub fn get_vote_key(position: usize) -> i64 {
+    let row = position as i64 % i64::from(ROW_LENGTH);
+    if position / ROW_LENGTH as usize == 1 { -(row + 1) } else { position as i64 + 1 }
+}
+
+pub fn encode_signature(value: i64) -> BlsSignature {
+    let mut signature = BlsSignature([0; 48]);
+    signature.0[..8].copy_from_slice(&value.to_le_bytes());
+    signature
+}
+
+#[derive(Clone, Default)]
+struct TestKeys {
+    local_position: usize,
+    pairing_count: Arc<AtomicUsize>,
+}
+
+impl Signer for TestKeys {
+    fn sign_vote(&self, _: &Hash) -> BlsSignature {
+        encode_signature(get_vote_key(self.local_position))
+    }
+
+    fn sign_identity(&self, _: &[u8], _: &[u8]) -> Ed25519Signature {
+        Ed25519Signature([0; 64])
+    }
+}
+
+impl ValidatorKeys for TestKeys {
+    fn verify_identity(&self, _: usize, _: &[u8], _: &[u8], _: &Ed25519Signature) -> bool {
+        true
+    }
+
+    fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
+        let decode = |term: &BlsSignature| i64::from_le_bytes(*term.0.first_chunk().unwrap());
+        signatures.iter().map(decode).reduce(i64::wrapping_add).map(encode_signature)
+    }
+
+    fn verify_votes(&self, positions: &[usize], _: &Hash, signature: &BlsSignature) -> bool {
+        self.pairing_count.fetch_add(1, Ordering::Relaxed);
+        let key = positions.iter().copied().map(get_vote_key).sum();
+        key != 0 && encode_signature(key) == *signature
+    }
+}
+
+impl GroupKeys for TestKeys {
+    fn sign_share(&self, _: &Hash) -> Option<BlsSignature> {
+        None
+    }
+
+    fn recover_signature(&self, _: &[(u16, BlsSignature)]) -> Option<BlsSignature> {
+        None
+    }
+
+    fn verify_signature(&self, _: &Hash, _: &BlsSignature) -> bool {
+        true
+    }
+
+    fn find_invalid_shares(&self, _: &Hash, _: &[(u16, BlsSignature)]) -> Option<Vec<u16>> {
+        None
+    }
+}
+
+pub fn list_validators() -> Vec<ValidatorId> {
+    (0..VALIDATOR_COUNT).map(ValidatorId).collect()
+}
+
+/// Returns the others in the row of `id`, by column.
+pub fn list_row_peers(id: ValidatorId) -> Vec<ValidatorId> {
+    let row = (id.0 % ROW_LENGTH..VALIDATOR_COUNT).step_by(ROW_LENGTH as usize);
+    row.map(ValidatorId).filter(|&peer| peer != id).collect()
+}
+
+/// Returns the validators that share no line with `id`.
+pub fn list_distant_peers(id: ValidatorId) -> Vec<ValidatorId> {
+    let is_distant = |peer: &ValidatorId| {
+        peer.0 % ROW_LENGTH != id.0 % ROW_LENGTH && peer.0 / ROW_LENGTH != id.0 / ROW_LENGTH
+    };
+    list_validators().into_iter().filter(is_distant).collect()
+}
+
+pub fn create_vote(kind: VoteKind) -> Vote {
+    Vote { height: Height(1), view: View(0), kind }
+}
+
+pub fn get_randomness() -> Hash {
+    compute_randomness(&CHAIN_ID, Some(&BEACON))
+}
+
+pub fn get_vote_roles(id: ValidatorId) -> VoteRoles {
+    let validators = ValidatorSet::new(list_validators().into(), Box::new(TestKeys::default()));
+    VoteRoles::new(&validators, id, &get_randomness())
+}
+
+pub struct Host {
+    replica: Replica,
+    context: HeightContext,
+    now: Now,
+    keys: TestKeys,
+}
+
+impl Host {
+    /// Returns a replica that holds the beacon and is connected to every validator.
+    pub fn new(local_id: ValidatorId) -> Self {
+        let keys = TestKeys { local_position: local_id.to_index(), ..TestKeys::default() };
+        let config = ReplicaConfig {
+            chain_id: CHAIN_ID,
+            parameters: Parameters::default(),
+            local_id,
+            signer: Box::new(keys.clone()),
+            seed: Hash::ZERO,
+        };
+        let (context, now) = (create_context(&keys), Now::default());
+        let mut replica = Replica::new(config, SafetyState::default(), context.clone(), now);
+        for peer in list_validators().into_iter().filter(|&peer| peer != local_id) {
+            replica.handle_input(now, Input::LinkChanged { peer, is_connected: true });
+        }
+        let mut host = Self { replica, context, now, keys };
+        host.deliver_artifact(Artifact::Beacon(Height(1), BEACON));
+        host.poll_after(Duration::ZERO);
+        host
+    }
+
+    /// Moves the replica to the next height, with the same beacon, and returns that height.
+    pub fn start_next_height(&mut self) -> Height {
+        self.context.parent.statement.height = self.context.get_height();
+        let (height, context) = (self.context.get_height(), Box::new(self.context.clone()));
+        self.replica.handle_input(self.now, Input::Executed { context, included_ids: vec![] });
+        self.deliver_artifact(Artifact::Beacon(height, BEACON));
+        height
+    }
+
+    pub fn deliver_message(&mut self, peer: ValidatorId, message: Message) {
+        self.replica.handle_input(self.now, Input::Message(peer, message));
+    }
+
+    pub fn deliver_artifact(&mut self, artifact: Artifact) {
+        self.deliver_message(ValidatorId(0), Message::Artifact(Route::Leaf, artifact));
+    }
+
+    pub fn poll_after(&mut self, delay: Duration) -> Vec<Action> {
+        self.now.monotonic += delay;
+        self.now.unix_ms = self.now.monotonic.as_millis() as u64;
+        self.replica.poll_actions(self.now)
+    }
+
+    /// Polls after `delay`, and returns each sent message that satisfies `is_match`, once for each
+    /// recipient.
+    pub fn poll_messages(
+        &mut self,
+        delay: Duration,
+        is_match: fn(&Message) -> bool,
+    ) -> Vec<(ValidatorId, Message)> {
+        let mut messages = Vec::new();
+        for action in self.poll_after(delay) {
+            if let Action::Send { recipients, message } = action
+                && is_match(&message)
+            {
+                messages.extend(recipients.into_iter().map(|peer| (peer, message.clone())));
+            }
+        }
+        messages
+    }
+
+    pub fn get_pairing_count(&self) -> usize {
+        self.keys.pairing_count.load(Ordering::Relaxed)
+    }
+}
+
+fn create_context(keys: &TestKeys) -> HeightContext {
+    let validators = Arc::new(ValidatorSet::new(list_validators().into(), Box::new(keys.clone())));
+    let members = list_validators()[..4].to_vec();
+    let group = Arc::new(Group { id: GroupId(0), members, keys: Box::new(keys.clone()) });
+    let statement = StateStatement {
+        height: Height(0),
+        block_id: BlockId(CHAIN_ID.0),
+        timestamp_ms: 0,
+        state_root: Hash::ZERO,
+    };
+    let receipt_root = MerkleRoot { leaf_count: 0, hash: Hash::ZERO };
+    HeightContext {
+        parent: ParentBlock { statement, beacon: None, certificate: None, receipt_root },
+        parent_validators: validators.clone(),
+        parent_group: group.clone(),
+        validators,
+        active_groups: Arc::new([group]),
+        oldest_height: Height(1),
+        last_signed_height: Height(0),
+    }
+}
