@@ -181,7 +181,10 @@ impl Bodies {
         }
         let holder = (self.holders.get(&reference).into_iter().flatten().copied())
             .filter(|peer| !download.asked_holders.contains(peer) && env.is_connected(*peer))
-            .min_by_key(|peer| self.request_counts.get(peer).copied().unwrap_or(0));
+            .min_by_key(|peer| {
+                let request_count = self.request_counts.get(peer).copied().unwrap_or(0);
+                (env.batch_timeout_counts.get(peer).copied(), request_count)
+            });
         let peers = if let Some(holder) = holder {
             if self
                 .push_tree
@@ -191,6 +194,10 @@ impl Bodies {
             {
                 download.holder_deadline = env.clock.schedule_after(env.timing.push_timeout);
                 return;
+            }
+            // A false announcement needs no download, so it precedes the true ones at every height.
+            if let Some(&late_holder) = download.asked_holders.last() {
+                *env.batch_timeout_counts.entry(late_holder).or_default() += 1;
             }
             download.asked_holders.push(holder);
             download.holder_deadline = env.clock.schedule_after(2 * delay);

@@ -40,6 +40,8 @@ pub(crate) struct Environment {
     next_neighbours: Vec<ValidatorId>,
     connected_peers: BTreeSet<ValidatorId>,
     ban_expiries: BTreeMap<ValidatorId, Duration>,
+    /// Number of batches that each registered peer announced and did not deliver in time.
+    pub batch_timeout_counts: BTreeMap<ValidatorId, u32>,
     request_budget: RequestBudget,
 }
 
@@ -66,6 +68,7 @@ impl Environment {
             next_neighbours: Vec::new(),
             connected_peers: BTreeSet::new(),
             ban_expiries: BTreeMap::new(),
+            batch_timeout_counts: BTreeMap::new(),
             request_budget: RequestBudget::new(timing.network_delay),
         }
     }

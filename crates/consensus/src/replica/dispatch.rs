@@ -92,7 +92,9 @@ impl Replica {
             Message::HeaderRequest(block_id) => self.handle_header_request(peer, &block_id),
             Message::Header(header) => self.handle_header(peer, header),
             Message::BatchAnnouncement(_, reference) => {
-                self.round.bodies.handle_announcement(peer, reference);
+                if self.env.is_neighbour(peer) || self.env.sources.contains_peer(peer) {
+                    self.round.bodies.handle_announcement(peer, reference);
+                }
             }
             Message::BatchSubscription { is_active, .. } => {
                 if self.env.is_neighbour(peer) {

@@ -1,4 +1,5 @@
 //! One replica and scripted peers: what faulty validators can cost a correct node.
 
+mod batches;
 mod catch_up;
 mod support;

@@ -1,0 +1,52 @@
+//! Announcements of batches that the sender does not deliver.
+
+use std::time::Duration;
+
+use dervanta_consensus::{Artifact, Message, Stream, rank_proposers};
+use dervanta_crypto::Ed25519Signature;
+use dervanta_types::{Batch, Height, ValidatorId, View};
+
+use crate::support::*;
+
+const LOCAL_ID: ValidatorId = ValidatorId(100);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Streams one batch, which `faulty_peers` announce ahead of `holder`. Returns the number of
+/// requests that time out before one goes to `holder`.
+fn count_request_timeouts(
+    host: &mut Host,
+    height: Height,
+    faulty_peers: &[ValidatorId],
+    holder: ValidatorId,
+) -> Option<u32> {
+    let reference = Batch::default().compute_reference();
+    for &peer in faulty_peers.iter().chain([&holder]) {
+        host.deliver_message(peer, Message::BatchAnnouncement(height, reference));
+    }
+    let (view, signature) = (View(0), Ed25519Signature([0; 64]));
+    let signer = rank_proposers(&get_randomness(), view, &list_validators())[0];
+    (0..10).find(|&sequence| {
+        let stream = Stream { height, view, signer, sequence, batches: vec![reference], signature };
+        host.deliver_artifact(Artifact::Stream(stream));
+        let is_request = |message: &Message| matches!(message, Message::BatchRequest(_));
+        host.poll_messages(REQUEST_TIMEOUT, is_request).iter().any(|request| request.0 == holder)
+    })
+}
+
+#[test]
+fn announcements_from_outside_the_grid_lines_delay_no_download() {
+    let (faulty_peers, holder) =
+        (&list_distant_peers(LOCAL_ID)[..480], list_row_peers(LOCAL_ID)[0]);
+    let mut host = Host::new(LOCAL_ID);
+    assert_eq!(count_request_timeouts(&mut host, Height(1), faulty_peers, holder), Some(0));
+}
+
+#[test]
+fn neighbour_that_timed_out_is_asked_last_at_later_heights() {
+    let row_peers = list_row_peers(LOCAL_ID);
+    let (faulty_peers, holder) = (&row_peers[..4], row_peers[4]);
+    let mut host = Host::new(LOCAL_ID);
+    assert_eq!(count_request_timeouts(&mut host, Height(1), faulty_peers, holder), Some(4));
+    let height = host.start_next_height();
+    assert_eq!(count_request_timeouts(&mut host, height, faulty_peers, holder), Some(0));
+}
