@@ -20,6 +20,9 @@ struct Tally {
     verification_deadline: Duration,
     verified_columns: Bitmap,
     verified_sum: Option<BlsSignature>,
+    /// Whether a collector would accept `verified_sum`. Valid votes under keys that cancel each
+    /// other add up to the identity, which is not a valid signature.
+    is_sum_valid: bool,
     retry: Retry,
 }
 
@@ -29,9 +32,21 @@ impl Tally {
         let keys = validators.get_keys();
         let message = vote.compute_message(&env.chain_id);
         let mut votes = std::mem::take(&mut self.unverified_votes);
-        let (positions, signatures): (Vec<_>, Vec<_>) = votes.clone().into_iter().unzip();
-        let sum = keys.aggregate_votes(&signatures);
-        if !sum.is_some_and(|sum| keys.verify_votes(&positions, &message, &sum)) {
+        let grid = Grid::new(validators.get_ids().len());
+        let Some(row) = votes.keys().next().map(|&position| grid.get_row(position)) else { return };
+        let add_votes = |votes: &BTreeMap<usize, BlsSignature>| {
+            let mut columns = self.verified_columns.clone();
+            votes.keys().for_each(|&position| _ = columns.insert(grid.get_column(position)));
+            let positions: Vec<_> = columns
+                .iter_positions()
+                .filter_map(|index| grid.get_position(row, index))
+                .collect();
+            let terms: Vec<_> = votes.values().copied().chain(self.verified_sum).collect();
+            let sum = keys.aggregate_votes(&terms);
+            (columns, sum, sum.is_some_and(|sum| keys.verify_votes(&positions, &message, &sum)))
+        };
+        let (mut columns, mut sum, mut is_valid) = add_votes(&votes);
+        if !is_valid {
             votes.retain(|&position, signature| {
                 let is_valid = keys.verify_votes(&[position], &message, signature);
                 if !is_valid {
@@ -39,13 +54,9 @@ impl Tally {
                 }
                 is_valid
             });
+            (columns, sum, is_valid) = add_votes(&votes);
         }
-        let grid = Grid::new(validators.get_ids().len());
-        for &position in votes.keys() {
-            self.verified_columns.insert(grid.get_column(position));
-        }
-        let terms: Vec<_> = votes.into_values().chain(self.verified_sum).collect();
-        self.verified_sum = keys.aggregate_votes(&terms);
+        (self.verified_columns, self.verified_sum, self.is_sum_valid) = (columns, sum, is_valid);
     }
 }
 
@@ -93,22 +104,28 @@ impl Aggregator {
     }
 
     /// Sends each sum that has grown or is due again. Votes that fail `is_plausible` wait, so
-    /// that a vote for an invented block costs no pairing and no message.
+    /// that a vote for an invented block or timeout costs no pairing and no message. It takes the
+    /// vote and its number of voters.
     pub fn send_aggregates(
         &mut self,
         env: &mut Environment,
         validators: &ValidatorSet,
         collectors: &Recipients,
-        is_plausible: impl Fn(&Vote) -> bool,
+        is_plausible: impl Fn(&Vote, usize) -> bool,
     ) {
-        for (vote, tally) in self.tallies.iter_mut().filter(|(vote, _)| is_plausible(vote)) {
+        for (vote, tally) in &mut self.tallies {
+            if !is_plausible(vote, tally.signatures.len()) {
+                continue;
+            }
             let has_grown = !tally.unverified_votes.is_empty()
                 && (tally.signatures.len() >= env.count_reachable_row_members()
                     || env.clock.has_reached(tally.verification_deadline));
             if has_grown {
                 tally.verify_votes(env, validators, vote);
             }
-            let Some(signature) = tally.verified_sum else { continue };
+            let Some(signature) = tally.verified_sum.filter(|_| tally.is_sum_valid) else {
+                continue;
+            };
             let attempt = tally.retry.poll_attempt(&mut env.clock, env.timing.retry_interval);
             if has_grown || attempt.is_some() {
                 let columns = tally.verified_columns.clone();

@@ -124,6 +124,11 @@ impl Environment {
         self.row_peers.len() + self.column_peers.len()
     }
 
+    /// Returns the number of row members, the local one included.
+    pub fn count_row_members(&self) -> usize {
+        1 + self.row_peers.len()
+    }
+
     /// Returns the number of row members, the local one included, whose votes can arrive.
     pub fn count_reachable_row_members(&self) -> usize {
         1 + self.filter_connected(&self.row_peers).len()

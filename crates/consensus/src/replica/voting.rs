@@ -164,10 +164,12 @@ impl Replica {
         let round = &mut self.round;
         let Some(selection) = &round.selection else { return };
         let safety = self.safety.get_height(round.height);
-        let is_plausible = |vote: &Vote| match vote.kind {
+        let has_expired = self.env.clock.has_reached(selection.slots.schedule.skip_deadline);
+        let row_length = self.env.count_row_members();
+        let is_plausible = |vote: &Vote, voter_count: usize| match vote.kind {
             VoteKind::Prepare(block_id) => selection.slots.is_notarized(&block_id),
             VoteKind::Commit(id) => safety.finality.get_prepared_block(vote.view) == Some(id),
-            VoteKind::Skip => true,
+            VoteKind::Skip => has_expired || 2 * voter_count > row_length,
         };
         let (validators, collectors) =
             (&round.context.validators, &selection.vote_roles.collectors);

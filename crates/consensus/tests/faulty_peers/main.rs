@@ -1,5 +1,6 @@
 //! One replica and scripted peers: what faulty validators can cost a correct node.
 
+mod aggregator;
 mod batches;
 mod catch_up;
 mod support;

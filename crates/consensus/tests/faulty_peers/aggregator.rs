@@ -1,0 +1,53 @@
+//! Valid votes that faulty validators send to an aggregator.
+
+use std::time::Duration;
+
+use dervanta_consensus::{Artifact, Message, Notarization};
+use dervanta_types::{BlockId, Height, ValidatorId, View, VoteKind};
+
+use crate::support::*;
+
+/// Longer than an aggregator waits for more votes.
+const AGGREGATION_DELAY: Duration = Duration::from_millis(100);
+
+/// Returns an aggregator outside the first two columns, with the others in its row.
+fn start_aggregator() -> (Host, Vec<ValidatorId>) {
+    let aggregators = get_vote_roles(ValidatorId(0)).aggregators;
+    let id = *aggregators.get_for_attempt(0).iter().find(|id| id.0 >= 2 * ROW_LENGTH).unwrap();
+    (Host::new(id), list_row_peers(id))
+}
+
+/// Delivers valid votes, and returns the number of signers in the aggregate that follows, if any.
+fn aggregate_votes(host: &mut Host, voters: &[ValidatorId], kind: VoteKind) -> Option<usize> {
+    for &voter in voters {
+        let signature = encode_signature(get_vote_key(voter.to_index()));
+        host.deliver_message(voter, Message::Vote(create_vote(kind), signature));
+    }
+    let is_aggregate = |message: &Message| matches!(message, Message::RowAggregate { .. });
+    match host.poll_messages(AGGREGATION_DELAY, is_aggregate).pop()? {
+        (_, Message::RowAggregate { columns, .. }) => Some(columns.count_positions()),
+        _ => None,
+    }
+}
+
+/// A collector would ban the sender of the identity.
+#[test]
+fn aggregator_withholds_a_sum_of_votes_whose_keys_cancel() {
+    let (mut host, row_peers) = start_aggregator();
+    let (height, view, block_id) = (Height(1), View(0), BlockId([1; 32]));
+    let notarization = Notarization { height, view, block_id, signature: BEACON };
+    host.deliver_artifact(Artifact::Notarization(notarization));
+    let kind = VoteKind::Prepare(block_id);
+    assert_eq!(aggregate_votes(&mut host, &row_peers[..1], kind), Some(1));
+    assert_eq!(aggregate_votes(&mut host, &row_peers[1..2], kind), None);
+    assert_eq!(aggregate_votes(&mut host, &row_peers[2..3], kind), Some(3));
+}
+
+#[test]
+fn aggregator_reports_early_skip_votes_only_from_most_of_its_row() {
+    let (mut host, row_peers) = start_aggregator();
+    let half = ROW_LENGTH as usize / 2;
+    assert_eq!(aggregate_votes(&mut host, &row_peers[..half], VoteKind::Skip), None);
+    assert_eq!(host.get_pairing_count(), 0);
+    assert_eq!(aggregate_votes(&mut host, &row_peers[half..=half], VoteKind::Skip), Some(half + 1));
+}
