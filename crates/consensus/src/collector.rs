@@ -40,6 +40,10 @@ impl Tally {
     ) -> Option<Certificate> {
         let keys = validators.get_keys();
         loop {
+            // A ban covers the sender's aggregates of every vote, so it costs one pairing in all.
+            for row in self.rows.values_mut() {
+                row.retain(|&sender, held| held.is_verified || !env.is_banned(sender));
+            }
             let largest: Vec<_> = self.iter_largest().map(|(_, aggregate)| &*aggregate).collect();
             let signer_count: usize = largest.iter().map(|held| held.positions.len()).sum();
             if signer_count < validators.get_quorum() {
@@ -54,20 +58,17 @@ impl Tally {
                 }
             }
             let message = vote.compute_message(&env.chain_id);
-            let mut invalid_senders = Vec::new();
+            let mut has_banned = false;
             for (&sender, held) in self.iter_largest().filter(|(_, held)| !held.is_verified) {
                 held.is_verified = keys.verify_votes(&held.positions, &message, &held.signature);
                 if !held.is_verified {
                     env.ban_peer(sender, "invalid row aggregate");
-                    invalid_senders.push(sender);
+                    has_banned |= env.is_banned(sender);
                 }
             }
-            assert!(
-                !invalid_senders.is_empty(),
-                "the sum of valid aggregates of {vote:?} is valid"
-            );
-            for row in self.rows.values_mut() {
-                row.retain(|sender, _| !invalid_senders.contains(sender));
+            // Valid aggregates have an invalid sum only if the keys of a whole quorum cancel.
+            if !has_banned {
+                return None;
             }
         }
     }

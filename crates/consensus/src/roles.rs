@@ -1,6 +1,6 @@
 //! The roles that a height's randomness assigns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dervanta_crypto::{Hash, Sampler};
@@ -93,6 +93,8 @@ pub struct VoteRoles {
     pub aggregators: Recipients,
     /// Validators that add row aggregates into certificates.
     pub collectors: Recipients,
+    /// Aggregators of every row, if the local validator is a collector.
+    reporters: BTreeSet<ValidatorId>,
 }
 
 impl VoteRoles {
@@ -100,14 +102,23 @@ impl VoteRoles {
     pub fn new(validators: &ValidatorSet, local_id: ValidatorId, randomness: &Hash) -> Self {
         let ids = validators.get_ids();
         let grid = Grid::new(ids.len());
-        let row = validators.get_position(local_id).map(|position| grid.get_row(position));
-        let row_positions = row.into_iter().flat_map(|row| grid.iter_row(row));
-        let row_ids: Vec<_> = row_positions.map(|position| ids[position]).collect();
-        let aggregator_seed = hash_value("dervanta/vote-aggregators", &(randomness, row));
+        let sample_aggregators = |row: Option<usize>| {
+            let positions = row.into_iter().flat_map(|row| grid.iter_row(row));
+            let row_ids: Vec<_> = positions.map(|position| ids[position]).collect();
+            let seed = hash_value("dervanta/vote-aggregators", &(randomness, row));
+            Recipients::sample(seed, &row_ids, AGGREGATOR_COUNT)
+        };
         let collector_seed = hash_value("dervanta/vote-collectors", randomness);
-        Self {
-            aggregators: Recipients::sample(aggregator_seed, &row_ids, AGGREGATOR_COUNT),
-            collectors: Recipients::sample(collector_seed, ids, COLLECTOR_COUNT),
-        }
+        let collectors = Recipients::sample(collector_seed, ids, COLLECTOR_COUNT);
+        // The first column has one cell in each row.
+        let rows = grid.iter_column(0).filter(|_| collectors.contains(local_id));
+        let reporters = rows.flat_map(|row| sample_aggregators(Some(row)).ids).collect();
+        let local_row = validators.get_position(local_id).map(|position| grid.get_row(position));
+        Self { aggregators: sample_aggregators(local_row), collectors, reporters }
+    }
+
+    /// Returns whether the local validator is a collector, and `sender` an aggregator of its row.
+    pub fn accepts_aggregate(&self, sender: ValidatorId) -> bool {
+        self.reporters.contains(&sender)
     }
 }

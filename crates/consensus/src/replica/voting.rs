@@ -184,7 +184,7 @@ impl Replica {
         signature: BlsSignature,
     ) {
         if let Some(selection) = &self.round.selection
-            && selection.vote_roles.collectors.contains(self.env.local_id)
+            && selection.vote_roles.accepts_aggregate(peer)
             && is_vote_needed(self.get_height_safety(), &vote)
         {
             let validators = &self.round.context.validators;

@@ -3,4 +3,5 @@
 mod aggregator;
 mod batches;
 mod catch_up;
+mod collector;
 mod support;
