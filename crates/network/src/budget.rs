@@ -24,6 +24,7 @@ pub(crate) fn reserve_from_pool(pool: &Arc<Semaphore>, byte_count: usize) -> Opt
 }
 
 /// A byte limit for each priority, so that `Bulk` traffic cannot exhaust the memory of `Control`.
+#[derive(Clone)]
 pub(crate) struct MemoryBudget(PerPriority<Arc<Semaphore>>);
 
 impl MemoryBudget {
@@ -56,7 +57,20 @@ impl ReassemblyBudget {
     }
 
     /// Returns an empty reservation in the pool that holds a new message from `peer`.
-    pub fn start_reservation(&self, peer: PeerId, priority: Priority) -> Option<Reservation> {
+    ///
+    /// Persistent peers are few, so their messages other than `Bulk` each get a private pool.
+    pub fn start_reservation(
+        &self,
+        peer: PeerId,
+        is_persistent: bool,
+        priority: Priority,
+    ) -> Option<Reservation> {
+        if is_persistent && priority != Priority::Bulk {
+            return reserve_from_pool(
+                &Arc::new(Semaphore::new(priority.get_max_message_bytes())),
+                0,
+            );
+        }
         if priority == Priority::Bulk
             && let Some((_, pool)) = self.bulk_grants.lock().iter().find(|grant| grant.0 == peer)
         {
@@ -88,8 +102,20 @@ mod tests {
     use super::*;
 
     fn reserve_message(budget: &ReassemblyBudget, peer: PeerId) -> Option<Reservation> {
-        let reservation = budget.start_reservation(peer, Priority::Bulk)?;
+        let reservation = budget.start_reservation(peer, false, Priority::Bulk)?;
         reserve_from_pool(reservation.semaphore(), MAX_BULK_MESSAGE_BYTES)
+    }
+
+    #[test]
+    fn serves_persistent_peer_while_others_hold_the_shared_pool() {
+        let (budget, priority) = (ReassemblyBudget::new(), Priority::Normal);
+        let reserve_buffer = |peer, is_persistent| {
+            let reservation = budget.start_reservation(PeerId(peer), is_persistent, priority)?;
+            reserve_from_pool(reservation.semaphore(), priority.get_max_message_bytes())
+        };
+        let reservations: Vec<_> = (0..).map_while(|peer| reserve_buffer(peer, false)).collect();
+        assert_eq!(reservations.len(), 256);
+        assert!(reserve_buffer(1000, true).is_some());
     }
 
     #[test]

@@ -169,7 +169,8 @@ impl Connection {
                     Frame::Ping => self.is_pong_due = true,
                     Frame::Fragment(fragment) => {
                         let start_reservation = || {
-                            reassembly_budget.start_reservation(self.remote.id, fragment.priority)
+                            let (peer, priority) = (self.remote.id, fragment.priority);
+                            reassembly_budget.start_reservation(peer, state.is_persistent, priority)
                         };
                         match self.reassembler.add_fragment(&fragment, start_reservation, now)? {
                             Progress::Incomplete => {}

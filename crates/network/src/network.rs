@@ -55,9 +55,12 @@ impl Network {
     /// The message is dropped and counted if it is oversized, if a queue limit is reached, if the
     /// next dial fails, or if `peer` is unknown, banned or this node.
     pub fn send(&self, peer: PeerId, priority: Priority, message: Bytes) {
-        let Shared { queue_budget, guest_queue_budget, .. } = &*self.shared;
-        let budget = if peer.is_guest() { guest_queue_budget } else { queue_budget };
         let is_queued = self.shared.update_link(peer, |inbox| {
+            let budget = match (peer.is_guest(), inbox.is_persistent) {
+                (true, _) => &self.shared.guest_queue_budget,
+                (false, true) => &self.shared.persistent_queue_budget,
+                (false, false) => &self.shared.queue_budget,
+            };
             !inbox.is_banned() && inbox.queue.push_message(priority, message, budget)
         });
         if is_queued != Some(true) {

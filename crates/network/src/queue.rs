@@ -18,6 +18,9 @@ pub(crate) const IDLE_QUEUE_CAPACITY: usize = 4;
 /// The limits on the send queues of one class of peers.
 pub(crate) struct QueueBudget {
     max_peer_bytes: PerPriority<usize>,
+    /// A queue may hold this much when `total` is exhausted, which takes only a few dozen peers
+    /// that request messages and do not read them.
+    guaranteed_bytes: PerPriority<usize>,
     /// A message that is queued for several peers counts once for each.
     total: MemoryBudget,
 }
@@ -25,19 +28,26 @@ pub(crate) struct QueueBudget {
 impl QueueBudget {
     pub fn for_registered_peers() -> Self {
         let total = MemoryBudget::new([64 << 20, 256 << 20, 512 << 20]);
-        Self { max_peer_bytes: [2 << 20, 8 << 20, 32 << 20], total }
+        let max_peer_bytes = [2 << 20, 8 << 20, 32 << 20];
+        Self { max_peer_bytes, guaranteed_bytes: [32 << 10, 0, 0], total }
+    }
+
+    /// Returns a budget with the same totals. Persistent peers are few, so each is guaranteed more.
+    pub fn share_with_persistent_peers(&self) -> Self {
+        let (max_peer_bytes, total) = (self.max_peer_bytes, self.total.clone());
+        Self { max_peer_bytes, guaranteed_bytes: [256 << 10, 1 << 20, 0], total }
     }
 
     pub fn for_guests() -> Self {
         let total = MemoryBudget::new([16 << 20, 64 << 20, 128 << 20]);
-        Self { max_peer_bytes: [256 << 10, 4 << 20, 16 << 20], total }
+        Self { max_peer_bytes: [256 << 10, 4 << 20, 16 << 20], guaranteed_bytes: [0; 3], total }
     }
 }
 
 #[derive(Default)]
 struct PriorityQueue {
-    messages: VecDeque<(Bytes, Reservation)>,
-    reserved_bytes: usize,
+    messages: VecDeque<(Bytes, Option<Reservation>)>,
+    queued_bytes: usize,
     /// The offset of the next fragment in the first message.
     offset: usize,
 }
@@ -57,27 +67,30 @@ impl SendQueue {
         let queue = &mut self.0[priority as usize];
         let byte_count = message.len() + MESSAGE_OVERHEAD_BYTES;
         if message.len() > priority.get_max_message_bytes()
-            || queue.reserved_bytes + byte_count > budget.max_peer_bytes[priority as usize]
+            || queue.queued_bytes + byte_count > budget.max_peer_bytes[priority as usize]
         {
             return false;
         }
-        let Some(reservation) = budget.total.reserve_bytes(priority, byte_count) else {
+        let reservation = budget.total.reserve_bytes(priority, byte_count);
+        if reservation.is_none()
+            && queue.queued_bytes + byte_count > budget.guaranteed_bytes[priority as usize]
+        {
             return false;
-        };
-        queue.reserved_bytes += byte_count;
+        }
+        queue.queued_bytes += byte_count;
         queue.messages.push_back((message, reservation));
         true
     }
 
     pub fn pop_fragment(&mut self, priority: Priority) -> Option<Fragment> {
         let queue = &mut self.0[priority as usize];
-        let (message, reservation) = queue.messages.front()?;
+        let (message, _) = queue.messages.front()?;
         let offset = queue.offset;
         queue.offset = message.len().min(offset + MAX_FRAGMENT_BYTES);
         let payload = message.slice(offset..queue.offset);
         let fragment = Fragment { priority, message_length: message.len(), offset, payload };
         if fragment.is_last() {
-            queue.reserved_bytes -= reservation.num_permits();
+            queue.queued_bytes -= message.len() + MESSAGE_OVERHEAD_BYTES;
             queue.offset = 0;
             queue.messages.pop_front();
             if queue.messages.is_empty() {
@@ -93,5 +106,38 @@ impl SendQueue {
 
     pub fn get_message_count(&self) -> usize {
         self.0.iter().map(|queue| queue.messages.len()).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a queue that takes no more messages of `message_bytes`, and its number of messages.
+    fn fill_queue(
+        priority: Priority,
+        message_bytes: usize,
+        budget: &QueueBudget,
+    ) -> (SendQueue, usize) {
+        let (mut queue, message) = (SendQueue::default(), Bytes::from(vec![0; message_bytes]));
+        while queue.push_message(priority, message.clone(), budget) {}
+        let message_count = queue.get_message_count();
+        (queue, message_count)
+    }
+
+    #[test]
+    fn queues_votes_and_batches_while_stalled_peers_hold_the_total() {
+        let budget = QueueBudget::for_registered_peers();
+        let persistent_budget = budget.share_with_persistent_peers();
+        let message_bytes = (16 << 10) - MESSAGE_OVERHEAD_BYTES;
+        for (priority, expected_counts) in
+            [(Priority::Control, [2, 16]), (Priority::Normal, [0, 64])]
+        {
+            let _stalled_queues: Vec<_> =
+                (0..32).map(|_| fill_queue(priority, message_bytes, &budget)).collect();
+            let counts = [&budget, &persistent_budget]
+                .map(|held| fill_queue(priority, message_bytes, held).1);
+            assert_eq!(counts, expected_counts, "{priority:?}");
+        }
     }
 }

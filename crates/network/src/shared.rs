@@ -94,6 +94,7 @@ pub(crate) struct Shared {
     pub emulator: Option<Emulator>,
     pub counters: Counters,
     pub queue_budget: QueueBudget,
+    pub persistent_queue_budget: QueueBudget,
     pub guest_queue_budget: QueueBudget,
     pub guest_pacer: Mutex<RateLimiter>,
     pub reassembly_budget: ReassemblyBudget,
@@ -114,13 +115,15 @@ impl Shared {
         handler: Arc<dyn Handler>,
         listener: TcpListener,
     ) -> Self {
+        let queue_budget = QueueBudget::for_registered_peers();
         let shared = Self {
             identity: Identity::new(config.secret_key, config.network_id),
             timeouts,
             handler,
             emulator: Emulator::new(config.conditions),
             counters: Counters::default(),
-            queue_budget: QueueBudget::for_registered_peers(),
+            persistent_queue_budget: queue_budget.share_with_persistent_peers(),
+            queue_budget,
             guest_queue_budget: QueueBudget::for_guests(),
             guest_pacer: Mutex::new(RateLimiter::new(Rate::GUEST_OUTBOUND, Instant::now())),
             reassembly_budget: ReassemblyBudget::new(),
