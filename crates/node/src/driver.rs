@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tracing::{info, warn};
 
+use crate::bounded_pool::BoundedPool;
 use crate::chain::Chain;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
@@ -28,6 +29,8 @@ const MALFORMED_MESSAGE_BAN: Duration = Duration::from_secs(600);
 const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Requests for final blocks beyond this many are dropped; the peer asks another node.
 pub(crate) const MAX_QUEUED_BLOCK_READS: usize = 16;
+/// Guests' transactions beyond this many messages are dropped; a guest repeats lost ones.
+pub(crate) const MAX_QUEUED_GUEST_JOBS: usize = 32;
 
 /// Reads both clocks; `origin` is the zero of the monotonic one.
 pub(crate) fn read_clocks(origin: Instant) -> Now {
@@ -47,6 +50,8 @@ pub(crate) struct Driver {
     pub executor: Sender<FinalBlock>,
     /// Runs only work that a vote may wait for. Clients have their own pool.
     pub workers: ThreadPool,
+    /// A share of the clients' pool: guests cost nothing to create, so no vote waits for them.
+    pub guest_workers: BoundedPool,
     pub disk_runtime: Handle,
     pub block_read_permits: Arc<Semaphore>,
 }
@@ -143,11 +148,18 @@ impl Driver {
             Action::VerifyBatch { height, reference, batch } => self.spawn_job(move |chain| {
                 Input::BatchVerified { height, reference, ids: chain.verify_batch(&batch) }
             }),
-            Action::FilterCandidates { height, peer, entries } => self.spawn_job(move |chain| {
-                let requested_count = entries.len();
-                let entries = chain.filter_candidates(entries);
-                Input::CandidatesFiltered { height, peer, requested_count, entries }
-            }),
+            Action::FilterCandidates { height, peer, entries } => {
+                let job = self.bind_job(move |chain| {
+                    let requested_count = entries.len();
+                    let entries = chain.filter_candidates(entries);
+                    Input::CandidatesFiltered { height, peer, requested_count, entries }
+                });
+                if is_guest(peer) {
+                    self.guest_workers.offer_job(job);
+                } else {
+                    self.workers.spawn_fifo(job);
+                }
+            }
             Action::CombineShares(job) => {
                 self.spawn_job(|_| Input::SharesCombined(job.combine_shares()));
             }
@@ -165,8 +177,16 @@ impl Driver {
     }
 
     fn spawn_job(&self, job: impl FnOnce(&Chain) -> Input + Send + 'static) {
+        self.workers.spawn_fifo(self.bind_job(job));
+    }
+
+    /// Returns a closure that runs `job` and posts its result to the replica.
+    fn bind_job<Job: FnOnce(&Chain) -> Input + Send>(
+        &self,
+        job: Job,
+    ) -> impl FnOnce() + Send + use<Job> {
         let (chain, mailbox) = (self.chain.clone(), self.mailbox.clone());
-        self.workers.spawn_fifo(move || mailbox.post_input(job(&chain)));
+        move || mailbox.post_input(job(&chain))
     }
 
     /// Runs on a worker, because the state is locked while a block executes.

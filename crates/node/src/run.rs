@@ -22,9 +22,10 @@ use tokio::sync::Semaphore;
 use tracing::info;
 
 use crate::NodeOptions;
+use crate::bounded_pool::BoundedPool;
 use crate::chain::{ChainOptions, open_chain};
 use crate::context::ContextBuilder;
-use crate::driver::{Driver, MAX_QUEUED_BLOCK_READS, read_clocks};
+use crate::driver::{Driver, MAX_QUEUED_BLOCK_READS, MAX_QUEUED_GUEST_JOBS, read_clocks};
 use crate::executor::Executor;
 use crate::extension::{Extension, NoExtension};
 use crate::genesis::Genesis;
@@ -58,16 +59,14 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let (journal, safety) = SafetyJournal::open(&options.key_directory)?;
     let mailbox = Arc::new(Mailbox::new());
 
+    let admission_pool =
+        Arc::new(build_pool("admission", pool_sizes.admission, CLIENT_NICE_INCREMENT)?);
     let chain_options = ChainOptions {
         data_directory: options.data_directory.clone(),
         is_archive: options.archive,
         snapshot_interval: options.snapshot_interval.get(),
         retained_block_count: options.retained_blocks,
-        verification_pool: Arc::new(build_pool(
-            "admission",
-            pool_sizes.admission,
-            CLIENT_NICE_INCREMENT,
-        )?),
+        verification_pool: admission_pool.clone(),
     };
     let submit = create_submission_sink(mailbox.clone());
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
@@ -151,6 +150,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         upkeep,
         executor: block_sender,
         workers: build_pool("consensus", pool_sizes.consensus, 0)?,
+        guest_workers: BoundedPool::new(admission_pool, MAX_QUEUED_GUEST_JOBS),
         disk_runtime: peer_runtime.handle().clone(),
         block_read_permits: Arc::new(Semaphore::new(MAX_QUEUED_BLOCK_READS)),
     };
