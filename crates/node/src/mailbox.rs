@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Instant;
 
 use bytes::Bytes;
-use dervanta_consensus::Input;
+use dervanta_consensus::{Input, is_guest};
 use dervanta_network::{Handler, PeerId, Priority};
 use dervanta_types::ValidatorId;
 use parking_lot::{Condvar, Mutex};
@@ -13,6 +13,9 @@ use parking_lot::{Condvar, Mutex};
 const MIB: usize = 1024 * 1024;
 /// Charged for each message on top of its length.
 const MESSAGE_OVERHEAD_BYTES: usize = 256;
+/// A validator with nothing queued may add a frame of this size to a full queue. It covers a vote, a
+/// share or a certificate.
+const GUARANTEED_FRAME_BYTES: usize = 2 * 1024;
 
 /// Something for the driver to do.
 pub(crate) enum Event {
@@ -48,8 +51,10 @@ impl FairQueue {
         let peer_bytes = self.peers.get(&peer).map_or(0, |queue| queue.0);
         // Peers that already have frames queued cannot take the last half of the capacity.
         let max_total_bytes = self.max_total_bytes / if peer_bytes > 0 { 2 } else { 1 };
+        let is_guaranteed =
+            peer_bytes == 0 && size_bytes <= GUARANTEED_FRAME_BYTES && !is_guest(peer);
         if peer_bytes + size_bytes > self.max_peer_bytes
-            || self.total_bytes + size_bytes > max_total_bytes
+            || (self.total_bytes + size_bytes > max_total_bytes && !is_guaranteed)
         {
             return;
         }
@@ -177,5 +182,16 @@ mod tests {
         .collect();
         assert_eq!(senders, [1, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
         assert_eq!((queue.total_bytes, queue.peers.len()), (0, 0));
+    }
+
+    #[test]
+    fn queues_one_small_frame_after_other_peers_fill_the_queue() {
+        let mut queue = FairQueue::new(Priority::Control, MIB, MIB);
+        let large_frame = Bytes::from(vec![0; MIB / 16 - MESSAGE_OVERHEAD_BYTES]);
+        (0..100).for_each(|peer| queue.push_frame(ValidatorId(peer), large_frame.clone()));
+        assert_eq!(queue.total_bytes, MIB);
+
+        (0..2).for_each(|_| queue.push_frame(ValidatorId(100), Bytes::from(vec![0; 100])));
+        assert_eq!(queue.peers[&ValidatorId(100)].1.len(), 1);
     }
 }
