@@ -200,7 +200,8 @@ impl Bodies {
                 *env.batch_timeout_counts.entry(late_holder).or_default() += 1;
             }
             download.asked_holders.push(holder);
-            download.holder_deadline = env.clock.schedule_after(2 * delay);
+            // A holder that announces and withholds costs this timeout, at every hop.
+            download.holder_deadline = env.clock.schedule_after(delay);
             vec![holder]
         } else if env.clock.has_reached(download.search_deadline) {
             download.search_deadline = env.clock.schedule_after(delay);
