@@ -26,7 +26,15 @@ The code is the most redundant one within twice the block's bytes: 18 of 31 chun
 | Pull, then push | 275 | 840 | 1.202 |
 | Pull, then push, 30% killed in mid-run | 231 | 1,110 | |
 
-This table has no row for coded push. On 36 processes it finalized 12,000 transactions at 1,000 tx/s with no violation, and its CPU cost was not compared.
+The two push designs ran alternately on the same setup, three 35 s runs each, with blocks of 1.03 MB. The builds were the coded change and its parent before a rebase, so they lack on-chain DKGs and have the pull timeout of 1 s. Latency is from submission to finality.
+
+| Design | p50, ms | p99, ms | Mean cores | Received for each block, MB | Memory, MiB |
+| --- | --- | --- | --- | --- | --- |
+| Pull, then push | 4,054 to 4,089 | 6,530 to 6,565 | 0.057 | 1.13 to 1.16 | 218 |
+| Coded | 4,053 to 4,143 | 6,513 to 6,609 | 0.065 to 0.068 | 2.02 to 2.03 | 228 |
+| Coded, 30% `drop-relay`, one run, blocks of 0.82 MB | 4,776 | 11,639 | 0.057 | 1.21 | |
+
+Latency is the same, and coded push costs 16% more CPU and 77% more bytes. The table has no `drop-relay` run of the tree to compare with.
 
 ## Simulated
 
