@@ -88,7 +88,8 @@ fn create_wallet(
     ensure!(!path.exists(), "{path:?} exists; pass another path as --wallet");
     if let Some(account) = devnet_account {
         let manifest = options.read_manifest()?.context("--devnet-account needs --devnet")?;
-        let account_count = manifest.account_count;
+        // The owners of the genesis validators follow the other accounts.
+        let account_count = manifest.account_count.saturating_add(manifest.nodes.len() as u32);
         ensure!(
             account.0 < account_count,
             "--devnet-account is {account}; expected an index below {account_count}"
