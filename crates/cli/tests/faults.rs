@@ -10,9 +10,9 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 const FIRST_PORT: u32 = 13_400;
-/// Three ports for each of up to eight nodes.
-const PORTS_PER_SLOT: u32 = 24;
-const SLOT_COUNT: u32 = 25;
+/// Three ports for each of up to ten nodes.
+const PORTS_PER_SLOT: u32 = 30;
+const SLOT_COUNT: u32 = 20;
 const VIOLATIONS_EXIT_CODE: i32 = 9;
 
 /// Returns ports that no other test in this process gets, even while a killed node's are free.
@@ -82,6 +82,7 @@ define_schedule_tests! {
     advances_with_small_groups: "small-groups", 7, 0;
     withholds_beacon_below_group_threshold: "group-at-threshold", 7, 1;
     charges_resubmitted_failure_once: "resubmit", 4, 1;
+    outlives_every_genesis_validator_and_group: "turnover", 4, 0;
 }
 
 /// No chain reaches a p99 of 1 ms, since a receipt waits for the end of a round.

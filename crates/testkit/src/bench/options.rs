@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
 
 use super::Rush;
 use super::rate::MAX_RATE;
+use crate::history::History;
 
 /// The setup and the checks get at least this time, however short `--drain-timeout` is.
 const MIN_STEP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -57,10 +59,12 @@ impl BenchOptions {
 }
 
 /// The interface between a run and a caller that injects faults.
-#[derive(Debug, Clone, Default)]
+#[derive(Clone, Default)]
 pub struct BenchControl {
     /// Indices of the nodes whose raw answers are allowed to be false.
     pub untrusted_nodes: BTreeSet<usize>,
+    /// The run stores its replay of the chain here before the load starts.
+    pub history: Arc<OnceLock<Arc<History>>>,
     /// The run cancels this token when the setup is done and the load starts.
     pub load_started: CancellationToken,
     /// The caller cancels this token to end the load early. The drain and the checks follow.

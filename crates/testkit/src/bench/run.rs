@@ -91,6 +91,7 @@ impl Run {
         let chain_id = manifest.chain_id;
         ensure!(genesis.chain_id == chain_id, "genesis is not that of chain {chain_id}");
         let (history, verifier) = History::load_genesis(&genesis, control.untrusted_nodes.clone())?;
+        control.history.get_or_init(|| history.clone());
 
         let exchange_log = options.history.as_deref().map(ExchangeLog::create_file).transpose()?;
         let observer = exchange_log.clone().map(ExchangeLog::into_observer);

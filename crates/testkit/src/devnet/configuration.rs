@@ -177,8 +177,9 @@ impl Configuration {
     }
 
     fn get_port(&self, index: usize, service: Service) -> u16 {
-        let local_index = (index % self.get_nodes_per_host()) as u16;
-        self.base_port + PORTS_PER_NODE * local_index + service as u16
+        let local_index =
+            if self.hosts.is_empty() { index } else { index % self.get_nodes_per_host() };
+        self.base_port + PORTS_PER_NODE * local_index as u16 + service as u16
     }
 }
 

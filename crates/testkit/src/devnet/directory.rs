@@ -10,7 +10,7 @@ use super::configuration::Configuration;
 use super::creation::{create_devnet, ignore_missing};
 use super::layout::Layout;
 use super::ports::check_ports_available;
-use super::{DevnetManifest, DevnetOptions};
+use super::{DevnetManifest, DevnetOptions, NodeManifest};
 
 /// A complete devnet directory that no other devnet can use.
 #[derive(Debug)]
@@ -45,7 +45,8 @@ impl DevnetDirectory {
             Configuration::resolve_flags(&options.chain, Vec::new())?
         };
         // Genesis fixes the ports, so they are checked before it is created.
-        check_ports_available(configuration.base_port, configuration.get_node_count())?;
+        let total_count = configuration.get_node_count() + options.spare_node_count;
+        check_ports_available(configuration.base_port, total_count)?;
         for index in 0..configuration.get_node_count() {
             let partition_path = layout.get_partition_path(index);
             ignore_missing(&partition_path, fs::remove_file(&partition_path))?;
@@ -69,11 +70,14 @@ impl DevnetDirectory {
             );
         }
         let mut manifest = DevnetManifest::describe_chain(layout, configuration)?;
+        let total_count = node_count + options.spare_node_count;
+        let describe_spare = |index| NodeManifest::describe_endpoints(configuration, index);
+        manifest.nodes.extend((node_count..total_count).map(describe_spare));
         let builder = CommandBuilder {
             configuration,
             layout,
             genesis_directory: &manifest.genesis_directory,
-            thread_count: compute_thread_count(node_count)?,
+            thread_count: compute_thread_count(total_count)?,
             snapshot_interval: options.snapshot_interval,
             retained_blocks: options.retained_blocks,
             has_partition_files: options.has_partition_files,

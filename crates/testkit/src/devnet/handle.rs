@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::command::format_path;
 use super::directory::DevnetDirectory;
 use super::manifest::write_json_file;
+use super::ports::Service;
 use super::process::{Process, ProcessSet, raise_open_file_limit, read_log_tail};
 use super::{DevnetManifest, DevnetOptions};
 
@@ -69,11 +70,11 @@ impl Devnet {
         })
     }
 
-    /// Starts every node that is down, waits until all are synced and voting, and then writes
-    /// `devnet.json`.
+    /// Starts every genesis validator that is down, waits until all are synced and voting, and then
+    /// writes `devnet.json`.
     pub async fn start_nodes(&mut self) -> Result<()> {
         self.reap_nodes();
-        let node_count = self.manifest.nodes.len();
+        let node_count = self.directory.configuration.get_node_count();
         eprintln!("Starting {node_count} nodes");
         for index in 0..node_count {
             if self.processes.get_process(index).is_none() {
@@ -89,6 +90,11 @@ impl Devnet {
     /// Returns the current description of the devnet.
     pub fn get_manifest(&self) -> &DevnetManifest {
         &self.manifest
+    }
+
+    /// Returns the `host:port` at which peers reach node `index`.
+    pub fn get_peer_address(&self, index: usize) -> String {
+        self.directory.configuration.get_address(index, Service::Peers)
     }
 
     /// Returns the path of `devnet.json`.

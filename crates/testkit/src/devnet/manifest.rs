@@ -41,7 +41,7 @@ pub struct DevnetManifest {
 /// One node of a devnet. A testnet's manifest leaves the fields after `metrics_url` empty.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeManifest {
-    /// Index of the node, which is also its validator ID.
+    /// Index of the node, which is also the ID of a genesis validator.
     pub index: usize,
     /// Base URL of the HTTP API.
     pub api_url: String,
@@ -60,6 +60,19 @@ pub struct NodeManifest {
     pub command: Vec<String>,
 }
 
+impl NodeManifest {
+    /// Returns the entry of node `index` with only its URLs.
+    pub(crate) fn describe_endpoints(configuration: &Configuration, index: usize) -> Self {
+        let metrics_address = configuration.get_address(index, Service::Metrics);
+        Self {
+            index,
+            api_url: configuration.get_api_url(index),
+            metrics_url: format!("http://{metrics_address}/metrics"),
+            ..Self::default()
+        }
+    }
+}
+
 impl DevnetManifest {
     /// Describes the chain in `layout` and the endpoints of its nodes.
     pub(crate) fn describe_chain(layout: &Layout, configuration: &Configuration) -> Result<Self> {
@@ -67,14 +80,8 @@ impl DevnetManifest {
         let genesis = Genesis::open(&genesis_directory)?;
         let membership = genesis.get_membership();
         let describe_node = |index| NodeManifest {
-            index,
-            api_url: configuration.get_api_url(index),
-            metrics_url: format!(
-                "http://{}/metrics",
-                configuration.get_address(index, Service::Metrics)
-            ),
             seed: describe_peer(&membership.get_validators()[index]).to_string(),
-            ..NodeManifest::default()
+            ..NodeManifest::describe_endpoints(configuration, index)
         };
         Ok(Self {
             version: MANIFEST_VERSION,

@@ -51,6 +51,11 @@ pub struct DevnetOptions {
     /// [`Devnet::set_partition`]: super::Devnet::set_partition
     #[arg(skip)]
     pub has_partition_files: bool,
+
+    /// Number of manifest entries after the genesis validators, for nodes that join later. Each has
+    /// ports, paths and a command, but no keys and no seed string.
+    #[arg(skip)]
+    pub spare_node_count: usize,
 }
 
 impl Default for DevnetOptions {
@@ -65,6 +70,7 @@ impl Default for DevnetOptions {
             node_executable: None,
             node_executable_overrides: BTreeMap::new(),
             has_partition_files: false,
+            spare_node_count: 0,
         }
     }
 }

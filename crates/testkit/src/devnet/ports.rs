@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::ops::Range;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 /// What a node serves, in order of port.
 #[derive(Debug, Clone, Copy)]
@@ -52,7 +52,9 @@ pub fn find_free_base_port_in_subrange(
 
 /// Fails unless a listener can bind each port of `node_count` nodes.
 pub(crate) fn check_ports_available(base_port: u16, node_count: usize) -> Result<()> {
-    for port in (base_port..=u16::MAX).take(node_count * usize::from(PORTS_PER_NODE)) {
+    let (ports, port_count) = (base_port..=u16::MAX, node_count * usize::from(PORTS_PER_NODE));
+    ensure!(ports.len() >= port_count, "--base-port {base_port} leaves under {port_count} ports");
+    for port in ports.take(port_count) {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         TcpListener::bind(address).with_context(|| {
             format!(

@@ -1,6 +1,6 @@
 //! The checks of the logs of correct nodes, at the end of every schedule.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::node_log::{Event, Round};
 
@@ -10,6 +10,8 @@ pub(super) struct Audit {
     pub failures: Vec<String>,
     /// Number of times that a correct node banned a Byzantine one.
     pub liar_ban_count: u64,
+    /// Validators that a final block slashed.
+    pub slashed_validators: BTreeSet<usize>,
     /// Lowest view in which each height was committed.
     commit_views: BTreeMap<u64, u64>,
 }
@@ -28,6 +30,7 @@ impl Audit {
                     self.failures.push(format!("node {index} banned a correct node: {line}"));
                 }
                 Event::Panicked(line) => self.failures.push(format!("node {index}: {line}")),
+                Event::Slashed(validator) => _ = self.slashed_validators.insert(*validator),
                 Event::Started(_) | Event::Voted(..) => {}
             }
         }
@@ -47,6 +50,13 @@ impl Audit {
         }
         if votes.is_empty() {
             self.failures.push(format!("node {index} has logged no vote"));
+        }
+    }
+
+    /// Checks that the logs so far show no slashing outside `exempt_nodes`.
+    pub fn check_slashings(&mut self, exempt_nodes: &[usize]) {
+        for validator in self.slashed_validators.iter().filter(|id| !exempt_nodes.contains(id)) {
+            self.failures.push(format!("the chain slashed the correct validator {validator}"));
         }
     }
 
@@ -70,6 +80,7 @@ mod tests {
         let (mut audit, events) = (Audit::default(), parse_events(&log));
         audit.check_log(0, &events, &[7]);
         audit.check_votes(0, &events);
+        audit.check_slashings(&[7]);
         audit
     }
 
@@ -77,13 +88,14 @@ mod tests {
     const SKIP_LINE: &str = "signed a vote height=3 view=0 kind=Skip";
 
     #[test]
-    fn accepts_consistent_votes_and_ban_of_liar() {
+    fn accepts_consistent_votes_and_ban_and_slashing_of_liar() {
         let audit = audit_lines(&[
             PREPARE_LINE,
             SKIP_LINE,
             PREPARE_LINE,
             "signed a vote height=3 view=1 kind=Commit(bb)",
             "banning a peer peer=7 cause=\"invalid share\"",
+            "validator 7 slashed by 1000: Equivocation height=3",
             "executed a final block height=3 view=1 proposer=2",
         ]);
         assert_eq!((audit.failures.len(), audit.liar_ban_count), (0, 1));
@@ -91,11 +103,12 @@ mod tests {
     }
 
     #[test]
-    fn reports_conflicting_votes_bans_panics_and_missing_votes() {
+    fn reports_conflicting_votes_bans_slashings_panics_and_missing_votes() {
         for lines in [
             [PREPARE_LINE, "signed a vote height=3 view=0 kind=Prepare(bb)"],
             [SKIP_LINE, "signed a vote height=3 view=0 kind=Commit(aa)"],
             [SKIP_LINE, "banning a peer peer=6 cause=\"invalid share\""],
+            [SKIP_LINE, "validator 6 slashed by 1000: BadDealing height=3"],
             [SKIP_LINE, "thread 'executor' panicked at src/lib.rs:1:1:"],
             ["started height=1", "executed a final block height=1 view=0"],
         ] {

@@ -23,6 +23,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum ProcessState {
+    /// Not started yet, or stopped for good. The final checks ignore it.
+    Absent,
     Down,
     Running,
     Paused,
@@ -31,6 +33,8 @@ enum ProcessState {
 pub(super) struct Cluster {
     pub devnet: Devnet,
     pub liars: Nodes,
+    /// Correct nodes that never bond, and therefore never vote.
+    pub observers: Nodes,
     clients: Vec<NodeClient>,
     states: Vec<ProcessState>,
     /// Length of each node's log at its last start.
@@ -45,11 +49,12 @@ impl Cluster {
         let first_client = NodeClient::new(&urls[0]);
         Self {
             clients: urls.iter().map(|url| first_client.with_endpoint(url)).collect(),
-            states: vec![ProcessState::Down; urls.len()],
+            states: vec![ProcessState::Absent; urls.len()],
             start_offsets: vec![0; urls.len()],
             peak_memory_kib: None,
             devnet,
             liars,
+            observers: Nodes::new(),
         }
     }
 
@@ -65,6 +70,13 @@ impl Cluster {
         (0..self.states.len()).filter(|index| !self.liars.contains(index)).collect()
     }
 
+    /// Returns the correct nodes that have started and are not stopped for good.
+    pub fn list_present_nodes(&self) -> Nodes {
+        let mut nodes = self.list_correct_nodes();
+        nodes.retain(|&index| self.states[index] != ProcessState::Absent);
+        nodes
+    }
+
     /// Returns the nodes that are correct, running and not paused.
     pub fn list_serving_nodes(&self) -> Nodes {
         let mut nodes = self.list_correct_nodes();
@@ -74,7 +86,8 @@ impl Cluster {
 
     pub fn start_nodes(&mut self, nodes: &[usize]) -> Result<()> {
         for &index in nodes {
-            ensure!(self.states[index] == ProcessState::Down, "node {index} is not down");
+            let is_down = matches!(self.states[index], ProcessState::Absent | ProcessState::Down);
+            ensure!(is_down, "node {index} is not down");
             self.start_offsets[index] = self.get_log_length(index);
             self.devnet.restart_node(index)?;
             self.states[index] = ProcessState::Running;
@@ -92,6 +105,13 @@ impl Cluster {
             self.states[index] = ProcessState::Down;
         }
         self.check_silence(nodes).await
+    }
+
+    /// Kills `nodes` for good.
+    pub async fn remove_nodes(&mut self, nodes: &[usize]) -> Result<()> {
+        self.kill_nodes(nodes).await?;
+        nodes.iter().for_each(|&index| self.states[index] = ProcessState::Absent);
+        Ok(())
     }
 
     pub async fn pause_nodes(&mut self, nodes: &[usize]) -> Result<()> {

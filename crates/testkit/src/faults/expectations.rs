@@ -91,8 +91,9 @@ impl Runner {
         let check = async |cluster: &Cluster| {
             for (index, status) in cluster.read_statuses(&cluster.list_serving_nodes()).await? {
                 let (height, synced, voting) = (status.height, status.synced, status.voting);
+                let is_validator = !cluster.observers.contains(&index);
                 ensure!(
-                    synced && voting && height >= min_height,
+                    synced && voting == is_validator && height >= min_height,
                     "node {index} has height {height}, synced {synced} and voting {voting}"
                 );
             }

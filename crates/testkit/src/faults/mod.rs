@@ -18,6 +18,7 @@ mod runner;
 mod schedules;
 mod step;
 mod stores;
+mod turnover;
 
 use anyhow::{Result, bail};
 use tokio::signal::unix::{SignalKind, signal};

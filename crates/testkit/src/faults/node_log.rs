@@ -1,4 +1,4 @@
-//! The events in a node's log, which show what no API does: votes, bans and starts.
+//! The events in a node's log, which show what no API does: votes, bans, starts and penalties.
 
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
@@ -27,6 +27,8 @@ pub(super) enum Event {
     Voted(Round, String),
     /// The node banned this peer; the string is the whole line.
     Banned(usize, String),
+    /// A final block slashed this validator.
+    Slashed(usize),
     /// A thread panicked; the string is the whole line.
     Panicked(String),
 }
@@ -58,6 +60,8 @@ fn parse_event(line: &str) -> Option<Event> {
         Event::Voted(parse_round()?, find_field("kind")?.to_owned())
     } else if line.contains(": banning a peer ") {
         Event::Banned(parse_field("peer")? as usize, line.to_owned())
+    } else if let Some((prefix, _)) = line.split_once(" slashed by ") {
+        Event::Slashed(prefix.rsplit_once(": validator ")?.1.parse().ok()?)
     } else if line.contains(" panicked at ") {
         Event::Panicked(line.to_owned())
     } else {

@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use clap::value_parser;
 
 use super::schedules::{Schedule, Setup, format_schedule_help};
+use super::turnover::{apply_turnover_defaults, count_spare_nodes};
 use crate::devnet::{ChainFlags, DevnetOptions, find_free_base_port};
 
 /// The smallest network that tolerates a fault.
@@ -92,8 +93,11 @@ impl FaultOptions {
     ) -> Result<DevnetOptions> {
         let node_count = self.get_node_count();
         let default_group_size = schedule.setup.select_group_size(node_count as usize);
-        let find_base_port = || find_free_base_port(node_count.try_into()?);
-        Ok(DevnetOptions {
+        let is_turnover = schedule.setup == Setup::Turnover;
+        let spare_node_count = if is_turnover { count_spare_nodes(node_count as usize) } else { 0 };
+        let find_base_port =
+            || find_free_base_port((node_count as usize + spare_node_count).try_into()?);
+        let mut options = DevnetOptions {
             directory: directory.to_owned(),
             chain: ChainFlags {
                 nodes: Some(node_count),
@@ -105,7 +109,12 @@ impl FaultOptions {
             snapshot_interval: self.snapshot_interval.or(schedule.select_retention()),
             retained_blocks: self.retained_blocks.or(schedule.select_retention()),
             has_partition_files: true,
+            spare_node_count,
             ..DevnetOptions::default()
-        })
+        };
+        if is_turnover {
+            apply_turnover_defaults(&mut options, node_count);
+        }
+        Ok(options)
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use dervanta_client::{Client, ClientConfig, SendOptions, SendOutcome, Signer};
 use dervanta_crypto::ed25519::SigningKey;
-use dervanta_types::Transaction;
 use dervanta_types::{AccountId, Amount, Height, MAX_EXPIRY_DISTANCE, Operation, Outcome};
+use dervanta_types::{Checkpoint, Transaction};
 
 use crate::devnet::{DevnetManifest, derive_account_seed};
 
@@ -21,7 +21,17 @@ pub(super) struct Probe {
 
 impl Probe {
     pub async fn connect_devnet(manifest: &DevnetManifest) -> Result<Self> {
-        let config = ClientConfig::new(manifest.list_api_urls(), manifest.chain_id);
+        Self::connect_with_checkpoint(manifest, None).await
+    }
+
+    pub async fn connect_with_checkpoint(
+        manifest: &DevnetManifest,
+        checkpoint: Option<Checkpoint>,
+    ) -> Result<Self> {
+        let config = ClientConfig {
+            checkpoint,
+            ..ClientConfig::new(manifest.list_api_urls(), manifest.chain_id)
+        };
         let client = Client::connect(config).await.context("cannot connect to the devnet")?;
         let account = AccountId(manifest.account_count - 1);
         let key = SigningKey::from_seed(&derive_account_seed(&manifest.account_seed, account));

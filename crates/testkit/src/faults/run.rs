@@ -17,6 +17,7 @@ use super::probe::Probe;
 use super::runner::{Runner, Timing};
 use super::schedules::{Schedule, Setup};
 use super::step::{ResumeLimit, Step};
+use super::turnover::Turnover;
 use super::{FaultOptions, Measurements, ScheduleReport};
 use crate::bench::{BenchControl, BenchOptions, BenchReport, run_controlled_bench};
 use crate::devnet::Devnet;
@@ -66,10 +67,7 @@ impl Run<'_> {
 
     async fn execute_phases(&mut self) -> Result<Measurements> {
         let (mut runner, plan) = self.start_devnet().await?;
-        let control = BenchControl {
-            untrusted_nodes: runner.cluster.liars.iter().copied().collect(),
-            ..BenchControl::default()
-        };
+        let control = runner.bench_control.clone();
         let mut load = JoinSet::new();
         load.spawn(run_controlled_bench(self.build_bench_options(&runner), control.clone()));
         if let Some(result) = control.load_started.run_until_cancelled(load.join_next()).await {
@@ -109,7 +107,7 @@ impl Run<'_> {
                 (group.members.iter().map(|id| id.to_index()).collect(), group.get_threshold())
             })
             .collect();
-        let plan = Plan::new(devnet.get_manifest().nodes.len(), &groups, self.seed);
+        let plan = Plan::new(self.options.get_node_count() as usize, &groups, self.seed);
         ensure!(
             setup == Setup::StarvableGroups || !plan.list_minority().is_empty(),
             "the groups tolerate no faulty node; raise --group-size"
@@ -129,11 +127,17 @@ impl Run<'_> {
         cluster.devnet.write_manifest()?;
         let runner = Runner {
             probe: Probe::connect_devnet(cluster.devnet.get_manifest()).await?,
+            bench_control: BenchControl {
+                untrusted_nodes: cluster.liars.iter().copied().collect(),
+                ..BenchControl::default()
+            },
+            turnover: Turnover::new(plan.list_all().len()),
             cluster,
             genesis,
             timing,
             measurements: Measurements::default(),
             recovered_nodes: Vec::new(),
+            lost_log_nodes: Vec::new(),
             known_height: Height(0),
             paused_height: None,
             repair_time: Instant::now(),
@@ -179,12 +183,21 @@ impl Run<'_> {
 
     fn audit_logs(&mut self, runner: &mut Runner) -> Result<()> {
         let mut audit = Audit::default();
-        for index in runner.cluster.list_correct_nodes() {
+        let mut nodes = runner.cluster.list_correct_nodes();
+        nodes.retain(|&index| runner.cluster.get_log_length(index) > 0);
+        for index in nodes {
             let events = runner.cluster.read_events(index, 0)?;
             audit.check_log(index, &events, &runner.cluster.liars);
-            if !runner.recovered_nodes.contains(&index) {
+            if !runner.recovered_nodes.contains(&index)
+                && !runner.cluster.observers.contains(&index)
+            {
                 audit.check_votes(index, &events);
             }
+        }
+        audit.check_slashings(&[&runner.cluster.liars[..], &runner.lost_log_nodes].concat());
+        if !audit.slashed_validators.is_empty() {
+            let evidence = format!("the chain slashed validators {:?}", audit.slashed_validators);
+            runner.measurements.evidence.push(evidence);
         }
         runner.measurements.view_counts = audit.count_views();
         if audit.liar_ban_count > 0 {
@@ -199,7 +212,7 @@ impl Run<'_> {
 /// Waits until all correct nodes are at one height, and compares their blocks and state roots.
 async fn compare_states(runner: &mut Runner) -> Result<()> {
     let read_states = async |cluster: &Cluster| {
-        let statuses = cluster.read_statuses(&cluster.list_correct_nodes()).await?;
+        let statuses = cluster.read_statuses(&cluster.list_present_nodes()).await?;
         let is_level = statuses.windows(2).all(|pair| pair[0].1.height == pair[1].1.height);
         ensure!(is_level, "the nodes are at different heights");
         Ok(statuses)

@@ -16,6 +16,8 @@ use super::report::Measurements;
 use super::resubmission::FailedTransaction;
 use super::step::{Nodes, ResumeLimit, Step};
 use super::stores::Store;
+use super::turnover::Turnover;
+use crate::bench::BenchControl;
 use crate::devnet::NodeManifest;
 
 /// The promised resume time after a heal, for rounds of up to [`REFERENCE_ROUND_INTERVAL`].
@@ -27,6 +29,8 @@ const REFERENCE_ROUND_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) struct Timing {
     /// Two rounds longer than the stall timeout, after which restarted nodes vote without a fence.
     pub pause_duration: Duration,
+    /// Longest time between two blocks that does not count as a pause.
+    pub max_block_gap: Duration,
     /// Limit on the wait for one block, or for any other single event.
     pub step_timeout: Duration,
 }
@@ -37,8 +41,10 @@ impl Timing {
         let round_interval = Duration::from_millis(parameters.round_interval_ms);
         let network_delay = Duration::from_millis(parameters.network_delay_ms);
         let scale = round_interval.div_duration_f64(REFERENCE_ROUND_INTERVAL).max(1.0);
+        let pause_duration = 4 * round_interval + 10 * network_delay;
         Self {
-            pause_duration: 4 * round_interval + 10 * network_delay,
+            pause_duration,
+            max_block_gap: pause_duration * timeout_factor,
             step_timeout: REPAIR_LIMIT.mul_f64(scale) * timeout_factor,
         }
     }
@@ -64,6 +70,8 @@ pub(super) struct Runner {
     pub measurements: Measurements,
     /// Nodes that `dervanta recover` has allowed to contradict their votes.
     pub recovered_nodes: Nodes,
+    /// Nodes whose safety log was deleted or rolled back.
+    pub lost_log_nodes: Nodes,
     /// Highest final height that a step has read.
     pub known_height: Height,
     /// Highest height that may become final during the current pause.
@@ -71,12 +79,18 @@ pub(super) struct Runner {
     /// Start of the last step that gave nodes or links back.
     pub repair_time: Instant,
     pub failed_transaction: Option<FailedTransaction>,
+    pub bench_control: BenchControl,
+    pub turnover: Turnover,
 }
 
 impl Runner {
     pub async fn execute_step(&mut self, step: &Step) -> Result<()> {
         if matches!(step, Step::Start(_) | Step::Continue(_) | Step::Heal) {
             self.repair_time = Instant::now();
+        }
+        if let Step::Restore(nodes, Store::SafetyLog) | Step::Delete(nodes, Store::SafetyLog) = step
+        {
+            self.lost_log_nodes.extend(nodes);
         }
         match step {
             Step::Kill(nodes) => self.cluster.kill_nodes(nodes).await,
@@ -93,6 +107,7 @@ impl Runner {
             Step::StarveGroup => self.starve_group().await,
             Step::FailTransaction => self.fail_transaction().await,
             Step::Resubmit => self.resubmit_transaction().await,
+            Step::Turnover(step) => self.execute_turnover_step(*step).await,
             Step::ExpectProgress(block_count) => self.expect_progress(*block_count).await,
             Step::ExpectPruning => self.expect_pruning().await,
             Step::ExpectPause => self.expect_pause().await,

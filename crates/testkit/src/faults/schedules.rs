@@ -11,6 +11,7 @@ use super::step::Nodes;
 use super::step::ResumeLimit::{MassRestart, Repair};
 use super::step::Step::{self, *};
 use super::stores::Store::{Data, SafetyLog};
+use super::turnover::list_turnover_steps;
 use crate::devnet::ARCHIVE_NODE_COUNT;
 
 /// Snapshot interval and number of retained blocks of [`Setup::ShortRetention`].
@@ -53,6 +54,8 @@ pub(super) enum Setup {
     SmallGroups,
     /// A group can lose its threshold while 70% of the network runs.
     StarvableGroups,
+    /// Epochs, DKGs and the evidence period are short, and spare nodes wait to join.
+    Turnover,
 }
 
 impl Setup {
@@ -127,7 +130,7 @@ pub(super) fn format_schedule_help() -> String {
     format!("Schedules: {names}, liars:BEHAVIOUR[+BEHAVIOUR], liars:all, all")
 }
 
-const SCHEDULES: [(&str, Setup, StepBuilder); 19] = [
+const SCHEDULES: [(&str, Setup, StepBuilder); 20] = [
     ("healthy", Setup::Default, |_, _| vec![ExpectProgress(10)]),
     ("kill-minority", Setup::Default, kill_minority),
     ("kill-quorum", Setup::Default, kill_quorum),
@@ -147,6 +150,7 @@ const SCHEDULES: [(&str, Setup, StepBuilder); 19] = [
     ("small-groups", Setup::SmallGroups, kill_minority),
     ("group-at-threshold", Setup::StarvableGroups, |_, _| vec![StarveGroup]),
     ("resubmit", Setup::Default, resubmit_transaction),
+    ("turnover", Setup::Turnover, |_, _| list_turnover_steps()),
 ];
 
 fn kill_minority(plan: &Plan, _: &str) -> Vec<Step> {

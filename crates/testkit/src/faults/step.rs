@@ -1,6 +1,7 @@
 //! The vocabulary of schedules.
 
 use super::stores::Store;
+use super::turnover::TurnoverStep;
 
 /// Node indices.
 pub(super) type Nodes = Vec<usize>;
@@ -39,6 +40,8 @@ pub(super) enum Step {
     FailTransaction,
     /// Sends that transfer to every node again, and expects no effect and no second fee.
     Resubmit,
+    /// A step of the replacement of every genesis validator.
+    Turnover(TurnoverStep),
 
     /// This many more blocks become final, and so does a new transaction.
     ExpectProgress(u64),
@@ -48,7 +51,7 @@ pub(super) enum Step {
     ExpectPause,
     /// A new transaction has a verified receipt within the limit after the last repair.
     ExpectResume(ResumeLimit),
-    /// Every serving node is synced and voting.
+    /// Every serving node is synced, and votes unless it is an observer.
     ExpectReady,
     /// The nodes are behind the chain, and say that they are not synced.
     ExpectLag(Nodes),

@@ -39,6 +39,7 @@ pub struct History {
     /// The production state machine, which only the replay locks.
     membership: Mutex<Membership>,
     blocks: Mutex<Vec<BlockStatistics>>,
+    certificate_signers: Mutex<BTreeSet<ValidatorId>>,
     replayed_height: watch::Sender<Height>,
 }
 
@@ -61,6 +62,7 @@ impl History {
             chain_id: genesis.chain_id,
             membership: Mutex::new(membership),
             blocks: Mutex::default(),
+            certificate_signers: Mutex::default(),
             replayed_height: watch::Sender::default(),
         };
         Ok((Arc::new(history), verifier))
@@ -84,6 +86,11 @@ impl History {
     /// Returns the figures of the replayed blocks above `height`.
     pub fn get_blocks_after(&self, height: Height) -> Vec<BlockStatistics> {
         self.blocks.lock().iter().skip(height.to_index()).copied().collect()
+    }
+
+    /// Returns whether `validator` signed the commit certificate of a replayed block.
+    pub fn has_signed_certificate(&self, validator: ValidatorId) -> bool {
+        self.certificate_signers.lock().contains(&validator)
     }
 
     /// Replays final blocks until it is dropped. Calls `on_block` with the state after each.
@@ -175,9 +182,12 @@ impl History {
                 .sum(),
             on_chain_signer,
         });
+        let validator_set = membership.get_validator_set(header.height);
+        let positions = final_block.certificate.signers.iter_positions();
+        self.certificate_signers.lock().extend(positions.map(|position| validator_set[position]));
         self.replayed_height.send_replace(header.height);
-        let is_set_changed = membership.get_validator_set(header.height)
-            != membership.get_validator_set(header.height.get_next());
+        let is_set_changed =
+            validator_set != membership.get_validator_set(header.height.get_next());
         is_set_changed.then(|| {
             BlockVerifier::from_membership(self.chain_id, &membership)
                 .expect("keys are validated before they enter the state")
