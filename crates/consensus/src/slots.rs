@@ -94,6 +94,12 @@ impl Slots {
         self.ranks.iter().position(|slot| slot.proposer == validator)
     }
 
+    /// Returns the proposal of `block_id` with the best rank.
+    pub fn find_proposal(&self, block_id: &BlockId) -> Option<&Proposal> {
+        let mut proposals = self.ranks.iter().flat_map(|slot| &slot.proposals);
+        proposals.find(|(held_id, _)| held_id == block_id).map(|(_, proposal)| proposal)
+    }
+
     pub fn add_stream(&mut self, rank: usize, stream: Stream, now: Duration) {
         self.ranks[rank].stream = Some(stream);
         self.ranks[rank].last_update_time = Some(now);

@@ -144,6 +144,14 @@ impl Replica {
         if let Some(header) = self.round.headers.get(block_id).or(parent_header)
             && self.env.charge_request(peer, HEADER_REQUEST_RATE)
         {
+            // A peer that lacks a notarized header may hold another proposal of the same signer.
+            // Only the signed proposal shows it that equivocation, which nobody may have relayed.
+            if let Some(proposal) =
+                self.round.get_slots().and_then(|slots| slots.find_proposal(block_id))
+            {
+                let artifact = Artifact::Proposal(proposal.clone());
+                self.env.send_message(&[peer], Message::Artifact(Route::Leaf, artifact));
+            }
             self.env.send_message(&[peer], Message::Header(header.clone()));
         }
     }
