@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use dervanta_client::NodeClient;
+use dervanta_node::genesis::Genesis;
 use dervanta_testkit::devnet::{
     ChainFlags, Devnet, DevnetOptions, find_free_base_port_in_subrange,
 };
@@ -115,21 +116,24 @@ async fn slashes_equivocating_validator_from_evidence_of_correct_nodes() {
     assert_eq!((status.stage, status.bond), (ValidatorStage::Slashed, Amount(0)));
 }
 
+/// The behaviours keep the validator's vote out of its own certificates and headers too.
+///
 /// The live validator comes first, because the daily limit allows only one ejection.
 #[tokio::test]
 async fn keeps_live_validator_outside_certificates_and_ejects_stopped_one() {
     let mut network = TestNetwork::start(1, "withhold,drop-relay,unfinished-proposal").await;
+    let genesis = Genesis::open(&network.devnet.get_manifest().genesis_directory).unwrap();
+    let validator_set = genesis.get_membership().get_validator_set(Height(1));
+    let position = validator_set.iter().position(|&id| id == FAULTY_VALIDATOR).unwrap();
     let (mut absent_count, mut heartbeat_count) = (0, 0);
     while absent_count <= EJECTION_TIMEOUT + EPOCH_LENGTH {
         let block = network.read_next_block().await;
-        // A genesis validator's position is its ID.
         let certificate = block.block.header.parent_certificate.as_ref();
-        if certificate.is_none_or(|parent| parent.signers.contains(FAULTY_VALIDATOR.to_index())) {
+        if certificate.is_none_or(|parent| parent.signers.contains(position)) {
             (absent_count, heartbeat_count) = (0, 0);
             continue;
         }
         absent_count += 1;
-        eprintln!("DEBUG {} {absent_count}", network.height);
         heartbeat_count += (list_bodies(&block).filter(|body| body.validator == FAULTY_VALIDATOR))
             .filter(|body| matches!(body.operation, ValidatorOperation::Heartbeat { .. }))
             .count();
