@@ -12,7 +12,7 @@ use tempfile::TempDir;
 const FIRST_PORT: u32 = 13_400;
 /// Three ports for each of up to ten nodes.
 const PORTS_PER_SLOT: u32 = 30;
-const SLOT_COUNT: u32 = 20;
+const SLOT_COUNT: u32 = 25;
 const VIOLATIONS_EXIT_CODE: i32 = 9;
 
 /// Returns ports that no other test in this process gets, even while a killed node's are free.
