@@ -31,3 +31,19 @@ A pause keeps one skip certificate for each view. Two ways to bound that were re
 - **Do not time out without a notarization.** The model check finds a deadlock in that variant.
 
 A skip vote that also attests to all earlier skips would work, but validators that hold different certificates would then sign different messages. At 3.3 MB a day the growth does not justify a change to the voting rules.
+
+## Forged transactions
+
+The worst finding needed a change of design. Only the proposer verified a forwarded transaction, and
+a relay hid its origin, so the proposer could ban nobody. Four validators could fill its 65,536
+verification slots with forgeries and keep every block nearly empty (by reading the code).
+
+| Option | Assessment |
+| --- | --- |
+| The entry node signs each message | Convicts the origin, but relays still carry the flood, and a guest has no key on the chain. |
+| Fair queues at the proposer | A faulty origin spreads its flood over every correct relay. |
+| **Each hop verifies** | One more check for each transaction, at one node. Every hop can ban its direct peer, and guests already took this path. |
+
+A relay's checks run on a bounded share of the clients' pool, so a flood of valid transactions cannot
+delay its votes. The checks against the state now come before the signature, since they are cheaper.
+The `liars:forge-transactions` schedule exercises the ban.

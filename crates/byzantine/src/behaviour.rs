@@ -29,6 +29,7 @@ pub enum Behaviour {
     DropRelay,
     SelectiveReveal,
     DropTransactions,
+    ForgeTransactions,
     FalseApi,
     FalseSync,
     DkgSilentDeal,
@@ -59,12 +60,14 @@ pub fn parse_behaviours(text: &str) -> Result<BTreeSet<Behaviour>> {
     names.filter(|name| !["", "none"].contains(name)).map(parse_name).collect()
 }
 
-/// Returns one height's mix. It omits the two behaviours whose every message earns a ban of ten
+/// Returns one height's mix. It omits the behaviours whose every message earns a ban of ten
 /// minutes, which would leave the node without peers for the later mixes.
 pub fn sample_behaviours(sampler: &mut Sampler) -> BTreeSet<Behaviour> {
-    use Behaviour::{InvalidShares, InvalidVotes, Random};
+    use Behaviour::{ForgeTransactions, InvalidShares, InvalidVotes, Random};
     let mut candidates = Behaviour::value_variants().to_vec();
-    candidates.retain(|behaviour| ![InvalidShares, InvalidVotes, Random].contains(behaviour));
+    candidates.retain(|behaviour| {
+        ![ForgeTransactions, InvalidShares, InvalidVotes, Random].contains(behaviour)
+    });
     let indices = sampler.sample_distinct(candidates.len() as u64, RANDOM_MIX_SIZE);
     indices.into_iter().map(|index| candidates[index as usize]).collect()
 }

@@ -11,6 +11,8 @@ use crate::proposals::Proposer;
 const REVEAL_ID_STRIDE: u32 = 4;
 /// The other peers get the artifact after this many network delays.
 const REVEAL_DELAY_COUNT: u32 = 6;
+/// `forge-transactions` adds this many entries to each message that it forwards.
+const FORGERY_COUNT: u32 = 1000;
 
 /// Returns whether the node drops a message that it would pass on for others.
 pub fn trigger_drop(env: &Environment) -> bool {
@@ -48,8 +50,11 @@ pub fn filter_input(env: &Environment, mut input: Input) -> Option<Input> {
 pub fn filter_envelope(
     env: &mut Environment,
     proposer: &Proposer,
-    envelope: Envelope,
+    mut envelope: Envelope,
 ) -> Option<Envelope> {
+    if let Message::Forward { entries, .. } = &mut envelope.message {
+        append_forgeries(env, entries);
+    }
     let is_dropped = match &envelope.message {
         // A beacon or state signature is the same on both sides of a partition.
         Message::Artifact(_, Artifact::Beacon(..) | Artifact::State(..)) | Message::Header(_) => {
@@ -67,6 +72,19 @@ pub fn filter_envelope(
         _ => false,
     };
     (!is_dropped).then(|| reveal_selectively(env, envelope))
+}
+
+/// Adds copies of a transaction whose salts differ, so that their signatures are invalid.
+fn append_forgeries(env: &Environment, entries: &mut Vec<Entry>) {
+    if let Some(Entry::Account(original)) = entries.last().cloned()
+        && env.control.trigger_action(Behaviour::ForgeTransactions)
+    {
+        entries.extend((1..=FORGERY_COUNT).map(|offset| {
+            let mut forgery = original.clone();
+            forgery.body.salt = forgery.body.salt.wrapping_add(offset);
+            Entry::Account(forgery)
+        }));
+    }
 }
 
 /// Reveals a group signature or certificate to a few peers, and tells them not to relay it.

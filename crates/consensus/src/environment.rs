@@ -30,7 +30,7 @@ pub(crate) struct Environment {
     /// Empty while `is_in_both_grids`.
     pub sources: Sources,
     pub subscribers: Subscribers,
-    /// Limits the transactions that guests forward.
+    /// Limits the transactions that this node relays for each peer.
     pub entry_budget: RequestBudget,
     /// Whether the local validator is in the current set and in that of the next epoch.
     pub is_in_both_grids: bool,

@@ -25,6 +25,41 @@ pub struct ReplicaConfig {
     pub seed: Hash,
 }
 
+/// Where forwarded transactions go once they are verified.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Destination {
+    /// Into the block that the local validator is building.
+    LocalBlock,
+    /// On to another proposer.
+    Relay {
+        /// The proposer.
+        target: ValidatorId,
+        /// Number of further relays that may pass them on.
+        relay_count: u8,
+    },
+}
+
+/// Identifies a request to check forwarded transactions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CandidateOrigin {
+    /// The forwarding peer.
+    pub peer: ValidatorId,
+    /// Where the valid entries go.
+    pub destination: Destination,
+    pub(crate) height: Height,
+    pub(crate) entry_count: usize,
+}
+
+/// The result of checking forwarded transactions.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Candidates {
+    /// The entries that the next block should include.
+    pub entries: Vec<(TransactionId, Entry)>,
+    /// Whether the signature of a known signer was invalid. A signer's key never changes, so a
+    /// correct node cannot have passed that entry on, whatever its height.
+    pub has_forgery: bool,
+}
+
 /// An event that the host reports.
 pub enum Input {
     /// An authenticated peer sent a message.
@@ -54,16 +89,7 @@ pub enum Input {
         ids: Option<Vec<TransactionId>>,
     },
     /// Answers [`Action::FilterCandidates`].
-    CandidatesFiltered {
-        /// Height of the request.
-        height: Height,
-        /// Peer of the request.
-        peer: ValidatorId,
-        /// Number of entries in the request.
-        requested_count: usize,
-        /// The entries that a block at `height` should include.
-        entries: Vec<(TransactionId, Entry)>,
-    },
+    CandidatesFiltered(CandidateOrigin, Candidates),
     /// Answers [`Action::CombineShares`].
     SharesCombined(CombineResult),
     /// The host's durable state has advanced, through [`Action::Execute`] or from a snapshot.
@@ -121,13 +147,10 @@ pub enum Action {
         /// The batch.
         batch: Arc<Batch>,
     },
-    /// Checks transactions that a peer forwarded for the local validator's block, or that a guest
-    /// forwarded for any block.
+    /// Checks transactions that a peer forwarded. The host may drop a request for a relay.
     FilterCandidates {
-        /// Height in progress.
-        height: Height,
-        /// The forwarding peer.
-        peer: ValidatorId,
+        /// To be returned with the answer.
+        origin: CandidateOrigin,
         /// Unverified entries.
         entries: Vec<Entry>,
     },

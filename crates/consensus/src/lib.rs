@@ -42,7 +42,7 @@ pub use context::{
 };
 pub use finality::{Finality, Justification};
 pub use grid::Grid;
-pub use interface::{Action, Input, ReplicaConfig};
+pub use interface::{Action, CandidateOrigin, Candidates, Destination, Input, ReplicaConfig};
 pub use message::{Artifact, Message, Notarization, Proposal, Route, Status, Stream, Subject};
 pub use overlay::{FIRST_GUEST_ID, Overlay, UNREGISTERED_ID, is_guest};
 pub use replica::Replica;

@@ -171,7 +171,7 @@ pub enum Message {
         target: ValidatorId,
         /// Number of relays that may still pass the message on.
         relay_count: u8,
-        /// Entries that only the proposer verifies.
+        /// Entries whose signatures the sender has verified.
         entries: Vec<Entry>,
     },
     /// Asks for a final block.

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use bytes::Bytes;
-use dervanta_consensus::{Action, Input, Message, Now, Replica, SafetyRecord, is_guest};
+use dervanta_consensus::{
+    Action, Destination, Input, Message, Now, Replica, SafetyRecord, is_guest,
+};
 use dervanta_network::{Handler, PeerId, Priority};
 use dervanta_types::encoding::decode_versioned;
 use dervanta_types::{Evidence, FinalBlock, Height, ValidatorId, ValidatorOperation};
@@ -31,6 +33,8 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 pub(crate) const MAX_QUEUED_BLOCK_READS: usize = 16;
 /// Guests' transactions beyond this many messages are dropped; a guest repeats lost ones.
 pub(crate) const MAX_QUEUED_GUEST_JOBS: usize = 32;
+/// The same for transactions that validators forward through this node.
+pub(crate) const MAX_QUEUED_RELAY_JOBS: usize = 128;
 
 /// Reads both clocks; `origin` is the zero of the monotonic one.
 pub(crate) fn read_clocks(origin: Instant) -> Now {
@@ -52,6 +56,8 @@ pub(crate) struct Driver {
     pub workers: ThreadPool,
     /// A share of the clients' pool: guests cost nothing to create, so no vote waits for them.
     pub guest_workers: BoundedPool,
+    /// A separate share of the same pool, so that guests cannot displace validators' transactions.
+    pub relay_workers: BoundedPool,
     pub disk_runtime: Handle,
     pub block_read_permits: Arc<Semaphore>,
 }
@@ -148,16 +154,14 @@ impl Driver {
             Action::VerifyBatch { height, reference, batch } => self.spawn_job(move |chain| {
                 Input::BatchVerified { height, reference, ids: chain.verify_batch(&batch) }
             }),
-            Action::FilterCandidates { height, peer, entries } => {
+            Action::FilterCandidates { origin, entries } => {
                 let job = self.bind_job(move |chain| {
-                    let requested_count = entries.len();
-                    let entries = chain.filter_candidates(entries);
-                    Input::CandidatesFiltered { height, peer, requested_count, entries }
+                    Input::CandidatesFiltered(origin, chain.filter_candidates(entries))
                 });
-                if is_guest(peer) {
-                    self.guest_workers.offer_job(job);
-                } else {
-                    self.workers.spawn_fifo(job);
+                match origin.destination {
+                    Destination::LocalBlock => self.workers.spawn_fifo(job),
+                    _ if is_guest(origin.peer) => self.guest_workers.offer_job(job),
+                    Destination::Relay { .. } => self.relay_workers.offer_job(job),
                 }
             }
             Action::CombineShares(job) => {

@@ -25,7 +25,9 @@ use crate::NodeOptions;
 use crate::bounded_pool::BoundedPool;
 use crate::chain::{ChainOptions, open_chain};
 use crate::context::ContextBuilder;
-use crate::driver::{Driver, MAX_QUEUED_BLOCK_READS, MAX_QUEUED_GUEST_JOBS, read_clocks};
+use crate::driver::{
+    Driver, MAX_QUEUED_BLOCK_READS, MAX_QUEUED_GUEST_JOBS, MAX_QUEUED_RELAY_JOBS, read_clocks,
+};
 use crate::executor::Executor;
 use crate::extension::{Extension, NoExtension};
 use crate::genesis::Genesis;
@@ -150,7 +152,8 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         upkeep,
         executor: block_sender,
         workers: build_pool("consensus", pool_sizes.consensus, 0)?,
-        guest_workers: BoundedPool::new(admission_pool, MAX_QUEUED_GUEST_JOBS),
+        guest_workers: BoundedPool::new(admission_pool.clone(), MAX_QUEUED_GUEST_JOBS),
+        relay_workers: BoundedPool::new(admission_pool, MAX_QUEUED_RELAY_JOBS),
         disk_runtime: peer_runtime.handle().clone(),
         block_read_permits: Arc::new(Semaphore::new(MAX_QUEUED_BLOCK_READS)),
     };

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use dervanta_types::{Height, ValidatorId, View};
 
 use super::Replica;
-use crate::{Artifact, Message, Route, Subject, is_guest};
+use crate::{Artifact, Message, Route, Subject};
 
 /// A handler's judgement of an artifact.
 pub(super) enum Verdict {
@@ -103,9 +103,6 @@ impl Replica {
             }
             Message::BatchRequest(reference) => self.handle_batch_request(peer, &reference),
             Message::Batch(batch) => self.round.bodies.handle_batch(&mut self.env, peer, batch),
-            Message::Forward { entries, .. } if is_guest(peer) => {
-                self.verify_guest_entries(peer, entries);
-            }
             Message::Forward { target, relay_count, entries } => {
                 self.handle_forward(peer, target, relay_count, entries);
             }

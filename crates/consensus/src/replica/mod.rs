@@ -5,6 +5,7 @@
 
 mod blocks;
 mod dispatch;
+mod forwarding;
 mod observing;
 mod proposing;
 mod repair;
@@ -29,7 +30,7 @@ use crate::forwarder::Forwarder;
 use crate::safety::HeightSafety;
 use crate::{
     Action, HeightContext, Input, Now, Overlay, ReplicaConfig, SafetyRecord, SafetyState, Subject,
-    UNREGISTERED_ID, is_guest,
+    UNREGISTERED_ID,
 };
 
 /// The consensus state machine of one node.
@@ -105,15 +106,8 @@ impl Replica {
                     self.round.bodies.record_verdict(reference, ids);
                 }
             }
-            Input::CandidatesFiltered { peer, entries, .. } if is_guest(peer) => {
-                self.forward_guest_entries(entries);
-            }
-            Input::CandidatesFiltered { height, peer, requested_count, entries } => {
-                if height == self.round.height
-                    && let Some(builder) = &mut self.round.builder
-                {
-                    builder.finish_verification(peer, requested_count, entries);
-                }
+            Input::CandidatesFiltered(origin, candidates) => {
+                self.handle_candidates(origin, candidates)
             }
             Input::SharesCombined(result) => self.handle_combined_shares(&result),
             Input::Executed { context, included_ids } => self.start_height(*context, &included_ids),

@@ -1,15 +1,12 @@
 //! Following the chain from outside the validator set, and serving the nodes that do.
 
-use dervanta_types::{Entry, TransactionId, ValidatorId};
+use dervanta_types::ValidatorId;
 
 use super::Replica;
-use crate::forwarder::{MAX_RELAY_COUNT, choose_next_hop};
 use crate::overlay::is_guest;
 use crate::sources::{SOURCE_COUNT, Sources};
-use crate::{Action, Message, Overlay};
+use crate::{Message, Overlay};
 
-/// Sustained number of transactions that a guest may forward in one network delay.
-const GUEST_ENTRY_RATE: u32 = 512;
 const SUBSCRIBE_RATE: u32 = 8;
 
 impl Replica {
@@ -91,26 +88,5 @@ impl Replica {
         };
         !self.env.is_banned(peer)
             && (!is_guest(peer) || (self.env.is_connected(peer) && is_request()))
-    }
-
-    /// Verifies a guest's transactions here, so that invalid ones cost the proposer nothing.
-    pub(super) fn verify_guest_entries(&mut self, peer: ValidatorId, entries: Vec<Entry>) {
-        let entry_count = entries.len().max(1) as u32;
-        let cost = self.env.timing.network_delay * entry_count / GUEST_ENTRY_RATE;
-        if self.env.entry_budget.charge_peer(peer, cost, self.env.clock.get_time()) {
-            let height = self.round.height;
-            self.env.actions.push(Action::FilterCandidates { height, peer, entries });
-        }
-    }
-
-    /// Sends a guest's verified transactions to the live proposer. The guest repeats lost ones.
-    pub(super) fn forward_guest_entries(&mut self, entries: Vec<(TransactionId, Entry)>) {
-        let Some(rank) = self.find_live_rank().filter(|_| !entries.is_empty()) else { return };
-        let Some(slots) = self.round.get_slots() else { return };
-        let target = slots.ranks[rank].proposer;
-        let entries = entries.into_iter().map(|(_, entry)| entry).collect();
-        let next_hop = choose_next_hop(&mut self.env, &self.round.context.validators, target);
-        let message = Message::Forward { target, relay_count: MAX_RELAY_COUNT, entries };
-        self.env.send_message(&next_hop, message);
     }
 }

@@ -1,18 +1,17 @@
-//! Streams and proposals: publishing them, accepting them, and forwarding transactions to them.
+//! Streams and proposals: publishing and accepting them.
 
 use std::sync::Arc;
 
 use dervanta_crypto::{Ed25519Signature, Hash};
 use dervanta_types::{
-    Entry, Header, Height, PROPOSAL_NAMESPACE, ValidatorId, View, compute_proposal_payload,
+    Header, Height, PROPOSAL_NAMESPACE, ValidatorId, View, compute_proposal_payload,
     is_within_block_limits,
 };
 
 use super::Replica;
 use super::dispatch::Verdict;
 use crate::builder::Builder;
-use crate::forwarder::{MAX_RELAY_COUNT, Target, choose_next_hop};
-use crate::{Action, Artifact, Justification, Message, Proposal, SafetyRecord, Stream};
+use crate::{Action, Artifact, Justification, Proposal, SafetyRecord, Stream};
 
 /// With 30% faulty, a proposal misses 0.5% of the columns, which status messages then repair.
 const PROPOSAL_RELAY_COUNT: usize = 6;
@@ -205,42 +204,5 @@ impl Replica {
         validators.get_position(signer).is_some_and(|position| {
             validators.get_keys().verify_identity(position, namespace, &payload.0, signature)
         })
-    }
-
-    /// Forwards held transactions while the best live rank has not sealed its block.
-    pub(super) fn forward_entries(&mut self) {
-        let Some(rank) = self.find_live_rank() else { return };
-        let Some(slots) = self.round.get_slots() else { return };
-        let slot = &slots.ranks[rank];
-        if slot.proposals.is_empty() {
-            self.forwarder.forward_entries(
-                &mut self.env,
-                &self.round.context.validators,
-                Target { height: self.round.height, view: slots.view, proposer: slot.proposer },
-                slot.get_batches(),
-                &self.round.bodies,
-            );
-        }
-    }
-
-    pub(super) fn handle_forward(
-        &mut self,
-        peer: ValidatorId,
-        target: ValidatorId,
-        relay_count: u8,
-        mut entries: Vec<Entry>,
-    ) {
-        if target == self.env.local_id {
-            let Some(builder) = &mut self.round.builder else { return };
-            // Entry nodes retry most when the proposer is slowest, so a repeat must be cheap.
-            entries.retain(|entry| builder.needs_entry(&self.env.chain_id, entry));
-            if !entries.is_empty() && builder.begin_verification(peer, entries.len()) {
-                let height = self.round.height;
-                self.env.actions.push(Action::FilterCandidates { height, peer, entries });
-            }
-        } else if let Some(relay_count) = relay_count.min(MAX_RELAY_COUNT).checked_sub(1) {
-            let next_hop = choose_next_hop(&mut self.env, &self.round.context.validators, target);
-            self.env.send_message(&next_hop, Message::Forward { target, relay_count, entries });
-        }
     }
 }

@@ -4,6 +4,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use dervanta_consensus::Candidates;
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_crypto::ed25519::{self, SignedMessage};
 use dervanta_types::*;
@@ -47,36 +48,38 @@ impl Chain {
     /// Keeps, once each and in order, the valid entries that the next block can execute: inside
     /// their validity window, not yet included, and with a sender that can pay their fees.
     ///
-    /// The state does not record the IDs of validator transactions. Those that would be a no-op are
-    /// dropped before their signatures cost anything.
-    pub fn filter_candidates(&self, mut entries: Vec<Entry>) -> Vec<(TransactionId, Entry)> {
-        entries.retain(|entry| match entry {
-            Entry::Account(_) => true,
-            Entry::Validator(transaction) => self.read_state().membership.is_useful(transaction),
-        });
-        let ids = verify_entries(&self.resolve_signers(&entries));
-        let state = self.read_state();
+    /// What fails these checks is dropped before its signature costs anything.
+    pub fn filter_candidates(&self, mut entries: Vec<Entry>) -> Candidates {
+        self.retain_executable(&mut entries);
+        let signed_entries = self.resolve_signers(&entries);
+        let ids = verify_entries(&signed_entries);
+        let has_forgery =
+            signed_entries.iter().zip(&ids).any(|(signed, id)| signed.is_some() && id.is_none());
+        let entries = ids.into_iter().zip(entries).filter_map(|(id, entry)| Some((id?, entry)));
         let mut seen_ids = HashSet::new();
+        Candidates {
+            entries: entries.filter(|(id, _)| seen_ids.insert(*id)).collect(),
+            has_forgery,
+        }
+    }
+
+    fn retain_executable(&self, entries: &mut Vec<Entry>) {
+        let state = self.read_state();
         let mut counts_by_sender = HashMap::new();
-        let mut is_executable = |id: &TransactionId, transaction: &Transaction| {
-            let TransactionBody { sender, expiry, .. } = transaction.body;
-            !state.ledger.is_included(id, expiry) && {
-                let count = counts_by_sender.entry(sender).or_default();
-                *count += 1;
-                self.can_pay_fees(&state, sender, *count)
-            }
-        };
-        (ids.into_iter().zip(entries))
-            .filter_map(|(id, entry)| Some((id?, entry)))
-            .filter(|(_, entry)| {
-                is_within_validity_window(entry.get_expiry(), state.tip.height.get_next())
-            })
-            .filter(|(id, _)| seen_ids.insert(*id))
-            .filter(|(id, entry)| match entry {
-                Entry::Account(transaction) => is_executable(id, transaction),
-                Entry::Validator(_) => true,
-            })
-            .collect()
+        entries.retain(|entry| {
+            let (id, expiry) = (entry.compute_id(&self.genesis.chain_id), entry.get_expiry());
+            is_within_validity_window(expiry, state.tip.height.get_next())
+                && match entry {
+                    Entry::Account(Transaction { body, .. }) => {
+                        !state.ledger.is_included(&id, expiry) && {
+                            let count = counts_by_sender.entry(body.sender).or_default();
+                            *count += 1;
+                            self.can_pay_fees(&state, body.sender, *count)
+                        }
+                    }
+                    Entry::Validator(transaction) => state.membership.is_useful(transaction),
+                }
+        });
     }
 
     /// Returns the IDs of the validator transactions in `block`, which get no receipts.

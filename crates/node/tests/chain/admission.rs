@@ -161,5 +161,8 @@ async fn verifies_batches_and_filters_candidates() {
         assert_eq!(node.chain.verify_batch(&Batch { entries }), None);
     }
     let candidates = node.chain.filter_candidates([&invalid[..], &entries].concat());
-    assert_eq!(candidates, executable.map(|entry| (entry.compute_id(chain_id), entry)));
+    assert_eq!(candidates.entries, executable.map(|entry| (entry.compute_id(chain_id), entry)));
+    assert!(candidates.has_forgery);
+    // An unknown sender or a stale entry can come from a correct node at another height.
+    assert!(!node.chain.filter_candidates([&invalid[1..2], &entries].concat()).has_forgery);
 }

@@ -19,7 +19,7 @@ const SHORT_RETENTION: u64 = 2;
 /// Nodes prune whole segments of 32 blocks, which would take minutes at the default interval.
 const SHORT_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 const FALSE_SYNC: &str = "false-sync";
-const BEHAVIOURS: [&str; 18] = [
+const BEHAVIOURS: [&str; 19] = [
     "equivocate",
     "late-proposal",
     "future-proposal",
@@ -35,6 +35,7 @@ const BEHAVIOURS: [&str; 18] = [
     "drop-relay",
     "selective-reveal",
     "drop-transactions",
+    "forge-transactions",
     "false-api",
     FALSE_SYNC,
     "random",

@@ -88,9 +88,9 @@ impl Host {
                 let ids = batch.entries.iter().map(|entry| entry.compute_id(&CHAIN_ID)).collect();
                 return Some(Input::BatchVerified { height, reference, ids: Some(ids) });
             }
-            Action::FilterCandidates { height, peer, entries } => {
-                let (requested_count, entries) = (entries.len(), attach_ids(entries));
-                return Some(Input::CandidatesFiltered { height, peer, requested_count, entries });
+            Action::FilterCandidates { origin, entries } => {
+                let candidates = Candidates { entries: attach_ids(entries), has_forgery: false };
+                return Some(Input::CandidatesFiltered(origin, candidates));
             }
             Action::CombineShares(job) => return Some(Input::SharesCombined(job.combine_shares())),
             Action::Execute(block) => return Some(self.execute_block(block)),

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use dervanta_consensus::{Action, Input, Message, Replica, ReplicaConfig};
+use dervanta_consensus::{Action, Candidates, Input, Message, Replica, ReplicaConfig};
 use dervanta_crypto::Hash;
-use dervanta_types::{Entry, FinalBlock, TransactionId, ValidatorId, is_within_validity_window};
+use dervanta_types::{Entry, FinalBlock, ValidatorId, is_within_validity_window};
 use rand::RngExt;
 
 use super::adversary::AdversaryContext;
@@ -195,11 +195,9 @@ impl Simulation {
                 let ids = batch.entries.iter().map(verify_entry).collect();
                 self.push_answer(index, Input::BatchVerified { height, reference, ids });
             }
-            Action::FilterCandidates { height, peer, entries } => {
-                let requested_count = entries.len();
-                let entries = self.filter_candidates(index, entries);
-                let answer = Input::CandidatesFiltered { height, peer, requested_count, entries };
-                self.push_answer(index, answer);
+            Action::FilterCandidates { origin, entries } => {
+                let candidates = self.filter_candidates(index, entries);
+                self.push_answer(index, Input::CandidatesFiltered(origin, candidates));
             }
             Action::CombineShares(job) => {
                 self.push_answer(index, Input::SharesCombined(job.combine_shares()));
@@ -218,21 +216,20 @@ impl Simulation {
     }
 
     /// A faulty node keeps transactions that are already final, so that blocks hold replays.
-    fn filter_candidates(
-        &self,
-        index: NodeIndex,
-        entries: Vec<Entry>,
-    ) -> Vec<(TransactionId, Entry)> {
+    fn filter_candidates(&self, index: NodeIndex, entries: Vec<Entry>) -> Candidates {
         let node = &self.nodes[index];
         let height = node.block_store.get_height().get_next();
+        let mut has_forgery = false;
         let filter_entry = |entry: Entry| {
-            let (id, expiry) =
-                (self.workload.verify_entry(&self.membership, &entry)?, entry.get_expiry());
+            let id = self.workload.verify_entry(&self.membership, &entry);
+            has_forgery |= id.is_none();
+            let (id, expiry) = (id?, entry.get_expiry());
             let is_new = is_within_validity_window(expiry, height)
                 && !node.block_store.ledger.is_included(&id, expiry);
             (is_new || node.adversary.is_some()).then_some((id, entry))
         };
-        entries.into_iter().filter_map(filter_entry).collect()
+        let entries = entries.into_iter().filter_map(filter_entry).collect();
+        Candidates { entries, has_forgery }
     }
 
     fn execute_block(&mut self, index: NodeIndex, block: FinalBlock) -> Result<(), Violation> {
