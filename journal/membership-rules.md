@@ -35,3 +35,13 @@ With one limit for joins and exits together, either queue can starve the other, 
 ## Bond totals in the ledger snapshot
 
 The totals were first stored only in the snapshot's closing summary. `rejects_every_truncation_and_bit_flip` showed that a flipped bit there loaded as a different valid state. They now have their own section, which the summary checks.
+
+## An unfit DKG forgave its remaining offenders
+
+Found on 576 real processes, 30% of which sent bad shares and false complaints. A block judges 16
+complaints, and a pending group was discarded as soon as 8% of its members were slashed, together
+with its queue of complaints. So each DKG cost the liars 32 bonds instead of all that had lied in it.
+Five DKGs in a row were discarded, at heights 36, 60, 84, 108 and 132, and no new group had signed
+when the run ended at height 143. The chain itself kept finalizing on the old group. The small
+simulations could not show it, because their liars fit into one block of verdicts. A DKG is now
+discarded only after its last verdict.

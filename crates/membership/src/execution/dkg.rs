@@ -84,9 +84,13 @@ impl BlockExecution<'_> {
             } else if self.height >= setup.deal_deadline {
                 setup.phase = Phase::Report;
             }
-            if setup.phase != Phase::Deal && setup.tally.check_dealing_count(&setup.plan).is_err() {
+            // Discarding a DKG before its last verdict would let the remaining offenders keep their
+            // bonds, and spoil the next one.
+            if setup.phase == Phase::Deal || setup.tally.has_unjudged_complaints() {
+                self.state.key_setups.push(setup);
+            } else if setup.tally.check_dealing_count(&setup.plan).is_err() {
                 self.discard_key_setup(&setup, RemovalCause::InsufficientDealings);
-            } else if setup.phase == Phase::Judge && !setup.tally.has_unjudged_complaints() {
+            } else if setup.phase == Phase::Judge {
                 self.qualify_key_setup(&setup);
             } else {
                 self.state.key_setups.push(setup);

@@ -21,7 +21,7 @@ const FORECAST_PERCENT: u64 = 70;
 
 impl BlockExecution<'_> {
     /// Updates the counts of departed and exiting members, and discards the pending groups that are
-    /// unfit. It visits every member of every group, so it runs only after a change.
+    /// unfit, once their complaints are judged. It visits every member of every group, so it runs only after a change.
     pub(super) fn recount_departures(&mut self) {
         if !std::mem::take(&mut self.is_recount_due) {
             return;
@@ -44,6 +44,7 @@ impl BlockExecution<'_> {
             let members = setup.plan.get_members();
             let departed_count = members.len() - count_members(members, &remaining_ids);
             departed_count >= compute_departure_limit(members.len())
+                && !setup.tally.has_unjudged_complaints()
         };
         for setup in self.state.key_setups.extract_if(.., is_unfit).collect::<Vec<_>>() {
             self.discard_key_setup(&setup, RemovalCause::Departures);
