@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use dervanta_testkit::bench::{BenchControl, BenchOptions, BenchReport, run_controlled_bench};
+use dervanta_testkit::bench::{BenchOptions, BenchReport, run_bench};
 use dervanta_testkit::devnet::{ChainFlags, Devnet, DevnetOptions};
 use tempfile::TempDir;
 
@@ -61,9 +61,9 @@ impl FaultyDevnet {
             trace: None,
             rush: None,
             latency_limit: None,
+            untrusted_nodes: self.faulty_indices.iter().copied().collect(),
         };
-        let untrusted_nodes = self.faulty_indices.clone();
-        run_controlled_bench(options, BenchControl { untrusted_nodes, ..Default::default() }).await
+        run_bench(options).await
     }
 
     /// Returns the number of actions of each behaviour, over all faulty nodes.

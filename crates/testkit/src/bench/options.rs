@@ -1,6 +1,5 @@
 //! Parameters of a run.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -45,6 +44,9 @@ pub struct BenchOptions {
     /// Replay this JSON Lines workload instead of the default mix
     #[arg(long, value_name = "FILE")]
     pub trace: Option<PathBuf>,
+    /// Indices of Byzantine nodes, whose unverified answers are not violations
+    #[arg(long, value_name = "INDEX", value_delimiter = ',')]
+    pub untrusted_nodes: Vec<usize>,
 }
 
 impl BenchOptions {
@@ -61,8 +63,6 @@ impl BenchOptions {
 /// The interface between a run and a caller that injects faults.
 #[derive(Clone, Default)]
 pub struct BenchControl {
-    /// Indices of the nodes whose raw answers are allowed to be false.
-    pub untrusted_nodes: BTreeSet<usize>,
     /// The run stores its replay of the chain here before the load starts.
     pub history: Arc<OnceLock<Arc<History>>>,
     /// The run cancels this token when the setup is done and the load starts.

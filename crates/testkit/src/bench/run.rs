@@ -90,7 +90,8 @@ impl Run {
         let genesis = open_genesis(&manifest.genesis_directory)?;
         let chain_id = manifest.chain_id;
         ensure!(genesis.chain_id == chain_id, "genesis is not that of chain {chain_id}");
-        let (history, verifier) = History::load_genesis(&genesis, control.untrusted_nodes.clone())?;
+        let untrusted_nodes = options.untrusted_nodes.iter().copied().collect();
+        let (history, verifier) = History::load_genesis(&genesis, untrusted_nodes)?;
         control.history.get_or_init(|| history.clone());
 
         let exchange_log = options.history.as_deref().map(ExchangeLog::create_file).transpose()?;

@@ -17,7 +17,7 @@ use super::ports::{PORTS_PER_NODE, Service};
 
 const CONFIGURATION_VERSION: u32 = 1;
 /// With this many accounts and an owner account for each node, the coin supply fits in 64 bits.
-const MAX_ACCOUNT_COUNT: u32 = 16_000_000;
+const MAX_ACCOUNT_COUNT: u32 = 32_000_000;
 const MAX_ITEM_COUNT: u32 = 100_000_000;
 /// The default group count gives each validator this many memberships on average.
 const MEMBERSHIPS_PER_VALIDATOR: u32 = 8;

@@ -22,7 +22,7 @@ use super::layout::Layout;
 use super::manifest::write_json_file;
 use super::ports::Service;
 
-const ACCOUNT_BALANCE: Amount = Amount(1_000_000_000_000);
+const ACCOUNT_BALANCE: Amount = Amount(500_000_000_000);
 /// Genesis items come from a catalogue of this many names, as a game's do.
 const ITEM_NAME_COUNT: u32 = 1000;
 /// The first accounts, up to this number, get wallet files.

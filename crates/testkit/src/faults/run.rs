@@ -127,10 +127,7 @@ impl Run<'_> {
         cluster.devnet.write_manifest()?;
         let runner = Runner {
             probe: Probe::connect_devnet(cluster.devnet.get_manifest()).await?,
-            bench_control: BenchControl {
-                untrusted_nodes: cluster.liars.iter().copied().collect(),
-                ..BenchControl::default()
-            },
+            bench_control: BenchControl::default(),
             turnover: Turnover::new(plan.list_all().len()),
             cluster,
             genesis,
@@ -157,6 +154,7 @@ impl Run<'_> {
             trace: None,
             rush: None,
             latency_limit: None,
+            untrusted_nodes: runner.cluster.liars.iter().copied().collect(),
         }
     }
 
