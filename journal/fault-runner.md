@@ -38,7 +38,7 @@ Both were found by the schedule's own evidence, or by its absence.
 
 ## Results
 
-10 nodes, `--wan`, 5 s rounds, 100 tx/s, one run each, on a 32-core machine that other jobs shared. No run
+10 nodes, `--wan`, 5 s rounds, 100 tx/s, one run each, on a shared 32-core machine. No run
 had a violation or a transaction without an outcome.
 
 | Schedule | p50 | p99 | Resume |

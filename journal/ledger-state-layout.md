@@ -31,7 +31,7 @@ is never written, so it is not resident: at genesis the data segment is 214 MiB 
 
 ## Measurements
 
-`crates/ledger/examples/measure`, one thread of a 32-CPU AMD EPYC with SHA extensions. Other jobs kept the
+`crates/ledger/examples/measure`, one thread of a 32-CPU AMD EPYC with SHA extensions. The machine was shared, with a
 load average between 15 and 21, and equal runs differed by up to 30%.
 
 | Case | Block median | Resident after 121 blocks | Snapshot, load time |

@@ -3,7 +3,7 @@
 The target is 20,000 account reads a second for each core, without delaying votes.
 
 Figures are from `dervanta bench-reads` with 64 connections, against node 0 of a release devnet with 4
-nodes, 2,000,000 accounts and 1 s rounds. Phases took 8 s. Other work kept the 32-core guest at a load
+nodes, 2,000,000 accounts and 1 s rounds. Phases took 8 s. The shared 32-core guest had a load
 average of 34 to 52, and repeats of one build differ by up to a factor of 1.8, so only large differences
 count. "Pinned" confines every thread of the node to one core, which other processes could also use.
 

@@ -34,7 +34,7 @@ The first rule downloaded any best offer that was 64 heights ahead. `installs_sn
 
 ## Measurements
 
-Release build, 32 AMD EPYC vCPUs shared with other builds (load average 33 to 125), every process at `nice 15`. Default snapshot interval and retention; nodes 0 and 1 are archives. The build preceded the fix above and the `parent_state_signature` header field.
+Release build, 32 shared AMD EPYC vCPUs (load average 33 to 125), every process at `nice 15`. Default snapshot interval and retention; nodes 0 and 1 are archives. The build preceded the fix above and the `parent_state_signature` header field.
 
 ```sh
 dervanta devnet --nodes 10 --accounts 2000000 --items 5000000 --wan
@@ -50,7 +50,7 @@ Each run kills one non-archive node, deletes its data directory, and measures fr
 | 205 | blocks, during the download | 23.2 s | 436 MiB |
 | 241 | the snapshot of 240 | 18.6 s | 786 MiB, then 479 MiB |
 
-I expected the first three runs to measure snapshot sync. They did not: the chain was short, its first 50 or so blocks were empty, and nothing is pruned before the second snapshot. Only the last run installed one:
+The first three runs were meant to measure snapshot sync. They did not: the chain was short, its first 50 or so blocks were empty, and nothing is pruned before the second snapshot. Only the last run installed one:
 
 | Step | Time |
 | --- | --- |

@@ -4,7 +4,7 @@
 
 Every validator receives every transaction, so each byte costs 15 kB in a block of 15,000. A busy account
 sends many transactions at once through different nodes, and some are lost. A client needs a definite
-outcome for each one. The design estimate was 76 bytes.
+outcome for each one. The initial estimate was 76 bytes.
 
 ## Options
 

@@ -16,7 +16,7 @@ The comparisons are reasoning.
 
 ## Results
 
-Dev profile, on a 32-vCPU guest that other jobs kept at a load of 30 to 70. Every run passed, with every block in view 0.
+Dev profile, on a shared 32-vCPU guest at a load of 30 to 70. Every run passed, with every block in view 0.
 
 | Validators | Cores | Rate | Duration | Last genesis duty | Longest gap | p50, p99 |
 | --- | --- | --- | --- | --- | --- | --- |
