@@ -1,6 +1,7 @@
 //! A node that enters and leaves the validator set.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use dervanta_client::NodeClient;
 use dervanta_types::{
@@ -10,6 +11,8 @@ use dervanta_types::{
 use crate::support::*;
 
 const EPOCH_LENGTH: u64 = 8;
+/// Long enough that a slow machine causes no view change, which the test treats as a failure.
+const NETWORK_DELAY: Duration = Duration::from_millis(500);
 
 /// Returns the first block from `height` on that satisfies `condition`.
 async fn wait_for_block(
@@ -34,8 +37,11 @@ fn list_operations(block: &FinalBlock, validator: ValidatorId) -> Vec<&Validator
 
 #[tokio::test]
 async fn node_bonds_votes_changes_address_and_exits() {
-    let mut network =
-        TestNetwork::start(|options| options.chain.epoch_length = Some(EPOCH_LENGTH)).await;
+    let mut network = TestNetwork::start(|options| {
+        options.chain.epoch_length = Some(EPOCH_LENGTH);
+        options.chain.network_delay = Some(NETWORK_DELAY);
+    })
+    .await;
     let archive = network.get_genesis_node(0);
     let mut node = network.create_node();
     node.start_process(&["--seed", &network.get_genesis_seed(0)]);
@@ -50,6 +56,9 @@ async fn node_bonds_votes_changes_address_and_exits() {
         wait_for_block(&archive, Height(1), |block| !list_operations(block, validator).is_empty())
             .await;
     assert!(fence.get_height().0 < (joined.height.0 + 1) / EPOCH_LENGTH * EPOCH_LENGTH);
+
+    // Every validator runs during the heights whose views are checked below.
+    wait_for_status(&archive, |status| status.height.0 >= joined.height.0 + 2).await;
 
     // The quorum is 4 of 5, so no block is final now without the new validator's vote.
     network.devnet.kill_node(3);
