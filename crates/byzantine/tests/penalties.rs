@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use dervanta_client::NodeClient;
 use dervanta_node::genesis::Genesis;
-use dervanta_testkit::devnet::{
-    ChainFlags, Devnet, DevnetOptions, find_free_base_port_in_subrange,
-};
+use dervanta_testkit::devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
 use dervanta_types::api::ReadOptions;
 use dervanta_types::*;
 use tempfile::TempDir;
@@ -14,7 +12,6 @@ use tokio::time::{sleep, timeout};
 
 /// One more than the smallest validator set, so that one validator can leave.
 const NODE_COUNT: u16 = 5;
-const TEST_COUNT: u16 = 2;
 const FAULTY_VALIDATOR: ValidatorId = ValidatorId(3);
 const BOND: Amount = Amount(1_000_000);
 const EJECTION_PENALTY: Amount = Amount(BOND.0 / 100);
@@ -34,14 +31,13 @@ struct TestNetwork {
 
 impl TestNetwork {
     /// Starts correct validators, and then gives one of them `behaviours`.
-    async fn start(test_index: u16, behaviours: &str) -> Self {
+    async fn start(behaviours: &str) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let base_port = find_free_base_port_in_subrange(NODE_COUNT, test_index, TEST_COUNT);
         let options = DevnetOptions {
             directory: directory.path().join("devnet"),
             chain: ChainFlags {
                 nodes: Some(NODE_COUNT.into()),
-                base_port: Some(base_port.unwrap()),
+                base_port: Some(find_free_base_port(NODE_COUNT).unwrap()),
                 accounts: Some(8),
                 items: Some(8),
                 round_interval: Some(Duration::from_millis(400)),
@@ -105,7 +101,7 @@ fn list_bodies(block: &FinalBlock) -> impl Iterator<Item = &ValidatorTransaction
 
 #[tokio::test]
 async fn slashes_equivocating_validator_from_evidence_of_correct_nodes() {
-    let mut network = TestNetwork::start(0, "equivocate").await;
+    let mut network = TestNetwork::start("equivocate").await;
     let has_evidence = |body: &ValidatorTransactionBody| {
         let ValidatorOperation::SubmitEvidence(evidence) = &body.operation else { return false };
         evidence.offender == FAULTY_VALIDATOR && body.validator != FAULTY_VALIDATOR
@@ -121,7 +117,7 @@ async fn slashes_equivocating_validator_from_evidence_of_correct_nodes() {
 /// The live validator comes first, because the daily limit allows only one ejection.
 #[tokio::test]
 async fn keeps_live_validator_outside_certificates_and_ejects_stopped_one() {
-    let mut network = TestNetwork::start(1, "withhold,drop-relay,unfinished-proposal").await;
+    let mut network = TestNetwork::start("withhold,drop-relay,unfinished-proposal").await;
     let genesis = Genesis::open(&network.devnet.get_manifest().genesis_directory).unwrap();
     let validator_set = genesis.get_membership().get_validator_set(Height(1));
     let position = validator_set.iter().position(|&id| id == FAULTY_VALIDATOR).unwrap();

@@ -2,36 +2,18 @@
 //!
 //! Rounds are short, the rate is low and the limits are generous: benchmarks check speed.
 
-use std::net::{Ipv4Addr, TcpListener};
-use std::process::{self, Command, Output};
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::process::{Command, Output};
 
 use serde_json::Value;
 use tempfile::TempDir;
 
-const FIRST_PORT: u32 = 13_400;
-/// Three ports for each of up to ten nodes.
-const PORTS_PER_SLOT: u32 = 30;
-const SLOT_COUNT: u32 = 25;
 const VIOLATIONS_EXIT_CODE: i32 = 9;
-
-/// Returns ports that no other test in this process gets, even while a killed node's are free.
-fn allocate_base_port() -> u16 {
-    static NEXT_SLOT: AtomicU32 = AtomicU32::new(0);
-    let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    (0..SLOT_COUNT)
-        .map(|_| (process::id() + NEXT_SLOT.fetch_add(1, Ordering::Relaxed)) % SLOT_COUNT)
-        .map(|slot| (FIRST_PORT + slot * PORTS_PER_SLOT) as u16)
-        .find(|&base_port| (base_port..base_port + PORTS_PER_SLOT as u16).all(is_free))
-        .expect("a slot of ports is free")
-}
 
 fn run_faults(arguments: &str) -> (Output, TempDir) {
     let directory = TempDir::new().unwrap();
     let output = Command::new(env!("CARGO_BIN_EXE_dervanta"))
         .args("faults --json --seed 1 --rate 20 --timeout-factor 4".split(' '))
         .args("--round-interval 600ms --accounts 200 --items 200 --group-count 4".split(' '))
-        .args(["--base-port", &allocate_base_port().to_string()])
         .arg("--directory")
         .arg(directory.path())
         .args(arguments.split(' '))

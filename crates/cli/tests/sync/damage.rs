@@ -23,7 +23,7 @@ fn flip_byte(path: &Path) {
 /// No client reads the damaged data, so only the scrub can find it.
 #[tokio::test]
 async fn running_node_repairs_block_and_removes_damaged_snapshot() {
-    let cluster = Cluster::start(3, true).await;
+    let cluster = Cluster::start(true).await;
     let data_directory = cluster.get_data_directory(1);
     flip_byte(&list_files(&data_directory.join("blocks"), "segment")[0]);
     let mut damaged_paths = BTreeSet::new();
@@ -47,7 +47,7 @@ async fn running_node_repairs_block_and_removes_damaged_snapshot() {
 
 #[tokio::test]
 async fn stopped_node_recovers_from_torn_tail_and_from_damaged_snapshots() {
-    let mut cluster = Cluster::start(4, false).await;
+    let mut cluster = Cluster::start(false).await;
     cluster.send_load().await;
     let data_directory = cluster.get_data_directory(3);
     cluster.devnet.kill_node(3);
@@ -71,7 +71,7 @@ async fn stopped_node_recovers_from_torn_tail_and_from_damaged_snapshots() {
 /// The limit is at most 1 MiB, so the write of a snapshot fails, as does its download.
 #[tokio::test]
 async fn failed_write_stops_node_which_recovers_afterwards() {
-    let mut cluster = Cluster::start(5, false).await;
+    let mut cluster = Cluster::start(false).await;
     let expected_prefix = format!("cannot write {}", cluster.get_data_directory(3).display());
     for is_erased in [false, true] {
         cluster.devnet.kill_node(3);

@@ -8,7 +8,7 @@ use crate::support::{Cluster, INSTALLATION_MESSAGE};
 
 #[tokio::test]
 async fn empty_and_old_directories_reach_the_state_of_live_nodes_after_pruning() {
-    let mut cluster = Cluster::start(0, false).await;
+    let mut cluster = Cluster::start(false).await;
     cluster.send_load().await;
     let old_directory = cluster.directory.path().join("old");
     cluster.devnet.kill_node(3);
@@ -35,7 +35,7 @@ async fn empty_and_old_directories_reach_the_state_of_live_nodes_after_pruning()
 
 #[tokio::test]
 async fn archive_replays_every_block() {
-    let mut cluster = Cluster::start(1, true).await;
+    let mut cluster = Cluster::start(true).await;
     cluster.wait_until_pruned(&[2, 3], Height(1)).await;
     cluster.erase_node(1);
     cluster.restart_and_check(1).await;
@@ -45,7 +45,7 @@ async fn archive_replays_every_block() {
 
 #[tokio::test]
 async fn node_refuses_false_checkpoint_and_syncs_with_true_one() {
-    let mut cluster = Cluster::start(2, true).await;
+    let mut cluster = Cluster::start(true).await;
     cluster.wait_until_pruned(&[3], Height(2)).await;
     let block_id = cluster.get_client(0).get_block(Height(2)).await.unwrap().block_id;
     let false_checkpoint = format!("2:{}", BlockId([7; 32]));

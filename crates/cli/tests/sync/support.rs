@@ -6,9 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use dervanta_client::NodeClient;
-use dervanta_testkit::devnet::{
-    ChainFlags, Devnet, DevnetOptions, find_free_base_port_in_subrange,
-};
+use dervanta_testkit::devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
 use dervanta_types::Height;
 use dervanta_types::api::StatusResponse;
 use tempfile::TempDir;
@@ -17,7 +15,6 @@ use tokio::time::{sleep, timeout};
 
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta");
 const NODE_COUNT: u16 = 4;
-const TEST_COUNT: u16 = 6;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
 pub const INSTALLATION_MESSAGE: &str = "installed a snapshot";
 
@@ -27,16 +24,14 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Each test has its own `test_index`, which selects its ports. With `has_archives`, nodes 0
-    /// and 1 keep every block.
-    pub async fn start(test_index: u16, has_archives: bool) -> Self {
+    /// With `has_archives`, nodes 0 and 1 keep every block.
+    pub async fn start(has_archives: bool) -> Self {
         let directory = TempDir::new().unwrap();
-        let base_port = find_free_base_port_in_subrange(NODE_COUNT, test_index, TEST_COUNT);
         let options = DevnetOptions {
             directory: directory.path().join("devnet"),
             chain: ChainFlags {
                 nodes: Some(NODE_COUNT.into()),
-                base_port: Some(base_port.unwrap()),
+                base_port: Some(find_free_base_port(NODE_COUNT).unwrap()),
                 // The snapshot has several chunks.
                 accounts: Some(60_000),
                 round_interval: Some(Duration::from_millis(400)),

@@ -22,7 +22,7 @@ pub use self::creation::derive_account_seed;
 pub use self::handle::Devnet;
 pub use self::manifest::{DevnetManifest, NodeManifest};
 pub use self::options::{ChainFlags, DevnetOptions};
-pub use self::ports::{find_free_base_port, find_free_base_port_in_subrange};
+pub use self::ports::find_free_base_port;
 use crate::demo::{print_commands, run_demo};
 
 /// Creates or resumes a devnet, and runs it until SIGINT or SIGTERM.

@@ -1,9 +1,12 @@
 //! The ports of a node.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
+use std::{env, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use tokio::net::TcpSocket;
 
 /// What a node serves, in order of port.
 #[derive(Debug, Clone, Copy)]
@@ -15,39 +18,42 @@ pub(crate) enum Service {
 
 /// One for each [`Service`].
 pub(crate) const PORTS_PER_NODE: u16 = 3;
-/// Below Linux's ephemeral range, from which an outgoing connection could take a node's port.
-const RANDOM_BASE_PORTS: Range<u16> = 10_000..30_000;
-const MAX_ATTEMPT_COUNT: usize = 100;
+/// Below the ephemeral range, from which an outgoing connection could take a node's port. That
+/// range starts at 32768 by default, and at 16384 on some machines.
+const DEFAULT_PORT_RANGE: Range<u16> = 10_000..16_384;
+const PORT_RANGE_VARIABLE: &str = "DERVANTA_TEST_BASE_PORTS";
 
-/// Returns a random `--base-port` whose ports are all free, so that tests can run concurrently.
+/// Reserves the ports of `node_count` nodes until this process exits, and returns `--base-port`.
 ///
-/// The environment variable `DERVANTA_TEST_BASE_PORTS`, such as `15000-15900`, narrows the choice.
+/// No other call in any process gets these ports, even while their nodes are stopped: a UDP socket
+/// with the number of each TCP port is the lock. The environment variable
+/// `DERVANTA_TEST_BASE_PORTS`, such as `15000-15900`, replaces the range of ports.
 pub fn find_free_base_port(node_count: u16) -> Result<u16> {
-    find_free_base_port_in_subrange(node_count, 0, 1)
+    static LOCKS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
+    let range = read_port_range()?;
+    let port_count = PORTS_PER_NODE.saturating_mul(node_count).max(1);
+    let mut locks = LOCKS.lock();
+    for base_port in (range.start..=range.end.saturating_sub(port_count)).step_by(port_count.into())
+    {
+        let sockets = (base_port..base_port + port_count)
+            .map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)))
+            .collect::<io::Result<Vec<_>>>();
+        if let Ok(sockets) = sockets
+            && check_ports_available(base_port, node_count.into()).is_ok()
+        {
+            locks.extend(sockets);
+            return Ok(base_port);
+        }
+    }
+    bail!("cannot reserve {port_count} consecutive ports in {range:?}; pass --base-port")
 }
 
-/// Like [`find_free_base_port`], within one of `subrange_count` equal parts of the range. Tests
-/// that stop nodes use different parts, because the ports of a stopped node appear free.
-pub fn find_free_base_port_in_subrange(
-    node_count: u16,
-    subrange_index: u16,
-    subrange_count: u16,
-) -> Result<u16> {
-    let base_ports = match std::env::var("DERVANTA_TEST_BASE_PORTS") {
-        Ok(text) => (text.split_once('-'))
-            .and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?))
-            .filter(|range| !range.is_empty())
-            .with_context(|| format!("DERVANTA_TEST_BASE_PORTS is {text:?}; expected START-END"))?,
-        Err(_) => RANDOM_BASE_PORTS,
-    };
-    let length = (base_ports.end - base_ports.start) / subrange_count;
-    let start = base_ports.start + subrange_index * length;
-    let base_ports =
-        start..=start + length.saturating_sub(PORTS_PER_NODE.saturating_mul(node_count));
-    (0..MAX_ATTEMPT_COUNT)
-        .map(|_| rand::random_range(base_ports.clone()))
-        .find(|&base_port| check_ports_available(base_port, node_count.into()).is_ok())
-        .with_context(|| format!("no range of ports is free for node_count {node_count}"))
+fn read_port_range() -> Result<Range<u16>> {
+    let Ok(text) = env::var(PORT_RANGE_VARIABLE) else { return Ok(DEFAULT_PORT_RANGE) };
+    (text.split_once('-'))
+        .and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?))
+        .filter(|range| range.start > 0 && !range.is_empty())
+        .with_context(|| format!("{PORT_RANGE_VARIABLE} is {text:?}; expected START-END"))
 }
 
 /// Fails unless a listener can bind each port of `node_count` nodes.
@@ -56,7 +62,7 @@ pub(crate) fn check_ports_available(base_port: u16, node_count: usize) -> Result
     ensure!(ports.len() >= port_count, "--base-port {base_port} leaves under {port_count} ports");
     for port in ports.take(port_count) {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-        TcpListener::bind(address).with_context(|| {
+        probe_address(address).with_context(|| {
             format!(
                 "cannot listen on {address}; stop the program that uses the port, \
                  or create a devnet with another --base-port"
@@ -64,4 +70,24 @@ pub(crate) fn check_ports_available(base_port: u16, node_count: usize) -> Result
         })?;
     }
     Ok(())
+}
+
+/// Binds without listening. A child process that another thread spawns holds a copy of the socket
+/// until its `exec`, and a copy that listened would keep the port from the node.
+fn probe_address(address: SocketAddr) -> io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserves_disjoint_ranges_without_a_running_node() {
+        let [first, second] = [4, 4].map(|node_count| find_free_base_port(node_count).unwrap());
+        assert!(first.abs_diff(second) >= 4 * PORTS_PER_NODE, "{first} and {second}");
+        check_ports_available(first, 4).unwrap();
+    }
 }

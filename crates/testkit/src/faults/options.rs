@@ -26,7 +26,7 @@ pub struct FaultOptions {
     /// Transactions to offer each second
     #[arg(long, default_value_t = 300, value_parser = value_parser!(u32).range(1..=MAX_RATE))]
     pub rate: u32,
-    /// The settings of each devnet. Without `base_port`, the ports are random.
+    /// The settings of each devnet. Without `base_port`, free ports are reserved.
     #[command(flatten)]
     pub chain: ChainFlags,
     /// Heights between each node's snapshots [default: depends on the schedule]
@@ -74,6 +74,17 @@ impl FaultOptions {
         Ok(())
     }
 
+    /// Returns these options with a `base_port`. The schedules run in turn, so they share it.
+    pub(super) fn resolve_base_port(&self) -> Result<Self> {
+        let mut options = self.clone();
+        if options.chain.base_port.is_none() {
+            let node_count = self.get_node_count() as usize;
+            let total_count = (node_count + count_spare_nodes(node_count)).try_into()?;
+            options.chain.base_port = Some(find_free_base_port(total_count)?);
+        }
+        Ok(options)
+    }
+
     pub(super) fn get_node_count(&self) -> u32 {
         self.chain.nodes.unwrap_or(MIN_NODE_COUNT)
     }
@@ -90,18 +101,15 @@ impl FaultOptions {
         &self,
         schedule: &Schedule,
         directory: &Path,
-    ) -> Result<DevnetOptions> {
+    ) -> DevnetOptions {
         let node_count = self.get_node_count();
         let default_group_size = schedule.setup.select_group_size(node_count as usize);
         let is_turnover = schedule.setup == Setup::Turnover;
         let spare_node_count = if is_turnover { count_spare_nodes(node_count as usize) } else { 0 };
-        let find_base_port =
-            || find_free_base_port((node_count as usize + spare_node_count).try_into()?);
         let mut options = DevnetOptions {
             directory: directory.to_owned(),
             chain: ChainFlags {
                 nodes: Some(node_count),
-                base_port: Some(self.chain.base_port.map_or_else(find_base_port, Ok)?),
                 group_size: self.chain.group_size.or(default_group_size),
                 round_interval: self.chain.round_interval.or(schedule.select_round_interval()),
                 ..self.chain.clone()
@@ -115,6 +123,6 @@ impl FaultOptions {
         if is_turnover {
             apply_turnover_defaults(&mut options, node_count);
         }
-        Ok(options)
+        options
     }
 }

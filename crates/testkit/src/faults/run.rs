@@ -100,7 +100,7 @@ impl Run<'_> {
         eprintln!("Schedule {} with seed {}", self.schedule.name, self.seed);
         ensure!(!directory.exists(), "{} already exists", directory.display());
         let mut devnet =
-            Devnet::open(&self.options.build_devnet_options(self.schedule, directory)?).await?;
+            Devnet::open(&self.options.build_devnet_options(self.schedule, directory)).await?;
         let genesis = Genesis::open(&devnet.get_manifest().genesis_directory)?;
         let groups: Vec<_> = (genesis.get_membership().get_active_groups().iter())
             .map(|group| {
