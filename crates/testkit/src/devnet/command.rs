@@ -12,6 +12,9 @@ use super::ports::Service;
 /// The first nodes, up to this number, keep every block.
 pub(crate) const ARCHIVE_NODE_COUNT: usize = 2;
 const MAX_THREAD_COUNT: usize = 6;
+/// One worker in each of a node's four pools. With the two blocking threads of each of its two
+/// runtimes, the pools have at most 8 threads.
+pub(crate) const MAX_DEVNET_THREAD_COUNT: usize = 4;
 
 /// The settings that the nodes of one machine share.
 pub(crate) struct CommandBuilder<'a> {

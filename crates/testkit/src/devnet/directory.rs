@@ -5,7 +5,7 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use dervanta_storage::DirectoryLock;
 
-use super::command::{CommandBuilder, compute_thread_count};
+use super::command::{CommandBuilder, MAX_DEVNET_THREAD_COUNT, compute_thread_count};
 use super::configuration::Configuration;
 use super::creation::{create_devnet, ignore_missing};
 use super::layout::Layout;
@@ -77,7 +77,7 @@ impl DevnetDirectory {
             configuration,
             layout,
             genesis_directory: &manifest.genesis_directory,
-            thread_count: compute_thread_count(total_count)?,
+            thread_count: compute_thread_count(total_count)?.min(MAX_DEVNET_THREAD_COUNT),
             snapshot_interval: options.snapshot_interval,
             retained_blocks: options.retained_blocks,
             has_partition_files: options.has_partition_files,
