@@ -28,3 +28,17 @@ The original ranks every validator. We stop at 12, because the view timeout has 
 ## What remains
 
 An equivocating proposer can still get two blocks notarized: with 120 faulty members, each block needs only 81 correct ones. The prepare votes may then split. That costs a view and never safety. A second notarization cuts the view timer to 4 rank delays, to limit the loss.
+
+## Evidence flooded the proposers
+
+Found on 1,000 processes, 300 of which signed conflicting votes at every height, equivocated and sent
+invalid shares and votes. p99 was 52 s. Forwarded traffic was 81 kB for each node and block, against
+1.2 kB when healthy, and it grew through the run.
+
+Each aggregator submitted evidence against each offender in its row at every height. A block executes
+16 proofs, so most were never included, and the forwarder sent them to every proposer for 60 heights,
+ahead of clients' transactions, even after their offender was slashed. Runs of 10 to 100 nodes had not
+shown it, since a few blocks slash all of their liars.
+
+A node now holds one proof for each offender, drops it once the state has no use for it, and submits at
+most one at a height. About 64 validators submit at a height, whatever the size of the network.

@@ -75,9 +75,9 @@ impl Forwarder {
     /// Drops the entries that are final, and those that cannot execute at `height` or later.
     pub fn start_height(&mut self, height: Height, included_ids: &[TransactionId]) {
         self.remove_entries(included_ids);
-        // The replica signs a new heartbeat at each height for as long as it needs one.
-        self.entries
-            .retain(|_, held| !is_heartbeat(&held.entry) && held.entry.get_expiry() >= height);
+        self.entries.retain(|_, held| {
+            !is_renewed_each_height(&held.entry) && held.entry.get_expiry() >= height
+        });
         self.set_target(None);
     }
 
@@ -162,9 +162,10 @@ impl Forwarder {
     }
 }
 
-fn is_heartbeat(entry: &Entry) -> bool {
+/// Heartbeats and evidence are signed anew at each height, for as long as they are needed.
+fn is_renewed_each_height(entry: &Entry) -> bool {
     matches!(entry, Entry::Validator(transaction)
-        if matches!(transaction.body.operation, ValidatorOperation::Heartbeat { .. }))
+        if matches!(transaction.body.operation, ValidatorOperation::Heartbeat { .. } | ValidatorOperation::SubmitEvidence(_)))
 }
 
 /// Returns the peer, if any, through which a message reaches `target`: the target itself, a cell

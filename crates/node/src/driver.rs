@@ -11,7 +11,7 @@ use dervanta_consensus::{
 };
 use dervanta_network::{Handler, PeerId, Priority};
 use dervanta_types::encoding::decode_versioned;
-use dervanta_types::{Evidence, FinalBlock, Height, ValidatorId, ValidatorOperation};
+use dervanta_types::{FinalBlock, Height, ValidatorId};
 use rayon::ThreadPool;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -171,7 +171,7 @@ impl Driver {
                 // A failed executor posts its own error, which names the cause.
                 _ = self.executor.send(block);
             }
-            Action::ReportEvidence(evidence) => self.submit_evidence(evidence),
+            Action::ReportEvidence(evidence) => self.upkeep.hold_evidence(evidence),
             Action::PublishBeacon(height, beacon) => self.chain.publish_beacon(height, beacon),
             Action::PublishStateCertificate(certificate) => {
                 self.chain.publish_state_certificate(certificate);
@@ -191,17 +191,6 @@ impl Driver {
     ) -> impl FnOnce() + Send + use<Job> {
         let (chain, mailbox) = (self.chain.clone(), self.mailbox.clone());
         move || mailbox.post_input(job(&chain))
-    }
-
-    /// Runs on a worker, because the state is locked while a block executes.
-    fn submit_evidence(&self, evidence: Box<Evidence>) {
-        warn!(?evidence, "a validator equivocated");
-        let upkeep = self.upkeep.clone();
-        self.spawn_job(move |chain| {
-            let submission =
-                upkeep.sign_if_useful(chain, ValidatorOperation::SubmitEvidence(evidence));
-            submission.unwrap_or(Input::Submitted(Vec::new()))
-        });
     }
 
     fn send_final_block(&self, recipient: ValidatorId, height: Height) {

@@ -111,6 +111,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         chain_id: genesis.chain_id,
         identity: identity.clone(),
         advertised_address: options.advertise.clone(),
+        evidence: Mutex::default(),
     });
     key_setup.start_thread(chain.clone(), peers.clone(), mailbox.clone())?;
     let (block_sender, block_receiver) = mpsc::channel();
