@@ -35,7 +35,7 @@ pub async fn run_faults(
 ) -> Result<FaultReport> {
     let schedules = schedules::select_schedules(&options.schedule)?;
     options.check_values(&schedules)?;
-    let options = &options.resolve_base_port()?;
+    let options = &options.resolve_base_port(&schedules)?;
     let first_seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let mut interrupts = signal(SignalKind::interrupt())?;
     let mut terminations = signal(SignalKind::terminate())?;

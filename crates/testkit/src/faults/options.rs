@@ -75,12 +75,14 @@ impl FaultOptions {
     }
 
     /// Returns these options with a `base_port`. The schedules run in turn, so they share it.
-    pub(super) fn resolve_base_port(&self) -> Result<Self> {
+    pub(super) fn resolve_base_port(&self, schedules: &[Schedule]) -> Result<Self> {
         let mut options = self.clone();
         if options.chain.base_port.is_none() {
-            let node_count = self.get_node_count() as usize;
-            let total_count = (node_count + count_spare_nodes(node_count)).try_into()?;
-            options.chain.base_port = Some(find_free_base_port(total_count)?);
+            let mut node_count = self.get_node_count() as usize;
+            if schedules.iter().any(|schedule| schedule.setup == Setup::Turnover) {
+                node_count += count_spare_nodes(node_count);
+            }
+            options.chain.base_port = Some(find_free_base_port(node_count.try_into()?)?);
         }
         Ok(options)
     }
