@@ -154,7 +154,7 @@ impl Run<'_> {
             trace: None,
             rush: None,
             latency_limit: None,
-            untrusted_nodes: runner.cluster.liars.iter().copied().collect(),
+            untrusted_nodes: runner.cluster.liars.clone(),
         }
     }
 
