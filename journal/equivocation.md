@@ -33,7 +33,8 @@ An equivocating proposer can still get two blocks notarized: with 120 faulty mem
 
 Found on 1,000 processes, 300 of which signed conflicting votes at every height, equivocated and sent
 invalid shares and votes. p99 was 52 s. Forwarded traffic was 81 kB for each node and block, against
-1.2 kB when healthy, and it grew through the run.
+1.2 kB when healthy, and latency grew through the run. That run also had twice the intended load by
+accident, so it does not show how much of this the evidence caused. The mechanism is from the code.
 
 Each aggregator submitted evidence against each offender in its row at every height. A block executes
 16 proofs, so most were never included, and the forwarder sent them to every proposer for 60 heights,
@@ -41,4 +42,5 @@ ahead of clients' transactions, even after their offender was slashed. Runs of 1
 shown it, since a few blocks slash all of their liars.
 
 A node now holds one proof for each offender, drops it once the state has no use for it, and submits at
-most one at a height. About 64 validators submit at a height, whatever the size of the network.
+most one at a height. About 64 validators submit at a height, whatever the size of the network. The same
+mix at the intended 3,000 tx/s then gave a p99 of 14.9 s and 4.4 kB of forwarded traffic.

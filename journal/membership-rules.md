@@ -44,4 +44,5 @@ with its queue of complaints. So each DKG cost the liars 32 bonds instead of all
 Five DKGs in a row were discarded, at heights 36, 60, 84, 108 and 132, and no new group had signed
 when the run ended at height 143. The chain itself kept finalizing on the old group. The small
 simulations could not show it, because their liars fit into one block of verdicts. A DKG is now
-discarded only after its last verdict.
+discarded only after its last verdict. In the repeated run two DKGs were discarded, all 172 liars were
+slashed, and the third group activated at height 102.

@@ -95,3 +95,9 @@ Two rehearsals failed through the auditor's wrong guesses:
 - A client sees only what the API serves. The simulator, not this audit, checks that no share of a beacon leaves early.
 - The bench only supplies load. It is not told which nodes are Byzantine, so its own checker reports
   violations from the start of `false-api` on; it reported none before.
+
+## Repeat on the final code
+
+The same audit ran again at `8a68c0d`, on 100 processes at 3,000 tx/s. It found no violation and
+detected all 19 planted ones. Resume times were 4 to 18 s, at load averages of 60 to 270. Nodes with
+empty or old data directories, among Byzantine peers, voted again after 46 s.
