@@ -33,7 +33,7 @@ An equivocating proposer can still get two blocks notarized: with 120 faulty mem
 
 Found on 1,000 processes, 300 of which signed conflicting votes at every height, equivocated and sent
 invalid shares and votes. p99 was 52 s. Forwarded traffic was 81 kB for each node and block, against
-1.2 kB when healthy, and latency grew through the run. That run also had twice the intended load by
+1.2 kB in a healthy run of 2,000, and latency grew through the run. That run also had twice the intended load by
 accident, so it does not show how much of this the evidence caused. The mechanism is from the code.
 
 Each aggregator submitted evidence against each offender in its row at every height. A block executes
