@@ -1,9 +1,10 @@
 //! The verifying client: its connection, its view of the chain, and signing.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use dervanta_types::api::ReadOptions;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -189,8 +190,4 @@ impl Client {
 
 fn compute_age(statement: &StateStatement) -> Duration {
     Duration::from_millis(get_unix_time_ms().saturating_sub(statement.timestamp_ms))
-}
-
-pub(crate) fn get_unix_time_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

@@ -1,9 +1,9 @@
 //! Follows the changes of group keys when a certificate or a beacon needs them.
 
 use dervanta_types::api::BeaconResponse;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 
-use crate::client::get_unix_time_ms;
 use crate::{Client, ClientError, NodeClient, NodeError, VerificationError, VerifiedBeacon};
 
 /// Maximum number of pages that one attempt requests in order to reach older keys.

@@ -7,6 +7,7 @@ pub mod api;
 mod block;
 mod bond;
 mod certificate;
+pub mod clock;
 mod draw;
 pub mod encoding;
 mod evidence;

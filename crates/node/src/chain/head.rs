@@ -2,11 +2,12 @@
 //! requests and consensus never wait for the execution of a block.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
 use dervanta_types::api::StatusResponse;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Height, StateCertificate, StateStatement};
 use tokio::sync::watch;
 
@@ -137,8 +138,4 @@ impl Head {
             Progress { height: self.get_height(), is_certified: self.get_certificate().is_some() };
         self.progress.send_if_modified(|current| std::mem::replace(current, progress) != progress);
     }
-}
-
-pub(crate) fn get_unix_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_millis() as u64)
 }

@@ -29,12 +29,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use dervanta_crypto::BlsSignature;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Height, StateCertificate, Transaction, TransactionId};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 pub use self::error::ChainError;
 use self::head::Head;
-pub(crate) use self::head::get_unix_time_ms;
 use self::pending::PendingSet;
 pub use self::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT};
 pub use self::state::{AppliedBlock, ChainState, Tip};

@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use dervanta_membership::Membership;
 use dervanta_types::api::KeyUpdatePage;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use tracing::{debug, warn};
 
 use super::message::MAX_DESCENDANT_COUNT;
-use crate::chain::{Chain, ChainState, get_unix_time_ms};
+use crate::chain::{Chain, ChainState};
 use crate::validator_sets::ValidatorSetCache;
 
 /// The result of checking a proof of finality.

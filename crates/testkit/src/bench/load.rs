@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use dervanta_types::clock::get_unix_time_ms;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::sender::{Sender, SharedRecords};
 use super::{OutcomeCounts, RateProfile, Request, TraceEntry, Workload};
-use crate::history::{History, get_unix_time_ms};
+use crate::history::History;
 
 /// Time between batches.
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);

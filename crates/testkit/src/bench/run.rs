@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use dervanta_client::{Client, ClientConfig, NodeClient};
 use dervanta_node::genesis::Genesis;
+use dervanta_types::clock::get_unix_time_ms;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -16,7 +17,7 @@ use super::sender::Sender;
 use super::*;
 use crate::devnet::DevnetManifest;
 use crate::devnet::process::raise_open_file_limit;
-use crate::history::{ExchangeLog, History, Timeline, TransactionRecord, get_unix_time_ms};
+use crate::history::{ExchangeLog, History, Timeline, TransactionRecord};
 use crate::replay::BlockSource;
 use crate::testnet::open_genesis;
 

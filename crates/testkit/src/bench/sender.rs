@@ -6,13 +6,14 @@ use std::time::Duration;
 use dervanta_client::{Client, SendOptions, SendOutcome};
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_types::api::MAX_REQUEST_ENTRY_COUNT;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{ChainId, Height, MAX_EXPIRY_DISTANCE, TransactionBody};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::{Keyring, Request};
-use crate::history::{History, TransactionRecord, get_unix_time_ms};
+use crate::history::{History, TransactionRecord};
 
 /// Distance from the known height to the expiry. A node that lags by the remainder still accepts it.
 const EXPIRY_DISTANCE: u64 = MAX_EXPIRY_DISTANCE - 10;

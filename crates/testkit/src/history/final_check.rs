@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use dervanta_client::{Client, ClientError};
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{AccountId, DrawId, ItemId, Record};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep};
 
-use super::{History, Observation, Source, TransactionRecord, get_unix_time_ms};
+use super::{History, Observation, Source, TransactionRecord};
 use crate::replay::Table;
 
 /// Maximum number of changed records of each table that are read with a proof. The comparison of

@@ -7,11 +7,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use dervanta_membership::{BlockContext, Membership, sum_penalties};
 use dervanta_node::genesis::Genesis;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
-use super::{Checker, Observation, Sample, Source, ViolationKind, get_unix_time_ms};
+use super::{Checker, Observation, Sample, Source, ViolationKind};
 use crate::replay::{BlockInput, BlockSource, BlockVerifier, Model, ReplayedBlock};
 
 /// Figures of one final block.

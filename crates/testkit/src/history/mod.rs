@@ -14,5 +14,5 @@ pub use checker::Checker;
 pub use exchange_log::ExchangeLog;
 pub use final_check::MAX_FINAL_READ_COUNT;
 pub use live::{BlockStatistics, History};
-pub use record::{Observation, Sample, Source, Timeline, TransactionRecord, get_unix_time_ms};
+pub use record::{Observation, Sample, Source, Timeline, TransactionRecord};
 pub use violation::{Violation, ViolationKind};

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use dervanta_client::NodeClient;
 use dervanta_types::api::ReadOptions;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{AccountId, Height};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use super::{History, Observation, Source, get_unix_time_ms};
+use super::{History, Observation, Source};
 
 /// Time between requests, over all nodes together.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);

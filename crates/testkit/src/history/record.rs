@@ -2,16 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use dervanta_client::SendOutcome;
 use dervanta_types::api::{BeaconResponse, BlockResponse, StatusResponse};
 use dervanta_types::*;
-
-/// Returns the wall-clock time, which is comparable with block timestamps.
-pub fn get_unix_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
-}
 
 /// The origin of an observation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
