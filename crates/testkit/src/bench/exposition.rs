@@ -30,7 +30,7 @@ pub(super) fn parse_counters(page: &str, name: &str, label: &str) -> BTreeMap<St
 
 /// Pairs of upper bound and cumulative count, in ascending order. The last bound is infinite.
 #[derive(Debug, Clone, Default)]
-pub(super) struct Histogram(Vec<(f64, f64)>);
+pub(super) struct Histogram(pub Vec<(f64, f64)>);
 
 impl Histogram {
     /// Reads the histogram `name`, or its series that has the name and value in `label`.

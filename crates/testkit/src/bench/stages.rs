@@ -5,7 +5,7 @@ use std::fmt;
 
 use dervanta_client::SendOutcome;
 use dervanta_types::Height;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::exposition::Histogram;
 use super::report::find_percentile;
@@ -94,11 +94,39 @@ impl StageSample {
     }
 }
 
+/// The histograms of the stages, summed over nodes and time, in a form that can be stored.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct StageTotals {
+    /// The finite upper bounds of the buckets, which all stages share.
+    bounds_seconds: Vec<f32>,
+    /// For each stage, the cumulative count at each bound and at infinity.
+    counts: Vec<Vec<u64>>,
+}
+
+impl StageTotals {
+    fn to_sample(&self) -> StageSample {
+        let bounds = self.bounds_seconds.iter().map(|&bound| f64::from(bound));
+        let convert_stage = |index| {
+            let counts = self.counts.get(index).map_or(&[][..], Vec::as_slice);
+            let bounds = bounds.clone().chain([f64::INFINITY]);
+            Histogram(bounds.zip(counts.iter().map(|&count| count as f64)).collect())
+        };
+        StageSample((0..=NODE_STAGES.len()).map(convert_stage).collect())
+    }
+}
+
 /// Stages in the order in which they complete.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct CriticalPath(pub Vec<Stage>);
 
 impl CriticalPath {
+    /// Returns the nodes' stages over the sum of `totals`.
+    pub fn summarize_totals<'a>(totals: impl IntoIterator<Item = &'a StageTotals>) -> Self {
+        let empty_sample = StageTotals::default().to_sample();
+        let samples: Vec<_> = totals.into_iter().map(StageTotals::to_sample).collect();
+        Self::summarize_nodes(samples.iter().map(|sample| (&empty_sample, sample)))
+    }
+
     /// Takes the first and the last sample of each node.
     pub(super) fn summarize_nodes<'a>(
         sample_pairs: impl Iterator<Item = (&'a StageSample, &'a StageSample)>,

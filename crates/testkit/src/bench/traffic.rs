@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::Serialize;
+use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
 use super::NodeStatistic;
 use super::exposition::parse_counters;
@@ -29,6 +30,19 @@ impl TrafficSample {
     fn get_counter(&self, counter_index: usize, kind: &str) -> f64 {
         self.0[counter_index].get(kind).copied().unwrap_or(0.0)
     }
+}
+
+/// The traffic of one message kind, summed over nodes and time. In JSON it is an array.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize_tuple, Deserialize_tuple)]
+pub struct KindTotals {
+    /// Messages sent, counted once for each recipient.
+    pub sent_messages: u64,
+    /// Their payload bytes.
+    pub sent_bytes: u64,
+    /// Messages received.
+    pub received_messages: u64,
+    /// Their payload bytes.
+    pub received_bytes: u64,
 }
 
 /// The traffic of one message kind, for each node and block.
