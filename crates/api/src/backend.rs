@@ -66,6 +66,10 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns a receiver of every change of [`Progress`].
     fn subscribe_progress(&self) -> watch::Receiver<Progress>;
 
+    /// Returns a receiver of the position up to which events can be read: the end of the final
+    /// height, or the next height's beacon.
+    fn subscribe_newest_event(&self) -> watch::Receiver<EventId>;
+
     /// Reads the current state's summary and certificate.
     fn read_certified_state(&self) -> ReadResult<StateResponse>;
 
@@ -128,6 +132,16 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Reads the versioned encoding of a [`FinalBlock`].
     fn read_block_body(&self, height: Height, access: Access) -> ReadResult<Vec<u8>>;
+
+    /// Reads the draw events of a final `height`, without the first `offset`. The page ends with the
+    /// event that brings its events and winners to `max_entry_count`.
+    fn read_draw_events(
+        &self,
+        height: Height,
+        offset: usize,
+        max_entry_count: usize,
+        access: Access,
+    ) -> ReadResult<DrawEventPage>;
 
     /// Reads the current status of each query, with proofs against one state.
     fn read_receipts(

@@ -6,6 +6,7 @@ use dervanta_types::api::{ApiError, EncodedTransaction, ErrorCode, SubmitRespons
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{HttpError, HttpResult};
+use crate::events::EventSource;
 use crate::{Access, ApiLimits, Backend, ReadError, ReadResult};
 
 const MEMORY_READ_THREAD_COUNT: usize = 2;
@@ -31,11 +32,14 @@ pub(crate) struct Context {
     pub requests: Quota,
     pub long_polls: Quota,
     pub body_bytes: Quota,
+    pub event_streams: Quota,
+    pub events: EventSource,
     queued_transactions: Quota,
     queued_disk_reads: Quota,
     memory_read_threads: Arc<Semaphore>,
     disk_read_threads: Arc<Semaphore>,
     admission_threads: Arc<Semaphore>,
+    replay_reads: Arc<Semaphore>,
 }
 
 impl Context {
@@ -44,6 +48,8 @@ impl Context {
             requests: Quota::new("concurrent requests", limits.max_request_count),
             long_polls: Quota::new("waiting requests", limits.max_long_poll_count),
             body_bytes: Quota::new("buffered request bytes", limits.max_buffered_body_bytes),
+            event_streams: Quota::new("event streams", limits.max_event_stream_count),
+            events: EventSource::default(),
             queued_transactions: Quota::new(
                 "transactions awaiting verification",
                 limits.max_queued_transaction_count,
@@ -52,6 +58,7 @@ impl Context {
             memory_read_threads: Arc::new(Semaphore::new(MEMORY_READ_THREAD_COUNT)),
             disk_read_threads: Arc::new(Semaphore::new(DISK_READ_THREAD_COUNT)),
             admission_threads: Arc::new(Semaphore::new(ADMISSION_THREAD_COUNT)),
+            replay_reads: Arc::new(Semaphore::new(limits.max_replay_read_count)),
             backend,
             limits,
         }
@@ -81,7 +88,17 @@ impl Context {
         &self,
         read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
-        self.run_read_on(&self.memory_read_threads, read).await
+        self.run_read_on(&self.memory_read_threads, self.enter_disk_queue(), read).await
+    }
+
+    /// Like [`Self::run_read`], but waits for its turn at the disk instead of failing, and leaves
+    /// the disk queue to other requests.
+    pub async fn run_event_read<T: Send + 'static>(
+        &self,
+        read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
+    ) -> HttpResult<T> {
+        let disk_permit = async { Ok(acquire_permit(&self.replay_reads).await) };
+        self.run_read_on(&self.memory_read_threads, disk_permit, read).await
     }
 
     /// Runs `read` on the current thread, and like [`Self::run_read`] if it would block.
@@ -96,16 +113,22 @@ impl Context {
         }
     }
 
+    async fn enter_disk_queue(&self) -> HttpResult<OwnedSemaphorePermit> {
+        self.reserve_quota(&self.queued_disk_reads, 1)
+    }
+
+    /// Awaits `disk_permit` only if `read` requires the disk.
     async fn run_read_on<T: Send + 'static>(
         &self,
         memory_threads: &Arc<Semaphore>,
+        disk_permit: impl Future<Output = HttpResult<OwnedSemaphorePermit>>,
         read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
         let memory_read = read.clone();
         let memory_read = move |backend: &dyn Backend| memory_read(backend, Access::MemoryOnly);
         let mut result = self.run_blocking(memory_threads, memory_read).await?;
         if matches!(result, Err(ReadError::RequiresDisk)) {
-            let _permit = self.reserve_quota(&self.queued_disk_reads, 1)?;
+            let _permit = disk_permit.await?;
             let disk_read = move |backend: &dyn Backend| read(backend, Access::Disk);
             result = self.run_blocking(&self.disk_read_threads, disk_read).await?;
         }
@@ -124,7 +147,7 @@ impl Context {
         let _permit = self.reserve_quota(&self.queued_transactions, transactions.len())?;
         let submit =
             move |backend: &dyn Backend, access| backend.submit_transactions(&transactions, access);
-        self.run_read_on(&self.admission_threads, submit).await
+        self.run_read_on(&self.admission_threads, self.enter_disk_queue(), submit).await
     }
 
     async fn run_blocking<T: Send + 'static>(
@@ -132,7 +155,7 @@ impl Context {
         threads: &Arc<Semaphore>,
         call: impl FnOnce(&dyn Backend) -> T + Send + 'static,
     ) -> HttpResult<T> {
-        let permit = threads.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let permit = acquire_permit(threads).await;
         let backend = self.backend.clone();
         // The task owns the permit, because it keeps running if the client disconnects.
         let task = tokio::task::spawn_blocking(move || {
@@ -143,4 +166,8 @@ impl Context {
             self.create_error(ErrorCode::Unavailable, format!("the request was aborted: {error}"))
         })
     }
+}
+
+async fn acquire_permit(semaphore: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+    semaphore.clone().acquire_owned().await.expect("the semaphore is never closed")
 }

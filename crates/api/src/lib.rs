@@ -6,6 +6,7 @@
 mod backend;
 mod context;
 mod error;
+mod events;
 mod extract;
 mod limits;
 mod routes;

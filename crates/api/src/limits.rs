@@ -15,6 +15,10 @@ pub struct ApiLimits {
     pub max_queued_transaction_count: usize,
     /// Requests that await or perform a disk read.
     pub max_queued_disk_read_count: usize,
+    /// Open event streams.
+    pub max_event_stream_count: usize,
+    /// Concurrent disk reads for the replay of events. Further streams wait for their turn.
+    pub max_replay_read_count: usize,
     /// Size of one request body.
     pub max_body_bytes: usize,
     /// Total size of the request bodies that are being received.
@@ -25,6 +29,8 @@ pub struct ApiLimits {
     pub body_timeout: Duration,
     /// Time for which a read waits for `min_height` and for a state certificate, together.
     pub read_wait_timeout: Duration,
+    /// Time without an event after which a stream sends a comment.
+    pub keep_alive_interval: Duration,
 }
 
 impl Default for ApiLimits {
@@ -35,11 +41,14 @@ impl Default for ApiLimits {
             max_long_poll_count: 2048,
             max_queued_transaction_count: 16_384,
             max_queued_disk_read_count: 256,
+            max_event_stream_count: 2048,
+            max_replay_read_count: 1,
             max_body_bytes: 2 << 20,
             max_buffered_body_bytes: 64 << 20,
             header_timeout: Duration::from_secs(30),
             body_timeout: Duration::from_secs(10),
             read_wait_timeout: Duration::from_secs(2),
+            keep_alive_interval: Duration::from_secs(5),
         }
     }
 }

@@ -16,6 +16,7 @@ use tower_http::cors::CorsLayer;
 use crate::Backend;
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
+use crate::events::build_event_router;
 use crate::extract::{JsonBody, PathValue, QueryValue};
 use crate::views::build_view_router;
 
@@ -31,6 +32,7 @@ pub(crate) fn build_router(context: Arc<Context>) -> Router {
         .route_layer(middleware::map_response(allow_caching));
     let limited_routes = immutable_routes
         .merge(build_view_router())
+        .merge(build_event_router())
         .route("/v1/state", get(get_state))
         .route("/v1/key-updates", get(get_key_updates))
         .route("/v1/checkpoint", get(get_checkpoint))

@@ -1,6 +1,7 @@
 //! The accept loop.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Time after which the kernel closes a connection whose peer does not read its response.
 #[cfg(target_os = "linux")]
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+/// Unsent bytes at which the kernel accepts no more, instead of buffering megabytes for a slow peer.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 128 * 1024;
 
 /// Serves the API with the default limits. Dropping the future closes every connection.
 pub async fn serve_api(listener: TcpListener, backend: Arc<dyn Backend>) -> io::Result<()> {
@@ -36,10 +40,13 @@ pub async fn serve_api_with_limits(
 ) -> io::Result<()> {
     tracing::info!(address = %listener.local_addr()?, "serving the HTTP API");
     let ApiLimits { max_connection_count, header_timeout, .. } = limits;
-    let router = build_router(Arc::new(Context::new(backend, limits)));
+    let context = Arc::new(Context::new(backend, limits));
+    let router = build_router(context.clone());
+    let mut relay = pin!(context.events.relay_notifications(&*context.backend));
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
+            () = &mut relay => return Err(io::Error::other("the backend has stopped")),
             Some(result) = connections.join_next() => {
                 if let Ok(Err(error)) = result {
                     tracing::debug!(%error, "an API connection failed");
@@ -67,7 +74,11 @@ async fn serve_connection(
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
+    {
+        let socket = socket2::SockRef::from(&stream);
+        socket.set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
+        socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    }
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(header_timeout)

@@ -89,7 +89,7 @@ impl Context {
         }
     }
 
-    fn get_progress(&self) -> Progress {
+    pub fn get_progress(&self) -> Progress {
         *self.backend.subscribe_progress().borrow()
     }
 

@@ -126,6 +126,10 @@ impl Backend for FaultyBackend {
         self.backend.subscribe_progress()
     }
 
+    fn subscribe_newest_event(&self) -> watch::Receiver<EventId> {
+        self.backend.subscribe_newest_event()
+    }
+
     fn read_certified_state(&self) -> ReadResult<StateResponse> {
         self.falsify_result(0, self.backend.read_certified_state(), |response| {
             response.height.0 += FALSE_HEIGHT_LEAD;
@@ -249,6 +253,16 @@ impl Backend for FaultyBackend {
             let middle_index = bytes.len() / 2;
             bytes[middle_index] ^= 1;
         })
+    }
+
+    fn read_draw_events(
+        &self,
+        height: Height,
+        offset: usize,
+        max_entry_count: usize,
+        access: Access,
+    ) -> ReadResult<DrawEventPage> {
+        self.backend.read_draw_events(height, offset, max_entry_count, access)
     }
 
     fn read_receipts(

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use dervanta_crypto::Hash;
 use dervanta_types::{
-    AccountId, Draw, DrawId, DrawStatus, DrawTerms, Failure, Height, Prize, Purchase, SettledDraw,
-    select_winners,
+    AccountId, Draw, DrawChange, DrawId, DrawStatus, DrawTerms, Failure, Height, Prize, Purchase,
+    SettledDraw, select_winners,
 };
 
 use crate::table::Table;
@@ -41,6 +41,8 @@ pub(crate) struct Draws {
     close_queue: BTreeSet<(u64, DrawId)>,
     /// The closed draws, which the next block settles.
     settlement_queue: BTreeSet<DrawId>,
+    /// The changes of status in the current block.
+    status_changes: Vec<DrawChange>,
 }
 
 impl Draws {
@@ -55,7 +57,8 @@ impl Draws {
             };
             ticket_lists.entry(id).or_default();
         }
-        Self { table: Table::new(records), ticket_lists, close_queue, settlement_queue }
+        let (table, status_changes) = (Table::new(records), Vec::new());
+        Self { table, ticket_lists, close_queue, settlement_queue, status_changes }
     }
 
     pub fn get_table(&self) -> &Table<Vec<Draw>> {
@@ -75,6 +78,7 @@ impl Draws {
         let id = DrawId(self.table.get_record_count());
         self.ticket_lists.insert(id, Vec::new());
         self.close_queue.insert((terms.close_time_ms, id));
+        self.status_changes.push(DrawChange { draw: id, status: DrawStatus::Open });
         self.table.push_record(Draw {
             creator,
             terms,
@@ -117,13 +121,17 @@ impl Draws {
     pub fn settle_next_draw(&mut self, randomness: &Hash) -> Option<(SettledDraw, &Draw)> {
         let id = self.settlement_queue.pop_first()?;
         let purchases = self.ticket_lists.remove(&id).expect("a closed draw has a ticket list");
-        let draw = self.edit_draw(id);
+        let draw = &self.table.get_store()[id.to_index()];
         let DrawStatus::Closed { closing_height } = draw.status else {
             unreachable!("draw {id} is in settlement_queue but is not closed");
         };
         let winners = select_winners(randomness, id, &purchases, draw.terms.prizes.len());
-        draw.status = DrawStatus::Settled { closing_height, winners };
+        let draw = self.set_status(id, DrawStatus::Settled { closing_height, winners });
         Some((SettledDraw { draw: id, purchases }, draw))
+    }
+
+    pub fn take_status_changes(&mut self) -> Vec<DrawChange> {
+        std::mem::take(&mut self.status_changes)
     }
 
     pub fn commit_changes(&mut self) {
@@ -138,6 +146,11 @@ impl Draws {
     fn end_sales(&mut self, id: DrawId, status: DrawStatus) -> &Draw {
         let close_time_ms = self.table.get_store()[id.to_index()].terms.close_time_ms;
         self.close_queue.remove(&(close_time_ms, id));
+        self.set_status(id, status)
+    }
+
+    fn set_status(&mut self, id: DrawId, status: DrawStatus) -> &Draw {
+        self.status_changes.push(DrawChange { draw: id, status: status.clone() });
         let draw = self.edit_draw(id);
         draw.status = status;
         draw

@@ -77,7 +77,8 @@ impl Ledger {
         }
         let retired_ids = self.replay_set.commit_block(height);
 
-        let results = BlockResults { height, receipts, retired_ids, settled_draws };
+        let draw_changes = self.draws.take_status_changes();
+        let results = BlockResults { height, receipts, retired_ids, settled_draws, draw_changes };
         let receipt_tree = results.build_receipt_tree();
         let retired_tree = results.build_retired_tree();
         self.history.append_entry(HistoryEntry {

@@ -4,7 +4,8 @@ use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, DrawId, Height, ItemId, Purchase, TransactionId, ValidatorId, hash_leaf_value,
+    AccountId, DrawId, DrawStatus, Height, ItemId, Purchase, TransactionId, ValidatorId,
+    hash_leaf_value,
 };
 
 /// Reason that an included transaction had no effect beyond its fee.
@@ -124,6 +125,15 @@ pub struct SettledDraw {
     pub purchases: Vec<Purchase>,
 }
 
+/// A draw's transition to a new status.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrawChange {
+    /// The draw.
+    pub draw: DrawId,
+    /// Its status after the transition.
+    pub status: DrawStatus,
+}
+
 /// Everything that executing one block produces besides the new state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockResults {
@@ -136,6 +146,8 @@ pub struct BlockResults {
     pub retired_ids: Vec<TransactionId>,
     /// Draws that this block settled, in ascending order of ID.
     pub settled_draws: Vec<SettledDraw>,
+    /// Every change of a draw's status, in execution order.
+    pub draw_changes: Vec<DrawChange>,
 }
 
 impl BlockResults {

@@ -24,6 +24,10 @@ impl Backend for Chain {
         self.head.lock().subscribe_progress()
     }
 
+    fn subscribe_newest_event(&self) -> watch::Receiver<EventId> {
+        self.head.lock().subscribe_newest_event()
+    }
+
     fn read_certified_state(&self) -> ReadResult<StateResponse> {
         let state = self.read_state();
         Ok(StateResponse { height: state.tip.height, state: self.get_certified_state(&state)? })
@@ -159,6 +163,16 @@ impl Backend for Chain {
 
     fn read_block_body(&self, height: Height, access: Access) -> ReadResult<Vec<u8>> {
         self.load_block_record(height, access, || self.read_final_block(height))
+    }
+
+    fn read_draw_events(
+        &self,
+        height: Height,
+        offset: usize,
+        max_entry_count: usize,
+        access: Access,
+    ) -> ReadResult<DrawEventPage> {
+        self.load_draw_events(height, offset, max_entry_count, access)
     }
 
     fn read_receipts(

@@ -8,7 +8,7 @@ use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
 use dervanta_types::api::StatusResponse;
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{Height, StateCertificate, StateStatement};
+use dervanta_types::{EventId, Height, StateCertificate, StateStatement};
 use tokio::sync::watch;
 
 use super::ChainState;
@@ -31,6 +31,7 @@ pub(super) struct Head {
     beacons: BTreeMap<Height, BlsSignature>,
     certificates: BTreeMap<Height, StateCertificate>,
     progress: watch::Sender<Progress>,
+    newest_event: watch::Sender<EventId>,
 }
 
 impl Head {
@@ -47,6 +48,7 @@ impl Head {
             beacons: BTreeMap::new(),
             certificates: BTreeMap::new(),
             progress: watch::Sender::default(),
+            newest_event: watch::Sender::default(),
         };
         head.set_state(state);
         head
@@ -66,6 +68,7 @@ impl Head {
     pub fn insert_beacon(&mut self, height: Height, beacon: BlsSignature) {
         if self.is_within_lookahead(height) {
             self.beacons.insert(height, beacon);
+            self.publish_newest_event();
         }
     }
 
@@ -92,6 +95,10 @@ impl Head {
 
     pub fn subscribe_progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
+    }
+
+    pub fn subscribe_newest_event(&self) -> watch::Receiver<EventId> {
+        self.newest_event.subscribe()
     }
 
     /// Both clocks must agree: the wall clock exposes an old block that has just arrived, and the
@@ -127,10 +134,17 @@ impl Head {
         self.beacons = self.beacons.split_off(&height);
         self.certificates = self.certificates.split_off(&height);
         self.publish_progress();
+        self.publish_newest_event();
     }
 
     fn is_within_lookahead(&self, height: Height) -> bool {
         height.0.checked_sub(self.get_height().0).is_some_and(|gap| gap <= MAX_LOOKAHEAD_HEIGHTS)
+    }
+
+    fn publish_newest_event(&self) {
+        let tip_end = EventId::create_end(self.get_height());
+        let id = if self.get_next_beacon().is_some() { tip_end.get_next() } else { tip_end };
+        self.newest_event.send_if_modified(|current| std::mem::replace(current, id) != id);
     }
 
     fn publish_progress(&self) {

@@ -10,6 +10,7 @@
 mod admission;
 mod backend;
 mod error;
+mod events;
 mod head;
 mod history;
 mod key_updates;

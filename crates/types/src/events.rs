@@ -1,0 +1,137 @@
+//! The identifiers and payloads of the API's event stream.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DrawChange, DrawId, DrawStatus, Height, Winner};
+
+/// The kind of an event, and its name in the stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum EventTopic {
+    /// The data is a [`BeaconResponse`](crate::api::BeaconResponse).
+    Beacon,
+    /// The data is a [`BlockResponse`](crate::api::BlockResponse).
+    Block,
+    /// The data is a [`DrawEvent`].
+    Draw,
+}
+
+impl EventTopic {
+    /// Every topic, in the order of the events of one height.
+    pub const ALL: [Self; 3] = [Self::Beacon, Self::Block, Self::Draw];
+
+    /// Returns the name that the stream and its `topics` parameter use.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Beacon => "beacon",
+            Self::Block => "block",
+            Self::Draw => "draw",
+        }
+    }
+}
+
+/// Position of an event, written `HEIGHT-INDEX`. It depends on neither the node nor the topics.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EventId {
+    /// Height of the event.
+    pub height: Height,
+    /// 0 for the beacon, 1 for the block, and from 2 for the block's draw changes.
+    pub index: u32,
+}
+
+impl EventId {
+    /// Index of a height's first draw event.
+    pub const FIRST_DRAW_INDEX: u32 = 2;
+
+    /// Returns the position after every event of `height`. No event has it.
+    pub fn create_end(height: Height) -> Self {
+        Self { height, index: u32::MAX }
+    }
+
+    /// Returns the topic of the event at this position.
+    pub fn get_topic(self) -> EventTopic {
+        EventTopic::ALL[self.index.min(Self::FIRST_DRAW_INDEX) as usize]
+    }
+
+    /// Returns the least position above this one, saturating at the maximum.
+    pub fn get_next(self) -> Self {
+        match (self.index.checked_add(1), self.height.0.checked_add(1)) {
+            (Some(index), _) => Self { index, ..self },
+            (None, Some(height)) => Self { height: Height(height), index: 0 },
+            (None, None) => self,
+        }
+    }
+}
+
+impl fmt::Display for EventId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.height, self.index)
+    }
+}
+
+/// Text that is not an [`EventId`].
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("event ID {0:?} is invalid; expected HEIGHT-INDEX, such as 12-1")]
+pub struct ParseEventIdError(String);
+
+impl FromStr for EventId {
+    type Err = ParseEventIdError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let id = text.split_once('-').and_then(|(height, index)| {
+            Some(Self { height: height.parse().ok()?, index: index.parse().ok()? })
+        });
+        id.ok_or_else(|| ParseEventIdError(text.into()))
+    }
+}
+
+/// The status of a draw, without its fields.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "`DrawStatus` documents each variant")]
+pub enum DrawEventStatus {
+    Open,
+    Closed,
+    Settled,
+    Cancelled,
+}
+
+/// A change of a draw's status.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrawEvent {
+    /// Height of the block that made the change.
+    pub height: Height,
+    /// The draw.
+    pub draw: DrawId,
+    /// Its new status.
+    pub status: DrawEventStatus,
+    /// Winners in prize order; present if the status is `settled`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub winners: Option<Vec<Winner>>,
+}
+
+impl DrawEvent {
+    /// Describes a `change` of the block at `height`.
+    pub fn new(height: Height, change: &DrawChange) -> Self {
+        let (status, winners) = match &change.status {
+            DrawStatus::Open => (DrawEventStatus::Open, None),
+            DrawStatus::Closed { .. } => (DrawEventStatus::Closed, None),
+            DrawStatus::Settled { winners, .. } => {
+                (DrawEventStatus::Settled, Some(winners.clone()))
+            }
+            DrawStatus::Cancelled => (DrawEventStatus::Cancelled, None),
+        };
+        Self { height, draw: change.draw, status, winners }
+    }
+}
+
+/// Consecutive draw events of one height.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct DrawEventPage {
+    /// The events; not empty unless `is_last`.
+    pub events: Vec<DrawEvent>,
+    /// Whether the height has no further event.
+    pub is_last: bool,
+}
