@@ -7,8 +7,9 @@ use dervanta_types::api::{ApiError, ErrorCode};
 
 const RETRY_AFTER_SECONDS: HeaderValue = HeaderValue::from_static("1");
 
+/// An error response, with the HTTP status that its code determines.
 #[derive(Debug)]
-pub(crate) struct HttpError(pub ApiError);
+pub struct HttpError(pub ApiError);
 
 pub(crate) type HttpResult<T> = Result<T, HttpError>;
 

@@ -15,5 +15,6 @@ mod views;
 mod wait;
 
 pub use backend::{Access, Backend, Progress, ReadError, ReadResult};
+pub use error::HttpError;
 pub use limits::ApiLimits;
-pub use server::{serve_api, serve_api_with_limits};
+pub use server::{serve_api, serve_api_with_limits, serve_router};

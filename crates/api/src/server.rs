@@ -1,7 +1,6 @@
 //! The accept loop.
 
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,11 +41,25 @@ pub async fn serve_api_with_limits(
     let ApiLimits { max_connection_count, header_timeout, .. } = limits;
     let context = Arc::new(Context::new(backend, limits));
     let router = build_router(context.clone());
-    let mut relay = pin!(context.events.relay_notifications(&*context.backend));
+    tokio::select! {
+        () = context.events.relay_notifications(&*context.backend) => {
+            Err(io::Error::other("the backend has stopped"))
+        }
+        result = serve_router(listener, router, max_connection_count, header_timeout) => result,
+    }
+}
+
+/// Serves `router` on at most `max_connection_count` connections, and closes one whose request
+/// headers do not arrive within `header_timeout`.
+pub async fn serve_router(
+    listener: TcpListener,
+    router: Router,
+    max_connection_count: usize,
+    header_timeout: Duration,
+) -> io::Result<()> {
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
-            () = &mut relay => return Err(io::Error::other("the backend has stopped")),
             Some(result) = connections.join_next() => {
                 if let Ok(Err(error)) = result {
                     tracing::debug!(%error, "an API connection failed");

@@ -7,8 +7,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use dervanta_client::{Client, ClientConfig, SendOutcome, Signer, VerifiedDraw};
-use dervanta_crypto::ed25519::SigningKey;
+use dervanta_client::{Client, ClientConfig, SendOutcome, VerifiedDraw};
 use dervanta_node::genesis::Genesis;
 use dervanta_types::{
     AccountId, Amount, Created, DrawId, DrawStatus, DrawTerms, Height, ItemId, Operation, Outcome,
@@ -16,17 +15,26 @@ use dervanta_types::{
 };
 use futures::future::try_join_all;
 
-use crate::devnet::{Devnet, DevnetManifest, derive_account_seed};
+use crate::devnet::{Devnet, DevnetManifest};
 
 /// The account that creates the draw and sells the item.
 const SELLER: AccountId = AccountId(0);
-/// The buyers of the draw, each with its number of tickets. Together they sell it out.
+/// The buyers of each draw, each with its number of tickets.
 const TICKET_BUYERS: [(AccountId, u32); 3] =
     [(AccountId(1), 5), (AccountId(2), 3), (AccountId(3), 2)];
 const ITEM_BUYER: AccountId = AccountId(1);
 const TICKET_PRICE: Amount = Amount(200);
 const COIN_PRIZES: [Amount; 2] = [Amount(1000), Amount(500)];
 const ITEM_PRICE: Amount = Amount(750);
+/// Tickets that remain in the open draw. A visitor who buys them sees the draw settle.
+const VISITOR_TICKET_COUNT: u32 = 5;
+const VISITOR_DRAW_DURATION: Duration = Duration::from_hours(24);
+/// The names and prices of the items that stay on sale.
+const LISTINGS: [(&str, Amount); 3] = [
+    ("Oak shield", Amount(300)),
+    ("Silver compass", Amount(1200)),
+    ("Phoenix feather", Amount(5000)),
+];
 /// Limit for each step, in round intervals, in addition to the SDK's default timeout.
 const TIMEOUT_ROUND_COUNT: u32 = 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -40,9 +48,12 @@ pub struct DemoResult {
     pub draw: VerifiedDraw,
     /// The item that account 1 bought from account 0.
     pub item_id: ItemId,
+    /// The draw that stays open for a visitor.
+    pub open_draw_id: DrawId,
 }
 
-/// Plays a draw and a trade with accounts 0 to 3, and prints each step. It can be repeated.
+/// Plays a draw and a trade with accounts 0 to 3, and prints each step. It leaves an open draw
+/// and some listings, and can be repeated.
 pub async fn run_demo(manifest: &DevnetManifest) -> Result<DemoResult> {
     let account_count = manifest.account_count;
     ensure!(account_count >= 4, "--accounts is {account_count}; the demo requires at least 4");
@@ -52,12 +63,19 @@ pub async fn run_demo(manifest: &DevnetManifest) -> Result<DemoResult> {
     let draw = demo.verify_settlement(draw_id).await?;
     println!("\nItem trade");
     let item_id = demo.trade_item().await?;
-    Ok(DemoResult { draw_id, draw, item_id })
+    println!("\nFor a visitor");
+    let listings = LISTINGS.map(|(name, price)| demo.list_new_item(name, price));
+    let (open_draw_id, _) = tokio::try_join!(demo.open_visitor_draw(), try_join_all(listings))?;
+    Ok(DemoResult { draw_id, draw, item_id, open_draw_id })
 }
 
 /// Prints shell commands that inspect `result` and continue from it.
-pub fn print_commands(devnet: &Devnet, result: &DemoResult) -> Result<()> {
-    let DemoResult { draw_id, draw, item_id } = result;
+pub fn print_commands(
+    devnet: &Devnet,
+    result: &DemoResult,
+    explorer_url: Option<&str>,
+) -> Result<()> {
+    let DemoResult { draw_id, draw, item_id, open_draw_id } = result;
     let program = quote_path(&env::current_exe()?)?;
     let manifest_path = quote_path(&devnet.get_manifest_path())?;
     let wallet_path = quote_path(&devnet.get_wallet_path(ITEM_BUYER))?;
@@ -70,10 +88,12 @@ pub fn print_commands(devnet: &Devnet, result: &DemoResult) -> Result<()> {
         format!("beacon verify {}", draw.beacon.height),
         format!("item show {item_id}"),
         format!("item list {item_id} --price 900"),
-        "draw create Raffle --ticket-price 10 --ticket-cap 5 --duration 10m --prize coins:40"
-            .into(),
+        format!("draw buy {open_draw_id} --tickets 2"),
     ] {
         println!("  {program} {arguments}");
+    }
+    if let Some(explorer_url) = explorer_url {
+        println!("\nOr open the explorer: {explorer_url}");
     }
     Ok(())
 }
@@ -99,13 +119,23 @@ impl<'a> Demo<'a> {
     }
 
     async fn sell_out_draw(&self) -> Result<DrawId> {
-        let ticket_cap = TICKET_BUYERS.iter().map(|(_, ticket_count)| ticket_count).sum();
+        self.open_draw("Demo draw", 0, self.step_timeout * 3).await
+    }
+
+    async fn open_visitor_draw(&self) -> Result<DrawId> {
+        self.open_draw("Visitors' raffle", VISITOR_TICKET_COUNT, VISITOR_DRAW_DURATION).await
+    }
+
+    /// Creates a draw, and sells all but `unsold_count` of its tickets to [`TICKET_BUYERS`].
+    async fn open_draw(&self, name: &str, unsold_count: u32, duration: Duration) -> Result<DrawId> {
+        let sold_count: u32 = TICKET_BUYERS.iter().map(|(_, ticket_count)| ticket_count).sum();
+        let ticket_cap = sold_count + unsold_count;
         let now_ms = self.client.get_state().await?.value.get_statement().timestamp_ms;
         let terms = DrawTerms {
-            name: "Demo draw".to_owned(),
+            name: name.to_owned(),
             ticket_price: TICKET_PRICE,
             ticket_cap,
-            close_time_ms: now_ms + u64::try_from((self.step_timeout * 3).as_millis())?,
+            close_time_ms: now_ms + u64::try_from(duration.as_millis())?,
             prizes: COIN_PRIZES.map(Prize::Coins).to_vec(),
         };
         let operation = Operation::CreateDraw(Box::new(terms));
@@ -121,7 +151,10 @@ impl<'a> Demo<'a> {
         try_join_all(TICKET_BUYERS.map(|(buyer, ticket_count)| async move {
             let operation = Operation::BuyTickets { draw, ticket_count };
             let (height, _) = self.apply_operation(buyer, operation).await?;
-            print_step(height, format!("account {buyer} bought {ticket_count} tickets"));
+            print_step(
+                height,
+                format!("account {buyer} bought {ticket_count} tickets of draw {draw}"),
+            );
             anyhow::Ok(())
         }))
         .await?;
@@ -154,15 +187,20 @@ impl<'a> Demo<'a> {
         Ok(draw)
     }
 
-    async fn trade_item(&self) -> Result<ItemId> {
-        let (name, price) = ("Obsidian sword", ITEM_PRICE);
+    async fn list_new_item(&self, name: &str, price: Amount) -> Result<ItemId> {
         let operation = Operation::MintItem { name: name.to_owned() };
         let (height, Created::Item(item)) = self.apply_operation(SELLER, operation).await? else {
             bail!("the receipt of mint_item names no item");
         };
         print_step(height, format!("account {SELLER} minted item {item}, {name:?}"));
         let (height, _) = self.apply_operation(SELLER, Operation::ListItem { item, price }).await?;
-        print_step(height, format!("account {SELLER} listed it for {price} coins"));
+        print_step(height, format!("account {SELLER} listed item {item} for {price} coins"));
+        Ok(item)
+    }
+
+    async fn trade_item(&self) -> Result<ItemId> {
+        let price = ITEM_PRICE;
+        let item = self.list_new_item("Obsidian sword", price).await?;
         let (height, _) =
             self.apply_operation(ITEM_BUYER, Operation::BuyItem { item, price }).await?;
         print_step(height, format!("account {ITEM_BUYER} bought it"));
@@ -183,8 +221,8 @@ impl<'a> Demo<'a> {
         sender: AccountId,
         operation: Operation,
     ) -> Result<(Height, Created)> {
-        let key = SigningKey::from_seed(&derive_account_seed(&self.manifest.account_seed, sender));
-        let execution = (self.client.execute_operation(&Signer::new(sender, key), operation).await)
+        let signer = self.manifest.create_signer(sender);
+        let execution = (self.client.execute_operation(&signer, operation).await)
             .with_context(|| format!("cannot send a transaction of account {sender}"))?;
         match execution.outcome {
             SendOutcome::Final { height, outcome: Outcome::Applied(created) } => {

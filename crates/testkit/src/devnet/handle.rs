@@ -92,6 +92,16 @@ impl Devnet {
         &self.manifest
     }
 
+    /// Returns the first port of node 0.
+    pub(crate) fn get_base_port(&self) -> u16 {
+        self.directory.configuration.base_port
+    }
+
+    /// Sets `explorer_url` from the next write of `devnet.json`.
+    pub(crate) fn set_explorer_url(&mut self, explorer_url: String) {
+        self.manifest.explorer_url = Some(explorer_url);
+    }
+
     /// Returns the `host:port` at which peers reach node `index`.
     pub fn get_peer_address(&self, index: usize) -> String {
         self.directory.configuration.get_address(index, Service::Peers)

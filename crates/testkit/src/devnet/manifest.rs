@@ -4,15 +4,18 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use dervanta_client::Signer;
 use dervanta_crypto::Hash;
+use dervanta_crypto::ed25519::SigningKey;
 use dervanta_node::describe_peer;
 use dervanta_node::genesis::Genesis;
 use dervanta_storage::write_file_atomically;
-use dervanta_types::ChainId;
+use dervanta_types::{AccountId, ChainId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::configuration::Configuration;
+use super::derive_account_seed;
 use super::layout::Layout;
 use super::ports::Service;
 
@@ -34,6 +37,9 @@ pub struct DevnetManifest {
     pub account_count: u32,
     /// Number of genesis items. Item `i` belongs to account `i % account_count`.
     pub item_count: u32,
+    /// Base URL of the explorer and the faucet. Only the `devnet` command serves them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub explorer_url: Option<String>,
     /// The nodes, in order of index.
     pub nodes: Vec<NodeManifest>,
 }
@@ -90,6 +96,7 @@ impl DevnetManifest {
             account_seed: configuration.account_seed,
             account_count: configuration.account_count,
             item_count: configuration.item_count,
+            explorer_url: None,
             nodes: (0..configuration.get_node_count()).map(describe_node).collect(),
         })
     }
@@ -100,6 +107,12 @@ impl DevnetManifest {
         check_version(path, manifest.version, MANIFEST_VERSION)?;
         manifest.genesis_directory = path.with_file_name("").join(&manifest.genesis_directory);
         Ok(manifest)
+    }
+
+    /// Returns the signer of the genesis account `account`.
+    pub fn create_signer(&self, account: AccountId) -> Signer {
+        let seed = derive_account_seed(&self.account_seed, account);
+        Signer::new(account, SigningKey::from_seed(&seed))
     }
 
     /// Returns the API URL of every node.

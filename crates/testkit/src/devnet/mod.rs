@@ -7,12 +7,14 @@ pub(crate) mod command;
 pub(crate) mod configuration;
 pub(crate) mod creation;
 mod directory;
+mod faucet;
 mod handle;
 pub(crate) mod layout;
 pub(crate) mod manifest;
 mod options;
 mod ports;
 pub(crate) mod process;
+mod site;
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,6 +25,7 @@ pub use self::handle::Devnet;
 pub use self::manifest::{DevnetManifest, NodeManifest};
 pub use self::options::{ChainFlags, DevnetOptions};
 pub use self::ports::find_free_base_port;
+use self::site::{MISSING_EXPLORER_HINT, bind_site, find_explorer, serve_site};
 use crate::demo::{print_commands, run_demo};
 
 /// Creates or resumes a devnet, and runs it until SIGINT or SIGTERM.
@@ -53,19 +56,38 @@ pub(crate) async fn run_until_signal(supervisor: impl Future<Output = Result<()>
 
 /// Returns only on failure. It stores the handle in `slot`, which outlives a cancellation.
 async fn supervise_devnet(options: &DevnetOptions, slot: &mut Option<Devnet>) -> Result<()> {
-    let mut child_exits = signal(SignalKind::child())?;
+    let explorer_directory = find_explorer(options.explorer_directory.as_deref())?;
     let devnet = slot.insert(Devnet::open(options).await?);
+    let listener = bind_site(options.explorer_port, devnet.get_base_port()).await?;
+    let site_url = format!("http://{}", listener.local_addr()?);
+    devnet.set_explorer_url(site_url.clone());
     devnet.start_nodes().await?;
-    let manifest = devnet.get_manifest();
+    let manifest = devnet.get_manifest().clone();
     println!("Devnet is ready");
     println!("  Nodes     {}", manifest.nodes.len());
     println!("  Chain ID  {}", manifest.chain_id);
     println!("  API       {}", manifest.nodes[0].api_url);
     println!("  Manifest  {}", devnet.get_manifest_path().display());
-    if options.demo {
+    println!("  Faucet    {site_url}/faucet");
+    let explorer_url = explorer_directory.is_some().then_some(site_url.as_str());
+    println!("  Explorer  {}", explorer_url.unwrap_or(MISSING_EXPLORER_HINT));
+    tokio::select! {
+        result = serve_site(listener, manifest, explorer_directory) => result,
+        result = watch_nodes(devnet, options.demo, explorer_url) => result,
+    }
+}
+
+/// Plays the demo if `has_demo`, and then reports each node that exits. Returns only on failure.
+async fn watch_nodes(
+    devnet: &mut Devnet,
+    has_demo: bool,
+    explorer_url: Option<&str>,
+) -> Result<()> {
+    let mut child_exits = signal(SignalKind::child())?;
+    if has_demo {
         // The network stays up after a failed demo, so that it can be inspected.
-        match run_demo(manifest).await {
-            Ok(result) => print_commands(devnet, &result)?,
+        match run_demo(devnet.get_manifest()).await {
+            Ok(result) => print_commands(devnet, &result, explorer_url)?,
             Err(error) => eprintln!("The demo failed: {error:#}"),
         }
     }

@@ -38,6 +38,14 @@ pub struct DevnetOptions {
     #[arg(long)]
     pub demo: bool,
 
+    /// The built explorer [default: the directory "explorer" beside this executable]
+    #[arg(long, value_name = "DIR")]
+    pub explorer_directory: Option<PathBuf>,
+
+    /// Port of the explorer and the faucet [default: P - 1, or any free port if that is taken]
+    #[arg(long, value_name = "PORT")]
+    pub explorer_port: Option<u16>,
+
     /// The program that takes the `node` command. `None` is the current executable.
     #[arg(skip)]
     pub node_executable: Option<PathBuf>,
@@ -67,6 +75,8 @@ impl Default for DevnetOptions {
             retained_blocks: None,
             startup_timeout: None,
             demo: false,
+            explorer_directory: None,
+            explorer_port: None,
             node_executable: None,
             node_executable_overrides: BTreeMap::new(),
             has_partition_files: false,

@@ -24,6 +24,7 @@ const DEFAULT_PORT_RANGE: Range<u16> = 10_000..16_384;
 const PORT_RANGE_VARIABLE: &str = "DERVANTA_TEST_BASE_PORTS";
 
 /// Reserves the ports of `node_count` nodes until this process exits, and returns `--base-port`.
+/// It also reserves the port below them, which is the default of `--explorer-port`.
 ///
 /// No other call in any process gets these ports, even while their nodes are stopped: a UDP socket
 /// with the number of each TCP port is the lock. The environment variable
@@ -31,11 +32,13 @@ const PORT_RANGE_VARIABLE: &str = "DERVANTA_TEST_BASE_PORTS";
 pub fn find_free_base_port(node_count: u16) -> Result<u16> {
     static LOCKS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
     let range = read_port_range()?;
-    let port_count = PORTS_PER_NODE.saturating_mul(node_count).max(1);
+    let port_count = PORTS_PER_NODE.saturating_mul(node_count).max(1).saturating_add(1);
     let mut locks = LOCKS.lock();
-    for base_port in (range.start..=range.end.saturating_sub(port_count)).step_by(port_count.into())
+    for first_port in
+        (range.start..=range.end.saturating_sub(port_count)).step_by(port_count.into())
     {
-        let sockets = (base_port..base_port + port_count)
+        let base_port = first_port + 1;
+        let sockets = (first_port..first_port + port_count)
             .map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)))
             .collect::<io::Result<Vec<_>>>();
         if let Ok(sockets) = sockets
@@ -87,7 +90,7 @@ mod tests {
     #[test]
     fn reserves_disjoint_ranges_without_a_running_node() {
         let [first, second] = [4, 4].map(|node_count| find_free_base_port(node_count).unwrap());
-        assert!(first.abs_diff(second) >= 4 * PORTS_PER_NODE, "{first} and {second}");
+        assert!(first.abs_diff(second) > 4 * PORTS_PER_NODE, "{first} and {second}");
         check_ports_available(first, 4).unwrap();
     }
 }

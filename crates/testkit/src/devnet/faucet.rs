@@ -1,0 +1,188 @@
+//! `POST /faucet`: creates and funds an account, or tops one up.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::body::{Body, to_bytes};
+use axum::extract::State;
+use axum::http::Method;
+use dervanta_api::HttpError;
+use dervanta_client::{Client, ClientConfig, ClientError, NodeClient, SendOutcome, Signer};
+use dervanta_crypto::Ed25519PublicKey;
+use dervanta_types::api::{ApiError, ErrorCode, ReadOptions};
+use dervanta_types::{AccountId, Amount, ChainId, Created, Height, Operation, Outcome};
+use futures::future::select_ok;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::DevnetManifest;
+
+const GRANT_AMOUNT: Amount = Amount(100_000);
+/// Maximum number of well-formed requests within any [`RATE_WINDOW`], from all clients together.
+const MAX_REQUEST_COUNT: usize = 120;
+const RATE_WINDOW: Duration = Duration::from_secs(60);
+const MAX_BODY_BYTES: usize = 1024;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GrantRequest {
+    public_key: Ed25519PublicKey,
+    /// The account to top up, which must have `public_key`. `None` creates one.
+    account: Option<AccountId>,
+}
+
+/// A final payment of the faucet.
+#[derive(Serialize)]
+pub(super) struct Grant {
+    account: AccountId,
+    amount: Amount,
+    height: Height,
+}
+
+/// Pays from the owner account of validator 0, which neither the bench nor the demo uses.
+pub(super) struct Faucet {
+    chain_id: ChainId,
+    endpoints: Vec<String>,
+    signer: Signer,
+    limiter: Mutex<RateLimiter>,
+}
+
+pub(super) async fn handle_faucet_request(
+    State(faucet): State<Arc<Faucet>>,
+    method: Method,
+    body: Body,
+) -> Result<Json<Grant>, HttpError> {
+    if method != Method::POST {
+        let message = format!("/faucet takes POST, not {method}");
+        return Err(create_error(ErrorCode::MethodNotAllowed, message));
+    }
+    let request = receive_request(body).await?;
+    if !faucet.limiter.lock().admit_request(Instant::now()) {
+        let message = format!("the faucet takes {MAX_REQUEST_COUNT} requests in {RATE_WINDOW:?}");
+        return Err(create_error(ErrorCode::Overloaded, message));
+    }
+    let client = faucet.connect_client().await?;
+    match faucet.pay_grant(&client, request).await {
+        Ok(grant) => Ok(Json(grant)),
+        Err(HttpError(error)) => {
+            Err(HttpError(ApiError { height: client.get_highest_height(), ..error }))
+        }
+    }
+}
+
+impl Faucet {
+    pub fn new(manifest: &DevnetManifest, endpoints: Vec<String>) -> Self {
+        let signer = manifest.create_signer(AccountId(manifest.account_count));
+        Self { chain_id: manifest.chain_id, endpoints, signer, limiter: Mutex::default() }
+    }
+
+    /// The faucet trusts the devnet's own nodes for the current keys, so it works on a chain of
+    /// any age and after any idle time.
+    async fn connect_client(&self) -> Result<Client, HttpError> {
+        let requests = self.endpoints.iter().map(|endpoint| {
+            Box::pin(async move {
+                NodeClient::new(endpoint).get_checkpoint(ReadOptions::default()).await
+            })
+        });
+        let (checkpoint, _) = select_ok(requests).await.map_err(|error| {
+            create_error(ErrorCode::Unavailable, format!("no node is synced: {error}"))
+        })?;
+        let config = ClientConfig::new(self.endpoints.clone(), self.chain_id);
+        let config = ClientConfig { checkpoint: Some(checkpoint), ..config };
+        Client::connect(config).await.map_err(convert_client_error)
+    }
+
+    async fn pay_grant(&self, client: &Client, request: GrantRequest) -> Result<Grant, HttpError> {
+        let (public_key, amount) = (request.public_key, GRANT_AMOUNT);
+        let operation = match request.account {
+            None => Operation::CreateAccount { public_key, amount },
+            Some(recipient) => {
+                let account = client.get_account(recipient).await.map_err(convert_client_error)?;
+                if account.value.public_key != public_key {
+                    let message =
+                        format!("account {recipient} does not have public_key {public_key}");
+                    return Err(create_error(ErrorCode::InvalidRequest, message));
+                }
+                Operation::Transfer { recipient, amount }
+            }
+        };
+        let result = client.execute_operation(&self.signer, operation).await;
+        let execution = result.map_err(convert_client_error)?;
+        match (execution.outcome, request.account) {
+            (
+                SendOutcome::Final { height, outcome: Outcome::Applied(Created::Account(account)) },
+                _,
+            )
+            | (SendOutcome::Final { height, outcome: Outcome::Applied(_) }, Some(account)) => {
+                Ok(Grant { account, amount, height })
+            }
+            (SendOutcome::Final { outcome: Outcome::Failed(failure), .. }, _) => {
+                let message = format!("transaction {} failed: {failure}", execution.id);
+                Err(create_error(ErrorCode::InvalidRequest, message))
+            }
+            (outcome, _) => {
+                let message = format!("transaction {} has outcome {outcome:?}", execution.id);
+                Err(create_error(ErrorCode::Unavailable, message))
+            }
+        }
+    }
+}
+
+async fn receive_request(body: Body) -> Result<GrantRequest, HttpError> {
+    let Ok(result) = timeout(BODY_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await else {
+        let message = format!("the request body did not arrive within {BODY_TIMEOUT:?}");
+        return Err(create_error(ErrorCode::InvalidRequest, message));
+    };
+    let bytes = result.map_err(|error| {
+        let message = format!("cannot read a body of at most {MAX_BODY_BYTES} bytes: {error}");
+        create_error(ErrorCode::BodyTooLarge, message)
+    })?;
+    serde_json::from_slice(&bytes).map_err(|error| {
+        create_error(ErrorCode::InvalidRequest, format!("invalid JSON body: {error}"))
+    })
+}
+
+/// Returns an error of height 0, which stands for a request that reached no node.
+fn create_error(code: ErrorCode, message: String) -> HttpError {
+    HttpError(ApiError { code, message, height: Height(0) })
+}
+
+fn convert_client_error(error: ClientError) -> HttpError {
+    let code = match error {
+        ClientError::NotFound { .. } => ErrorCode::NotFound,
+        ClientError::InvalidOperation(_) => ErrorCode::InvalidRequest,
+        _ => ErrorCode::Unavailable,
+    };
+    create_error(code, error.to_string())
+}
+
+/// A sliding window: the times of the requests that were admitted within [`RATE_WINDOW`].
+#[derive(Default)]
+struct RateLimiter(VecDeque<Instant>);
+
+impl RateLimiter {
+    fn admit_request(&mut self, now: Instant) -> bool {
+        while self.0.pop_front_if(|time| now.duration_since(*time) >= RATE_WINDOW).is_some() {}
+        let is_admitted = self.0.len() < MAX_REQUEST_COUNT;
+        self.0.extend(is_admitted.then_some(now));
+        is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn admits_requests_again_after_window() {
+        let (mut limiter, start_time) = (RateLimiter::default(), Instant::now());
+        for now in [start_time, start_time + RATE_WINDOW] {
+            assert!((0..MAX_REQUEST_COUNT).all(|_| limiter.admit_request(now)));
+            assert!(!limiter.admit_request(now + RATE_WINDOW / 2));
+        }
+    }
+}
