@@ -7,7 +7,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{HttpError, HttpResult};
 use crate::events::EventSource;
-use crate::{Access, ApiLimits, Backend, ReadError, ReadResult};
+use crate::{Access, ApiLimits, Backend, IndexBackend, ReadError, ReadResult};
 
 const MEMORY_READ_THREAD_COUNT: usize = 2;
 const DISK_READ_THREAD_COUNT: usize = 2;
@@ -28,6 +28,7 @@ impl Quota {
 
 pub(crate) struct Context {
     pub backend: Arc<dyn Backend>,
+    pub index: Option<Arc<dyn IndexBackend>>,
     pub limits: ApiLimits,
     pub requests: Quota,
     pub long_polls: Quota,
@@ -43,7 +44,11 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(backend: Arc<dyn Backend>, limits: ApiLimits) -> Self {
+    pub fn new(
+        backend: Arc<dyn Backend>,
+        index: Option<Arc<dyn IndexBackend>>,
+        limits: ApiLimits,
+    ) -> Self {
         Self {
             requests: Quota::new("concurrent requests", limits.max_request_count),
             long_polls: Quota::new("waiting requests", limits.max_long_poll_count),
@@ -60,6 +65,7 @@ impl Context {
             admission_threads: Arc::new(Semaphore::new(ADMISSION_THREAD_COUNT)),
             replay_reads: Arc::new(Semaphore::new(limits.max_replay_read_count)),
             backend,
+            index,
             limits,
         }
     }

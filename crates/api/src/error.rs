@@ -34,6 +34,7 @@ fn get_http_status(code: ErrorCode) -> StatusCode {
         Pruned => StatusCode::GONE,
         BodyTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        NotIndexed => StatusCode::NOT_IMPLEMENTED,
         NotSynced | HeightNotReached | Unavailable => StatusCode::SERVICE_UNAVAILABLE,
     }
 }

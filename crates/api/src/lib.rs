@@ -8,7 +8,9 @@ mod context;
 mod error;
 mod events;
 mod extract;
+mod index_backend;
 mod limits;
+mod marketplace;
 mod routes;
 mod server;
 mod views;
@@ -16,5 +18,6 @@ mod wait;
 
 pub use backend::{Access, Backend, Progress, ReadError, ReadResult};
 pub use error::HttpError;
+pub use index_backend::{IndexBackend, IndexResult, PageRequest, RecordPageResult};
 pub use limits::ApiLimits;
 pub use server::{serve_api, serve_api_with_limits, serve_router};

@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
 use crate::events::build_event_router;
 use crate::extract::{JsonBody, PathValue, QueryValue};
+use crate::marketplace::build_marketplace_router;
 use crate::views::build_view_router;
 
 pub(crate) type ContextState = State<Arc<Context>>;
@@ -32,6 +33,7 @@ pub(crate) fn build_router(context: Arc<Context>) -> Router {
         .route_layer(middleware::map_response(allow_caching));
     let limited_routes = immutable_routes
         .merge(build_view_router())
+        .merge(build_marketplace_router())
         .merge(build_event_router())
         .route("/v1/state", get(get_state))
         .route("/v1/key-updates", get(get_key_updates))
@@ -89,12 +91,12 @@ async fn reject_method(State(context): ContextState, method: Method, uri: Uri) -
 }
 
 async fn get_status(State(context): ContextState) -> Json<StatusResponse> {
-    Json(context.backend.get_status())
+    Json(context.get_status())
 }
 
 async fn get_readiness(State(context): ContextState) -> JsonResult<StatusResponse> {
     context.check_synced()?;
-    Ok(Json(context.backend.get_status()))
+    Ok(Json(context.get_status()))
 }
 
 async fn get_genesis(State(context): ContextState) -> Response {

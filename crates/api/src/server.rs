@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 
 use crate::context::Context;
 use crate::routes::build_router;
-use crate::{ApiLimits, Backend};
+use crate::{ApiLimits, Backend, IndexBackend};
 
 /// Maximum size of a connection's read buffer, and so of a request's headers.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 * 1024;
@@ -27,19 +27,24 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_UNSENT_BYTES: u32 = 128 * 1024;
 
 /// Serves the API with the default limits. Dropping the future closes every connection.
-pub async fn serve_api(listener: TcpListener, backend: Arc<dyn Backend>) -> io::Result<()> {
-    serve_api_with_limits(listener, backend, ApiLimits::default()).await
+pub async fn serve_api(
+    listener: TcpListener,
+    backend: Arc<dyn Backend>,
+    index: Option<Arc<dyn IndexBackend>>,
+) -> io::Result<()> {
+    serve_api_with_limits(listener, backend, index, ApiLimits::default()).await
 }
 
 /// Serves the API within `limits`. Dropping the future closes every connection.
 pub async fn serve_api_with_limits(
     listener: TcpListener,
     backend: Arc<dyn Backend>,
+    index: Option<Arc<dyn IndexBackend>>,
     limits: ApiLimits,
 ) -> io::Result<()> {
     tracing::info!(address = %listener.local_addr()?, "serving the HTTP API");
     let ApiLimits { max_connection_count, header_timeout, .. } = limits;
-    let context = Arc::new(Context::new(backend, limits));
+    let context = Arc::new(Context::new(backend, index, limits));
     let router = build_router(context.clone());
     tokio::select! {
         () = context.events.relay_notifications(&*context.backend) => {

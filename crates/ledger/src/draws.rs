@@ -69,6 +69,10 @@ impl Draws {
         &self.ticket_lists
     }
 
+    pub fn get_settlement_queue(&self) -> &BTreeSet<DrawId> {
+        &self.settlement_queue
+    }
+
     pub fn get_draw(&self, id: DrawId) -> Result<&Draw, Failure> {
         self.table.get_store().get(id.to_index()).ok_or(Failure::UnknownDraw)
     }

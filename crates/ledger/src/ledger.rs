@@ -66,6 +66,11 @@ impl Ledger {
         self.draws.get_ticket_lists().get(&id).map(Vec::as_slice)
     }
 
+    /// Returns the draws that the last block closed and the next one settles, ascending.
+    pub fn iter_closed_draws(&self) -> impl Iterator<Item = DrawId> {
+        self.draws.get_settlement_queue().iter().copied()
+    }
+
     /// Proves the leaf that holds the account `id`, if it exists.
     pub fn prove_account(&self, id: AccountId) -> Option<RecordProof<Account>> {
         self.accounts.prove_record(id.to_index())

@@ -7,6 +7,7 @@ mod driver;
 mod executor;
 mod extension;
 pub mod genesis;
+mod index;
 mod key_setup;
 mod keyring;
 pub mod keys;

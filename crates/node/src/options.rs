@@ -42,6 +42,9 @@ pub struct NodeOptions {
     /// Keep every block instead of pruning.
     #[arg(long)]
     pub archive: bool,
+    /// Build the marketplace index and serve its routes.
+    #[arg(long)]
+    pub index: bool,
     /// Heights between snapshots.
     #[arg(long, value_name = "HEIGHTS", default_value = "120")]
     pub snapshot_interval: NonZeroU64,

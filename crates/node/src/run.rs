@@ -31,6 +31,7 @@ use crate::driver::{
 use crate::executor::Executor;
 use crate::extension::{Extension, NoExtension};
 use crate::genesis::Genesis;
+use crate::index::start_index;
 use crate::key_setup::KeySetup;
 use crate::keyring::IdentitySigner;
 use crate::keys::KeyDirectory;
@@ -100,7 +101,10 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let client_runtime = build_runtime("clients", pool_sizes.clients, CLIENT_NICE_INCREMENT)?;
     let listener = bind_listener(&client_runtime, options.api_listen)?;
     let backend = peers.extension.wrap_backend(chain.clone());
-    client_runtime.spawn(report_failure(dervanta_api::serve_api(listener, backend), &mailbox));
+    let index =
+        options.index.then(|| start_index(&chain, &options.data_directory, &client_runtime));
+    let server = dervanta_api::serve_api(listener, backend, index.transpose()?);
+    client_runtime.spawn(report_failure(server, &mailbox));
     if let Some(address) = options.metrics_listen {
         let listener = bind_listener(&client_runtime, address)?;
         let server = peers.metrics.clone().serve_metrics(listener, peers.network.clone());

@@ -50,6 +50,8 @@ async fn serve_mock_statuses(manifest: &DevnetManifest, voting_count: usize) {
             active_group_count: 8,
             genesis_dealer_count: 4,
             oldest_height: Height(1),
+            indexed: false,
+            indexed_height: None,
         };
         let router = Router::new().route("/v1/status", get(|| async { Json(status) }));
         let address = node.api_url.trim_start_matches("http://");
@@ -97,6 +99,7 @@ async fn genesis_matches_manifest_keys_and_wallets() {
         assert_eq!(validator.owner, AccountId(10 + id));
         assert!(node.command.windows(2).any(|pair| pair == ["--listen", &validator.address]));
         assert_eq!(node.command.contains(&"--archive".into()), node.index < 2);
+        assert_eq!(node.command.contains(&"--index".into()), node.index < 2);
         assert!(!node.command.contains(&"--partition-file".into()));
     }
 }

@@ -41,9 +41,11 @@ pub enum ErrorCode {
     BodyTooLarge,
     /// 429: the node is at capacity; see `Retry-After`.
     Overloaded,
+    /// 501: the node runs without the marketplace index.
+    NotIndexed,
     /// 503: the node is not synced.
     NotSynced,
-    /// 503: the node has not reached `min_height`.
+    /// 503: the node has not reached `min_height`, or its index lags.
     HeightNotReached,
     /// 503: the node has no state certificate for its height yet, or is repairing the data.
     Unavailable,
@@ -98,6 +100,10 @@ pub struct StatusResponse {
     pub genesis_dealer_count: u16,
     /// Lowest height whose block the node retains.
     pub oldest_height: Height,
+    /// Whether the node serves the marketplace routes.
+    pub indexed: bool,
+    /// Newest height in the index's history; `None` while the node has none.
+    pub indexed_height: Option<Height>,
 }
 
 /// `GET /v1/state`

@@ -16,6 +16,7 @@ mod genesis;
 mod identifiers;
 mod key_history;
 mod key_update;
+pub mod marketplace;
 mod proof;
 mod receipt;
 mod state;

@@ -123,6 +123,8 @@ impl Head {
             active_group_count: self.active_group_count,
             genesis_dealer_count: genesis.header.genesis_dealer_count,
             oldest_height,
+            indexed: false,
+            indexed_height: None,
         }
     }
 

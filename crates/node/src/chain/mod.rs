@@ -13,6 +13,7 @@ mod error;
 mod events;
 mod head;
 mod history;
+mod index_source;
 mod key_updates;
 mod pending;
 mod receipts;
@@ -28,6 +29,7 @@ mod writer;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use dervanta_crypto::BlsSignature;
 use dervanta_types::clock::get_unix_time_ms;
@@ -75,6 +77,8 @@ pub struct Chain {
     pending: Mutex<PendingSet>,
     head: Mutex<Head>,
     submit: SubmitCallback,
+    /// Pruning keeps the blocks above this height, which the marketplace index has yet to store.
+    indexed_height: AtomicU64,
 }
 
 /// Locks the data directory, loads the newest usable snapshot or genesis, and replays the block log.
@@ -90,6 +94,7 @@ pub fn open_chain(
         head: Mutex::new(Head::new(&genesis, &state, start_time_ms)),
         state: RwLock::new(state),
         pending: Mutex::default(),
+        indexed_height: AtomicU64::new(u64::MAX),
         genesis,
         options,
         store,

@@ -47,7 +47,7 @@ pub(super) fn recover_state(genesis: &Genesis, store: &Store) -> Result<ChainSta
 }
 
 /// Returns whether `log` reaches `height` and has no gap after it.
-fn is_connected(log: &HeightLog, height: Height) -> bool {
+pub(super) fn is_connected(log: &HeightLog, height: Height) -> bool {
     log.get_range()
         .is_some_and(|range| *range.start() <= height.get_next().0 && height.0 <= *range.end())
 }

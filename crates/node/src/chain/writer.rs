@@ -1,6 +1,7 @@
 //! Applies final blocks, writes snapshots and prunes the logs.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 
 use dervanta_storage::SnapshotWriter;
@@ -13,6 +14,8 @@ use super::{AppliedBlock, Chain, ChainError, VerifiedSnapshot};
 
 /// The older snapshot is the fallback if the newer one is damaged.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
+/// Maximum number of blocks kept for a lagging index, so that a stalled one cannot fill the disk.
+const MAX_INDEX_LAG_HEIGHTS: u64 = 8192;
 
 /// The only handle that changes the chain. After an error the node must stop.
 pub struct ChainWriter {
@@ -158,7 +161,9 @@ fn finish_snapshot(
         && !options.is_archive
     {
         let retained_height = height.get_next().0.saturating_sub(options.retained_block_count);
-        store.prune_before(Height(retained_height.min(older_height)))?;
+        let indexed_height = (chain.indexed_height.load(Ordering::Relaxed))
+            .max(height.0.saturating_sub(MAX_INDEX_LAG_HEIGHTS));
+        store.prune_before(Height(retained_height.min(older_height).min(indexed_height)))?;
     }
     Ok(())
 }

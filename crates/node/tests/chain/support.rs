@@ -87,7 +87,7 @@ impl Fixture {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let server =
-            tokio::spawn(serve_api_with_limits(listener, chain.clone(), self.limits.clone()));
+            tokio::spawn(serve_api_with_limits(listener, chain.clone(), None, self.limits.clone()));
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
         Node { chain, writer, api: Api { address, client }, submitted_ids, server }
     }

@@ -53,7 +53,9 @@ impl CommandBuilder<'_> {
             command.extend(value.into_iter().flat_map(|value| [flag.to_owned(), value]));
         }
         command.extend(configuration.is_wan.then(|| "--wan".to_owned()));
-        command.extend((index < ARCHIVE_NODE_COUNT).then(|| "--archive".to_owned()));
+        if index < ARCHIVE_NODE_COUNT {
+            command.extend(["--archive", "--index"].map(String::from));
+        }
         Ok(command)
     }
 }

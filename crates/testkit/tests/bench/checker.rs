@@ -78,6 +78,8 @@ impl TestHistory {
             active_group_count: 1,
             genesis_dealer_count: 1,
             oldest_height: Height(0),
+            indexed: false,
+            indexed_height: None,
         };
         modify(&mut status);
         self.record_answer(Observation::Status(status));

@@ -1,0 +1,221 @@
+//! The routes of the marketplace index.
+
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::routing::get;
+use axum::{Json, Router};
+use dervanta_crypto::Ed25519PublicKey;
+use dervanta_types::api::{ErrorCode, ReadOptions, StatusResponse};
+use dervanta_types::marketplace::*;
+use dervanta_types::*;
+use serde::Deserialize;
+use tokio::time::{Instant, timeout_at};
+
+use crate::context::Context;
+use crate::error::{HttpError, HttpResult};
+use crate::extract::{PathValue, QueryValue};
+use crate::routes::check_count;
+use crate::{Access, IndexBackend, IndexResult, PageRequest};
+
+type PageResult<T> = HttpResult<Json<ListPage<T>>>;
+
+pub(crate) fn build_marketplace_router() -> Router<Arc<Context>> {
+    Router::new()
+        .route("/v1/accounts", get(list_accounts))
+        .route("/v1/accounts/{index}/items", get(list_account_items))
+        .route("/v1/accounts/{index}/tickets", get(list_account_tickets))
+        .route("/v1/accounts/{index}/history", get(list_account_history))
+        .route("/v1/listings", get(list_listings))
+        .route("/v1/draws", get(list_draws))
+        .route("/v1/blocks/{height}/transactions", get(list_block_transactions))
+        .route("/v1/transactions/{id}", get(get_transaction))
+}
+
+#[derive(Deserialize)]
+struct AccountFilter {
+    /// Key of the accounts.
+    public_key: Ed25519PublicKey,
+}
+
+/// Lists the accounts with a public key, by ascending ID.
+async fn list_accounts(
+    request: IndexRequest,
+    QueryValue(AccountFilter { public_key }): QueryValue<AccountFilter>,
+) -> PageResult<RecordEntry<Account>> {
+    request.read_memory(move |index, page| index.read_accounts(&public_key, page)).await
+}
+
+/// Lists the items that an account owns, by ascending ID.
+async fn list_account_items(
+    request: IndexRequest,
+    PathValue(owner): PathValue<AccountId>,
+) -> PageResult<RecordEntry<Item>> {
+    request.read_memory(move |index, page| index.read_items(owner, page)).await
+}
+
+/// Lists an account's ticket purchases, newest first.
+async fn list_account_tickets(
+    request: IndexRequest,
+    PathValue(buyer): PathValue<AccountId>,
+) -> PageResult<TicketEntry> {
+    request.read_disk(move |index, page| index.read_tickets(buyer, page)).await
+}
+
+/// Lists an account's transactions and prizes, newest first.
+async fn list_account_history(
+    request: IndexRequest,
+    PathValue(account): PathValue<AccountId>,
+) -> PageResult<AccountHistoryEntry> {
+    request.read_disk(move |index, page| index.read_history(account, page)).await
+}
+
+/// Lists the items that are for sale, by ascending ID.
+async fn list_listings(request: IndexRequest) -> PageResult<RecordEntry<Item>> {
+    request.read_memory(|index, page| index.read_listings(page)).await
+}
+
+#[derive(Deserialize)]
+struct DrawFilter {
+    /// Lists only the draws with this status.
+    status: Option<DrawStage>,
+}
+
+/// Lists draws, newest first.
+async fn list_draws(
+    request: IndexRequest,
+    QueryValue(DrawFilter { status }): QueryValue<DrawFilter>,
+) -> PageResult<RecordEntry<Draw>> {
+    request.read_memory(move |index, page| index.read_draws(status, page)).await
+}
+
+/// Lists the executed transactions of a block, in order.
+async fn list_block_transactions(
+    request: IndexRequest,
+    PathValue(height): PathValue<Height>,
+) -> PageResult<TransactionEntry> {
+    let request = request.allow_staleness();
+    request.read_disk(move |index, page| index.read_block_transactions(height, page)).await
+}
+
+#[derive(Deserialize)]
+struct TransactionOptions {
+    /// Expiry of the transaction. It lets the node tell `pruned` and `not_final` from `not_found`.
+    expiry: Option<Height>,
+}
+
+/// Returns an executed transaction.
+async fn get_transaction(
+    request: IndexRequest,
+    PathValue(id): PathValue<TransactionId>,
+    QueryValue(TransactionOptions { expiry }): QueryValue<TransactionOptions>,
+) -> HttpResult<Json<TransactionEntry>> {
+    let read = move |index: &dyn IndexBackend, page: PageRequest| {
+        index.read_transaction(id, expiry, page.min_height)
+    };
+    // A transaction never changes, so only its absence depends on whether the index is current.
+    match request.allow_staleness().read_disk(read).await {
+        Err(error) if is_absence(&error) && !request.options.allow_stale => {
+            request.read_disk(read).await
+        }
+        result => result,
+    }
+}
+
+fn is_absence(error: &HttpError) -> bool {
+    matches!(error.0.code, ErrorCode::NotFound | ErrorCode::NotFinal | ErrorCode::Pruned)
+}
+
+impl Context {
+    /// Returns the backend's status with the fields of the index.
+    pub fn get_status(&self) -> StatusResponse {
+        StatusResponse {
+            indexed: self.index.is_some(),
+            indexed_height: self.index.as_ref().and_then(|index| index.get_history_height()),
+            ..self.backend.get_status()
+        }
+    }
+}
+
+/// The parameters that all marketplace routes share. Extraction fails on a node with no index.
+#[derive(Clone)]
+struct IndexRequest {
+    context: Arc<Context>,
+    index: Arc<dyn IndexBackend>,
+    options: ReadOptions,
+    list: ListOptions,
+}
+
+impl FromRequestParts<Arc<Context>> for IndexRequest {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, context: &Arc<Context>) -> HttpResult<Self> {
+        let index = context.index.clone().ok_or_else(|| {
+            let message = "this node has no marketplace index; use one that runs with --index";
+            context.create_error(ErrorCode::NotIndexed, message)
+        })?;
+        let QueryValue(options) = QueryValue::from_request_parts(parts, context).await?;
+        let QueryValue::<ListOptions>(list) =
+            QueryValue::from_request_parts(parts, context).await?;
+        check_count(context, "limit", list.limit, MAX_LIST_LIMIT)?;
+        let options = ReadOptions { proof: false, ..options };
+        Ok(Self { context: context.clone(), index, options, list })
+    }
+}
+
+impl IndexRequest {
+    fn allow_staleness(&self) -> Self {
+        Self { options: ReadOptions { allow_stale: true, ..self.options }, ..self.clone() }
+    }
+
+    async fn read_memory<T: Send + 'static>(
+        &self,
+        read: impl Fn(&dyn IndexBackend, PageRequest) -> IndexResult<T> + Copy + Send + 'static,
+    ) -> HttpResult<Json<T>> {
+        self.read_when_indexed(Access::MemoryOnly, read).await.map(Json)
+    }
+
+    async fn read_disk<T: Send + 'static>(
+        &self,
+        read: impl Fn(&dyn IndexBackend, PageRequest) -> IndexResult<T> + Copy + Send + 'static,
+    ) -> HttpResult<Json<T>> {
+        self.read_when_indexed(Access::Disk, read).await.map(Json)
+    }
+
+    /// Repeats `read` while the index is below `min_height`, or, without `allow_stale`, below the
+    /// node's height at the start of the request.
+    async fn read_when_indexed<T: Send + 'static>(
+        &self,
+        required_access: Access,
+        read: impl Fn(&dyn IndexBackend, PageRequest) -> IndexResult<T> + Copy + Send + 'static,
+    ) -> HttpResult<T> {
+        let Self { context, options, list, .. } = self;
+        let deadline = Instant::now() + context.limits.read_wait_timeout;
+        let node_height = context.backend.get_status().height;
+        let min_height = if options.allow_stale {
+            options.min_height
+        } else {
+            options.min_height.max(node_height)
+        };
+        let page = PageRequest { list: *list, min_height };
+        loop {
+            let (index, mut advances) = (self.index.clone(), self.index.subscribe_advances());
+            let result = context.read_current_state(*options, move |_, access| {
+                if required_access == Access::Disk {
+                    access.require_disk()?;
+                }
+                Ok(read(&*index, page))
+            });
+            match result.await? {
+                Err(error) if error.code == ErrorCode::HeightNotReached => {
+                    let _permit = context.reserve_quota(&context.long_polls, 1)?;
+                    if !matches!(timeout_at(deadline, advances.changed()).await, Ok(Ok(()))) {
+                        return Err(HttpError(error));
+                    }
+                }
+                result => return result.map_err(HttpError),
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Advances the history block by block, and replaces it after damage or a gap in the chain.
+//!
+//! The history is always one contiguous range of heights. No failure here stops the node.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use dervanta_ledger::Ledger;
+use dervanta_types::Height;
+use tracing::{info, warn};
+
+use super::error::{HistoryError, HistoryResult};
+use super::store::{HistoryStore, discard_directory};
+use crate::block::BlockActivity;
+use crate::{BlockAbsence, Index};
+
+/// Heights between fsyncs. The chain retains the blocks above the last one.
+const SYNC_INTERVAL_HEIGHTS: u64 = 16;
+/// Delay before the store is reopened after an error of the host, such as a full disk.
+const RETRY_DELAY: Duration = Duration::from_secs(30);
+
+pub(crate) struct HistoryFollower {
+    directory: PathBuf,
+    /// The time of the next attempt, after an error that may not be damage.
+    retry_time: Option<Instant>,
+}
+
+impl HistoryFollower {
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory, retry_time: None }
+    }
+
+    /// Opens the store or appends one block, and returns whether it did.
+    pub fn advance_history(&mut self, index: &Index) -> bool {
+        if self.retry_time.is_some_and(|time| Instant::now() < time) {
+            return false;
+        }
+        let is_open = index.history_height.lock().is_some();
+        let damage = index.history_damage.lock().take();
+        let result = match damage {
+            Some(error) => Err(error),
+            None if is_open => self.append_next_block(index),
+            None => self.open_store(index),
+        };
+        result.unwrap_or_else(|error| self.handle_error(index, error))
+    }
+
+    fn handle_error(&mut self, index: &Index, mut error: HistoryError) -> bool {
+        replace_store(index, None);
+        if error.is_damage() && self.directory.exists() {
+            warn!(%error, directory = ?self.directory, "discarding the damaged history");
+            match discard_directory(&self.directory) {
+                // A disk that fails every write is retried at the idle interval.
+                Ok(()) => return false,
+                Err(cause) => error = cause.into(),
+            }
+        }
+        warn!(%error, directory = ?self.directory, ?RETRY_DELAY, "cannot advance the history");
+        self.retry_time = Some(Instant::now() + RETRY_DELAY);
+        false
+    }
+
+    fn open_store(&mut self, index: &Index) -> HistoryResult<bool> {
+        let (start_time, is_retry) = (Instant::now(), self.retry_time.take().is_some());
+        let Some(store) = HistoryStore::open(&self.directory, index.chain.get_chain_id())? else {
+            return self.create_store(index, index.chain.load_base_ledger(Height(0)));
+        };
+        // A failed compaction does not report whether its cause was damage.
+        if is_retry {
+            store.verify_checksums()?;
+        }
+        store.sync_journal()?;
+        info!(height = %store.get_height(), duration = ?start_time.elapsed(), "opened the history");
+        replace_store(index, Some(store));
+        Ok(true)
+    }
+
+    /// Keeps the current store if there is no `base` yet. The node's next snapshot will be one.
+    fn create_store(&self, index: &Index, base: Option<Ledger>) -> HistoryResult<bool> {
+        let Some(base) = base else { return Ok(false) };
+        replace_store(index, None);
+        let store = HistoryStore::create(&self.directory, index.chain.get_chain_id(), &base)?;
+        info!(first_height = %base.get_height().get_next(), "started a new history");
+        replace_store(index, Some(store));
+        Ok(true)
+    }
+
+    fn append_next_block(&self, index: &Index) -> HistoryResult<bool> {
+        let chain = &*index.chain;
+        let guard = index.history.read();
+        let store = guard.as_ref().expect("only this thread removes the store");
+        let height = store.get_height().get_next();
+        if height > chain.get_height() {
+            return Ok(false);
+        }
+        match BlockActivity::load(chain, height) {
+            Ok(block) => store.append_block(chain, &block)?,
+            Err(BlockAbsence::AwaitingRepair) => return Ok(false),
+            Err(BlockAbsence::Lost) => {
+                drop(guard);
+                return self.create_store(index, chain.load_base_ledger(height));
+            }
+        }
+        *index.history_height.lock() = Some(height);
+        if height.0.is_multiple_of(SYNC_INTERVAL_HEIGHTS) {
+            store.sync_journal()?;
+            chain.retain_blocks_after(height);
+        }
+        Ok(true)
+    }
+}
+
+/// Closes the current store once no query uses it. `store` is durable.
+fn replace_store(index: &Index, store: Option<HistoryStore>) {
+    let height = store.as_ref().map(HistoryStore::get_height);
+    if let Some(height) = height {
+        index.chain.retain_blocks_after(height);
+    }
+    *index.history_height.lock() = height;
+    let mut guard = index.history.write();
+    let old_store = std::mem::replace(&mut *guard, store);
+    // Queries report damage under the read lock, so any report concerns the old store.
+    *index.history_damage.lock() = None;
+    drop(guard);
+    drop(old_store);
+}

@@ -1,0 +1,105 @@
+//! The keys of the history store. Integers are big-endian, so that byte order is numeric order.
+
+use dervanta_types::marketplace::Cursor;
+use dervanta_types::{AccountId, Height, ItemId, TransactionId};
+
+use super::error::{HistoryError, HistoryResult};
+
+const POSITION_BYTES: usize = 12;
+/// Length of the prefix under which a transaction ID is filed. A lookup compares the whole ID.
+const ID_PREFIX_BYTES: usize = 8;
+/// A block's prizes take the slots below this one, since settlement precedes its transactions.
+const FIRST_TRANSACTION_SLOT: u32 = 1 << 31;
+
+/// The position of an event in the chain, in execution order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position {
+    pub height: Height,
+    slot: u32,
+}
+
+impl Position {
+    pub fn for_prize(height: Height, prize_index: u32) -> Self {
+        Self { height, slot: prize_index }
+    }
+
+    pub fn for_transaction(height: Height, transaction_index: u32) -> Self {
+        Self { height, slot: FIRST_TRANSACTION_SLOT + transaction_index }
+    }
+
+    /// Returns the greatest position of `height`.
+    pub fn for_block_end(height: Height) -> Self {
+        Self { height, slot: u32::MAX }
+    }
+
+    pub fn is_transaction(self) -> bool {
+        self.slot >= FIRST_TRANSACTION_SLOT
+    }
+
+    pub fn from_cursor(Cursor(value): Cursor) -> Option<Self> {
+        Some(Self { height: Height((value >> u32::BITS).try_into().ok()?), slot: value as u32 })
+    }
+
+    pub fn to_cursor(self) -> Cursor {
+        Cursor(u128::from(self.height.0) << u32::BITS | u128::from(self.slot))
+    }
+
+    /// Reads the position that ends a key of a [`List`].
+    pub fn from_key(key: &[u8]) -> HistoryResult<Self> {
+        let suffix = key.last_chunk::<POSITION_BYTES>().ok_or_else(|| {
+            HistoryError::Inconsistent(format!("key {key:?} does not end with a position"))
+        })?;
+        let [height @ .., first, second, third, fourth] = *suffix;
+        let slot = u32::from_be_bytes([first, second, third, fourth]);
+        Ok(Self { height: Height(u64::from_be_bytes(height)), slot })
+    }
+}
+
+/// The first byte of a key.
+#[repr(u8)]
+enum Tag {
+    Header,
+    Seller,
+    Blocks,
+    Events,
+    History,
+    Tickets,
+    IdPrefix,
+}
+
+/// The key of the format version, the chain ID and the base height.
+pub(super) const HEADER_KEY: [u8; 1] = [Tag::Header as u8];
+
+/// Returns the key of the account that last listed `item`.
+pub(super) fn encode_seller_key(item: ItemId) -> Vec<u8> {
+    [&[Tag::Seller as u8][..], &item.0.to_be_bytes()].concat()
+}
+
+/// An ordered set of positions. Only the keys of [`List::Events`] have values.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum List {
+    /// The end of the base block and of each indexed block.
+    Blocks,
+    /// Every transaction and prize.
+    Events,
+    /// The events that concern an account.
+    History(AccountId),
+    /// An account's applied ticket purchases.
+    Tickets(AccountId),
+    /// The transactions whose ID starts like this one.
+    IdPrefix(TransactionId),
+}
+
+impl List {
+    pub fn encode_key(self, position: Position) -> Vec<u8> {
+        let (tag, owner): (Tag, &[u8]) = match &self {
+            Self::Blocks => (Tag::Blocks, &[]),
+            Self::Events => (Tag::Events, &[]),
+            Self::History(account) => (Tag::History, &account.0.to_be_bytes()),
+            Self::Tickets(account) => (Tag::Tickets, &account.0.to_be_bytes()),
+            Self::IdPrefix(id) => (Tag::IdPrefix, &id.0[..ID_PREFIX_BYTES]),
+        };
+        [&[tag as u8], owner, &position.height.0.to_be_bytes(), &position.slot.to_be_bytes()]
+            .concat()
+    }
+}

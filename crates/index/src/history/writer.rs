@@ -1,0 +1,103 @@
+//! Appends a block to the history.
+
+use std::collections::BTreeMap;
+
+use dervanta_types::encoding::{decode, encode};
+use dervanta_types::marketplace::{PrizeEntry, TransactionEntry};
+use dervanta_types::*;
+
+use super::HistoryStore;
+use super::error::{HistoryError, HistoryResult};
+use super::keys::{List, Position, encode_seller_key};
+use crate::ChainSource;
+use crate::block::BlockActivity;
+
+impl HistoryStore {
+    /// Commits `block`, which follows the store's height, atomically.
+    pub(super) fn append_block(
+        &self,
+        chain: &dyn ChainSource,
+        block: &BlockActivity,
+    ) -> HistoryResult<()> {
+        let height = block.height;
+        let mut entries = Vec::new();
+        let mut insert = |list: List, position, value| {
+            entries.push((list.encode_key(position), value));
+        };
+        let prizes = block.settled_draws.iter().flat_map(|&draw| list_prizes(chain, draw, height));
+        for ((winner, prize), index) in prizes.zip(0..) {
+            let position = Position::for_prize(height, index);
+            insert(List::Events, position, encode(&prize));
+            insert(List::History(winner), position, Vec::new());
+        }
+        let mut new_sellers = BTreeMap::new();
+        for (transaction, index) in block.transactions.iter().zip(0..) {
+            let TransactionEntry { id, sender, ref operation, outcome, .. } = *transaction;
+            let position = Position::for_transaction(height, index);
+            insert(List::Events, position, encode(transaction));
+            insert(List::IdPrefix(id), position, Vec::new());
+            insert(List::History(sender), position, Vec::new());
+            let Outcome::Applied(created) = outcome else { continue };
+            let counterparty = match (operation, created) {
+                (_, Created::Account(recipient))
+                | (&Operation::Transfer { recipient, .. }, _)
+                | (&Operation::TransferItem { recipient, .. }, _) => recipient,
+                (&Operation::BuyItem { item, .. }, _) => self.find_seller(&new_sellers, item)?,
+                (&Operation::ListItem { item, .. }, _) => {
+                    new_sellers.insert(item, sender);
+                    continue;
+                }
+                (Operation::BuyTickets { .. }, _) => {
+                    insert(List::Tickets(sender), position, Vec::new());
+                    continue;
+                }
+                _ => continue,
+            };
+            if counterparty != sender {
+                insert(List::History(counterparty), position, Vec::new());
+            }
+        }
+        insert(List::Blocks, Position::for_block_end(height), Vec::new());
+        entries.extend(
+            new_sellers.iter().map(|(&item, seller)| (encode_seller_key(item), encode(seller))),
+        );
+
+        // Consecutive insertions of ascending keys visit the same nodes of the memtable.
+        entries.sort_unstable_by(|(left, _), (right, _)| left.cmp(right));
+        let mut batch = self.database.batch();
+        entries.into_iter().for_each(|(key, value)| batch.insert(&self.keyspace, key, value));
+        batch.commit()?;
+        *self.height.lock() = height;
+        Ok(())
+    }
+
+    /// Every change of owner clears a listing, so the seller is the account that last listed `item`.
+    fn find_seller(
+        &self,
+        new_sellers: &BTreeMap<ItemId, AccountId>,
+        item: ItemId,
+    ) -> HistoryResult<AccountId> {
+        if let Some(&seller) = new_sellers.get(&item) {
+            return Ok(seller);
+        }
+        match self.keyspace.get(encode_seller_key(item))? {
+            Some(value) => Ok(decode(&value)?),
+            None => Err(HistoryError::Inconsistent(format!("item {item} has no seller"))),
+        }
+    }
+}
+
+/// Returns the won prizes of a `draw` that settled at `height`. Its record never changes again.
+fn list_prizes(
+    chain: &dyn ChainSource,
+    draw: DrawId,
+    height: Height,
+) -> impl Iterator<Item = (AccountId, PrizeEntry)> {
+    let record = chain.read_ledger().get_draw(draw);
+    let Some(Draw { terms, status: DrawStatus::Settled { winners, .. }, .. }) = record else {
+        unreachable!("draw {draw} is in the results of height {height} but is not settled");
+    };
+    winners.into_iter().zip(terms.prizes).map(move |(Winner { ticket, account }, prize)| {
+        (account, PrizeEntry { height, draw, ticket, prize })
+    })
+}

@@ -1,0 +1,111 @@
+//! The shared state of the index, and the threads that advance it.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use dervanta_types::Height;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use crate::ChainSource;
+use crate::history::{HistoryError, HistoryFollower, HistoryStore};
+use crate::records::{RecordIndex, advance_records};
+
+/// An idle thread checks the chain this often even if no block arrives, and so finds repairs.
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The indexes of one chain. Queries go through [`dervanta_api::IndexBackend`].
+///
+/// Locks are taken in the order `history`, the ledger, `records`.
+pub struct Index {
+    pub(crate) chain: Arc<dyn ChainSource>,
+    /// `None` until the first scan of the ledger ends.
+    pub(crate) records: RwLock<Option<RecordIndex>>,
+    /// `None` while the store is being opened or replaced.
+    pub(crate) history: RwLock<Option<HistoryStore>>,
+    /// The height of `history`, for readers that must not wait for its lock.
+    pub(crate) history_height: Mutex<Option<Height>>,
+    /// Damage that a query has found, until the history thread takes it.
+    pub(crate) history_damage: Mutex<Option<HistoryError>>,
+    pub(crate) advances: watch::Sender<()>,
+    is_stopped: AtomicBool,
+}
+
+/// The threads of an [`Index`]. Dropping it stops them.
+pub struct Indexer {
+    index: Arc<Index>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Indexer {
+    /// Starts to follow `chain`, with the history in `directory`. Each thread first calls
+    /// `prepare_thread`, and the store's own threads inherit its priority.
+    pub fn start(
+        chain: Arc<dyn ChainSource>,
+        directory: PathBuf,
+        prepare_thread: fn(),
+    ) -> io::Result<Self> {
+        // The height of the stored history is unknown until the store is open.
+        chain.retain_blocks_after(Height(0));
+        let index = Arc::new(Index {
+            chain,
+            records: RwLock::default(),
+            history: RwLock::default(),
+            history_height: Mutex::default(),
+            history_damage: Mutex::default(),
+            advances: watch::Sender::default(),
+            is_stopped: AtomicBool::new(false),
+        });
+        let mut indexer = Self { index, threads: Vec::new() };
+        let mut history = HistoryFollower::new(directory);
+        indexer.spawn_thread("index-records", prepare_thread, advance_records)?;
+        indexer.spawn_thread("index-history", prepare_thread, move |index| {
+            history.advance_history(index)
+        })?;
+        Ok(indexer)
+    }
+
+    /// Returns the index that the threads advance.
+    pub fn get_index(&self) -> Arc<Index> {
+        self.index.clone()
+    }
+
+    /// Tells the threads that the chain has advanced.
+    pub fn wake_threads(&self) {
+        self.threads.iter().for_each(|thread| thread.thread().unpark());
+    }
+
+    /// Repeats `advance`, which does a bounded amount of work and returns whether it did any.
+    fn spawn_thread(
+        &mut self,
+        name: &str,
+        prepare_thread: fn(),
+        mut advance: impl FnMut(&Index) -> bool + Send + 'static,
+    ) -> io::Result<()> {
+        let index = self.index.clone();
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
+            prepare_thread();
+            while !index.is_stopped.load(Ordering::Relaxed) {
+                if advance(&index) {
+                    index.advances.send_replace(());
+                } else {
+                    thread::park_timeout(IDLE_INTERVAL);
+                }
+            }
+        })?);
+        Ok(())
+    }
+}
+
+impl Drop for Indexer {
+    fn drop(&mut self) {
+        self.index.is_stopped.store(true, Ordering::Relaxed);
+        self.wake_threads();
+        // The panic hook has already reported a panic of a thread.
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
+    }
+}

@@ -1,0 +1,183 @@
+//! Responses of the marketplace queries, which nodes with an index serve. They carry no proof.
+
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, DrawId, DrawStatus, Height, Operation, Outcome, Prize, TransactionId};
+
+/// Number of entries in a [`ListPage`] if the request names no limit.
+pub const DEFAULT_LIST_LIMIT: usize = 50;
+/// Maximum number of entries in a [`ListPage`].
+pub const MAX_LIST_LIMIT: usize = 200;
+
+/// The position of an entry in a list. It is the same on every node and at every height. Clients
+/// treat it as an opaque string.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Cursor(pub u128);
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:x}", self.0)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u128::from_str_radix(text, 16).map(Self)
+    }
+}
+
+impl From<Cursor> for String {
+    fn from(cursor: Cursor) -> Self {
+        cursor.to_string()
+    }
+}
+
+impl TryFrom<String> for Cursor {
+    type Error = ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+/// Query parameters that select one page of a list.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ListOptions {
+    /// The `next_cursor` of the previous page; absent for the first page.
+    pub cursor: Option<Cursor>,
+    /// Maximum number of entries, from 1 to 200.
+    pub limit: usize,
+}
+
+impl Default for ListOptions {
+    fn default() -> Self {
+        Self { cursor: None, limit: DEFAULT_LIST_LIMIT }
+    }
+}
+
+/// One page of a list.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListPage<T> {
+    /// The page is exact at this height.
+    pub height: Height,
+    /// In a list of past events: the first height that it covers, which is 1 if it is complete.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_height: Option<Height>,
+    /// The entries.
+    pub entries: Vec<T>,
+    /// Cursor of the next page; `None` on the last.
+    pub next_cursor: Option<Cursor>,
+}
+
+/// An account, item or draw with its index.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordEntry<R> {
+    /// Index of the record.
+    pub id: u32,
+    /// The record, whose fields appear at the top level.
+    #[serde(flatten)]
+    pub record: R,
+}
+
+/// A [`DrawStatus`] without its fields.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DrawStage {
+    /// Tickets are on sale.
+    Open,
+    /// The next block settles the draw.
+    Closed,
+    /// The winners are paid.
+    Settled,
+    /// The creator withdrew the draw.
+    Cancelled,
+}
+
+impl DrawStage {
+    /// Every stage.
+    pub const ALL: [Self; 4] = [Self::Open, Self::Closed, Self::Settled, Self::Cancelled];
+
+    /// Returns the JSON form.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Open => "open",
+            Self::Closed => "closed",
+            Self::Settled => "settled",
+            Self::Cancelled => "cancelled",
+        }
+    }
+}
+
+impl From<&DrawStatus> for DrawStage {
+    fn from(status: &DrawStatus) -> Self {
+        match status {
+            DrawStatus::Open => Self::Open,
+            DrawStatus::Closed { .. } => Self::Closed,
+            DrawStatus::Settled { .. } => Self::Settled,
+            DrawStatus::Cancelled => Self::Cancelled,
+        }
+    }
+}
+
+/// An executed transaction.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionEntry {
+    /// ID of the transaction.
+    pub id: TransactionId,
+    /// Height of its block.
+    pub height: Height,
+    /// Account that signed it.
+    pub sender: AccountId,
+    /// Last height at which it could have executed.
+    pub expiry: Height,
+    /// Requested effect.
+    pub operation: Operation,
+    /// Outcome of its receipt.
+    pub outcome: Outcome,
+}
+
+/// An applied purchase of tickets.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TicketEntry {
+    /// The draw.
+    pub draw: DrawId,
+    /// Number of the first ticket.
+    pub first_ticket: u32,
+    /// Number of consecutive tickets.
+    pub ticket_count: u32,
+    /// Height of the purchase.
+    pub height: Height,
+    /// ID of the purchase.
+    pub transaction_id: TransactionId,
+}
+
+/// A prize that a ticket won.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrizeEntry {
+    /// Height of the block that settled the draw.
+    pub height: Height,
+    /// The draw.
+    pub draw: DrawId,
+    /// Number of the winning ticket.
+    pub ticket: u32,
+    /// The prize.
+    pub prize: Prize,
+}
+
+/// One event of an account's history.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum AccountHistoryEntry {
+    /// The account sent the transaction, or is its recipient, its seller or its new account.
+    Transaction(TransactionEntry),
+    /// The account won the prize.
+    Prize(PrizeEntry),
+}
