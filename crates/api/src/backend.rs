@@ -60,6 +60,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns the node's status.
     fn get_status(&self) -> StatusResponse;
 
+    /// Returns why the node does not advance, and starts a query for new tallies if one is due.
+    fn get_diagnosis(&self) -> DiagnosisResponse;
+
     /// Returns the preimage of the chain ID.
     fn get_genesis_header(&self) -> &GenesisHeader;
 

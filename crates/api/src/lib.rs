@@ -5,6 +5,7 @@
 
 mod backend;
 mod context;
+mod diagnosis;
 mod error;
 mod events;
 mod extract;

@@ -15,6 +15,7 @@ use tower_http::cors::CorsLayer;
 
 use crate::Backend;
 use crate::context::Context;
+use crate::diagnosis::get_diagnosis;
 use crate::error::{HttpError, HttpResult};
 use crate::events::build_event_router;
 use crate::extract::{JsonBody, PathValue, QueryValue};
@@ -49,6 +50,7 @@ pub(crate) fn build_router(context: Arc<Context>) -> Router {
         .route_layer(middleware::from_fn_with_state(context.clone(), limit_requests));
     limited_routes
         .route("/v1/status", get(get_status))
+        .route("/v1/diagnosis", get(get_diagnosis))
         .route("/health", get(get_status))
         .route("/ready", get(get_readiness))
         .fallback(reject_route)

@@ -118,6 +118,10 @@ impl Backend for FaultyBackend {
         status
     }
 
+    fn get_diagnosis(&self) -> DiagnosisResponse {
+        self.backend.get_diagnosis()
+    }
+
     fn get_genesis_header(&self) -> &GenesisHeader {
         self.backend.get_genesis_header()
     }

@@ -1,45 +1,15 @@
-//! The `status`, `beacon`, `block` and `checkpoint` commands.
+//! The `beacon`, `block` and `checkpoint` commands.
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, bail};
 use dervanta_client::{Client, NodeClient, VerificationError};
 use dervanta_types::Height;
-use dervanta_types::api::{ReadOptions, StatusResponse};
-use futures::future::select_ok;
+use dervanta_types::api::ReadOptions;
 use serde_json::json;
 
 use crate::options::{GlobalOptions, read_json_file};
 use crate::output::merge_objects;
-
-/// Number of nodes that `status` asks at once.
-const STATUS_CONCURRENCY: usize = 16;
-
-/// Prints the first status that arrives. It needs no chain ID, but checks one that is given.
-pub async fn show_status(options: &GlobalOptions) -> Result<()> {
-    let chain_id = options.resolve_chain_id()?;
-    let fetch_status = async |endpoint: &String| -> Result<(String, StatusResponse)> {
-        let status = NodeClient::new(endpoint).get_status().await.context(endpoint.clone())?;
-        match chain_id.filter(|&expected| expected != status.chain_id) {
-            None => Ok((endpoint.clone(), status)),
-            Some(expected) => {
-                Err(VerificationError::ChainIdMismatch { expected, actual: status.chain_id })
-                    .context(endpoint.clone())
-            }
-        }
-    };
-    let mut last_error = anyhow!("the endpoint list is empty");
-    for endpoints in options.resolve_endpoints()?.chunks(STATUS_CONCURRENCY) {
-        match select_ok(endpoints.iter().map(|endpoint| Box::pin(fetch_status(endpoint)))).await {
-            Ok(((endpoint, status), _)) => {
-                let source = json!({ "endpoint": endpoint, "verified": false });
-                return options.print_result(&merge_objects(json!(status), source));
-            }
-            Err(error) => last_error = error,
-        }
-    }
-    Err(last_error)
-}
 
 #[derive(clap::Subcommand)]
 pub enum BeaconCommand {

@@ -12,6 +12,7 @@ mod operator;
 mod options;
 mod output;
 mod send;
+mod status;
 mod testnet;
 mod wallet;
 
@@ -44,7 +45,7 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Show a node's own, unverified report of its status
+    /// Show a node's own, unverified report of its status, and why it does not advance
     Status,
     /// Create and inspect wallet files
     #[command(subcommand)]
@@ -129,7 +130,7 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
     match command {
-        Command::Status => run_async(chain::show_status(options)),
+        Command::Status => run_async(status::show_status(options)),
         Command::Wallet(command) => command.run_command(options),
         Command::Account(command) => run_async(command.run_command(options)),
         Command::Transfer(transfer) => run_async(transfer.run_command(options)),

@@ -111,6 +111,11 @@ impl NodeClient {
         self.get_json("/v1/status").await
     }
 
+    /// `GET /v1/diagnosis`. During a pause the node takes up to 3 s.
+    pub async fn get_diagnosis(&self) -> Result<DiagnosisResponse, NodeError> {
+        self.get_json("/v1/diagnosis").await
+    }
+
     /// `GET /v1/genesis`
     pub async fn get_genesis(&self) -> Result<GenesisHeader, NodeError> {
         self.get_json("/v1/genesis").await

@@ -120,6 +120,17 @@ impl Collector {
         self.reported_votes.values_mut().for_each(|votes| votes.retain(&is_needed));
     }
 
+    /// Returns the positions of the matching vote that has the most, by the largest sum of each row.
+    pub fn find_most_signers(&self, is_match: impl Fn(&Vote) -> bool) -> Bitmap {
+        let list_signers = |tally: &Tally| -> Bitmap {
+            let rows = tally.rows.values().map(|row| row.values().map(|held| &held.positions));
+            rows.filter_map(|row| row.max_by_key(|held| held.len())).flatten().copied().collect()
+        };
+        let tallies = self.tallies.iter().filter(|(vote, _)| is_match(vote));
+        let signers = tallies.map(|(_, tally)| list_signers(tally));
+        signers.max_by_key(Bitmap::count_positions).unwrap_or_default()
+    }
+
     /// Returns a verified certificate, if a vote has reached the quorum.
     pub fn poll_certificate(
         &mut self,

@@ -41,6 +41,10 @@ impl Fence {
         self.is_final
     }
 
+    pub fn is_falling_back(&self) -> bool {
+        self.is_falling_back
+    }
+
     pub fn get_heartbeat(&self) -> ValidatorOperation {
         ValidatorOperation::Heartbeat { nonce: self.nonce }
     }

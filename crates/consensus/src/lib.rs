@@ -45,7 +45,7 @@ pub use grid::Grid;
 pub use interface::{Action, CandidateOrigin, Candidates, Destination, Input, ReplicaConfig};
 pub use message::{Artifact, Message, Notarization, Proposal, Route, Status, Stream, Subject};
 pub use overlay::{FIRST_GUEST_ID, Overlay, UNREGISTERED_ID, is_guest};
-pub use replica::Replica;
+pub use replica::{HeldSignatures, Replica, RoundProgress, StepRoles};
 pub use roles::{GroupRoles, RANK_COUNT, Recipients, VoteRoles, rank_proposers};
 pub use safety::{SafetyRecord, SafetyState};
 pub use shares::{CombineJob, CombineResult};

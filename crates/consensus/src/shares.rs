@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dervanta_crypto::{BlsSignature, Hash};
-use dervanta_types::{ValidatorId, compute_threshold};
+use dervanta_types::{Bitmap, ValidatorId, compute_threshold};
 
 use crate::{Group, RANK_COUNT, Subject};
 
@@ -140,6 +140,13 @@ impl ShareCollector {
         for member in &result.valid_members {
             session.shares.entry(*member).and_modify(|share| share.is_verified = true);
         }
+    }
+
+    /// Returns the member indices of the matching subject that has the most shares.
+    pub fn find_most_signers(&self, is_match: impl Fn(&Subject) -> bool) -> Bitmap {
+        let sessions = self.sessions.iter().filter(|(subject, _)| is_match(subject));
+        let shares = sessions.map(|(_, held)| &held.shares).max_by_key(|shares| shares.len());
+        shares.into_iter().flat_map(BTreeMap::keys).map(|&member| member.into()).collect()
     }
 
     /// Drops the notarization shares of the view that has ended.

@@ -19,6 +19,7 @@ use tracing::{info, warn};
 
 use crate::bounded_pool::BoundedPool;
 use crate::chain::Chain;
+use crate::diagnosis::Monitor;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 use crate::safety_log::SafetyJournal;
@@ -51,6 +52,7 @@ pub(crate) struct Driver {
     pub peers: Peers,
     pub upkeep: Arc<Upkeep>,
     pub chain: Arc<Chain>,
+    pub monitor: Monitor,
     pub executor: Sender<FinalBlock>,
     /// Runs only work that a vote may wait for. Clients have their own pool.
     pub workers: ThreadPool,
@@ -77,6 +79,7 @@ impl Driver {
                 self.perform_action(action)?;
             }
             self.journal.compact_records(self.replica.get_safety_state())?;
+            self.monitor.observe_replica(now.monotonic, &self.replica);
             self.peers.metrics.height.set(self.replica.get_height().0 as i64);
             self.peers.metrics.view.set(self.replica.get_view().0.into());
             match (was_voting, self.replica.is_voting()) {
@@ -97,6 +100,10 @@ impl Driver {
             let deadline = deadline.map_or(Instant::now() + MAX_WAIT, |time| self.origin + time);
             for event in self.mailbox.wait_for_events(deadline) {
                 let input = match event {
+                    Event::Input(input @ Input::LinkChanged { peer, is_connected }) => {
+                        self.monitor.handle_link_change(peer, is_connected);
+                        Some(input)
+                    }
                     Event::Input(input) => Some(input),
                     Event::Frame { peer, priority, bytes } => {
                         self.route_frame(peer, priority, bytes)
@@ -111,8 +118,13 @@ impl Driver {
         }
     }
 
-    /// Returns the replica's input, and passes on what concerns the synchronization thread.
-    fn route_frame(&self, peer: ValidatorId, priority: Priority, bytes: Bytes) -> Option<Input> {
+    /// Returns the replica's input, and passes on what concerns synchronization or diagnosis.
+    fn route_frame(
+        &mut self,
+        peer: ValidatorId,
+        priority: Priority,
+        bytes: Bytes,
+    ) -> Option<Input> {
         let message = PeerMessage::decode(&bytes, priority)
             .inspect_err(|error| {
                 self.peers.ban_peer(peer, MALFORMED_MESSAGE_BAN, &error.to_string())
@@ -120,17 +132,23 @@ impl Driver {
             .ok()?;
         self.peers.metrics.record_received(message.get_kind(), bytes.len());
         let pass_to_sync = || self.sync_inbox.handle_message(PeerId(peer.0), priority, bytes);
-        let PeerMessage::Consensus(message) = message else {
-            pass_to_sync();
-            return None;
-        };
-        // A peer that can offer a snapshot above the local tip is at least two heights ahead.
-        if let Message::Status(status) = &message
-            && status.height > self.replica.get_height().get_next()
-        {
-            pass_to_sync();
+        match message {
+            PeerMessage::Sync(_) => pass_to_sync(),
+            PeerMessage::Diagnosis(message) => {
+                self.monitor.handle_message(self.origin.elapsed(), peer, message);
+            }
+            PeerMessage::Consensus(message) => {
+                if let Message::Status(status) = &message {
+                    self.monitor.handle_status(peer, status.height);
+                    // A peer that can offer a snapshot above the tip is two or more heights ahead.
+                    if status.height > self.replica.get_height().get_next() {
+                        pass_to_sync();
+                    }
+                }
+                return Some(Input::Message(peer, message));
+            }
         }
-        Some(Input::Message(peer, message))
+        None
     }
 
     fn perform_action(&mut self, action: Action) -> Result<()> {
@@ -141,7 +159,10 @@ impl Driver {
             Action::SendFinalBlock { recipient, height } => {
                 self.send_final_block(recipient, height)
             }
-            Action::SetNeighbours(peers) => self.peers.set_neighbours(&peers),
+            Action::SetNeighbours(peers) => {
+                self.peers.set_neighbours(&peers);
+                self.monitor.set_neighbours(&peers);
+            }
             Action::PrepareLinks(peers) => self.peers.prepare_links(&peers),
             Action::BanPeer { peer, duration, cause } => self.peers.ban_peer(peer, duration, cause),
             Action::AppendSafetyRecord(record) => {

@@ -3,6 +3,7 @@
 mod bounded_pool;
 pub mod chain;
 mod context;
+mod diagnosis;
 mod driver;
 mod executor;
 mod extension;
@@ -26,6 +27,7 @@ mod upkeep;
 mod validator_sets;
 mod wire;
 
+pub use diagnosis::DiagnosisMessage;
 pub use extension::Extension;
 pub use options::{NodeOptions, parse_address};
 pub use registry::describe_peer;

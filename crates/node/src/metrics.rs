@@ -15,6 +15,8 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use tokio::net::TcpListener;
 
+use crate::chain::Chain;
+use crate::diagnosis::read_diagnosis_metrics;
 use crate::process_metrics::{read_process_metrics, record_start_time};
 
 type CounterByKind = Family<[(&'static str, &'static str); 1], Counter>;
@@ -122,13 +124,14 @@ impl Metrics {
         self: Arc<Self>,
         listener: TcpListener,
         network: Network,
+        chain: Arc<Chain>,
     ) -> std::io::Result<()> {
         tokio::spawn(sample_upload_rate(network.clone(), self.upload_rates.clone()));
-        let handler = move || std::future::ready(self.encode_text(&network));
+        let handler = move || std::future::ready(self.encode_text(&network, &chain));
         axum::serve(listener, Router::new().route("/metrics", get(handler))).await
     }
 
-    fn encode_text(&self, network: &Network) -> String {
+    fn encode_text(&self, network: &Network, chain: &Chain) -> String {
         use std::sync::atomic::Ordering::Relaxed;
 
         let statistics = network.get_statistics();
@@ -137,6 +140,7 @@ impl Metrics {
         self.connections.set(statistics.connection_count as i64);
         let mut output = String::new();
         text::encode_registry(&mut output, &read_process_metrics())
+            .and_then(|()| text::encode_registry(&mut output, &read_diagnosis_metrics(chain)))
             .and_then(|()| text::encode(&mut output, &self.registry))
             .expect("writing to a string does not fail");
         output

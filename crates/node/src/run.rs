@@ -25,6 +25,7 @@ use crate::NodeOptions;
 use crate::bounded_pool::BoundedPool;
 use crate::chain::{ChainOptions, open_chain};
 use crate::context::ContextBuilder;
+use crate::diagnosis::Monitor;
 use crate::driver::{
     Driver, MAX_QUEUED_BLOCK_READS, MAX_QUEUED_GUEST_JOBS, MAX_QUEUED_RELAY_JOBS, read_clocks,
 };
@@ -107,7 +108,8 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     client_runtime.spawn(report_failure(server, &mailbox));
     if let Some(address) = options.metrics_listen {
         let listener = bind_listener(&client_runtime, address)?;
-        let server = peers.metrics.clone().serve_metrics(listener, peers.network.clone());
+        let server =
+            peers.metrics.clone().serve_metrics(listener, peers.network.clone(), chain.clone());
         client_runtime.spawn(report_failure(server, &mailbox));
     }
 
@@ -152,6 +154,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         journal,
         mailbox,
         sync_inbox,
+        monitor: Monitor::new(chain.clone(), peers.clone(), &genesis.header.parameters),
         peers,
         chain,
         upkeep,

@@ -6,6 +6,7 @@ use dervanta_network::Priority;
 use dervanta_types::encoding::{DecodeError, decode_versioned, encode_versioned};
 use serde::{Deserialize, Serialize};
 
+use crate::diagnosis::DiagnosisMessage;
 use crate::sync::SyncMessage;
 
 /// A message between two nodes.
@@ -15,6 +16,8 @@ pub enum PeerMessage {
     Consensus(Message),
     /// For snapshot synchronization and block repair.
     Sync(SyncMessage),
+    /// For the diagnosis of a pause.
+    Diagnosis(DiagnosisMessage),
 }
 
 /// Reason that a peer's bytes are not a message.
@@ -55,6 +58,7 @@ impl PeerMessage {
             Self::Consensus(Message::Batch(_) | Message::Forward { .. }) => Priority::Normal,
             Self::Consensus(_) => Priority::Control,
             Self::Sync(message) => message.get_priority(),
+            Self::Diagnosis(_) => Priority::Normal,
         }
     }
 
@@ -71,6 +75,8 @@ impl PeerMessage {
         let message = match self {
             Self::Consensus(message) => message,
             Self::Sync(message) => return message.get_kind(),
+            Self::Diagnosis(DiagnosisMessage::Query(_)) => return "diagnosis_query",
+            Self::Diagnosis(DiagnosisMessage::Report(_)) => return "diagnosis_report",
         };
         match message {
             Message::Artifact(_, Artifact::Beacon(..)) => "beacon",

@@ -3,6 +3,7 @@
 use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash};
 use serde::{Deserialize, Serialize};
 
+pub use crate::diagnosis::*;
 use crate::encoding::serde_bytes;
 use crate::*;
 

@@ -8,6 +8,7 @@ mod block;
 mod bond;
 mod certificate;
 pub mod clock;
+mod diagnosis;
 mod draw;
 pub mod encoding;
 mod events;

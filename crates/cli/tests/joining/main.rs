@@ -1,5 +1,6 @@
-//! Observers and changes of the validator set, on real processes.
+//! Observers, pauses and changes of the validator set, on real processes.
 
+mod diagnosis;
 mod observers;
 mod rotation;
 mod support;

@@ -1,5 +1,6 @@
 //! A small devnet, and nodes outside it that are set up as an operator would.
 
+use std::fmt::Debug;
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Child, Command};
@@ -15,9 +16,9 @@ use tempfile::TempDir;
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta");
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Genesis validators, and then the nodes that a test adds.
-const MAX_NODE_COUNT: u16 = 8;
-const FIRST_ADDED_PORT_OFFSET: u16 = 12;
+/// The ports of the nodes that a test adds follow those of the genesis validators.
+const MAX_ADDED_NODE_COUNT: u16 = 4;
+const PORTS_PER_GENESIS_NODE: u16 = 3;
 
 pub struct TestNetwork {
     pub devnet: Devnet,
@@ -26,23 +27,24 @@ pub struct TestNetwork {
 }
 
 impl TestNetwork {
-    /// Starts four validators.
+    /// Starts four validators, unless `configure` sets another number.
     pub async fn start(configure: impl FnOnce(&mut DevnetOptions)) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let base_port = find_free_base_port(MAX_NODE_COUNT).unwrap();
         let mut options = DevnetOptions {
             directory: directory.path().join("devnet"),
             node_executable: Some(EXECUTABLE.into()),
             startup_timeout: Some(TEST_TIMEOUT),
             ..DevnetOptions::default()
         };
-        options.chain.base_port = Some(base_port);
         (options.chain.accounts, options.chain.items) = (Some(8), Some(8));
         options.chain.round_interval = Some(Duration::from_millis(400));
         options.chain.network_delay = Some(Duration::from_millis(100));
         configure(&mut options);
+        let node_count = *options.chain.nodes.get_or_insert(4) as u16;
+        let base_port = find_free_base_port(node_count + MAX_ADDED_NODE_COUNT).unwrap();
+        options.chain.base_port = Some(base_port);
         let devnet = Devnet::start(&options).await.unwrap();
-        Self { devnet, next_port: base_port + FIRST_ADDED_PORT_OFFSET, directory }
+        Self { devnet, next_port: base_port + PORTS_PER_GENESIS_NODE * node_count, directory }
     }
 
     pub fn get_genesis_node(&self, index: usize) -> NodeClient {
@@ -128,14 +130,7 @@ impl TestNetwork {
         arguments: &str,
         condition: impl Fn(&Value) -> bool,
     ) -> Value {
-        let deadline = Instant::now() + TEST_TIMEOUT;
-        loop {
-            match self.run_command(node, 0, arguments) {
-                Ok(value) if condition(&value) => return value,
-                result => assert!(Instant::now() < deadline, "{arguments}: {result:?}"),
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+        wait_for_value(async || self.run_command(node, 0, arguments), condition).await
     }
 
     fn load_signer(&self) -> Signer {
@@ -201,11 +196,19 @@ pub async fn wait_for_status(
     node: &NodeClient,
     condition: impl Fn(&StatusResponse) -> bool,
 ) -> StatusResponse {
+    wait_for_value(async || node.get_status().await, condition).await
+}
+
+/// Repeats `fetch_value`, and returns its first result that satisfies `condition`.
+pub async fn wait_for_value<T: Debug, E: Debug>(
+    fetch_value: impl AsyncFn() -> Result<T, E>,
+    condition: impl Fn(&T) -> bool,
+) -> T {
     let deadline = Instant::now() + TEST_TIMEOUT;
     loop {
-        match node.get_status().await {
-            Ok(status) if condition(&status) => return status,
-            result => assert!(Instant::now() < deadline, "{}: {result:?}", node.get_endpoint()),
+        match fetch_value().await {
+            Ok(value) if condition(&value) => return value,
+            result => assert!(Instant::now() < deadline, "timeout; last result: {result:?}"),
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

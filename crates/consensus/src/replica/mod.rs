@@ -4,6 +4,7 @@
 //! the stored state, so no rule depends on the order in which its preconditions arrive.
 
 mod blocks;
+mod diagnosis;
 mod dispatch;
 mod forwarding;
 mod observing;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{Height, TransactionId, View};
 
+pub use self::diagnosis::{HeldSignatures, RoundProgress, StepRoles};
 use self::round::Round;
 use crate::catch_up::CatchUp;
 use crate::clock::Retry;

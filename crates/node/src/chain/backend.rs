@@ -9,11 +9,16 @@ use dervanta_types::*;
 use tokio::sync::watch;
 
 use super::{Chain, ChainState, views};
+use crate::diagnosis::Demand;
 
 impl Backend for Chain {
     fn get_status(&self) -> StatusResponse {
         let oldest_height = self.get_oldest_height();
         self.head.lock().get_status(&self.genesis, oldest_height)
+    }
+
+    fn get_diagnosis(&self) -> DiagnosisResponse {
+        self.diagnosis.read_diagnosis(Demand::Request)
     }
 
     fn get_genesis_header(&self) -> &GenesisHeader {

@@ -44,6 +44,7 @@ pub use self::state::{AppliedBlock, ChainState, Tip};
 use self::store::Store;
 pub use self::transfer::VerifiedSnapshot;
 pub use self::writer::ChainWriter;
+use crate::diagnosis::DiagnosisBoard;
 use crate::genesis::Genesis;
 
 /// Settings of a [`Chain`].
@@ -76,6 +77,7 @@ pub struct Chain {
     /// Holds no transaction that `state` has included or passed the expiry of.
     pending: Mutex<PendingSet>,
     head: Mutex<Head>,
+    diagnosis: DiagnosisBoard,
     submit: SubmitCallback,
     /// Pruning keeps the blocks above this height, which the marketplace index has yet to store.
     indexed_height: AtomicU64,
@@ -95,6 +97,7 @@ pub fn open_chain(
         state: RwLock::new(state),
         pending: Mutex::default(),
         indexed_height: AtomicU64::new(u64::MAX),
+        diagnosis: DiagnosisBoard::default(),
         genesis,
         options,
         store,
@@ -123,6 +126,10 @@ impl Chain {
     /// Sets the `voting` field of the status.
     pub fn set_voting(&self, is_voting: bool) {
         self.head.lock().set_voting(is_voting);
+    }
+
+    pub(crate) fn get_diagnosis_board(&self) -> &DiagnosisBoard {
+        &self.diagnosis
     }
 
     /// Returns whether the node has caught up since it started, and its newest block is recent.

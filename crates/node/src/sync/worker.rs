@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use dervanta_storage::SnapshotDownload;
+use dervanta_types::api::SnapshotProgress;
 use dervanta_types::{ChainId, ValidatorId};
 use parking_lot::Mutex;
 use tracing::{info, warn};
@@ -101,6 +102,7 @@ impl Worker {
     }
 
     fn perform_effect(&mut self, effect: Effect) -> Result<()> {
+        let board = self.chain.get_diagnosis_board();
         match effect {
             Effect::SendRequest(peer, request) => {
                 self.peers.send_message(&[peer], &PeerMessage::Sync(SyncMessage::Request(request)));
@@ -109,17 +111,27 @@ impl Worker {
             Effect::StartDownload(Offer { height, manifest, .. }) => {
                 info!(%height, size_bytes = manifest.size_bytes, "downloading a snapshot");
                 self.download = Some(self.chain.begin_download(height, (*manifest).clone())?);
+                board.set_snapshot_progress(Some(SnapshotProgress {
+                    height,
+                    received_chunk_count: 0,
+                    chunk_count: manifest.chunk_hashes.len() as u32,
+                    received_bytes: 0,
+                    size_bytes: manifest.size_bytes,
+                }));
             }
             Effect::WriteChunk(index, chunk) => {
                 let download = self.download.as_mut().context("no snapshot is staged")?;
                 download.write_chunk(index, &chunk)?;
+                board.record_snapshot_chunk(chunk.len());
             }
             Effect::DiscardDownload => {
                 info!("discarding the snapshot download");
                 self.download = None;
+                board.set_snapshot_progress(None);
             }
             Effect::InstallSnapshot { offer, supporters } => {
                 self.install_snapshot(&offer, &supporters)?;
+                self.chain.get_diagnosis_board().set_snapshot_progress(None);
             }
             Effect::RepairBlock(block) => self.executor.lock().writer.repair_block(&block)?,
         }

@@ -1,0 +1,67 @@
+//! The `status` command.
+
+use anyhow::{Context, Result, anyhow};
+use dervanta_client::{NodeClient, VerificationError};
+use dervanta_types::api::{DiagnosisResponse, StatusResponse};
+use futures::future::select_ok;
+use serde_json::{Value, json};
+
+use crate::options::GlobalOptions;
+use crate::output::merge_objects;
+
+/// Number of nodes that `status` asks at once.
+const STATUS_CONCURRENCY: usize = 16;
+
+/// Prints the status and the diagnosis of the first node that answers.
+pub async fn show_status(options: &GlobalOptions) -> Result<()> {
+    let (node, status) = fetch_first_status(options).await?;
+    // Only one node is asked, because during a pause the request makes it query the collectors.
+    let diagnosis = node.get_diagnosis().await.context(node.get_endpoint().to_owned())?;
+    let source = json!({ "endpoint": node.get_endpoint(), "verified": false });
+    let status = merge_objects(json!(status), source);
+    options.print_result(&if options.json {
+        merge_objects(status, json!({ "diagnosis": diagnosis }))
+    } else {
+        merge_objects(summarize_diagnosis(&diagnosis), status)
+    })
+}
+
+/// It needs no chain ID, but checks one that is given.
+async fn fetch_first_status(options: &GlobalOptions) -> Result<(NodeClient, StatusResponse)> {
+    let chain_id = options.resolve_chain_id()?;
+    let fetch_status = async |endpoint: &String| -> Result<_> {
+        let node = NodeClient::new(endpoint);
+        let status = node.get_status().await.context(endpoint.clone())?;
+        match chain_id.filter(|&expected| expected != status.chain_id) {
+            None => Ok((node, status)),
+            Some(expected) => {
+                Err(VerificationError::ChainIdMismatch { expected, actual: status.chain_id })
+                    .context(endpoint.clone())
+            }
+        }
+    };
+    let mut last_error = anyhow!("the endpoint list is empty");
+    for endpoints in options.resolve_endpoints()?.chunks(STATUS_CONCURRENCY) {
+        match select_ok(endpoints.iter().map(|endpoint| Box::pin(fetch_status(endpoint)))).await {
+            Ok((answer, _)) => return Ok(answer),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
+/// Returns the rows that a person reads first. `message` states the counts and the sync progress.
+fn summarize_diagnosis(diagnosis: &DiagnosisResponse) -> Value {
+    let mut rows = json!({ "state": diagnosis.state, "message": diagnosis.message });
+    if let Some(advice) = &diagnosis.advice {
+        rows["advice"] = json!(advice);
+    }
+    if let Some(tally) = diagnosis.shortfalls.iter().find_map(|held| held.tally.as_ref()) {
+        let ids: Vec<_> = tally.absent_validators.iter().map(ToString::to_string).collect();
+        rows["absent_validators"] = json!(ids.join(" "));
+    }
+    let (connected_count, count) = (diagnosis.connected_neighbour_count, diagnosis.neighbour_count);
+    rows["neighbours"] = json!(format!("{connected_count} of {count} connected"));
+    rows["participation"] = json!(diagnosis.participation);
+    rows
+}

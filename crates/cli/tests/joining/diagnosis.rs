@@ -1,0 +1,129 @@
+//! What nodes that collect nothing report about a pause.
+
+use std::time::Duration;
+
+use dervanta_client::NodeClient;
+use dervanta_node::genesis::Genesis;
+use dervanta_types::api::{DiagnosisResponse, NodeState, Participation, PauseReason};
+use dervanta_types::{GroupId, ValidatorId};
+
+use crate::support::*;
+
+/// The quorum is 9, and the threshold of a group of all validators is 7.
+const NODE_COUNT: usize = 13;
+
+async fn start_network(group_size: u16, round_interval: Duration) -> TestNetwork {
+    TestNetwork::start(|options| {
+        options.chain.nodes = Some(NODE_COUNT as u32);
+        (options.chain.group_size, options.chain.group_count) = (Some(group_size), Some(1));
+        options.chain.round_interval = Some(round_interval);
+    })
+    .await
+}
+
+async fn wait_for_diagnosis(
+    node: &NodeClient,
+    condition: impl Fn(&DiagnosisResponse) -> bool,
+) -> DiagnosisResponse {
+    wait_for_value(async || node.get_diagnosis().await, condition).await
+}
+
+/// Waits until `step` lacks `missing_count` signatures, and exactly `absent_indices` are absent.
+async fn wait_for_shortfall(
+    node: &NodeClient,
+    step: PauseReason,
+    missing_count: u32,
+    absent_indices: &[usize],
+) -> DiagnosisResponse {
+    let absent_ids: Vec<_> = absent_indices.iter().map(|&id| ValidatorId(id as u32)).collect();
+    wait_for_diagnosis(node, |diagnosis| {
+        let shortfall = diagnosis.shortfalls.iter().find(|shortfall| shortfall.step == step);
+        shortfall.and_then(|shortfall| shortfall.tally.as_ref()).is_some_and(|tally| {
+            tally.missing_count == missing_count && tally.absent_validators == absent_ids
+        })
+    })
+    .await
+}
+
+async fn fetch_metrics(network: &TestNetwork, index: usize) -> String {
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let request = client.get(&network.devnet.get_manifest().nodes[index].metrics_url);
+    request.send().await.unwrap().text().await.unwrap()
+}
+
+#[tokio::test]
+async fn observer_counts_the_votes_below_the_quorum() {
+    let mut network = start_network(NODE_COUNT as u16, Duration::from_secs(1)).await;
+    let mut observer = network.create_node();
+    observer.start_process(&["--seed", &network.get_genesis_seed(0)]);
+    wait_for_status(&observer.api, |status| status.synced).await;
+
+    let killed_indices = [7, 8, 9, 10, 11, 12];
+    killed_indices.iter().for_each(|&index| network.devnet.kill_node(index));
+    let log_path = network.devnet.get_log_path(0);
+    let read_log = async || std::fs::read_to_string(&log_path);
+    wait_for_value(read_log, |log| log.contains("It needs skip votes")).await;
+    assert!(!fetch_metrics(&network, 0).await.contains("diagnosis_query"), "an idle node queried");
+
+    let diagnosis = wait_for_shortfall(&observer.api, PauseReason::Skip, 2, &killed_indices).await;
+    assert_eq!(diagnosis.state, NodeState::Paused);
+    assert_eq!(diagnosis.participation, Participation::Observer);
+    let sentence = "It needs skip votes from 9 of 13 validators: 7 seen, 2 missing.";
+    assert!(diagnosis.message.contains(sentence), "{}", diagnosis.message);
+    let output = network.run_command(&observer.api, 0, "status").unwrap();
+    assert_eq!(output["diagnosis"]["shortfalls"][1]["tally"]["missing_count"], 2);
+    let read_metrics = async || Ok::<_, ()>(fetch_metrics(&network, 0).await);
+    let sample = "dervanta_missing_signatures{step=\"skip\"} 2\n";
+    let metrics = wait_for_value(read_metrics, |metrics| metrics.contains(sample)).await;
+    assert!(metrics.contains("dervanta_paused 1"), "{metrics}");
+
+    let safety_log = network.devnet.get_manifest().nodes[12].key_directory.join("safety.log");
+    std::fs::remove_file(safety_log).unwrap();
+    [7, 12].into_iter().for_each(|index| network.devnet.restart_node(index).unwrap());
+    wait_for_shortfall(&observer.api, PauseReason::Skip, 1, &killed_indices[1..]).await;
+    let is_paused = |diagnosis: &DiagnosisResponse| diagnosis.state == NodeState::Paused;
+    let diagnosis = wait_for_diagnosis(&network.get_genesis_node(12), is_paused).await;
+    assert_eq!(diagnosis.participation, Participation::IncompleteLog);
+    assert!(diagnosis.advice.unwrap().contains("dervanta recover"));
+
+    network.devnet.restart_node(8).unwrap();
+    wait_for_value(read_log, |log| log.contains("the chain has resumed")).await;
+    network.devnet.kill_nodes();
+    wait_for_diagnosis(&observer.api, |held| held.state == NodeState::Disconnected).await;
+}
+
+#[tokio::test]
+async fn outsider_counts_the_shares_below_the_threshold() {
+    let mut network = start_network(5, Duration::from_secs(3)).await;
+    let genesis = Genesis::open(&network.devnet.get_manifest().genesis_directory).unwrap();
+    let members = &genesis.get_membership().get_active_groups()[0].members;
+    let (member_indices, other_indices): (Vec<_>, Vec<_>) =
+        (0..NODE_COUNT).partition(|&index| members.contains(&ValidatorId(index as u32)));
+    let (outsider, killed_indices) =
+        (network.get_genesis_node(other_indices[0]), &member_indices[1..]);
+
+    // A beacon appears at the start of its round, and the notarization only at the end.
+    let height = outsider.get_status().await.unwrap().height.get_next().get_next();
+    wait_for_value(async || outsider.get_beacon(height).await, |_| true).await;
+    killed_indices.iter().for_each(|&index| network.devnet.kill_node(index));
+    wait_for_diagnosis(&outsider, |diagnosis| diagnosis.view.0 > 0).await;
+    let diagnosis =
+        wait_for_shortfall(&outsider, PauseReason::Notarization, 2, killed_indices).await;
+    let shortfall = &diagnosis.shortfalls[0];
+    assert_eq!(diagnosis.reason, Some(PauseReason::Notarization));
+    assert_eq!((shortfall.group_id, shortfall.required_count), (Some(GroupId(0)), 3));
+
+    // The beacon of the height in progress is only in memory, so the group must sign it again.
+    network.devnet.kill_nodes();
+    for &index in other_indices.iter().chain(&member_indices[..1]) {
+        network.devnet.restart_node(index).unwrap();
+    }
+    let diagnosis = wait_for_shortfall(&outsider, PauseReason::Beacon, 2, killed_indices).await;
+    let sentence = "It needs beacon shares from 3 of the 5 members of group 0: 1 seen, 2 missing.";
+    assert!(diagnosis.message.contains(sentence), "{}", diagnosis.message);
+
+    network.devnet.restart_node(killed_indices[0]).unwrap();
+    wait_for_shortfall(&outsider, PauseReason::Beacon, 1, &killed_indices[1..]).await;
+    network.devnet.restart_node(killed_indices[1]).unwrap();
+    wait_for_diagnosis(&outsider, |held| held.state == NodeState::Running).await;
+}

@@ -1,0 +1,78 @@
+//! The newest diagnosis, shared between threads.
+
+use std::time::{Duration, Instant};
+
+use dervanta_types::api::{DiagnosisResponse, NodeState, PauseReason, SnapshotProgress};
+use parking_lot::Mutex;
+
+use super::explanation::add_explanation;
+
+/// The consensus thread publishes at least once a second, unless a disk write blocks it.
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Who has read the diagnosis of a pause. Without a reader, a node asks no collector.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Demand {
+    /// A metrics scrape, which every validator of a network may get all the time.
+    Scrape,
+    /// An API request.
+    Request,
+}
+
+#[derive(Default)]
+struct Content {
+    diagnosis: DiagnosisResponse,
+    publication_time: Option<Instant>,
+    needs_query: bool,
+    demand: Option<Demand>,
+    snapshot: Option<SnapshotProgress>,
+}
+
+#[derive(Default)]
+pub(crate) struct DiagnosisBoard(Mutex<Content>);
+
+impl DiagnosisBoard {
+    /// Returns the newest diagnosis, and asks for new tallies if they are due.
+    pub fn read_diagnosis(&self, demand: Demand) -> DiagnosisResponse {
+        let mut content = self.0.lock();
+        let mut diagnosis = content.diagnosis.clone();
+        let age = content.publication_time.map(|time| time.elapsed()).unwrap_or_default();
+        diagnosis.block_age_ms += age.as_millis() as u64;
+        if age > PUBLICATION_TIMEOUT {
+            (diagnosis.state, diagnosis.reason) = (NodeState::Paused, Some(PauseReason::LocalWork));
+            (diagnosis.shortfalls, diagnosis.querying, diagnosis.sync) = (Vec::new(), false, None);
+        } else if content.needs_query {
+            content.demand = content.demand.max(Some(demand));
+            diagnosis.querying = true;
+        }
+        drop(content);
+        add_explanation(diagnosis)
+    }
+
+    /// Records the start of a snapshot download, or its end.
+    pub fn set_snapshot_progress(&self, snapshot: Option<SnapshotProgress>) {
+        self.0.lock().snapshot = snapshot;
+    }
+
+    pub fn record_snapshot_chunk(&self, size_bytes: usize) {
+        if let Some(snapshot) = &mut self.0.lock().snapshot {
+            snapshot.received_chunk_count += 1;
+            snapshot.received_bytes += size_bytes as u64;
+        }
+    }
+
+    pub(super) fn get_snapshot_progress(&self) -> Option<SnapshotProgress> {
+        self.0.lock().snapshot
+    }
+
+    pub(super) fn take_demand(&self) -> Option<Demand> {
+        self.0.lock().demand.take()
+    }
+
+    /// `needs_query` says that the tallies are old, and that the rate limit allows a query.
+    pub(super) fn publish_diagnosis(&self, diagnosis: DiagnosisResponse, needs_query: bool) {
+        let mut content = self.0.lock();
+        (content.diagnosis, content.needs_query) = (diagnosis, needs_query);
+        content.publication_time = Some(Instant::now());
+    }
+}

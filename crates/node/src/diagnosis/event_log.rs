@@ -1,0 +1,74 @@
+//! Logs each change of state, and repeats a lasting one at a low rate.
+
+use std::time::Duration;
+
+use dervanta_types::api::{DiagnosisResponse, NodeState};
+use tracing::{info, warn};
+
+use super::explanation::{add_explanation, get_label};
+
+/// Minimum time between two events of one state, and the period of sync progress.
+const MIN_INTERVAL: Duration = Duration::from_secs(5);
+/// Period at which a pause or a disconnection is repeated while nothing about it changes.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct EventLog {
+    last_event: Option<(Duration, DiagnosisResponse)>,
+}
+
+impl EventLog {
+    pub fn record_diagnosis(&mut self, now: Duration, diagnosis: &DiagnosisResponse) {
+        if self.is_due(now, diagnosis) {
+            let previous_state = self.last_event.as_ref().map(|(_, last)| last.state);
+            write_event(&add_explanation(diagnosis.clone()), previous_state);
+            self.last_event = Some((now, diagnosis.clone()));
+        }
+    }
+
+    fn is_due(&self, now: Duration, diagnosis: &DiagnosisResponse) -> bool {
+        let Some((time, last)) = &self.last_event else { return true };
+        let has_changed =
+            (last.reason, &last.shortfalls) != (diagnosis.reason, &diagnosis.shortfalls);
+        match diagnosis.state {
+            state if state != last.state => true,
+            NodeState::Running => false,
+            NodeState::Syncing => now >= *time + MIN_INTERVAL,
+            _ => now >= *time + if has_changed { MIN_INTERVAL } else { REPEAT_INTERVAL },
+        }
+    }
+}
+
+fn write_event(diagnosis: &DiagnosisResponse, previous_state: Option<NodeState>) {
+    let (height, sync) = (diagnosis.height.0, diagnosis.sync.unwrap_or_default());
+    let shortfall = diagnosis.shortfalls.first();
+    match diagnosis.state {
+        NodeState::Running if previous_state == Some(NodeState::Paused) => {
+            info!(height, "the chain has resumed");
+        }
+        NodeState::Running => info!(height, "the node follows the chain"),
+        NodeState::Syncing => info!(
+            height,
+            stage = get_label(sync.stage),
+            target_height = sync.target_height.map(|target| target.0),
+            received_chunk_count = sync.snapshot.map(|held| held.received_chunk_count),
+            chunk_count = sync.snapshot.map(|held| held.chunk_count),
+            received_bytes = sync.snapshot.map(|held| held.received_bytes),
+            size_bytes = sync.snapshot.map(|held| held.size_bytes),
+            "the node is syncing"
+        ),
+        NodeState::Paused => warn!(
+            height,
+            view = diagnosis.view.0,
+            reason = get_label(diagnosis.reason),
+            group = shortfall.and_then(|held| held.group_id).map(|id| id.0),
+            required_count = shortfall.map(|held| held.required_count),
+            missing_count = shortfall.and_then(|held| Some(held.tally.as_ref()?.missing_count)),
+            detail = diagnosis.message,
+            "the chain is paused"
+        ),
+        NodeState::Disconnected => {
+            warn!(height, neighbour_count = diagnosis.neighbour_count, "the node is disconnected");
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! The English text of a diagnosis.
+
+use dervanta_types::api::*;
+use serde::Serialize;
+
+/// Returns the name that the unit variant `value` has in JSON, for logs and metrics.
+pub(super) fn get_label(value: impl Serialize) -> String {
+    let json = serde_json::to_value(value).unwrap_or_default();
+    json.as_str().unwrap_or("none").to_owned()
+}
+
+/// Sets `message` and `advice` from the other fields.
+pub(super) fn add_explanation(diagnosis: DiagnosisResponse) -> DiagnosisResponse {
+    let sentences = [Some(describe_state(&diagnosis)), describe_participation(&diagnosis)];
+    let message = sentences.into_iter().flatten().collect::<Vec<_>>().join(" ");
+    DiagnosisResponse { message, advice: choose_advice(&diagnosis), ..diagnosis }
+}
+
+fn describe_state(diagnosis: &DiagnosisResponse) -> String {
+    let DiagnosisResponse { height, neighbour_count, .. } = diagnosis;
+    match diagnosis.state {
+        NodeState::Running => format!("The chain advances; height {height} is final."),
+        NodeState::Disconnected => {
+            format!("None of the node's {neighbour_count} neighbours is connected.")
+        }
+        NodeState::Syncing => describe_sync(diagnosis),
+        NodeState::Paused => {
+            let age_seconds = diagnosis.block_age_ms / 1000;
+            let start = format!("Height {height}, the newest final one, is {age_seconds} s old.");
+            let shortfalls = diagnosis.shortfalls.iter().map(describe_shortfall);
+            let sentences = [start, describe_reason(diagnosis)].into_iter().chain(shortfalls);
+            sentences.collect::<Vec<_>>().join(" ")
+        }
+    }
+}
+
+fn describe_sync(diagnosis: &DiagnosisResponse) -> String {
+    let SyncProgress { stage, target_height, snapshot } = diagnosis.sync.unwrap_or_default();
+    let target = target_height.map(|height| format!(" of {height}")).unwrap_or_default();
+    let activity = match (stage, snapshot) {
+        (SyncStage::SnapshotVerification, Some(held)) => {
+            format!("verifies the snapshot of height {}", held.height)
+        }
+        (_, Some(held)) => format!(
+            "downloads the snapshot of height {}: {} of {} chunks, {} of {} bytes",
+            held.height,
+            held.received_chunk_count,
+            held.chunk_count,
+            held.received_bytes,
+            held.size_bytes
+        ),
+        (SyncStage::Blocks, None) => "fetches blocks".to_owned(),
+        (_, None) => "waits for a new block from its peers".to_owned(),
+    };
+    format!("The node is at height {}{target}, and {activity}.", diagnosis.height)
+}
+
+fn describe_reason(diagnosis: &DiagnosisResponse) -> String {
+    let (height, view) = (diagnosis.height.get_next(), diagnosis.view);
+    let subject = match diagnosis.reason {
+        Some(PauseReason::Beacon) => return format!("Height {height} waits for its beacon."),
+        Some(PauseReason::BlockDownload) => {
+            return format!("Block {height} is final, but this node has not received it.");
+        }
+        Some(PauseReason::LocalWork) | None => {
+            return "This node waits for a disk write or for the execution of a block.".to_owned();
+        }
+        Some(PauseReason::Proposal) => "a proposal",
+        Some(PauseReason::Notarization) => "a notarization",
+        Some(PauseReason::Prepare) => "prepare votes",
+        Some(PauseReason::Commit) => "commit votes",
+        Some(PauseReason::Skip) => "skip votes",
+    };
+    format!("Height {height} waits for {subject} in view {view}.")
+}
+
+fn describe_shortfall(shortfall: &Shortfall) -> String {
+    let Shortfall { signer_count, required_count, .. } = shortfall;
+    let step = get_label(shortfall.step);
+    let requirement = match shortfall.group_id {
+        Some(id) => format!(
+            "It needs {step} shares from {required_count} of the {signer_count} members of group {id}"
+        ),
+        None => format!("It needs {step} votes from {required_count} of {signer_count} validators"),
+    };
+    match &shortfall.tally {
+        Some(Tally { seen_count, missing_count, .. }) => {
+            format!("{requirement}: {seen_count} seen, {missing_count} missing.")
+        }
+        None => format!("{requirement}; no collector has reported a count."),
+    }
+}
+
+fn describe_participation(diagnosis: &DiagnosisResponse) -> Option<String> {
+    let cause = match diagnosis.participation {
+        Participation::Voting | Participation::Fallback | Participation::Observer => return None,
+        Participation::AwaitingFence => "its restart fence is not final",
+        Participation::IncompleteLog => "its safety log is incomplete",
+    };
+    Some(format!("This node does not vote, because {cause}."))
+}
+
+fn choose_advice(diagnosis: &DiagnosisResponse) -> Option<String> {
+    let advice = match (diagnosis.state, diagnosis.reason) {
+        (NodeState::Running | NodeState::Syncing, _) => return None,
+        (NodeState::Disconnected, _) => {
+            "Check this machine's network, firewall and DNS, and add a running node with --seed."
+        }
+        (_, Some(PauseReason::LocalWork)) => "Check the disks and the CPU load of this machine.",
+        (_, Some(PauseReason::BlockDownload)) => "Check this machine's network.",
+        _ if diagnosis.participation == Participation::IncompleteLog => {
+            "First restart the absent validators that have their safety logs. Only if those leave \
+             no quorum, stop this node and run `dervanta recover`, which risks a double vote."
+        }
+        _ if 2 * diagnosis.connected_neighbour_count < diagnosis.neighbour_count => {
+            "Most neighbours are unreachable. Compare with a node elsewhere: if that one advances, \
+             repair this machine's network, and otherwise restart the absent validators."
+        }
+        (_, Some(PauseReason::Proposal)) => {
+            "Keep this node running. If this lasts for several views, check the validators' \
+             clocks, and whether they vote."
+        }
+        (_, Some(PauseReason::Beacon | PauseReason::Notarization)) => {
+            "Keep this node running. The chain resumes once enough of the group's absent members \
+             run; no other validator can replace them."
+        }
+        _ => "Keep this node running. The chain resumes once enough absent validators vote.",
+    };
+    Some(advice.to_owned())
+}

@@ -1,0 +1,63 @@
+//! The gauges that an operator alerts on. Each scrape derives them from the current diagnosis.
+
+use dervanta_api::Backend;
+use dervanta_types::api::{NodeState, Participation, Shortfall};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+use super::board::Demand;
+use super::explanation::get_label;
+use crate::chain::Chain;
+
+/// Returns the current values. It never waits, so the counts of a pause appear in a later scrape.
+pub(crate) fn read_diagnosis_metrics(chain: &Chain) -> Registry {
+    let status = chain.get_status();
+    let diagnosis = chain.get_diagnosis_board().read_diagnosis(Demand::Scrape);
+    let sync = diagnosis.sync.unwrap_or_default();
+    let snapshot = sync.snapshot.unwrap_or_default();
+    let is_member = diagnosis.participation != Participation::Observer;
+    let target_height = sync.target_height.unwrap_or(status.height);
+    let mut registry = Registry::with_prefix("dervanta");
+    for (name, help, value) in [
+        ("final_height", "Newest final block", status.height.0),
+        ("block_age_seconds", "Age of the newest final block", diagnosis.block_age_ms / 1000),
+        ("synced", "Whether the newest block is recent", status.synced.into()),
+        ("paused", "Whether the chain is paused", (diagnosis.state == NodeState::Paused).into()),
+        ("in_validator_set", "Whether the node is expected to vote", is_member.into()),
+        ("voting", "Whether the restart fence is final", status.voting.into()),
+        ("neighbours", "Peers that should be connected", diagnosis.neighbour_count.into()),
+        ("connected_neighbours", "Those that are", diagnosis.connected_neighbour_count.into()),
+        ("sync_target_height", "Final height of the neighbours", target_height.0),
+        ("snapshot_chunks", "Chunks of the snapshot in download", snapshot.chunk_count.into()),
+        ("snapshot_received_chunks", "Those received", snapshot.received_chunk_count.into()),
+        ("snapshot_size_bytes", "Size of the snapshot in download", snapshot.size_bytes),
+        ("snapshot_received_bytes", "Bytes received of it", snapshot.received_bytes),
+    ] {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
+
+    let mut register_family = |name, help, label_name, samples: Vec<(String, u32)>| {
+        let family = Family::<[(&'static str, String); 1], Gauge>::default();
+        for (label, value) in samples {
+            family.get_or_create(&[(label_name, label)]).set(value.into());
+        }
+        registry.register(name, help, family);
+    };
+    let mark_label = |label: Option<String>| label.into_iter().map(|label| (label, 1)).collect();
+    let list_counts = |get_count: fn(&Shortfall) -> Option<u32>| {
+        let shortfalls = diagnosis.shortfalls.iter();
+        shortfalls.filter_map(|held| Some((get_label(held.step), get_count(held)?))).collect()
+    };
+    let state = Some(get_label(diagnosis.state));
+    register_family("state", "State of the node", "state", mark_label(state));
+    let reason = diagnosis.reason.map(get_label);
+    register_family("pause_reason", "What the height waits for", "reason", mark_label(reason));
+    let stage = diagnosis.sync.map(|held| get_label(held.stage));
+    register_family("sync_stage", "Activity of a syncing node", "stage", mark_label(stage));
+    let required_counts = list_counts(|held| Some(held.required_count));
+    register_family("required_signatures", "Threshold or quorum", "step", required_counts);
+    let missing_counts = list_counts(|held| Some(held.tally.as_ref()?.missing_count));
+    register_family("missing_signatures", "Missing shares or votes", "step", missing_counts);
+    registry
+}

@@ -1,0 +1,20 @@
+//! Explains why a node does not advance; `docs/paused-chain.md` describes the result.
+//!
+//! The [`Monitor`] reads the replica on the consensus thread, and never writes to it. It publishes
+//! to a [`DiagnosisBoard`], which the API and the metrics read.
+
+mod board;
+mod event_log;
+mod explanation;
+mod message;
+mod metrics;
+mod monitor;
+mod query;
+mod responder;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use self::board::{Demand, DiagnosisBoard};
+pub use self::message::DiagnosisMessage;
+pub(crate) use self::metrics::read_diagnosis_metrics;
+pub(crate) use self::monitor::Monitor;

@@ -1,0 +1,88 @@
+//! One round of questions to the collectors, and the tallies that follow from their answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use dervanta_consensus::StepRoles;
+use dervanta_types::api::{MAX_ABSENT_VALIDATOR_COUNT, PauseReason, Tally};
+use dervanta_types::{Bitmap, Height, ValidatorId, View};
+
+use super::message::Report;
+
+pub(super) struct Query {
+    height: Height,
+    view: View,
+    deadline: Duration,
+    steps: Vec<(PauseReason, StepRoles)>,
+    pending_collectors: BTreeSet<ValidatorId>,
+    reports: BTreeMap<ValidatorId, Report>,
+}
+
+impl Query {
+    pub fn new(
+        height: Height,
+        view: View,
+        steps: Vec<(PauseReason, StepRoles)>,
+        deadline: Duration,
+    ) -> Self {
+        let collectors = steps.iter().flat_map(|(_, roles)| &roles.collectors);
+        let pending_collectors = collectors.copied().collect();
+        Self { height, view, deadline, steps, pending_collectors, reports: BTreeMap::new() }
+    }
+
+    pub fn list_pending_collectors(&self) -> Vec<ValidatorId> {
+        self.pending_collectors.iter().copied().collect()
+    }
+
+    /// Keeps the first answer of each collector that was asked.
+    pub fn add_report(&mut self, collector: ValidatorId, report: Report) {
+        if report.height == self.height && self.pending_collectors.remove(&collector) {
+            self.reports.insert(collector, report);
+        }
+    }
+
+    pub fn is_complete(&self, now: Duration) -> bool {
+        self.pending_collectors.is_empty() || now >= self.deadline
+    }
+
+    /// Returns the tally of `step` as of `view`, if a collector has answered for it.
+    ///
+    /// It rests on the median answer, which lies between two correct ones if most are correct.
+    pub fn compute_tally(&self, step: PauseReason, view: View) -> Option<Tally> {
+        let (_, roles) = self.steps.iter().find(|(asked_step, _)| *asked_step == step)?;
+        let is_vote = roles.group_id.is_none();
+        let mut answers: Vec<_> = (roles.collectors.iter())
+            .filter_map(|collector| self.reports.get(collector))
+            .filter(|report| !is_vote || (report.view == view && self.view == view))
+            .filter_map(|report| select_signers(report, step))
+            .filter(|signers| signers.is_bounded_by(roles.signers.len()))
+            .map(|signers| (signers.count_positions() as u32, signers))
+            .collect();
+        answers.sort_by_key(|&(count, _)| count);
+        let &(seen_count, signers) = answers.get(answers.len() / 2)?;
+        let mut absent_validators: Vec<_> = (roles.signers.iter().enumerate())
+            .filter_map(|(position, &id)| (!signers.contains(position)).then_some(id))
+            .collect();
+        absent_validators.sort_unstable();
+        absent_validators.truncate(MAX_ABSENT_VALIDATOR_COUNT);
+        Some(Tally {
+            seen_count,
+            missing_count: (roles.required_count as u32).saturating_sub(seen_count),
+            min_seen_count: answers.first()?.0,
+            max_seen_count: answers.last()?.0,
+            collector_count: answers.len() as u32,
+            absent_validators,
+        })
+    }
+}
+
+fn select_signers(Report { signatures, .. }: &Report, step: PauseReason) -> Option<&Bitmap> {
+    match step {
+        PauseReason::Beacon => Some(&signatures.beacon),
+        PauseReason::Notarization => Some(&signatures.notarization),
+        PauseReason::Prepare => Some(&signatures.prepare),
+        PauseReason::Commit => Some(&signatures.commit),
+        PauseReason::Skip => Some(&signatures.skip),
+        PauseReason::Proposal | PauseReason::BlockDownload | PauseReason::LocalWork => None,
+    }
+}

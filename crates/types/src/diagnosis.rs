@@ -1,0 +1,166 @@
+//! The body of `GET /v1/diagnosis`. None of it is verifiable.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, Height, ValidatorId, View};
+
+/// Maximum length of [`Tally::absent_validators`].
+pub const MAX_ABSENT_VALIDATOR_COUNT: usize = 256;
+
+/// `GET /v1/diagnosis`
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiagnosisResponse {
+    /// Newest final block.
+    pub height: Height,
+    /// Whether the node advances.
+    pub state: NodeState,
+    /// The other fields in English.
+    pub message: String,
+    /// What the operator should do, if anything.
+    pub advice: Option<String>,
+    /// Time since the timestamp of the newest final block.
+    pub block_age_ms: u64,
+    /// View of the height in progress.
+    pub view: View,
+    /// The step that the height waits for; set in the state `paused`.
+    pub reason: Option<PauseReason>,
+    /// The signatures that the height lacks: those of `reason`, then overdue skip votes.
+    pub shortfalls: Vec<Shortfall>,
+    /// Whether a query to the collectors is under way, so that a tally is old or absent.
+    pub querying: bool,
+    /// Whether the node votes.
+    pub participation: Participation,
+    /// Peers to which the node tries to stay connected.
+    pub neighbour_count: u32,
+    /// Those of them that are connected.
+    pub connected_neighbour_count: u32,
+    /// Set in the state `syncing`.
+    pub sync: Option<SyncProgress>,
+}
+
+/// Whether a node advances.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// It executes blocks as they become final.
+    Running,
+    /// It has had no block for the stall timeout, and most of its neighbours have no newer one.
+    Paused,
+    /// It is starting, or behind its neighbours.
+    #[default]
+    Syncing,
+    /// It has no recent block and no connected neighbour.
+    Disconnected,
+}
+
+/// A step of a height that has not completed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PauseReason {
+    /// A threshold of beacon shares from the previous height's group.
+    Beacon,
+    /// A proposal from a ranked validator.
+    Proposal,
+    /// A threshold of shares on one block from this height's group.
+    Notarization,
+    /// A quorum of prepare votes.
+    Prepare,
+    /// A quorum of commit votes.
+    Commit,
+    /// A quorum of skip votes, which would start the next view.
+    Skip,
+    /// The download of a block that is final.
+    BlockDownload,
+    /// This node's own work: a disk write or the execution of a block.
+    LocalWork,
+}
+
+/// Whether a node votes, or why it does not.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Participation {
+    /// Its restart fence is final.
+    Voting,
+    /// Its restart fence is not final, and it votes on the basis of its safety log.
+    Fallback,
+    /// It does not vote until its restart fence is final, or it falls back.
+    AwaitingFence,
+    /// It does not vote until its restart fence is final, or its operator recovers the log.
+    IncompleteLog,
+    /// It is not in the validator set.
+    #[default]
+    Observer,
+}
+
+/// A threshold signature or a certificate that does not exist yet.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shortfall {
+    /// The step that needs it.
+    pub step: PauseReason,
+    /// The group that signs; absent for votes, which all validators sign.
+    pub group_id: Option<GroupId>,
+    /// Size of the group or of the validator set.
+    pub signer_count: u32,
+    /// The threshold or the quorum.
+    pub required_count: u32,
+    /// Absent until a collector has answered.
+    pub tally: Option<Tally>,
+}
+
+/// The signatures that collectors claim to hold.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// The median of the collectors' counts.
+    pub seen_count: u32,
+    /// `required_count` minus `seen_count`, or 0.
+    pub missing_count: u32,
+    /// The lowest count.
+    pub min_seen_count: u32,
+    /// The highest count.
+    pub max_seen_count: u32,
+    /// Collectors that answered.
+    pub collector_count: u32,
+    /// The first 256 signers that the median collector has nothing from, ascending.
+    pub absent_validators: Vec<ValidatorId>,
+}
+
+/// How far a node has caught up.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SyncProgress {
+    /// The current activity.
+    pub stage: SyncStage,
+    /// Final height that the neighbours report, if it is above the node's.
+    pub target_height: Option<Height>,
+    /// Set in the two snapshot stages.
+    pub snapshot: Option<SnapshotProgress>,
+}
+
+/// The activity of a node that is catching up.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SyncStage {
+    /// It knows of no newer block yet.
+    #[default]
+    Waiting,
+    /// It fetches and executes blocks.
+    Blocks,
+    /// It downloads a snapshot.
+    SnapshotDownload,
+    /// It verifies and installs the snapshot.
+    SnapshotVerification,
+}
+
+/// The download of one snapshot.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotProgress {
+    /// Height of the snapshot.
+    pub height: Height,
+    /// Chunks that have been verified and written.
+    pub received_chunk_count: u32,
+    /// All chunks.
+    pub chunk_count: u32,
+    /// Size of the received chunks.
+    pub received_bytes: u64,
+    /// Size of all chunks.
+    pub size_bytes: u64,
+}
