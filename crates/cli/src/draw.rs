@@ -1,11 +1,12 @@
 //! The `draw` commands.
 
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
-use dervanta_types::{Amount, DrawId, DrawStatus, DrawTerms, Operation, Prize};
-use serde_json::json;
+use dervanta_types::{Amount, DrawId, DrawTerms, Operation, Prize};
 
+use crate::draw_proof::{export_draw, verify_draw, verify_proof_file};
 use crate::options::GlobalOptions;
 use crate::send::WaitOptions;
 
@@ -54,8 +55,20 @@ pub enum DrawCommand {
     },
     /// Recompute a closed draw's winners from its ticket list and its beacon
     Verify {
+        /// Index of the draw to download
+        #[arg(required_unless_present = "file")]
+        draw: Option<DrawId>,
+        /// Check the proof that `draw export` wrote to this file, without any node
+        #[arg(long, conflicts_with = "draw")]
+        file: Option<PathBuf>,
+    },
+    /// Write a proof of a closed draw's winners, which `draw verify --file` checks offline
+    Export {
         /// Index of the draw
         draw: DrawId,
+        /// Write the proof to this file instead of stdout
+        #[arg(long, short, value_name = "FILE")]
+        output: Option<PathBuf>,
     },
 }
 
@@ -77,29 +90,16 @@ impl DrawCommand {
                 let record = options.connect_client().await?.get_draw(draw).await?;
                 return options.print_record("draw", draw.0, &record);
             }
-            Self::Verify { draw } => return verify_draw(options, draw).await,
+            Self::Verify { file: Some(path), .. } => return verify_proof_file(options, &path),
+            Self::Verify { draw, file: None } => {
+                return verify_draw(options, draw.context("pass a draw or --file")?).await;
+            }
+            Self::Export { draw, output } => {
+                return export_draw(options, draw, output.as_deref()).await;
+            }
         };
         wait.execute_operation(options, operation).await
     }
-}
-
-async fn verify_draw(options: &GlobalOptions, draw_id: DrawId) -> Result<()> {
-    let result = options.connect_client().await?.verify_draw(draw_id).await?;
-    let winners: Vec<_> = (result.winners.iter().zip(&result.draw.terms.prizes))
-        .map(|(winner, prize)| {
-            json!({ "ticket": winner.ticket, "account": winner.account, "prize": prize })
-        })
-        .collect();
-    options.print_result(&json!({
-        "draw": draw_id,
-        "name": result.draw.terms.name,
-        "verified": true,
-        "settled": matches!(result.draw.status, DrawStatus::Settled { .. }),
-        "ticket_count": result.draw.ticket_count,
-        "beacon_height": result.beacon.height,
-        "randomness": result.beacon.randomness,
-        "winners": winners,
-    }))
 }
 
 fn parse_prize(text: &str) -> Result<Prize> {

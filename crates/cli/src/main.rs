@@ -3,6 +3,7 @@
 mod account;
 mod chain;
 mod draw;
+mod draw_proof;
 mod exit;
 mod genesis;
 mod init;
@@ -23,7 +24,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 use dervanta_node::{NodeOptions, run_node};
-use dervanta_testkit::bench::{BenchOptions, ReadBenchOptions, run_bench, run_read_bench};
+use dervanta_testkit::bench::{
+    BenchOptions, LargeDrawOptions, ReadBenchOptions, create_large_draw, run_bench, run_read_bench,
+};
 use dervanta_testkit::devnet::{DevnetOptions, run_devnet};
 use dervanta_testkit::faults::{FaultOptions, ScheduleReport, run_faults};
 use serde::Serialize;
@@ -105,6 +108,9 @@ enum Command {
     /// Measure the cost of account reads at one node of a devnet
     #[command(mut_arg("devnet", |argument| argument.env("DERVANTA_DEVNET")))]
     BenchReads(ReadBenchOptions),
+    /// Create a draw with many tickets on a devnet, and sell it out
+    #[command(mut_arg("devnet", |argument| argument.env("DERVANTA_DEVNET")))]
+    BenchDraw(LargeDrawOptions),
     /// Run fault schedules on a new devnet under load, and check every promise
     Faults(FaultOptions),
     /// Print a shell completion script
@@ -153,6 +159,7 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Testnet(command) => command.run_command(options),
         Command::Bench(bench) => report_bench(bench, options),
         Command::BenchReads(bench) => print_report(&run_parallel(run_read_bench(bench))?, options),
+        Command::BenchDraw(draw) => print_report(&run_parallel(create_large_draw(draw))?, options),
         Command::Faults(faults) => report_faults(&faults, options),
         Command::Completions { shell } => {
             // The generator panics on a write error, such as a closed pipe.

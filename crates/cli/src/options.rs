@@ -1,10 +1,10 @@
 //! Options that every command takes.
 
 use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use dervanta_client::{Client, ClientConfig};
 use dervanta_testkit::devnet::DevnetManifest;
 use dervanta_types::{ChainId, Checkpoint};
@@ -76,15 +76,27 @@ impl GlobalOptions {
         Ok(Client::connect(config).await?)
     }
 
-    fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
+    pub fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
         self.checkpoint_file.as_deref().map(read_json_file).transpose()
     }
 }
 
 pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    read_json_file_within(path, MAX_JSON_FILE_BYTES)
+}
+
+/// Parses a file of at most `max_bytes`. It is UTF-8 unless a byte order mark says otherwise.
+pub fn read_json_file_within<T: DeserializeOwned>(path: &Path, max_bytes: u64) -> Result<T> {
     let read_file = || {
-        let reader = BufReader::new(File::open(path)?.take(MAX_JSON_FILE_BYTES));
-        anyhow::Ok(serde_json::from_reader(reader)?)
+        let (file, mut bytes) = (File::open(path)?, Vec::new());
+        let check_size = |size_bytes| {
+            ensure!(size_bytes <= max_bytes, "the file exceeds {max_bytes} bytes");
+            Ok(())
+        };
+        check_size(file.metadata()?.len())?;
+        // A pipe has no size in its metadata.
+        check_size(file.take(max_bytes + 1).read_to_end(&mut bytes)? as u64)?;
+        anyhow::Ok(serde_json::from_str(&encoding_rs::UTF_8.decode(&bytes).0)?)
     };
     read_file().with_context(|| format!("cannot read {path:?}"))
 }

@@ -54,9 +54,10 @@ pub fn escape_text(text: &str) -> String {
 }
 
 /// Returns one line of JSON. The serializer escapes only C0 controls, so this escapes the rest.
-pub fn format_json(value: &Value) -> String {
+pub fn format_json(value: &impl Serialize) -> String {
     let mut escaped = String::new();
-    for character in value.to_string().chars() {
+    let text = serde_json::to_string(value).expect("every result has a JSON form");
+    for character in text.chars() {
         if is_printable(character) {
             escaped.push(character);
         } else {
@@ -70,7 +71,7 @@ pub fn format_json(value: &Value) -> String {
 
 fn is_printable(character: char) -> bool {
     // After the first position, `str::escape_debug` preserves combining marks.
-    matches!(character, '"' | '\'' | '\\') || format!(" {character}").escape_debug().count() == 2
+    matches!(character, ' '..='~') || format!(" {character}").escape_debug().count() == 2
 }
 
 fn format_fields(value: &Value) -> String {

@@ -102,6 +102,15 @@ impl Endpoints {
         &'a self,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
+        self.read_within(self.read_timeout, read).await
+    }
+
+    /// Performs [`Self::read_with_failover`] with `read_timeout` instead of the configured one.
+    pub async fn read_within<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        read_timeout: Duration,
+        read: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, ClientError> {
         let max_attempt_count =
             (3 * self.nodes.len()).clamp(MIN_READ_ATTEMPT_COUNT, MAX_READ_ATTEMPT_COUNT);
         let mut rotation = self.start_rotation(None);
@@ -127,9 +136,9 @@ impl Endpoints {
             }
             None
         };
-        match (timeout(self.read_timeout, attempts).await, reported) {
+        match (timeout(read_timeout, attempts).await, reported) {
             (Ok(Some(value)), _) => Ok(value),
-            (_, None) => Err(ClientError::Timeout(self.read_timeout)),
+            (_, None) => Err(ClientError::Timeout(read_timeout)),
             (_, Some((endpoint_index, error))) => Err(ClientError::Exhausted {
                 attempt_count: rotation.attempt_count as usize,
                 endpoint: self.nodes[endpoint_index].get_endpoint().to_owned(),

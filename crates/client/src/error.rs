@@ -17,7 +17,7 @@ pub enum VerificationError {
     HeightBelowMinimum { height: Height, min_height: Height },
     #[error("the state at height {height} is {age_ms} ms old; max_state_age is {max_age_ms} ms")]
     StaleState { height: Height, age_ms: u64, max_age_ms: u64 },
-    #[error("the response has height {actual}; expected {expected}")]
+    #[error("the answer has height {actual}; expected {expected}")]
     HeightMismatch { expected: Height, actual: Height },
     #[error("the beacon names group {actual}, but the previous beacon selects group {expected}")]
     WrongGroup { expected: GroupId, actual: GroupId },
@@ -41,6 +41,17 @@ pub enum VerificationError {
     DrawNotClosed(DrawId),
     #[error("the settled winners of draw {0} differ from the recomputed winners")]
     WinnersMismatch(DrawId),
+    #[error("winners[{prize_index}] differs from the winner that the beacon selects")]
+    FalseWinner { prize_index: usize },
+    #[error(
+        "the proof starts at a checkpoint of height {0}, which a chain ID does not authenticate; \
+         supply that checkpoint from a trusted source"
+    )]
+    UntrustedCheckpoint(Height),
+    #[error("the proof has {key_count} group keys; the maximum is {max_key_count}")]
+    TooManyKeys { key_count: usize, max_key_count: usize },
+    #[error("protocol version {0} is not supported; expected {PROTOCOL_VERSION}")]
+    UnsupportedVersion(u32),
 }
 
 /// Reason that one node gave no usable answer.
@@ -113,6 +124,8 @@ pub enum ClientError {
     NotFound { kind: &'static str, index: u32, height: Height },
     #[error("draw {0} is open or cancelled, so it has no winners")]
     DrawNotClosed(DrawId),
+    #[error("draw {draw} is not settled after {wait_timeout:?}")]
+    DrawNotSettled { draw: DrawId, wait_timeout: Duration },
     #[error("invalid operation: {0}")]
     InvalidOperation(#[from] FormError),
     /// Certified data contradicts itself, which no other endpoint can repair.

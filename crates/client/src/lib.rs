@@ -21,6 +21,7 @@
 mod admission;
 mod client;
 mod config;
+mod draw;
 mod endpoints;
 mod error;
 mod keys;
@@ -33,9 +34,9 @@ mod wallet;
 
 pub use client::{Client, Execution, Verified};
 pub use config::ClientConfig;
+pub use draw::{DrawProgress, DrawProof, DrawStage, ProgressObserver, VerifiedDraw};
 pub use error::{ClientError, NodeError, VerificationError};
 pub use node::{Exchange, NodeClient, Observer};
-pub use read::VerifiedDraw;
 pub use send::{SendOptions, SendOutcome};
 pub use signer::Signer;
 pub use verifier::{VerifiedBeacon, VerifiedState, Verifier, get_beacon_key_height};

@@ -1,32 +1,19 @@
 //! Verified reads with failover.
 
+use std::time::Duration;
+
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::*;
 use dervanta_types::*;
-use serde::Serialize;
 
 use crate::VerificationError::{self, MissingField};
 use crate::node::RemoteRecord;
-use crate::verifier::get_beacon_height;
 use crate::{Client, ClientError, NodeClient, NodeError, Verified, VerifiedBeacon, VerifiedState};
 
-/// A closed or settled draw with its recomputed winners.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct VerifiedDraw {
-    /// Height of the state that holds `draw`.
-    pub height: Height,
-    /// The certified record.
-    pub draw: Draw,
-    /// The complete ticket list.
-    pub purchases: Vec<Purchase>,
-    /// The deciding beacon.
-    pub beacon: VerifiedBeacon,
-    /// Winners in prize order.
-    pub winners: Vec<Winner>,
-}
+const SETTLEMENT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The records of the leaf that holds an index, or `None` if a certified count excludes it.
-type LeafLookup<R> = Verified<Option<Vec<R>>>;
+/// The verified leaf that holds an index, or `None` if a certified count excludes it.
+type LeafLookup<R> = Verified<Option<ProvenRecord<R>>>;
 
 impl Client {
     /// Returns the current state's roots and record counts.
@@ -50,6 +37,26 @@ impl Client {
         self.get_record(draw.0).await
     }
 
+    /// Polls `draw` until it is settled, and returns it. Fails if that takes over `wait_timeout`.
+    pub async fn wait_for_settlement(
+        &self,
+        draw: DrawId,
+        wait_timeout: Duration,
+    ) -> Result<Verified<Draw>, ClientError> {
+        let poll_draw = async {
+            loop {
+                let record = self.get_draw(draw).await?;
+                match record.value.status {
+                    DrawStatus::Settled { .. } => return Ok(record),
+                    DrawStatus::Cancelled => return Err(ClientError::DrawNotClosed(draw)),
+                    _ => tokio::time::sleep(SETTLEMENT_POLL_INTERVAL).await,
+                }
+            }
+        };
+        let result = tokio::time::timeout(wait_timeout, poll_draw).await;
+        result.map_err(|_| ClientError::DrawNotSettled { draw, wait_timeout })?
+    }
+
     /// Returns the newest account with `public_key` among the newest `max_account_count` accounts.
     /// It makes one request for each leaf of 8 accounts.
     pub async fn find_account(
@@ -61,7 +68,7 @@ impl Client {
         let min_index = end_index.saturating_sub(max_account_count);
         while end_index > min_index {
             let first_index = (end_index - 1) - (end_index - 1) % Account::RECORDS_PER_LEAF as u32;
-            let accounts = self.get_leaf::<Account>(first_index).await?.value;
+            let accounts = self.get_leaf::<Account>(first_index).await?.record.leaf;
             if let Some(offset) = accounts.iter().rposition(|entry| entry.public_key == *public_key)
             {
                 return Ok(Some(AccountId(first_index + offset as u32)));
@@ -129,29 +136,20 @@ impl Client {
             .await
     }
 
-    /// Recomputes the winners of a closed or settled draw from its ticket list and its beacon.
-    pub async fn verify_draw(&self, draw_id: DrawId) -> Result<VerifiedDraw, ClientError> {
-        let Verified { height, value: draw } = self.get_draw(draw_id).await?;
-        let beacon_height = get_beacon_height(&draw).ok_or(ClientError::DrawNotClosed(draw_id))?;
-        let purchases = (self.endpoints)
-            .read_with_failover(|node| self.fetch_tickets(node, draw_id, &draw))
-            .await?;
-        let beacon = self.get_beacon(beacon_height).await?;
-        let winners = self.verifier.verify_draw(draw_id, &draw, &purchases, &beacon)?;
-        Ok(VerifiedDraw { height, draw, purchases, beacon, winners })
-    }
-
     async fn get_record<R: RemoteRecord>(&self, index: u32) -> Result<Verified<R>, ClientError> {
-        let Verified { height, value: mut records } = self.get_leaf::<R>(index).await?;
+        let ProvenRecord { state, record } = self.get_leaf::<R>(index).await?;
+        let (height, mut records) = (state.certificate.statement.height, record.leaf);
         Ok(Verified { height, value: records.swap_remove(index as usize % R::RECORDS_PER_LEAF) })
     }
 
-    /// Returns the records of a leaf, which include the one at `index`.
-    async fn get_leaf<R: RemoteRecord>(&self, index: u32) -> Result<Verified<Vec<R>>, ClientError> {
+    /// Returns a verified leaf, whose records include the one at `index`.
+    pub(crate) async fn get_leaf<R: RemoteRecord>(
+        &self,
+        index: u32,
+    ) -> Result<ProvenRecord<R>, ClientError> {
         let Verified { height, value } =
             self.endpoints.read_with_failover(|node| self.look_up_leaf(node, index)).await?;
-        let value = value.ok_or(ClientError::NotFound { kind: R::KIND, index, height })?;
-        Ok(Verified { height, value })
+        value.ok_or(ClientError::NotFound { kind: R::KIND, index, height })
     }
 
     async fn look_up_leaf<R: RemoteRecord>(
@@ -185,33 +183,12 @@ impl Client {
             node.get_record::<R>(index, options).await?.proof.ok_or(MissingField("proof"))?;
         let state = self.accept_current_state(node, &proof.state, options).await?;
         self.verifier.verify_record(&state, index, &proof.record)?;
-        Ok(Verified { height: state.get_height(), value: Some(proof.record.leaf) })
+        Ok(Verified { height: state.get_height(), value: Some(proof) })
     }
 
     async fn fetch_state(&self, node: &NodeClient) -> Result<VerifiedState, NodeError> {
         let options = self.get_read_options();
         self.accept_current_state(node, &node.get_state(options).await?.state, options).await
-    }
-
-    /// Downloads the ticket list. Pages must be full, so the certified `purchase_count` bounds both
-    /// the memory and the number of requests.
-    async fn fetch_tickets(
-        &self,
-        node: &NodeClient,
-        draw_id: DrawId,
-        draw: &Draw,
-    ) -> Result<Vec<Purchase>, NodeError> {
-        // The list of a closed draw never changes, so a node that is not synced may serve it.
-        let options = ReadOptions { allow_stale: true, ..self.get_read_options() };
-        let mut purchases = Vec::new();
-        for cursor in (0..draw.purchase_count).step_by(MAX_PAGE_SIZE) {
-            let expected = MAX_PAGE_SIZE.min((draw.purchase_count - cursor) as usize);
-            let page = node.get_tickets(draw_id, cursor, expected, options).await?.purchases;
-            check_entry_count(expected, page.len())?;
-            purchases.extend(page);
-        }
-        self.verifier.verify_tickets(draw, &purchases)?;
-        Ok(purchases)
     }
 }
 

@@ -245,36 +245,6 @@ impl Verifier {
         if is_adjacent && is_between { Ok(()) } else { Err(Error::ExclusionNotProven(*id)) }
     }
 
-    /// Checks that `purchases` is the complete ticket list of the verified `draw`.
-    pub fn verify_tickets(&self, draw: &Draw, purchases: &[Purchase]) -> Result<(), Error> {
-        let list_hash =
-            purchases.iter().fold(Hash::ZERO, |hash, purchase| purchase.extend_list_hash(&hash));
-        if list_hash == draw.ticket_list_hash { Ok(()) } else { Err(Error::TicketListMismatch) }
-    }
-
-    /// Recomputes the winners of the verified `draw`, and compares them with any settled ones.
-    pub fn verify_draw(
-        &self,
-        draw_id: DrawId,
-        draw: &Draw,
-        purchases: &[Purchase],
-        beacon: &VerifiedBeacon,
-    ) -> Result<Vec<Winner>, Error> {
-        let beacon_height = get_beacon_height(draw).ok_or(Error::DrawNotClosed(draw_id))?;
-        if beacon.height != beacon_height {
-            return Err(Error::HeightMismatch { expected: beacon_height, actual: beacon.height });
-        }
-        self.verify_tickets(draw, purchases)?;
-        let prize_count = draw.terms.prizes.len();
-        let winners = select_winners(&beacon.randomness, draw_id, purchases, prize_count);
-        match &draw.status {
-            DrawStatus::Settled { winners: settled, .. } if *settled != winners => {
-                Err(Error::WinnersMismatch(draw_id))
-            }
-            _ => Ok(winners),
-        }
-    }
-
     fn is_certificate_valid(&self, group: &GroupKey, certificate: &StateCertificate) -> bool {
         let StateCertificate { statement, signature, .. } = certificate;
         let key = (statement.height, hash_value("dervanta/certificate-cache", certificate));
@@ -302,16 +272,6 @@ impl Verifier {
 /// Returns the height after whose block the signer of the beacon of `height` is selected.
 pub fn get_beacon_key_height(height: Height) -> Height {
     Height(height.0.saturating_sub(2))
-}
-
-/// Returns the height of the beacon that decides `draw`, or `None` if it is open or cancelled.
-pub(crate) fn get_beacon_height(draw: &Draw) -> Option<Height> {
-    match draw.status {
-        DrawStatus::Closed { closing_height } | DrawStatus::Settled { closing_height, .. } => {
-            Some(closing_height.get_next())
-        }
-        DrawStatus::Open | DrawStatus::Cancelled => None,
-    }
 }
 
 /// Returns the height whose history entry `proof` holds.

@@ -4,14 +4,14 @@
 
 use std::env;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use dervanta_client::{Client, ClientConfig, SendOutcome, VerifiedDraw};
 use dervanta_node::genesis::Genesis;
 use dervanta_types::{
-    AccountId, Amount, Created, DrawId, DrawStatus, DrawTerms, Height, ItemId, Operation, Outcome,
-    Owner, Prize, Winner,
+    AccountId, Amount, Created, DrawId, DrawTerms, Height, ItemId, Operation, Outcome, Owner,
+    Prize, Winner,
 };
 use futures::future::try_join_all;
 
@@ -37,7 +37,6 @@ const LISTINGS: [(&str, Amount); 3] = [
 ];
 /// Limit for each step, in round intervals, in addition to the SDK's default timeout.
 const TIMEOUT_ROUND_COUNT: u32 = 10;
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The verified results of [`run_demo`].
 #[derive(Debug, Clone)]
@@ -85,6 +84,8 @@ pub fn print_commands(
     for arguments in [
         "status".to_owned(),
         format!("draw verify {draw_id}"),
+        format!("draw export {draw_id} --output proof.json"),
+        "draw verify --file proof.json".to_owned(),
         format!("beacon verify {}", draw.beacon.height),
         format!("item show {item_id}"),
         format!("item list {item_id} --price 900"),
@@ -162,15 +163,7 @@ impl<'a> Demo<'a> {
     }
 
     async fn verify_settlement(&self, draw_id: DrawId) -> Result<VerifiedDraw> {
-        let deadline = Instant::now() + self.step_timeout;
-        while !matches!(
-            self.client.get_draw(draw_id).await?.value.status,
-            DrawStatus::Settled { .. }
-        ) {
-            let timeout = self.step_timeout;
-            ensure!(Instant::now() < deadline, "draw {draw_id} is not settled after {timeout:?}");
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+        self.client.wait_for_settlement(draw_id, self.step_timeout).await?;
         let draw = self.client.verify_draw(draw_id).await?;
         let beacon = &draw.beacon;
         print_step(beacon.height, format!("group {} signed the deciding beacon", beacon.group_id));

@@ -3,6 +3,7 @@
 mod exposition;
 mod intervals;
 mod keyring;
+mod large_draw;
 mod load;
 mod options;
 mod rate;
@@ -18,6 +19,7 @@ mod workload;
 
 pub use intervals::{Interval, Intervals, Recovery};
 pub use keyring::Keyring;
+pub use large_draw::{LargeDrawOptions, LargeDrawReport, create_large_draw};
 pub use options::{BenchControl, BenchOptions};
 pub use rate::{RateProfile, Rush};
 pub use reads::{ReadBenchOptions, ReadBenchReport, ReadPhase, run_read_bench};

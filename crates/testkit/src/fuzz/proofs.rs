@@ -50,7 +50,7 @@ fn verify_claim(claim: Claim) -> Result<(), VerificationError> {
         Claim::Draw(id, proof, purchases) => {
             let draw = verifier.verify_record(&state, id.0, &proof)?;
             assert_eq!(Some(&draw), ledger.get_draw(id).as_ref());
-            verifier.verify_tickets(&draw, &purchases)?;
+            verifier.verify_tickets(&draw, &purchases, &|_| ())?;
             assert_eq!(Some(&purchases[..]), ledger.get_purchases(id));
         }
         Claim::Receipt(transaction_id, proof) => {
