@@ -37,7 +37,7 @@ enum Command {
     /// Run a validator
     Node {
         #[command(flatten)]
-        options: NodeOptions,
+        options: Box<NodeOptions>,
         /// Comma-separated behaviours. The file `behaviours` in the key directory overrides them
         #[arg(long, value_name = "NAMES", env = "DERVANTA_BEHAVIOURS", default_value = "none")]
         behaviours: String,
@@ -45,17 +45,30 @@ enum Command {
         #[arg(long, env = "DERVANTA_BEHAVIOUR_SEED", default_value_t = 0)]
         behaviour_seed: u64,
     },
+    /// Fail unless every name is a behaviour
+    Check {
+        /// Comma-separated behaviours
+        names: String,
+    },
 }
 
 fn main() -> Result<()> {
-    let Command::Node { options, behaviours, behaviour_seed } = Command::parse();
+    match Command::parse() {
+        Command::Node { options, behaviours, behaviour_seed } => {
+            run_faulty_node(*options, &behaviours, behaviour_seed)
+        }
+        Command::Check { names } => parse_behaviours(&names).map(drop),
+    }
+}
+
+fn run_faulty_node(options: NodeOptions, behaviours: &str, behaviour_seed: u64) -> Result<()> {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
     tracing_subscriber::fmt()
         .with_env_filter(filter.from_env_lossy())
         .with_ansi(std::io::stderr().is_terminal())
         .with_writer(std::io::stderr)
         .init();
-    let default_behaviours = parse_behaviours(&behaviours)?;
+    let default_behaviours = parse_behaviours(behaviours)?;
     let identity = KeyDirectory::open(&options.key_directory)?.get_identity().clone();
     let control = Control::start(&options, default_behaviours, behaviour_seed)?;
     run_node_with(options, Arc::new(FaultyExtension::new(control, identity)))

@@ -2,7 +2,8 @@
 
 use anyhow::{Result, ensure};
 use dervanta_testkit::testnet::{
-    PrepareOptions, StartOptions, StatusOptions, check_status, prepare_testnet, run_host,
+    ChurnOptions, PrepareOptions, StartOptions, StatusOptions, check_status, prepare_testnet,
+    run_churn, run_host,
 };
 use serde_json::json;
 
@@ -14,7 +15,9 @@ pub enum TestnetCommand {
     /// Write the directory that every host needs
     Prepare(Box<PrepareOptions>),
     /// Run this host's nodes in the foreground
-    Start(StartOptions),
+    Start(Box<StartOptions>),
+    /// Send the joins and exits of a plan, and record their effect
+    Churn(ChurnOptions),
     /// Show the heights of all nodes, and compare their block IDs and state roots
     Status(StatusOptions),
 }
@@ -29,7 +32,8 @@ impl TestnetCommand {
                     &json!({ "chain_id": manifest.chain_id, "node_count": node_count }),
                 )
             }
-            Self::Start(start) => run_async(run_host(start)),
+            Self::Start(start) => run_async(run_host(*start)),
+            Self::Churn(churn) => run_async(run_churn(churn)),
             Self::Status(status_options) => {
                 let status = run_async(check_status(&status_options))?;
                 options.print_result(&status)?;

@@ -24,6 +24,7 @@ pub use options::{BenchControl, BenchOptions};
 pub use rate::{RateProfile, Rush};
 pub use reads::{ReadBenchOptions, ReadBenchReport, ReadPhase, run_read_bench};
 pub use report::{BenchReport, BlockSummary, LatencyPercentiles, OutcomeCounts};
+pub(crate) use resources::{NodeSample, ResourceSnapshot};
 pub use resources::{NodeStatistic, ResourceUsage};
 pub use run::{run_bench, run_controlled_bench};
 pub use stages::{CriticalPath, Stage, StageOrigin, StagePercentiles, StageTotals};

@@ -64,24 +64,28 @@ pub struct ResourceUsage {
 
 /// The figures of one node at one time.
 #[derive(Debug, Clone)]
-struct NodeSample {
-    time: Instant,
+pub(crate) struct NodeSample {
+    pub time: Instant,
     /// Changes when the node restarts, which resets its counters.
-    process_start_seconds: Option<f64>,
-    cpu_seconds: Option<f64>,
-    dkg_cpu_seconds: Option<f64>,
-    dkg_count: Option<f64>,
-    resident_bytes: Option<f64>,
-    peak_resident_bytes: Option<f64>,
-    sent_bytes: Option<f64>,
-    received_bytes: Option<f64>,
+    pub process_start_seconds: Option<f64>,
+    pub cpu_seconds: Option<f64>,
+    pub dkg_cpu_seconds: Option<f64>,
+    pub dkg_count: Option<f64>,
+    pub resident_bytes: Option<f64>,
+    pub peak_resident_bytes: Option<f64>,
+    pub sent_bytes: Option<f64>,
+    pub received_bytes: Option<f64>,
+    pub height: Option<f64>,
+    pub view: Option<f64>,
+    pub connection_count: Option<f64>,
+    pub ban_count: Option<f64>,
     upload_rates: Histogram,
-    stages: StageSample,
-    traffic: TrafficSample,
+    pub stages: StageSample,
+    pub traffic: TrafficSample,
 }
 
 impl NodeSample {
-    fn parse_page(page: &str, time: Instant) -> Self {
+    pub fn parse_page(page: &str, time: Instant) -> Self {
         Self {
             time,
             process_start_seconds: sum_counter(page, "process_start_time_seconds"),
@@ -92,6 +96,10 @@ impl NodeSample {
             peak_resident_bytes: sum_counter(page, "process_resident_memory_max_bytes"),
             sent_bytes: sum_counter(page, "dervanta_network_sent_bytes_total"),
             received_bytes: sum_counter(page, "dervanta_network_received_bytes_total"),
+            height: sum_counter(page, "dervanta_consensus_height"),
+            view: sum_counter(page, "dervanta_consensus_view"),
+            connection_count: sum_counter(page, "dervanta_network_connections"),
+            ban_count: sum_counter(page, "dervanta_peer_bans_total"),
             upload_rates: Histogram::parse_page(
                 page,
                 "dervanta_network_upload_bytes_per_second",
@@ -101,10 +109,17 @@ impl NodeSample {
             traffic: TrafficSample::parse_page(page),
         }
     }
+
+    /// Returns the highest rate over one second since `first`, rounded up by at most 10%.
+    pub fn compute_peak_upload_mbit_per_second(&self, first: &Self) -> Option<f64> {
+        let mut rates = Histogram::default();
+        rates.add_increase(&first.upload_rates, &self.upload_rates);
+        Some(rates.estimate_quantile(1.0)? * 8e-6)
+    }
 }
 
 /// Samples by node index.
-pub(super) struct ResourceSnapshot(BTreeMap<usize, NodeSample>);
+pub(crate) struct ResourceSnapshot(pub BTreeMap<usize, NodeSample>);
 
 impl ResourceSnapshot {
     /// Reads each of `metrics_urls`, and omits the nodes that do not respond.
@@ -182,9 +197,7 @@ impl ResourceSnapshot {
                 Some((last.received_bytes? - first.received_bytes?) / block_count)
             }),
             peak_upload_mbit_per_second: summarize_rate(&|first, last| {
-                let mut rates = Histogram::default();
-                rates.add_increase(&first.upload_rates, &last.upload_rates);
-                Some(rates.estimate_quantile(1.0)? * 8e-6)
+                last.compute_peak_upload_mbit_per_second(first)
             }),
         }
     }

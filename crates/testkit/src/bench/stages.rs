@@ -82,7 +82,7 @@ impl Stage {
 
 /// One node's histograms: those of [`NODE_STAGES`], and then the time from commit to the beacon.
 #[derive(Debug, Clone)]
-pub(super) struct StageSample(Vec<Histogram>);
+pub(crate) struct StageSample(Vec<Histogram>);
 
 impl StageSample {
     pub fn parse_page(page: &str) -> Self {
@@ -104,6 +104,19 @@ pub struct StageTotals {
 }
 
 impl StageTotals {
+    /// Adds the observations between two scrapes of one process.
+    pub(crate) fn add_increase(&mut self, first: &StageSample, last: &StageSample) {
+        let mut totals = self.to_sample().0;
+        for (index, total) in totals.iter_mut().enumerate() {
+            total.add_increase(&first.0[index], &last.0[index]);
+        }
+        let longest = totals.iter().map(|total| &total.0).max_by_key(|buckets| buckets.len());
+        let bounds = longest.into_iter().flatten().map(|&(bound, _)| bound as f32);
+        self.bounds_seconds = bounds.filter(|bound| bound.is_finite()).collect();
+        let list_counts = |total: Histogram| total.0.iter().map(|pair| pair.1 as u64).collect();
+        self.counts = totals.into_iter().map(list_counts).collect();
+    }
+
     fn to_sample(&self) -> StageSample {
         let bounds = self.bounds_seconds.iter().map(|&bound| f64::from(bound));
         let convert_stage = |index| {

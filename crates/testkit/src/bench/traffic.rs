@@ -19,11 +19,27 @@ const COUNTER_NAMES: [&str; 4] = [
 
 /// One node's values of [`COUNTER_NAMES`], by message kind.
 #[derive(Debug, Clone)]
-pub(super) struct TrafficSample([BTreeMap<String, f64>; 4]);
+pub(crate) struct TrafficSample([BTreeMap<String, f64>; 4]);
 
 impl TrafficSample {
     pub fn parse_page(page: &str) -> Self {
         Self(COUNTER_NAMES.map(|name| parse_counters(page, name, "kind")))
+    }
+
+    /// Adds the increase since `first` to the `totals` of each kind.
+    pub fn add_increase_to(&self, first: &Self, totals: &mut BTreeMap<String, KindTotals>) {
+        for kind in self.0.iter().flat_map(BTreeMap::keys).collect::<BTreeSet<_>>() {
+            let increases = [0, 1, 2, 3].map(|counter| {
+                (self.get_counter(counter, kind) - first.get_counter(counter, kind)) as u64
+            });
+            if increases != [0; 4] {
+                let total = totals.entry(kind.clone()).or_default();
+                total.sent_messages += increases[0];
+                total.sent_bytes += increases[1];
+                total.received_messages += increases[2];
+                total.received_bytes += increases[3];
+            }
+        }
     }
 
     /// A node exports a kind only after the first such message.

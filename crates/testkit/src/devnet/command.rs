@@ -1,6 +1,6 @@
 //! The command line of a node.
 
-use std::path::{self, Path};
+use std::path::{self, Path, PathBuf};
 use std::{env, thread};
 
 use anyhow::{Context, Result};
@@ -11,6 +11,7 @@ use super::ports::Service;
 
 /// The first nodes, up to this number, keep every block.
 pub(crate) const ARCHIVE_NODE_COUNT: usize = 2;
+const BYZANTINE_FILE_NAME: &str = "dervanta-byzantine";
 const MAX_THREAD_COUNT: usize = 6;
 /// One worker in each of a node's four pools. With the two blocking threads of each of its two
 /// runtimes, the pools have at most 8 threads.
@@ -65,6 +66,14 @@ pub(crate) fn compute_thread_count(node_count: usize) -> Result<usize> {
     // Nodes are idle for much of a round, so each core serves two of them.
     let core_count = thread::available_parallelism()?.get();
     Ok((2 * core_count / node_count).clamp(1, MAX_THREAD_COUNT.min(core_count)))
+}
+
+/// Returns the absolute form of `path`, or else the Byzantine node beside this program.
+pub(crate) fn resolve_byzantine_executable(path: Option<&Path>) -> Result<PathBuf> {
+    match path {
+        Some(path) => Ok(path::absolute(path)?),
+        None => Ok(env::current_exe()?.with_file_name(BYZANTINE_FILE_NAME)),
+    }
 }
 
 /// Returns the absolute form of `path`, which must be UTF-8 because the manifest is JSON.

@@ -30,6 +30,9 @@ pub(crate) struct Configuration {
     /// The hosts of a testnet, which run equal, consecutive ranges of nodes. A devnet has none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<String>,
+    /// A testnet's spares follow its genesis validators, and are assigned to the hosts in turn.
+    #[serde(default)]
+    pub spares_per_host: u16,
     pub base_port: u16,
     pub account_count: u32,
     pub item_count: u32,
@@ -61,6 +64,7 @@ impl Configuration {
             version: CONFIGURATION_VERSION,
             node_count,
             hosts,
+            spares_per_host: 0,
             base_port: flags.base_port.unwrap_or(7000),
             account_count: flags.accounts.unwrap_or(10_000),
             item_count: flags.items.unwrap_or(20_000),
@@ -100,11 +104,12 @@ impl Configuration {
     }
 
     /// Checks each value against its range.
-    fn check_limits(&self) -> Result<()> {
-        let (base_port, node_count) = (self.base_port, self.get_nodes_per_host());
+    pub fn check_limits(&self) -> Result<()> {
+        let base_port = self.base_port;
+        let node_count = self.get_nodes_per_host() + usize::from(self.spares_per_host);
         let end_port = usize::from(base_port) + usize::from(PORTS_PER_NODE) * node_count;
         ensure!(
-            base_port > 0 && node_count > 0 && end_port <= 1 << 16,
+            base_port > 0 && self.node_count > 0 && end_port <= 1 << 16,
             "--base-port {base_port} with {node_count} nodes on a host needs ports outside 1 to 65535"
         );
         for (flag, value, range) in [
@@ -172,14 +177,35 @@ impl Configuration {
         format!("http://{}", self.get_address(index, Service::Api))
     }
 
+    /// Returns the address at which a program on the same host reaches `service` of node `index`.
+    pub fn get_local_address(&self, index: usize, service: Service) -> SocketAddr {
+        let mut address = self.get_listen_address(index, service);
+        if address.ip().is_unspecified() {
+            address.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        address
+    }
+
+    pub fn get_host_index(&self, index: usize) -> usize {
+        self.locate_node(index).0
+    }
+
     fn get_host(&self, index: usize) -> &str {
-        self.hosts.get(index / self.get_nodes_per_host()).map_or("127.0.0.1", String::as_str)
+        self.hosts.get(self.get_host_index(index)).map_or("127.0.0.1", String::as_str)
     }
 
     fn get_port(&self, index: usize, service: Service) -> u16 {
-        let local_index =
-            if self.hosts.is_empty() { index } else { index % self.get_nodes_per_host() };
-        self.base_port + PORTS_PER_NODE * local_index as u16 + service as u16
+        self.base_port + PORTS_PER_NODE * self.locate_node(index).1 as u16 + service as u16
+    }
+
+    /// Returns the index of the host of node `index`, and the node's index on that host.
+    fn locate_node(&self, index: usize) -> (usize, usize) {
+        let (host_count, nodes_per_host) = (self.hosts.len(), self.get_nodes_per_host());
+        match index.checked_sub(self.get_node_count()) {
+            _ if host_count == 0 => (0, index),
+            Some(spare) => (spare % host_count, nodes_per_host + spare / host_count),
+            None => (index / nodes_per_host, index % nodes_per_host),
+        }
     }
 }
 

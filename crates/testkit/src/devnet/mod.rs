@@ -12,7 +12,7 @@ mod handle;
 pub(crate) mod layout;
 pub(crate) mod manifest;
 mod options;
-mod ports;
+pub(crate) mod ports;
 pub(crate) mod process;
 mod site;
 

@@ -7,7 +7,7 @@ mod audit;
 mod cluster;
 mod expectations;
 mod group_threshold;
-mod node_log;
+pub(crate) mod node_log;
 mod options;
 mod plan;
 mod probe;

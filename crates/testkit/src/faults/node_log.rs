@@ -34,7 +34,7 @@ pub(super) enum Event {
 }
 
 /// Returns the log at `path` from byte `offset`, without a last line that is still being written.
-pub(super) fn read_log(path: &Path, offset: u64) -> Result<String> {
+pub(crate) fn read_log(path: &Path, offset: u64) -> Result<String> {
     let mut bytes = Vec::new();
     (File::open(path))
         .and_then(|mut file| file.seek(SeekFrom::Start(offset)).and(file.read_to_end(&mut bytes)))

@@ -1,6 +1,5 @@
 //! The flags of the `faults` command.
 
-use std::env;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,12 +8,12 @@ use clap::value_parser;
 
 use super::schedules::{Schedule, Setup, format_schedule_help};
 use super::turnover::{apply_turnover_defaults, count_spare_nodes};
+use crate::devnet::command::resolve_byzantine_executable;
 use crate::devnet::{ChainFlags, DevnetOptions, find_free_base_port};
 
 /// The smallest network that tolerates a fault.
 const MIN_NODE_COUNT: u32 = 4;
 const MAX_RATE: i64 = 20_000;
-const BYZANTINE_FILE_NAME: &str = "dervanta-byzantine";
 
 /// The settings of a run of fault schedules.
 #[derive(Debug, Clone, clap::Args)]
@@ -92,10 +91,7 @@ impl FaultOptions {
     }
 
     pub(super) fn resolve_byzantine_executable(&self) -> Result<PathBuf> {
-        match &self.byzantine_executable {
-            Some(path) => Ok(path.clone()),
-            None => Ok(env::current_exe()?.with_file_name(BYZANTINE_FILE_NAME)),
-        }
+        resolve_byzantine_executable(self.byzantine_executable.as_deref())
     }
 
     /// Combines the flags with the defaults of `schedule`.

@@ -4,18 +4,19 @@
 //! [`run_host`] runs the nodes of one host, and [`check_status`] compares all nodes.
 //! `docs/testnet.md` describes the commands.
 
-mod churn_record;
+mod churn;
 mod host;
-mod host_record;
 mod plan;
 mod prepare;
 mod status;
+mod timeline;
 
-pub use self::churn_record::{ChurnOutcome, ChurnRecord, ChurnRequest, MembershipSample};
-pub use self::host::{StartOptions, run_host};
-pub use self::host_record::{
+pub use self::churn::{
+    ChurnOptions, ChurnOutcome, ChurnRecord, ChurnRequest, MembershipSample, run_churn,
+};
+pub use self::host::{
     HostPhase, HostRecord, HostSample, LogMessage, NodeExit, NodePhase, NodeStart, Observation,
-    StartCause,
+    StartCause, StartOptions, run_host,
 };
 pub use self::plan::{Action, ChurnKind, Conditions, Phase, Plan, PlannedRequest};
 pub(crate) use self::prepare::open_genesis;

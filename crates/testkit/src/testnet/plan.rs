@@ -12,12 +12,15 @@ use dervanta_crypto::hash_parts;
 use serde::{Deserialize, Serialize};
 
 use crate::devnet::ARCHIVE_NODE_COUNT;
+use crate::devnet::configuration::Configuration;
 
 const PLAN_VERSION: u32 = 1;
 const MAX_PHASE_COUNT: usize = 64;
 const MAX_PHASE_NAME_BYTES: usize = 40;
 const PHASE_DURATION_RANGE: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(86_400);
 const MAX_CHURN_PER_HOUR: u32 = 36_000;
+/// Absorbs floating-point error in a product that is mathematically an integer.
+const ROUNDING_MARGIN: f64 = 1e-6;
 
 /// The content of a plan file.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -230,6 +233,21 @@ impl Plan {
         Ok(requests)
     }
 
+    /// Returns [`Self::list_churn_requests`], or fails if the testnet has too few spares for them.
+    pub(super) fn list_feasible_requests(
+        &self,
+        configuration: &Configuration,
+    ) -> Result<Vec<PlannedRequest>> {
+        let requests = self.list_churn_requests(configuration.get_node_count())?;
+        let join_count = requests.iter().filter(|request| request.kind == ChurnKind::Join).count();
+        let spare_count = configuration.spares_per_host as usize * configuration.hosts.len();
+        ensure!(
+            join_count <= spare_count,
+            "the plan has {join_count} joins, but --spares-per-host gave {spare_count} spares"
+        );
+        Ok(requests)
+    }
+
     /// Returns the genesis validators that are not archive nodes, in a seeded order.
     fn shuffle_nodes(&self, purpose: &str, node_count: usize) -> Vec<usize> {
         let mut nodes: Vec<_> = (ARCHIVE_NODE_COUNT..node_count).collect();
@@ -241,9 +259,6 @@ impl Plan {
         nodes
     }
 }
-
-/// Absorbs floating-point error in a product that is mathematically an integer.
-const ROUNDING_MARGIN: f64 = 1e-6;
 
 /// Returns the first `fraction * total_count` of `nodes`.
 fn take_fraction(nodes: &[usize], fraction: f64, total_count: usize) -> BTreeSet<usize> {

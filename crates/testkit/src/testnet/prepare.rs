@@ -32,6 +32,9 @@ pub struct PrepareOptions {
     /// Validators on each host
     #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..))]
     pub nodes_per_host: u32,
+    /// Further nodes on each host, which the joins of a plan start and bond
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub spares_per_host: u16,
     /// Text that determines every validator and account key
     #[arg(long, value_name = "S")]
     pub seed: String,
@@ -78,7 +81,13 @@ impl PrepareOptions {
         );
         let flags = ChainFlags { nodes: Some(node_count as u32), ..self.chain.clone() };
         let account_seed = hash_parts("dervanta/testnet-seed", &[self.seed.as_bytes()]);
-        Ok(Configuration { account_seed, ..Configuration::resolve_flags(&flags, hosts)? })
+        let configuration = Configuration {
+            account_seed,
+            spares_per_host: self.spares_per_host,
+            ..Configuration::resolve_flags(&flags, hosts)?
+        };
+        configuration.check_limits()?;
+        Ok(configuration)
     }
 }
 

@@ -1,8 +1,16 @@
 //! The nodes of one host: their keys and their processes.
 
+mod log_counts;
+mod machine;
+mod phase;
+mod record;
+mod recorder;
+mod supervisor;
+
 use std::fs;
 use std::ops::RangeInclusive;
-use std::path::{self, PathBuf};
+use std::path::{self, Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use dervanta_node::keys::{KeyDirectory, KeyHistory};
@@ -11,8 +19,15 @@ use dervanta_types::ChainId;
 use rand::seq::IteratorRandom;
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use self::record::{
+    HostPhase, HostRecord, HostSample, LogMessage, NodeExit, NodePhase, NodeStart, Observation,
+    StartCause,
+};
+use self::supervisor::Supervisor;
+use super::Plan;
 use super::prepare::{derive_identity_seed, open_genesis};
 use super::status::fetch_statuses;
+use super::timeline::Timeline;
 use crate::devnet::command::{CommandBuilder, compute_thread_count};
 use crate::devnet::configuration::Configuration;
 use crate::devnet::layout::Layout;
@@ -36,7 +51,7 @@ pub struct StartOptions {
     #[arg(long, value_name = "P")]
     pub state_directory: PathBuf,
     /// Start only these of the host's nodes, counted from 0 on each host: 3, or 0-2 [default: all]
-    #[arg(long, value_name = "RANGE", value_parser = parse_range)]
+    #[arg(long, value_name = "RANGE", value_parser = parse_range, conflicts_with = "plan")]
     pub nodes: Option<RangeInclusive<usize>>,
     /// Program that takes the `node` command [default: this one]
     #[arg(long, value_name = "FILE")]
@@ -50,6 +65,22 @@ pub struct StartOptions {
     /// Worker threads of each node [default: twice the cores divided by the host's nodes, 1 to 6]
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<usize>,
+    /// Run the nodes through the phases in this TOML file, and then stop them
+    #[arg(long, value_name = "FILE", requires_all = ["start_time", "output"])]
+    pub plan: Option<PathBuf>,
+    /// Start of the plan's first phase. The nodes start at once
+    #[arg(long, value_name = "UNIX_SECONDS", requires = "plan")]
+    pub start_time: Option<u64>,
+    /// File for this host's measurements, rewritten every 10 s
+    #[arg(long, value_name = "FILE", requires = "plan")]
+    pub output: Option<PathBuf>,
+    /// Program of the nodes that lie [default: dervanta-byzantine beside this program]
+    #[arg(long, value_name = "FILE", requires = "plan")]
+    pub byzantine_executable: Option<PathBuf>,
+    /// Time from the end of the last phase until the nodes stop, in which the load drains
+    #[arg(long, value_name = "DURATION", default_value = "2m", requires = "plan")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub stop_delay: Duration,
     /// Further arguments of each node, such as --snapshot-interval 20
     #[arg(last = true)]
     pub node_arguments: Vec<String>,
@@ -65,10 +96,18 @@ fn parse_range(text: &str) -> Result<RangeInclusive<usize>, &'static str> {
 
 /// Starts the selected nodes that are not running, and supervises them until SIGINT or SIGTERM.
 ///
-/// A node that exits is reported and stays down. The function fails once none is left.
+/// A node that exits is reported and stays down. Without a plan, the function fails once none is
+/// left. With one, it returns after the plan's end.
 pub async fn run_host(options: StartOptions) -> Result<()> {
     raise_open_file_limit();
+    let plan = options.plan.as_deref().map(Plan::read).transpose()?;
     let host = Host::open(options)?;
+    if let (Some(plan), Some(start_time), Some(output_path)) =
+        (plan, host.options.start_time, &host.options.output)
+    {
+        let timeline = Timeline { start_time };
+        return Supervisor::new(&host, plan, timeline, output_path)?.run_plan().await;
+    }
     let mut processes = ProcessSet::default();
     let result = run_until_signal(host.supervise_nodes(&mut processes)).await;
     processes.stop_processes().await;
@@ -133,25 +172,35 @@ impl Host {
         let mut has_chain_started = self.options.lost_state.then_some(true);
         for index in self.indices.clone() {
             self.check_chain_id(index)?;
-            let key_directory = self.layout.get_key_directory(index);
-            if KeyDirectory::has_identity(&key_directory) {
+            if KeyDirectory::has_identity(&self.layout.get_key_directory(index)) {
                 continue;
             }
             if has_chain_started.is_none() {
                 has_chain_started = Some(self.probe_chain().await);
             }
-            let has_run = self.layout.get_data_directory(index).exists()
-                || self.layout.get_log_path(index).exists();
-            let history = if has_run || has_chain_started == Some(true) {
+            let history = if self.has_run(index) || has_chain_started == Some(true) {
                 eprintln!("Node {index} may have signed before; it votes after a restart fence");
                 KeyHistory::Unknown
             } else {
                 KeyHistory::Unused
             };
+            self.create_missing_key(index, history)?;
+        }
+        Ok(())
+    }
+
+    fn create_missing_key(&self, index: usize, history: KeyHistory) -> Result<()> {
+        self.check_chain_id(index)?;
+        let key_directory = self.layout.get_key_directory(index);
+        if !KeyDirectory::has_identity(&key_directory) {
             let seed = derive_identity_seed(&self.configuration, index);
             KeyDirectory::create_from_seed(&key_directory, &seed, history)?;
         }
         Ok(())
+    }
+
+    fn has_run(&self, index: usize) -> bool {
+        self.layout.get_data_directory(index).exists() || self.layout.get_log_path(index).exists()
     }
 
     /// Binds the directory of node `index` to this chain. Another chain may have the same keys.
@@ -183,6 +232,34 @@ impl Host {
     }
 
     fn start_nodes(&self, processes: &mut ProcessSet) -> Result<()> {
+        let mut started_count = 0;
+        for index in self.indices.clone() {
+            if !self.is_running(index)? {
+                processes.insert_process(index, self.spawn_node(index, None, false)?);
+                started_count += 1;
+            }
+        }
+        let (first, last) = self.indices.clone().into_inner();
+        ensure!(started_count > 0, "nodes {first} to {last} are already running");
+        println!("Started {started_count} of nodes {first} to {last} of chain {}", self.chain_id);
+        Ok(())
+    }
+
+    /// A node holds the lock on its key directory for as long as it runs.
+    fn is_running(&self, index: usize) -> Result<bool> {
+        match DirectoryLock::acquire(self.layout.get_key_directory(index)) {
+            Err(StorageError::Locked { .. }) => Ok(true),
+            result => Ok(result.map(|_| false)?),
+        }
+    }
+
+    /// The default `executable` is that of the options.
+    fn spawn_node(
+        &self,
+        index: usize,
+        executable: Option<&Path>,
+        has_partition_file: bool,
+    ) -> Result<Process> {
         let Self { options, configuration, layout, .. } = self;
         let default_thread_count = compute_thread_count(configuration.get_nodes_per_host())?;
         let builder = CommandBuilder {
@@ -192,27 +269,15 @@ impl Host {
             thread_count: options.threads.unwrap_or(default_thread_count),
             snapshot_interval: None,
             retained_blocks: None,
-            has_partition_files: false,
+            has_partition_files: has_partition_file,
         };
-        let mut started_count = 0;
-        for index in self.indices.clone() {
-            // A node holds the lock on its key directory for as long as it runs.
-            match DirectoryLock::acquire(layout.get_key_directory(index)) {
-                Err(StorageError::Locked { .. }) => continue,
-                result => drop(result?),
-            }
-            let mut command = builder.build_command(index, options.node_executable.as_deref())?;
-            command.extend_from_slice(&options.node_arguments);
-            let process = Process::spawn(&command, &layout.get_log_path(index))?;
-            let pid_path = layout.get_node_directory(index).join("node.pid");
-            fs::write(&pid_path, format!("{}\n", process.get_pid()))
-                .with_context(|| format!("cannot write {}", pid_path.display()))?;
-            processes.insert_process(index, process);
-            started_count += 1;
-        }
-        let (first, last) = self.indices.clone().into_inner();
-        ensure!(started_count > 0, "nodes {first} to {last} are already running");
-        println!("Started {started_count} of nodes {first} to {last} of chain {}", self.chain_id);
-        Ok(())
+        let executable = executable.or(options.node_executable.as_deref());
+        let mut command = builder.build_command(index, executable)?;
+        command.extend_from_slice(&options.node_arguments);
+        let process = Process::spawn(&command, &layout.get_log_path(index))?;
+        let pid_path = layout.get_node_directory(index).join("node.pid");
+        fs::write(&pid_path, format!("{}\n", process.get_pid()))
+            .with_context(|| format!("cannot write {}", pid_path.display()))?;
+        Ok(process)
     }
 }

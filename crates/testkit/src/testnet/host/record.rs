@@ -4,6 +4,7 @@
 //! types with many instances are JSON arrays of their fields in order, which keeps the file small.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use dervanta_crypto::Hash;
 use dervanta_types::{BlockId, ChainId, Height};
@@ -57,8 +58,7 @@ impl HostRecord {
 pub struct HostPhase {
     /// Name of the phase.
     pub name: String,
-    /// The nodes whose metrics were read at the end of the phase, and at its start unless they
-    /// started in it.
+    /// The nodes that run at the end of the phase and have served their metrics in it.
     pub nodes: Vec<NodePhase>,
     /// Number of nodes in `stages` and `traffic`: the honest ones that did not start in the phase.
     pub summed_node_count: usize,
@@ -68,6 +68,8 @@ pub struct HostPhase {
     pub stages: StageTotals,
     /// Sum of their traffic, by message kind.
     pub traffic: BTreeMap<String, KindTotals>,
+    /// Actions of each faulty behaviour, over the lying nodes and since their processes started.
+    pub behaviour_counts: BTreeMap<String, u64>,
 }
 
 /// One node in one phase. Counts are increases during the phase.
@@ -75,7 +77,7 @@ pub struct HostPhase {
 pub struct NodePhase {
     /// Index of the node.
     pub node: usize,
-    /// Whether its process started in the phase.
+    /// Whether its process first served metrics in the phase. The counts then cover its whole life.
     pub has_restarted: bool,
     /// Whether the plan made it lie.
     pub has_lied: bool,
@@ -140,6 +142,26 @@ pub struct HostSample {
     pub free_disk_mib: u64,
 }
 
+impl fmt::Display for HostSample {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { running_count, lying_count, synced_count, voting_count, max_view, .. } = self;
+        write!(formatter, "{running_count} running, {lying_count} lying, ")?;
+        write!(formatter, "{synced_count} synced, {voting_count} voting, ")?;
+        if let Some((min_height, max_height)) = self.min_height.zip(self.max_height) {
+            write!(formatter, "height {min_height}-{max_height}, view {max_view}, ")?;
+        }
+        write!(
+            formatter,
+            "{:.1} cores, {} MiB; machine {:.1} cores, free memory {} MiB, free disk {} MiB",
+            self.node_millicores as f64 / 1e3,
+            self.node_resident_mib,
+            self.machine_millicores as f64 / 1e3,
+            self.available_memory_mib,
+            self.free_disk_mib
+        )
+    }
+}
+
 /// Why a process started.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -183,7 +205,7 @@ pub struct NodeExit {
     pub is_lying: bool,
     /// The exit code or signal.
     pub status: String,
-    /// The end of its log.
+    /// The last lines of its log.
     pub last_log_line: String,
 }
 

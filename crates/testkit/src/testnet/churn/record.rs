@@ -2,10 +2,12 @@
 //!
 //! An `offset_ms` is measured from the start of the first phase, and is negative before it.
 
+use std::fmt;
+
 use dervanta_types::{ChainId, Height, ValidatorId};
 use serde::{Deserialize, Serialize};
 
-use super::ChurnKind;
+use crate::testnet::ChurnKind;
 
 /// The content of the output file of `testnet churn`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,8 +72,8 @@ pub struct ChurnRequest {
     pub effective_offset_ms: Option<i64>,
     /// For a join, time of the first sample in which the node reported `voting`.
     pub voting_offset_ms: Option<i64>,
-    /// For a join, the highest height at which the chain holds its vote, if that is above
-    /// `effective_height`.
+    /// For a join, the highest height of its signature in a header's certificate or on a heartbeat,
+    /// if that is above `effective_height`.
     pub last_vote_height: Option<Height>,
 }
 
@@ -94,4 +96,16 @@ pub struct MembershipSample {
     pub qualified_group_count: usize,
     /// Number of those groups that have activated.
     pub activated_group_count: usize,
+}
+
+impl fmt::Display for MembershipSample {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { height, validator_count, active_group_count, .. } = self;
+        write!(
+            formatter,
+            "height {height}, {validator_count} validators, {active_group_count} groups \
+             ({} activated on chain), {} DKGs",
+            self.activated_group_count, self.running_dkg_count
+        )
+    }
 }
