@@ -1,0 +1,222 @@
+/** The verifying client. */
+
+import { ChainView, type FreshnessOptions } from './chain-view.js';
+import { ClientError } from './errors.js';
+import { type ChainEvent, EventStream, type StreamOptions, type Topic } from './events.js';
+import { type EndpointOptions, Endpoints, type ReadOptions } from './network/endpoints.js';
+import { type Attempt, fetchBeacon, fetchReceipt, fetchRecord, fetchTicketPages } from './reads.js';
+import { type CertifiedState, type Checkpoint, GENESIS, type Genesis } from './schema/chain.js';
+import { checkArgument, HASH, type Hex, U32, U53 } from './schema/codec.js';
+import type { Account, Draw, Item, Outcome } from './schema/ledger.js';
+import type { Operation } from './schema/operation.js';
+import { ACCOUNT_TABLE, DRAW_TABLE, ITEM_TABLE, type Table } from './schema/proofs.js';
+import { type SendOptions, type SendResult, sendTransactions } from './send.js';
+import type { CallOptions } from './timing.js';
+import type { Signer, Transaction } from './transaction.js';
+import { UnverifiedReader } from './unverified.js';
+import type { VerifiedBeacon } from './verify/beacon.js';
+import {
+  type DrawOptions,
+  getBeaconHeight,
+  type VerifiedDraw,
+  verifyTickets,
+  verifyWinners,
+} from './verify/draw.js';
+import { checkGenesis, KeyHistory } from './verify/key-history.js';
+import type { Verified } from './verify/proofs.js';
+
+/** Distance to a new transaction's expiry. The margin to the limit of 60 allows for a lagging node. */
+const EXPIRY_DISTANCE = 50;
+/** Time that each purchase adds to the read timeout of a ticket list: enough for 3 Mbit/s. */
+const PURCHASE_TIMEOUT_MS = 0.1;
+
+/** Settings of a {@link Client}. Its only trusted inputs are `chainId` and `checkpoint`. */
+export interface ClientOptions extends EndpointOptions, FreshnessOptions, CallOptions {
+  chainId: Hex;
+  /** Replaces the genesis keys. A chain that is older than its evidence period needs one. */
+  checkpoint?: Checkpoint;
+}
+
+/** Verified access to one chain through untrusted nodes, with failover. */
+export class Client {
+  /** The reads whose answers have no proof. */
+  readonly unverified: UnverifiedReader;
+  readonly #view: ChainView;
+  readonly #endpoints: Endpoints;
+
+  private constructor(view: ChainView, endpoints: Endpoints) {
+    this.unverified = new UnverifiedReader(view, endpoints);
+    this.#view = view;
+    this.#endpoints = endpoints;
+  }
+
+  /** Downloads the genesis header that hashes to `options.chainId`. */
+  static async connect(options: ClientOptions): Promise<Client> {
+    const chainId = checkArgument('chainId', HASH, options.chainId);
+    const endpoints = new Endpoints(options);
+    const genesis = await endpoints.readWithFailover(
+      async (node, signal) => {
+        const genesis = await node.fetchJson(GENESIS, { path: 'genesis' }, signal);
+        checkGenesis(chainId, genesis);
+        return genesis;
+      },
+      { signal: options.signal },
+    );
+    const keys = new KeyHistory(chainId, genesis, options.checkpoint);
+    keys.checkAge(Date.now());
+    return new Client(new ChainView(keys, options), endpoints);
+  }
+
+  /** The pinned chain ID. */
+  get chainId(): Hex {
+    return this.#view.keys.chainId;
+  }
+
+  /** The verified genesis header, which holds the chain's parameters. */
+  get genesis(): Readonly<Genesis> {
+    return this.#view.keys.genesis;
+  }
+
+  /** Highest height of any verified state. No later read returns a lower one. */
+  get highestHeight(): number {
+    return this.#view.highestHeight;
+  }
+
+  /** Returns the current state's roots and record counts, with their certificate. */
+  async getState(options: CallOptions = {}): Promise<Verified<CertifiedState>> {
+    const state = await this.#read(
+      ({ view, node, signal }) => view.fetchState(node, signal),
+      options,
+    );
+    return { height: state.certificate.statement.height, value: state };
+  }
+
+  /** Returns the current value of the account `id`. */
+  getAccount(id: number, options: CallOptions = {}): Promise<Verified<Account>> {
+    return this.#getValue(ACCOUNT_TABLE, id, options);
+  }
+
+  /** Returns the current value of the item `id`, which includes its owner. */
+  getItem(id: number, options: CallOptions = {}): Promise<Verified<Item>> {
+    return this.#getValue(ITEM_TABLE, id, options);
+  }
+
+  /** Returns the current value of the draw `id`. */
+  getDraw(id: number, options: CallOptions = {}): Promise<Verified<Draw>> {
+    return this.#getValue(DRAW_TABLE, id, options);
+  }
+
+  /** Returns the beacon of `height`. */
+  async getBeacon(height: number, options: CallOptions = {}): Promise<VerifiedBeacon> {
+    checkArgument('height', U53, height);
+    return this.#read((attempt) => fetchBeacon(attempt, height), options);
+  }
+
+  /**
+   * Returns the outcome of the included transaction `id`, with the height of its block. Without
+   * `options.expiry`, the transaction's own, nodes search only their last 128 blocks.
+   */
+  async getReceipt(
+    id: Hex,
+    options: CallOptions & { expiry?: number } = {},
+  ): Promise<Verified<Outcome>> {
+    checkArgument('id', HASH, id);
+    return this.#read((attempt) => fetchReceipt(attempt, id, options.expiry), options);
+  }
+
+  /** Recomputes the winners of a closed or settled draw from its ticket list and its beacon. */
+  async verifyDraw(
+    drawId: number,
+    { signal, onProgress }: DrawOptions = {},
+  ): Promise<VerifiedDraw> {
+    onProgress?.({ stage: 'record' });
+    const { state, record: draw } = await this.#getRecord(DRAW_TABLE, drawId, { signal });
+    const beaconHeight = getBeaconHeight(drawId, draw);
+    onProgress?.({ stage: 'beacon' });
+    const beacon = await this.getBeacon(beaconHeight, { signal });
+    const tickets = await this.#read(
+      (attempt) =>
+        verifyTickets(draw, fetchTicketPages(attempt, drawId, draw), { ...attempt, onProgress }),
+      {
+        signal,
+        timeoutMs: this.#endpoints.readTimeoutMs + PURCHASE_TIMEOUT_MS * draw.purchaseCount,
+      },
+    );
+    onProgress?.({ stage: 'winners' });
+    return verifyWinners({ drawId, state, draw, tickets, beacon });
+  }
+
+  /** Follows the keys to the current state, and returns them as a root of trust. */
+  async exportCheckpoint(options: CallOptions = {}): Promise<Checkpoint> {
+    await this.getState(options);
+    return this.#view.keys.getCheckpoint();
+  }
+
+  /** Signs `operation` without sending it. It reads the state if no recent height is known. */
+  async signOperation(
+    signer: Signer,
+    operation: Operation,
+    { signal }: CallOptions = {},
+  ): Promise<Transaction> {
+    signal?.throwIfAborted();
+    const height = this.#view.recentHeight ?? (await this.getState({ signal })).height;
+    return signer.signOperation(this.chainId, height + EXPIRY_DISTANCE, operation);
+  }
+
+  /** Sends `transactions` in shared requests, and returns their results in the same order. */
+  sendTransactions(
+    transactions: readonly Transaction[],
+    options: SendOptions = {},
+  ): Promise<SendResult[]> {
+    return sendTransactions(this.#view, this.#endpoints, transactions, options);
+  }
+
+  /** Sends `transaction` until it has an outcome. Sending it again is always safe. */
+  async sendTransaction(transaction: Transaction, options: SendOptions = {}): Promise<SendResult> {
+    const [result] = await this.sendTransactions([transaction], options);
+    return result as SendResult;
+  }
+
+  /** Signs `operation` once, sends it and waits. An exception means that nothing was sent. */
+  async executeOperation(
+    signer: Signer,
+    operation: Operation,
+    options: SendOptions = {},
+  ): Promise<SendResult> {
+    return this.sendTransaction(await this.signOperation(signer, operation, options), options);
+  }
+
+  /**
+   * Yields events in order, without a gap or a duplicate. It reconnects and fails over until the
+   * consumer leaves its loop or `options.signal` aborts.
+   */
+  streamEvents<T extends Topic = Topic>(
+    options: StreamOptions<T> = {},
+  ): AsyncGenerator<Extract<ChainEvent, { type: T }>, void> {
+    const events = new EventStream(this.#view, this.#endpoints, options).readEvents(options.signal);
+    return events as AsyncGenerator<Extract<ChainEvent, { type: T }>, void>;
+  }
+
+  async #getValue<R>(table: Table<R>, id: number, options: CallOptions): Promise<Verified<R>> {
+    const { state, record } = await this.#getRecord(table, id, options);
+    return { height: state.certificate.statement.height, value: record };
+  }
+
+  async #getRecord<R>(table: Table<R>, id: number, options: CallOptions) {
+    checkArgument('id', U32, id);
+    const { state, record } = await this.#read(
+      (attempt) => fetchRecord(attempt, table, id),
+      options,
+    );
+    if (record !== undefined) return { state, record };
+    const { height } = state.certificate.statement;
+    throw new ClientError('not_found', `${table.kind} ${id} does not exist at height ${height}`);
+  }
+
+  #read<T>(read: (attempt: Attempt) => Promise<T>, options: ReadOptions): Promise<T> {
+    return this.#endpoints.readWithFailover(
+      (node, signal) => read({ view: this.#view, node, signal }),
+      options,
+    );
+  }
+}

@@ -1,0 +1,118 @@
+/** Errors of one check, of one node, and of a call over all nodes. */
+
+import type { ApiError } from './schema/responses.js';
+
+/** Base class of every error of the SDK. An aborted call throws its signal's reason instead. */
+export class DervantaError<Code extends string = string> extends Error {
+  constructor(
+    /** Stable identifier of the cause. */
+    readonly code: Code,
+    message: string,
+    options?: ErrorOptions,
+  ) {
+    super(message, options);
+  }
+}
+
+/** An argument, a file or a response does not have the specified form. */
+export class FormatError extends DervantaError<'invalid_format'> {
+  override readonly name = 'FormatError';
+
+  constructor(
+    /** What is wrong with the value. */
+    readonly reason: string,
+    /** Field names and list indices that lead to the value. */
+    readonly path: readonly (string | number)[] = [],
+  ) {
+    super('invalid_format', path.length > 0 ? `${path.join('.')}: ${reason}` : reason);
+  }
+}
+
+/** An answer is not what the chain certifies. */
+export class VerificationError extends DervantaError<
+  | 'chain_id_mismatch'
+  | 'unsupported_version'
+  | 'invalid_checkpoint'
+  | 'trust_expired'
+  | 'unknown_keys'
+  | 'obsolete_state'
+  | 'untrusted_group'
+  | 'group_keys_mismatch'
+  | 'disconnected_change'
+  | 'state_root_mismatch'
+  | 'invalid_certificate'
+  | 'height_below_minimum'
+  | 'stale_state'
+  | 'height_mismatch'
+  | 'wrong_group'
+  | 'invalid_beacon'
+  | 'missing_field'
+  | 'invalid_path'
+  | 'wrong_leaf'
+  | 'wrong_transaction'
+  | 'exclusion_not_proven'
+  | 'entry_count_mismatch'
+  | 'ticket_list_mismatch'
+  | 'draw_not_closed'
+  | 'winners_mismatch'
+  | 'event_out_of_order'
+> {
+  override readonly name = 'VerificationError';
+}
+
+/**
+ * One node gave no usable answer. After `connect` it has not received the request; after
+ * `transport` and `invalid_response` it may have.
+ */
+export class NodeError extends DervantaError<
+  'connect' | 'transport' | 'invalid_response' | 'no_receipt' | 'still_pending' | 'false_refusal'
+> {
+  override readonly name = 'NodeError';
+}
+
+/** One node answered with an error, which is not verifiable. `code` is that of the HTTP API. */
+export class ResponseError extends DervantaError {
+  override readonly name = 'ResponseError';
+
+  constructor(
+    /** HTTP status. */
+    readonly status: number,
+    /** Body of the response. */
+    readonly body: ApiError,
+    /** Value of the `Retry-After` header, or 0. */
+    readonly retryAfterMs = 0,
+  ) {
+    super(body.code, `HTTP ${status}: ${quoteText(body.message)} (node height ${body.height})`);
+  }
+}
+
+/**
+ * A call failed at every endpoint that it tried (`exhausted`, with the most informative error as
+ * `cause`), got no answer (`timeout`), or proved that its record does not exist (`not_found`).
+ */
+export class ClientError extends DervantaError<'exhausted' | 'timeout' | 'not_found'> {
+  override readonly name = 'ClientError';
+  declare readonly cause?: DervantaError;
+}
+
+/** A wallet cannot be opened or used. */
+export class WalletError extends DervantaError<
+  'malformed' | 'password_required' | 'incorrect_password' | 'key_mismatch' | 'no_account'
+> {
+  override readonly name = 'WalletError';
+}
+
+const MAX_QUOTED_LENGTH = 300;
+
+/** Returns untrusted `text` as a quoted string of bounded length, without control characters. */
+export function quoteText(text: string): string {
+  return JSON.stringify(text.slice(0, MAX_QUOTED_LENGTH)).replace(/[\p{Cc}\p{Cf}]/gu, '\ufffd');
+}
+
+/** Returns the response's `value`, and fails if the response omits the field `fieldName`. */
+export function requireField<T>(value: T | null | undefined, fieldName: string): T {
+  if (value === null || value === undefined) {
+    throw new VerificationError('missing_field', `the response has no ${fieldName}`);
+  }
+  return value;
+}

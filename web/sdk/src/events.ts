@@ -1,0 +1,235 @@
+/**
+ * A resumable stream of beacons, blocks and changes of draws.
+ *
+ * The stream always requests beacons. Each height starts with one, so only a verified beacon moves
+ * the position to the next height, and a node can neither skip heights nor stall unnoticed.
+ */
+
+import { createParser, type EventSourceMessage } from 'eventsource-parser';
+import type { ChainView } from './chain-view.js';
+import { FormatError, NodeError, VerificationError } from './errors.js';
+import {
+  createExhaustedError,
+  type Endpoint,
+  type Endpoints,
+  Rotation,
+} from './network/endpoints.js';
+import { readChunks, requireNodeFault } from './network/node-client.js';
+import { BEACON } from './schema/chain.js';
+import {
+  checkArgument,
+  convertField,
+  defineEnum,
+  defineList,
+  defineOptional,
+  defineRecord,
+  parseJson,
+  type Parser,
+  U32,
+  U53,
+} from './schema/codec.js';
+import { type DrawStatus, type Winner, WINNERS } from './schema/ledger.js';
+import { BLOCK, type Block } from './schema/views.js';
+import { Deadline } from './timing.js';
+import type { VerifiedBeacon } from './verify/beacon.js';
+import { checkHeight } from './verify/proofs.js';
+
+/** Maximum number of bytes between two events. */
+const MAX_EVENT_BYTES = 1024 * 1024;
+const BEACON_INDEX = 0;
+const BLOCK_INDEX = 1;
+/** An index that follows every event of its height. */
+const FINAL_INDEX = Infinity;
+const TOPICS = ['beacon', 'block', 'draw'] as const;
+
+/** A kind of event. */
+export type Topic = (typeof TOPICS)[number];
+
+/** A change of a draw's status in the block of `height`. */
+export interface DrawChange {
+  height: number;
+  draw: number;
+  status: DrawStatus['type'];
+  /** Present if the status is `settled`. */
+  winners: Winner[] | null;
+}
+
+/** An event. Pass its `id` as `lastEventId` to resume after it. Only beacons are verified. */
+export type ChainEvent = { id: string; height: number } & (
+  | { type: 'beacon'; beacon: VerifiedBeacon }
+  | { type: 'block'; unverifiedBlock: Block }
+  | { type: 'draw'; unverifiedChange: DrawChange }
+);
+
+/** Settings of a stream. */
+export interface StreamOptions<T extends Topic = Topic> {
+  /** Default: all. */
+  topics?: readonly T[];
+  /** Starts with the height after this one. Default: the current height. */
+  after?: number;
+  /** Starts after this event, whatever `after` is. */
+  lastEventId?: string;
+  signal?: AbortSignal;
+}
+
+const DRAW_CHANGE = defineRecord<DrawChange>({
+  height: U53,
+  draw: U32,
+  status: defineEnum(['open', 'closed', 'settled', 'cancelled']),
+  winners: defineOptional(WINNERS),
+});
+
+/** The parts of an event ID. */
+interface Position {
+  height: number;
+  index: number;
+}
+
+/** The state of one stream, which survives its connections. */
+export class EventStream {
+  readonly #topics: readonly Topic[];
+  /** The last event that was accepted. */
+  #position: Position | undefined;
+
+  constructor(
+    private readonly view: ChainView,
+    private readonly endpoints: Endpoints,
+    { topics = TOPICS, after, lastEventId }: StreamOptions,
+  ) {
+    this.#topics = checkArgument(
+      'topics',
+      defineList(defineEnum(TOPICS), TOPICS.length, 1),
+      topics,
+    );
+    if (lastEventId !== undefined) {
+      this.#position = convertField('lastEventId', () => parseEventId(lastEventId));
+    } else if (after !== undefined) {
+      this.#position = { height: checkArgument('after', U53, after), index: FINAL_INDEX };
+    }
+  }
+
+  /** Yields events from one node after another. It fails once every node has pruned the position. */
+  async *readEvents(signal?: AbortSignal): AsyncGenerator<ChainEvent, void> {
+    let rotation = new Rotation(this.endpoints.nodes);
+    for (;;) {
+      const node = await rotation.selectNode(signal);
+      const startHeight = this.#position?.height;
+      try {
+        yield* this.#readConnection(node, signal);
+      } catch (thrown) {
+        signal?.throwIfAborted();
+        const error = requireNodeFault(thrown);
+        // No endpoint can renew trusted keys that are too old.
+        this.view.keys.checkAge(Date.now());
+        this.endpoints.recordFailure(node, error);
+        if (error.code === 'pruned') rotation.excludeNode(node);
+        if (!rotation.hasNodes) throw createExhaustedError(node, error);
+      }
+      if (startHeight !== undefined && this.#position?.height !== startHeight) {
+        rotation = new Rotation(this.endpoints.nodes);
+      }
+    }
+  }
+
+  async *#readConnection(node: Endpoint, parentSignal?: AbortSignal): AsyncGenerator<ChainEvent> {
+    const beaconTimeoutMs = this.view.syncedAgeMs + node.timeoutMs;
+    const deadline = new Deadline(beaconTimeoutMs, parentSignal);
+    const { signal } = deadline;
+    try {
+      // The start is fixed before the first connection, so that a second one leaves no gap.
+      let position = (this.#position ??= {
+        height: (await this.view.fetchState(node, signal)).certificate.statement.height,
+        index: FINAL_INDEX,
+      });
+      const query = {
+        topics: [...new Set(['beacon', ...this.#topics])].join(','),
+        ...(position.index === FINAL_INDEX
+          ? { after: position.height }
+          : { last_event_id: formatEventId(position) }),
+      };
+      const response = await node.openResponse({ path: 'events', query }, signal);
+      for await (const message of readMessages(response)) {
+        const next = parseEventId(message.id ?? '');
+        this.#checkOrder(position, next);
+        const event = await this.#acceptMessage(node, next, message.data, signal);
+        this.#position = position = next;
+        // The time that the consumer takes does not count against the node.
+        deadline.restart(Infinity);
+        if (this.#topics.includes(event.type)) yield event;
+        signal.throwIfAborted();
+        deadline.restart(beaconTimeoutMs);
+      }
+      throw new NodeError('transport', 'the node closed the event stream');
+    } catch (error) {
+      if (!signal.aborted) throw error;
+      throw new NodeError('transport', `the node sent no event within ${beaconTimeoutMs} ms`);
+    } finally {
+      deadline.release();
+    }
+  }
+
+  /** Fails unless `next` can directly follow `last` among the requested topics. */
+  #checkOrder(last: Position, next: Position): void {
+    const isBlockDue = last.index === BEACON_INDEX && this.#topics.includes('block');
+    const isInOrder =
+      next.height === last.height
+        ? next.index === (isBlockDue ? BLOCK_INDEX : Math.max(last.index, BLOCK_INDEX) + 1)
+        : next.height === last.height + 1 && next.index === BEACON_INDEX && !isBlockDue;
+    if (!isInOrder) {
+      const lastName =
+        last.index === FINAL_INDEX ? `height ${last.height}` : `event ${formatEventId(last)}`;
+      const message = `event ${formatEventId(next)} does not follow ${lastName}`;
+      throw new VerificationError('event_out_of_order', message);
+    }
+  }
+
+  async #acceptMessage(
+    node: Endpoint,
+    position: Position,
+    data: string,
+    signal: AbortSignal,
+  ): Promise<ChainEvent> {
+    const [id, height] = [formatEventId(position), position.height];
+    const parseData = <T extends { height: number }>(parser: Parser<T>) => {
+      const value = parseJson(parser, data);
+      checkHeight(height, value.height);
+      return value;
+    };
+    switch (position.index) {
+      case BEACON_INDEX: {
+        const beacon = await this.view.acceptBeacon(node, parseData(BEACON), signal);
+        return { type: 'beacon', id, height, beacon };
+      }
+      case BLOCK_INDEX:
+        return { type: 'block', id, height, unverifiedBlock: parseData(BLOCK) };
+      default:
+        return { type: 'draw', id, height, unverifiedChange: parseData(DRAW_CHANGE) };
+    }
+  }
+}
+
+function parseEventId(id: string): Position {
+  const match = /^(\d{1,15})-(\d{1,10})$/.exec(id);
+  if (!match) throw new FormatError('expected an event ID of the form HEIGHT-N');
+  return { height: Number(match[1]), index: Number(match[2]) };
+}
+
+function formatEventId({ height, index }: Position): string {
+  return `${height}-${index}`;
+}
+
+/** Yields the server-sent events in the body of `response`. */
+async function* readMessages(response: Response): AsyncGenerator<EventSourceMessage> {
+  const messages: EventSourceMessage[] = [];
+  const parser = createParser({ onEvent: (message) => messages.push(message) });
+  const decoder = new TextDecoder();
+  let pendingByteCount = 0;
+  for await (const chunk of readChunks(response)) {
+    parser.feed(decoder.decode(chunk, { stream: true }));
+    pendingByteCount = messages.length > 0 ? 0 : pendingByteCount + chunk.length;
+    if (pendingByteCount > MAX_EVENT_BYTES) {
+      throw new NodeError('invalid_response', `an event exceeds ${MAX_EVENT_BYTES} bytes`);
+    }
+    yield* messages.splice(0);
+  }
+}

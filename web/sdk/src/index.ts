@@ -1,0 +1,71 @@
+/** A verifying client of the Dervanta ledger. `Client.connect` is the entry point. */
+
+export { Client, type ClientOptions } from './client.js';
+export type { Sample } from './crypto/sampler.js';
+export {
+  ClientError,
+  DervantaError,
+  FormatError,
+  NodeError,
+  ResponseError,
+  VerificationError,
+  WalletError,
+} from './errors.js';
+export type { ChainEvent, DrawChange, StreamOptions, Topic } from './events.js';
+export { formatCheckpoint, parseCheckpoint } from './files.js';
+export type { ListOptions, Page, PagedList } from './paged-list.js';
+export type {
+  Beacon,
+  Certificate,
+  CertifiedState,
+  ChainParameters,
+  Checkpoint,
+  Genesis,
+  GroupKey,
+  Header,
+  LedgerSummary,
+  MerkleRoot,
+  StateStatement,
+  StateSummary,
+  VoteKind,
+} from './schema/chain.js';
+export type { Hex } from './schema/codec.js';
+export { MAX_NAME_BYTES, MAX_PRIZE_COUNT } from './schema/ledger.js';
+export type {
+  Account,
+  Created,
+  Draw,
+  DrawStatus,
+  DrawTerms,
+  Failure,
+  Item,
+  Outcome,
+  Owner,
+  Prize,
+  Purchase,
+  Winner,
+} from './schema/ledger.js';
+export type { HistoryEntry, TicketEntry, TransactionEntry, WithId } from './schema/marketplace.js';
+export type {
+  BondRequest,
+  Conflict,
+  Evidence,
+  Operation,
+  TransactionBody,
+} from './schema/operation.js';
+export type { ApiError } from './schema/responses.js';
+export type { Block, Diagnosis, Dkg, Group, NodeStatus, Validator } from './schema/views.js';
+export type { SendOptions, SendOutcome, SendResult } from './send.js';
+export type { CallOptions } from './timing.js';
+export {
+  computeTransactionId,
+  encodeTransaction,
+  type Signer,
+  type Transaction,
+} from './transaction.js';
+export type { NodeOptions, UnverifiedReader } from './unverified.js';
+export type { GroupSelection, VerifiedBeacon } from './verify/beacon.js';
+export type { DrawOptions, DrawProgress, VerifiedDraw, VerifiedWinner } from './verify/draw.js';
+export type { Verified } from './verify/proofs.js';
+export type { NumberedPurchase, TicketList } from './verify/ticket-list.js';
+export { Wallet } from './wallet.js';

@@ -1,0 +1,224 @@
+/** Endpoint health, selection and failover. */
+
+import {
+  ClientError,
+  type DervantaError,
+  FormatError,
+  ResponseError,
+  VerificationError,
+} from '../errors.js';
+import { Deadline, waitUntil } from '../timing.js';
+import { NodeClient, requireNodeFault } from './node-client.js';
+
+/** Time for which an endpoint is avoided after a failure. It doubles with each further one. */
+const MIN_AVOIDANCE_MS = 5000;
+const MAX_AVOIDANCE_MS = 60_000;
+/** Longest `Retry-After` that is honored, since a faulty node can name any time. */
+const MAX_RETRY_AFTER_MS = 2000;
+/** Minimum time between the starts of a call's first two attempts. It then doubles. */
+const MIN_RETRY_INTERVAL_MS = 10;
+const MAX_RETRY_INTERVAL_MS = 1000;
+/** Bounds on the number of attempts of one read, which is otherwise three for each endpoint. */
+const MIN_READ_ATTEMPT_COUNT = 6;
+const MAX_READ_ATTEMPT_COUNT = 32;
+/** Eight random nodes are all faulty with probability `0.3^8`, below `10^-4`. */
+const MAX_CONFIRMATION_COUNT = 8;
+/** Time after which a node that denied having the indexes is asked again. */
+const INDEX_RECHECK_INTERVAL_MS = 300_000;
+
+/** Settings of failover. */
+export interface EndpointOptions {
+  /** Base URLs of the nodes' APIs. None is trusted. */
+  endpoints: readonly string[];
+  /** Time for each request, plus its long-poll time. Default: 5 s. */
+  requestTimeoutMs?: number;
+  /** Time for each read, over all endpoints. Default: 30 s. */
+  readTimeoutMs?: number;
+  /** Called for each failure or false answer of an endpoint, before the failover. */
+  onEndpointError?: (endpoint: string, error: DervantaError) => void;
+}
+
+/** A node with its health. Times are values of `performance.now()`. */
+export class Endpoint extends NodeClient {
+  failureCount = 0;
+  avoidedUntilMs = 0;
+  retryTimeMs = 0;
+  unindexedUntilMs = 0;
+}
+
+/** Settings of one read. */
+export interface ReadOptions {
+  signal?: AbortSignal | undefined;
+  /** Replaces `readTimeoutMs`. */
+  timeoutMs?: number;
+  /** Whether only indexed nodes serve the route. */
+  needsIndex?: boolean;
+}
+
+/** The configured nodes. */
+export class Endpoints {
+  readonly nodes: readonly Endpoint[];
+  readonly requestTimeoutMs: number;
+  readonly readTimeoutMs: number;
+  readonly #onEndpointError: EndpointOptions['onEndpointError'];
+
+  constructor(options: EndpointOptions) {
+    this.requestTimeoutMs = options.requestTimeoutMs ?? 5000;
+    const nodes = options.endpoints.map((url) => new Endpoint(url, this.requestTimeoutMs));
+    // A repeated URL must not count as a second confirmation.
+    this.nodes = [...new Map(nodes.map((node) => [node.endpoint, node])).values()];
+    if (nodes.length === 0) throw new FormatError('expected at least one URL', ['endpoints']);
+    this.readTimeoutMs = options.readTimeoutMs ?? 30_000;
+    this.#onEndpointError = options.onEndpointError;
+  }
+
+  /** Number of nodes that must repeat an unverifiable answer: over 30%, and two if there are two. */
+  get confirmationCount(): number {
+    const count = clampNumber(
+      Math.floor((this.nodes.length * 3) / 10) + 1,
+      2,
+      MAX_CONFIRMATION_COUNT,
+    );
+    return Math.min(count, this.nodes.length);
+  }
+
+  recordFailure(node: Endpoint, error: DervantaError): void {
+    const nowMs = performance.now();
+    if (error instanceof ResponseError) {
+      node.retryTimeMs = nowMs + Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS);
+    }
+    // Concurrent requests that fail together count as one failure.
+    if (node.avoidedUntilMs <= nowMs) {
+      node.avoidedUntilMs =
+        nowMs + Math.min(MIN_AVOIDANCE_MS * 2 ** node.failureCount++, MAX_AVOIDANCE_MS);
+    }
+    this.#onEndpointError?.(node.endpoint, error);
+  }
+
+  /** Calls `read` on one node after another, and returns the first success. */
+  async readWithFailover<T>(
+    read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
+    { signal, timeoutMs = this.readTimeoutMs, needsIndex = false }: ReadOptions,
+  ): Promise<T> {
+    const maxAttemptCount = clampNumber(
+      3 * this.nodes.length,
+      MIN_READ_ATTEMPT_COUNT,
+      MAX_READ_ATTEMPT_COUNT,
+    );
+    const rotation = new Rotation(needsIndex ? this.#selectIndexCandidates() : this.nodes);
+    const deadline = new Deadline(timeoutMs, signal);
+    let reported: { node: Endpoint; error: DervantaError } | undefined;
+    let missingCount = 0;
+    try {
+      while (
+        rotation.hasNodes &&
+        rotation.attemptCount < maxAttemptCount &&
+        missingCount < MAX_CONFIRMATION_COUNT
+      ) {
+        const node = await rotation.selectNode(deadline.signal);
+        try {
+          return await read(node, deadline.signal);
+        } catch (thrown) {
+          deadline.signal.throwIfAborted();
+          const error = requireNodeFault(thrown);
+          if (error.code === 'not_indexed') {
+            node.unindexedUntilMs = performance.now() + INDEX_RECHECK_INTERVAL_MS;
+            rotation.excludeNode(node);
+          } else if (isMissingData(error)) missingCount++;
+          else this.recordFailure(node, error);
+          if (!reported || rankError(error) >= rankError(reported.error))
+            reported = { node, error };
+        }
+      }
+    } catch (error) {
+      if (signal?.aborted || !deadline.signal.aborted) throw error;
+    } finally {
+      deadline.release();
+    }
+    if (!reported) throw new ClientError('timeout', `no endpoint answered within ${timeoutMs} ms`);
+    throw createExhaustedError(reported.node, reported.error);
+  }
+
+  #selectIndexCandidates(): readonly Endpoint[] {
+    return preferNodes(this.nodes, (node) => node.unindexedUntilMs <= performance.now());
+  }
+}
+
+/** The order and pace in which one call tries endpoints. */
+export class Rotation {
+  attemptCount = 0;
+  #nodes: readonly Endpoint[];
+  #untriedNodes: readonly Endpoint[] = [];
+  #nextAttemptTimeMs = 0;
+
+  constructor(nodes: readonly Endpoint[]) {
+    this.#nodes = nodes;
+  }
+
+  get hasNodes(): boolean {
+    return this.#nodes.length > 0;
+  }
+
+  /** Removes the selected `node`, which cannot serve the call. Its attempt does not count. */
+  excludeNode(node: Endpoint): void {
+    this.#nodes = this.#nodes.filter((other) => other !== node);
+    this.attemptCount = Math.max(this.attemptCount - 1, 0);
+    this.#nextAttemptTimeMs = 0;
+  }
+
+  /**
+   * Waits out the backoff, and returns the next node.
+   *
+   * Every node is tried once before any is repeated, those with recent failures last. Ties are
+   * random, so that the load of a failed range of nodes does not move to one neighbor.
+   */
+  async selectNode(signal?: AbortSignal): Promise<Endpoint> {
+    await waitUntil(this.#nextAttemptTimeMs, signal);
+    const untriedNodes = this.#untriedNodes.length > 0 ? this.#untriedNodes : this.#nodes;
+    // A node that keeps failing is probed by first attempts only. After a missed block all are
+    // avoided, and the failure count alone separates the faulty ones.
+    const minFailureCount = Math.min(...untriedNodes.map((node) => node.failureCount));
+    const candidates = preferNodes(
+      untriedNodes.filter(
+        (node) => this.attemptCount === 0 || node.failureCount === minFailureCount,
+      ),
+      (node) => node.avoidedUntilMs <= performance.now(),
+    );
+    const node = candidates[Math.floor(Math.random() * candidates.length)];
+    if (!node) throw new RangeError('the rotation has no node');
+    await waitUntil(node.retryTimeMs, signal);
+    this.#untriedNodes = untriedNodes.filter((other) => other !== node);
+    this.#nextAttemptTimeMs =
+      performance.now() +
+      Math.min(MIN_RETRY_INTERVAL_MS * 2 ** this.attemptCount++, MAX_RETRY_INTERVAL_MS);
+    return node;
+  }
+}
+
+/** Returns the error of a call that failed everywhere, and at `node` with `cause`. */
+export function createExhaustedError(node: Endpoint, cause: DervantaError): ClientError {
+  const message = `no endpoint gave a usable answer; ${node.endpoint}: ${cause.message}`;
+  return new ClientError('exhausted', message, { cause });
+}
+
+/** Returns the `nodes` that satisfy `isPreferred`, or all of them if none does. */
+function preferNodes(nodes: readonly Endpoint[], isPreferred: (node: Endpoint) => boolean) {
+  return nodes.some(isPreferred) ? nodes.filter(isPreferred) : nodes;
+}
+
+function clampNumber(value: number, minimum: number, maximum: number): number {
+  return Math.min(Math.max(value, minimum), maximum);
+}
+
+/** Returns whether the node says that it lacks the data, as a healthy node also may. */
+function isMissingData({ code }: DervantaError): boolean {
+  return ['no_receipt', 'not_final', 'not_found', 'pruned'].includes(code);
+}
+
+/** Ranks errors by how much they tell the caller. A failed read reports the highest. */
+function rankError(error: DervantaError): number {
+  if (error.code === 'not_indexed') return -1;
+  if (isMissingData(error)) return 3;
+  if (error instanceof VerificationError) return 2;
+  return error instanceof ResponseError ? 1 : 0;
+}

@@ -1,0 +1,119 @@
+/** HTTP requests to one node, with bounded time and size. */
+
+import { DervantaError, FormatError, NodeError, quoteText, ResponseError } from '../errors.js';
+import { parseJson, type Parser } from '../schema/codec.js';
+import { API_ERROR } from '../schema/responses.js';
+import { Deadline } from '../timing.js';
+
+const MAX_RESPONSE_BYTES = 8 * 1024 * 1024;
+
+/** One HTTP request. */
+export interface NodeRequest {
+  /** Path below `/v1/`. */
+  path: string;
+  query?: Record<string, string | number | boolean | undefined>;
+  /** JSON body, which makes the request a POST. */
+  body?: unknown;
+  /** Time for which the node may hold the request, in addition to the request timeout. */
+  waitMs?: number;
+}
+
+/** Unverified calls to one node. */
+export class NodeClient {
+  /** Base URL, without a trailing slash. */
+  readonly endpoint: string;
+
+  constructor(
+    endpoint: string,
+    readonly timeoutMs: number,
+  ) {
+    const url = URL.canParse(endpoint) ? new URL(endpoint) : undefined;
+    if (!url || !/^https?:$/.test(url.protocol) || url.username || url.search || url.hash) {
+      const reason = 'expected an http:// or https:// URL without credentials, query or fragment';
+      throw new FormatError(reason, ['endpoints']);
+    }
+    this.endpoint = url.href.replace(/\/+$/, '');
+  }
+
+  /** Sends `request`, and returns the validated body of a successful response. */
+  async fetchJson<T>(parser: Parser<T>, request: NodeRequest, signal?: AbortSignal): Promise<T> {
+    const deadline = new Deadline(this.timeoutMs + (request.waitMs ?? 0), signal);
+    try {
+      return await readJson(parser, await this.openResponse(request, deadline.signal));
+    } catch (error) {
+      signal?.throwIfAborted();
+      throw error;
+    } finally {
+      deadline.release();
+    }
+  }
+
+  /** Sends `request`, and returns a successful response whose body is not read yet. */
+  async openResponse(
+    { path, query = {}, body }: NodeRequest,
+    signal: AbortSignal,
+  ): Promise<Response> {
+    const url = new URL(`${this.endpoint}/v1/${path}`);
+    for (const [name, value] of Object.entries(query)) {
+      if (value !== undefined) url.searchParams.set(name, String(value));
+    }
+    // A request without custom headers needs no CORS preflight. The HTTP cache is bypassed, since
+    // it would repeat a false answer, or one from an earlier chain at the same URL.
+    const response = await fetch(url, {
+      ...(body !== undefined && { method: 'POST', body: JSON.stringify(body) }),
+      cache: 'no-store',
+      credentials: 'omit',
+      redirect: 'error',
+      signal,
+    }).catch(throwTransportError);
+    if (response.ok) return response;
+    const retryAfterMs = 1000 * (Number(response.headers.get('retry-after')) || 0);
+    throw new ResponseError(response.status, await readJson(API_ERROR, response), retryAfterMs);
+  }
+}
+
+/** Yields the chunks of the body of `response`. The request's signal ends the download. */
+export async function* readChunks(response: Response): AsyncGenerator<Uint8Array> {
+  const reader = response.body?.getReader();
+  while (reader) {
+    const { done, value } = await reader.read().catch(throwTransportError);
+    if (done) return;
+    yield value;
+  }
+}
+
+async function readJson<T>(parser: Parser<T>, response: Response): Promise<T> {
+  const decoder = new TextDecoder();
+  let [text, byteCount] = ['', 0];
+  try {
+    for await (const chunk of readChunks(response)) {
+      byteCount += chunk.length;
+      if (byteCount > MAX_RESPONSE_BYTES) {
+        throw new FormatError(`expected at most ${MAX_RESPONSE_BYTES} bytes`);
+      }
+      text += decoder.decode(chunk, { stream: true });
+    }
+    return parseJson(parser, text);
+  } catch (cause) {
+    if (!(cause instanceof FormatError)) throw cause;
+    const message = `invalid response with HTTP status ${response.status}: ${cause.message}`;
+    throw new NodeError('invalid_response', message, { cause });
+  }
+}
+
+/** Only Node.js reveals that no connection was established. A browser reports `transport`. */
+function throwTransportError(error: unknown): never {
+  const cause = error instanceof Error && error.cause instanceof Error ? error.cause : error;
+  const code = cause instanceof Error && 'code' in cause ? cause.code : undefined;
+  if (code === 'ECONNREFUSED' || code === 'ENOTFOUND') {
+    throw new NodeError('connect', `cannot connect: ${code}`, { cause });
+  }
+  const reason = cause instanceof Error ? cause.message : String(cause);
+  throw new NodeError('transport', `request failed: ${quoteText(reason)}`, { cause });
+}
+
+/** Returns `error` if a node can have caused it. Any other is the caller's, and is thrown again. */
+export function requireNodeFault(error: unknown): DervantaError {
+  if (error instanceof DervantaError) return error as DervantaError;
+  throw error;
+}

@@ -1,0 +1,133 @@
+/** Verified reads from one node. The client repeats them with failover. */
+
+import type { ChainView } from './chain-view.js';
+import { NodeError, requireField, ResponseError, VerificationError } from './errors.js';
+import type { NodeClient } from './network/node-client.js';
+import { BEACON, type CertifiedState } from './schema/chain.js';
+import type { Hex } from './schema/codec.js';
+import type { Draw, Outcome, Purchase } from './schema/ledger.js';
+import type { Table } from './schema/proofs.js';
+import {
+  defineRecordResponse,
+  RECEIPTS_RESPONSE,
+  TICKET_PAGE,
+  TICKET_PAGE_SIZE,
+} from './schema/responses.js';
+import type { VerifiedBeacon } from './verify/beacon.js';
+import {
+  checkEntryCount,
+  checkHeight,
+  type Verified,
+  verifyReceipt,
+  verifyRecord,
+} from './verify/proofs.js';
+
+/** Number of ticket pages in flight. Browsers open six HTTP/1.1 connections to a host. */
+const TICKET_REQUEST_COUNT = 4;
+
+/** One attempt of a read. */
+export interface Attempt {
+  view: ChainView;
+  node: NodeClient;
+  signal: AbortSignal;
+}
+
+/** A record in a verified state, or `undefined` if the state's record count excludes it. */
+export interface RecordLookup<R> {
+  state: CertifiedState;
+  record: R | undefined;
+}
+
+/** Proves the current value of the record at `index` in `table`, or its absence. */
+export async function fetchRecord<R>(
+  attempt: Attempt,
+  table: Table<R>,
+  index: number,
+): Promise<RecordLookup<R>> {
+  const lookup = await fetchProvenRecord(attempt, table, index);
+  if (lookup) return lookup;
+  const state = await attempt.view.fetchState(attempt.node, attempt.signal);
+  if (index >= table.getCount(state.summary.ledger)) return { state, record: undefined };
+  // A block may have created the record between the two requests. The next request has that block
+  // as its `min_height`, so a second denial is false.
+  const secondLookup = await fetchProvenRecord(attempt, table, index);
+  if (secondLookup) return secondLookup;
+  throw new VerificationError(
+    'missing_field',
+    `the node denies ${table.kind} ${index}, which exists`,
+  );
+}
+
+/** Returns `undefined` if the node denies that the record exists. */
+async function fetchProvenRecord<R>(
+  { view, node, signal }: Attempt,
+  table: Table<R>,
+  index: number,
+): Promise<RecordLookup<R> | undefined> {
+  const query = { ...view.getReadQuery(), proof: true };
+  const response = await node
+    .fetchJson(defineRecordResponse(table), { path: `${table.kind}s/${index}`, query }, signal)
+    .catch((error: unknown) => {
+      if (!(error instanceof ResponseError && error.code === 'not_found')) throw error;
+    });
+  if (!response) return undefined;
+  const { state, record } = response.proof;
+  await view.acceptCurrentState(node, state, query, signal);
+  return { state, record: verifyRecord(state.summary.ledger, table, index, record) };
+}
+
+/** Returns the verified beacon of `height`. */
+export async function fetchBeacon(
+  { view, node, signal }: Attempt,
+  height: number,
+): Promise<VerifiedBeacon> {
+  const beacon = await node.fetchJson(BEACON, { path: `beacons/${height}` }, signal);
+  checkHeight(height, beacon.height);
+  return view.acceptBeacon(node, beacon, signal);
+}
+
+/** Returns the proven outcome of the included transaction `id`. */
+export async function fetchReceipt(
+  { view, node, signal }: Attempt,
+  id: Hex,
+  expiry: number | undefined,
+): Promise<Verified<Outcome>> {
+  const request = { path: 'receipts', body: { queries: [{ id, expiry }] } };
+  const response = await node.fetchJson(RECEIPTS_RESPONSE, request, signal);
+  const proof = response.results[0]?.receiptProof;
+  if (!proof) throw new NodeError('no_receipt', `the node has no receipt for transaction ${id}`);
+  const state = requireField(response.state, 'state');
+  await view.acceptState(node, state, signal);
+  return verifyReceipt(state.summary.ledger, id, proof);
+}
+
+/**
+ * Yields the pages of the ticket list of the closed `draw`, and downloads the next ones meanwhile.
+ * Pages must be full, so the certified `purchaseCount` bounds the memory and the request count.
+ */
+export async function* fetchTicketPages(
+  { view, node, signal }: Attempt,
+  drawId: number,
+  draw: Draw,
+): AsyncGenerator<Purchase[]> {
+  const fetchPage = async (cursor: number) => {
+    const limit = Math.min(TICKET_PAGE_SIZE, draw.purchaseCount - cursor);
+    // The list of a closed draw never changes, so a node that is not synced may serve it.
+    const query = { ...view.getReadQuery(), allow_stale: true, cursor, limit };
+    const { purchases } = await node.fetchJson(
+      TICKET_PAGE,
+      { path: `draws/${drawId}/tickets`, query },
+      signal,
+    );
+    checkEntryCount(limit, purchases.length);
+    return purchases;
+  };
+  const pages: Promise<Purchase[]>[] = [];
+  for (let cursor = 0; cursor < draw.purchaseCount; cursor += TICKET_PAGE_SIZE) {
+    const page = fetchPage(cursor);
+    // A failure surfaces when its page is awaited, and must not count as unhandled before that.
+    page.catch(() => undefined);
+    if (pages.push(page) === TICKET_REQUEST_COUNT) yield* await Promise.all(pages.splice(0, 1));
+  }
+  yield* pages;
+}

@@ -1,0 +1,296 @@
+/**
+ * Codecs: one definition of a type validates its JSON form and produces its binary form.
+ *
+ * JSON field names are in snake case, and the fields of parsed values in camel case.
+ */
+
+import { hexToBytes, utf8ToBytes } from '@noble/hashes/utils.js';
+import { FormatError } from '../errors.js';
+
+/** Bytes as lowercase hex, with no prefix. */
+export type Hex = string;
+
+/** Converts untrusted JSON to values of type `T`. */
+export interface Parser<T> {
+  /** Validates `json`, and returns its value. */
+  parse(json: unknown): T;
+}
+
+/** A parser whose values also have a postcard encoding. */
+export interface Codec<T> extends Parser<T> {
+  /** Validates `value`, and appends its encoding to `output`. */
+  write(value: T, output: number[]): void;
+}
+
+/** The codec of each field of `T`, in the order of the binary encoding. */
+export type FieldCodecs<T> = { [Key in keyof T]-?: Codec<T[Key]> };
+
+const MAX_U64 = 2n ** 64n - 1n;
+
+/** Returns the postcard encoding of `value`. */
+export function encodeValue<T>(codec: Codec<T>, value: T): Uint8Array {
+  const output: number[] = [];
+  codec.write(value, output);
+  return Uint8Array.from(output);
+}
+
+/** Parses and validates JSON `text`. */
+export function parseJson<T>(parser: Parser<T>, text: string): T {
+  let json: unknown;
+  try {
+    // A user can choose a u64 field above 2^53, which `JSON.parse` would round, so it is quoted
+    // first. A quote between a word character and a colon ends a key, and is never inside a string.
+    json = JSON.parse(text.replace(/(\w":\s*)(\d{16,})/g, '$1"$2"'));
+  } catch {
+    throw new FormatError('expected JSON');
+  }
+  return parser.parse(json);
+}
+
+function rejectValue(expected: string): never {
+  throw new FormatError(`expected ${expected}`);
+}
+
+/** Returns the result of `convert`, and adds `key` to the path of its error. */
+export function convertField<T>(key: string | number, convert: () => T): T {
+  try {
+    return convert();
+  } catch (error) {
+    throw error instanceof FormatError
+      ? new FormatError(error.reason, [key, ...error.path])
+      : error;
+  }
+}
+
+/** Returns the argument `value`, or fails with its `name` unless `parser` accepts it. */
+export function checkArgument<T>(name: string | number, parser: Parser<T>, value: unknown): T {
+  return convertField(name, () => parser.parse(value));
+}
+
+function writeVarint(value: number | bigint, output: number[]): void {
+  let remainder = BigInt(value);
+  for (; remainder >= 0x80n; remainder >>= 7n) output.push(Number(remainder & 0x7fn) | 0x80);
+  output.push(Number(remainder));
+}
+
+function writeBytes(bytes: Uint8Array, output: number[]): void {
+  for (const byte of bytes) output.push(byte);
+}
+
+function checkObject(value: unknown): Record<string, unknown> {
+  const isObject = typeof value === 'object' && value !== null && !Array.isArray(value);
+  return isObject ? (value as Record<string, unknown>) : rejectValue('an object');
+}
+
+/** Defines a type whose JSON form is its value. */
+function defineScalar<T>(
+  expected: string,
+  isValid: (value: unknown) => boolean,
+  write: Codec<T>['write'],
+): Codec<T> {
+  const parse = (value: unknown) => (isValid(value) ? (value as T) : rejectValue(expected));
+  return { parse, write: (value, output) => write(parse(value), output) };
+}
+
+/** Defines the integers from `minimum` to `maximum`. */
+export function defineInteger(minimum: number, maximum: number): Codec<number> {
+  return defineScalar<number>(
+    `an integer from ${minimum} to ${maximum}`,
+    (value) =>
+      typeof value === 'number' && Number.isInteger(value) && value >= minimum && value <= maximum,
+    writeVarint,
+  );
+}
+
+export const U32 = defineInteger(0, 2 ** 32 - 1);
+/** A u64 that the chain keeps below 2^53, such as a height or a block's timestamp. */
+export const U53 = defineInteger(0, Number.MAX_SAFE_INTEGER);
+
+/** A u64 with its full range. Its JSON form is a decimal string or a number. */
+export const U64: Codec<bigint> = {
+  parse(json) {
+    const isDecimal = typeof json === 'string' && /^\d{1,20}$/.test(json);
+    const value = BigInt(isDecimal ? json : U53.parse(json));
+    return value <= MAX_U64 ? value : rejectValue('an integer below 2^64');
+  },
+  write(value: unknown, output) {
+    const isValid = typeof value === 'bigint' && value >= 0n && value <= MAX_U64;
+    writeVarint(isValid ? value : rejectValue('a bigint from 0 to 2^64 - 1'), output);
+  },
+};
+
+export const BOOLEAN = defineScalar<boolean>(
+  'a boolean',
+  (value) => typeof value === 'boolean',
+  (value, output) => output.push(Number(value)),
+);
+
+/** Defines the strings of at most `maxByteCount` bytes of UTF-8. */
+export function defineString(maxByteCount: number): Codec<string> {
+  return defineScalar<string>(
+    `well-formed text of at most ${maxByteCount} UTF-8 bytes`,
+    (value) =>
+      typeof value === 'string' &&
+      !/\p{Surrogate}/u.test(value) &&
+      utf8ToBytes(value).length <= maxByteCount,
+    (value, output) => {
+      const bytes = utf8ToBytes(value);
+      writeVarint(bytes.length, output);
+      writeBytes(bytes, output);
+    },
+  );
+}
+
+/** A message or another string whose length the protocol does not fix. */
+export const TEXT = defineString(16 * 1024);
+
+function isHex(value: unknown): value is Hex {
+  return typeof value === 'string' && value.length % 2 === 0 && !/[^0-9a-f]/.test(value);
+}
+
+/** Defines the arrays of exactly `byteCount` bytes. */
+export function defineByteArray(byteCount: number): Codec<Hex> {
+  return defineScalar<Hex>(
+    `${2 * byteCount} lowercase hex digits`,
+    (value) => isHex(value) && value.length === 2 * byteCount,
+    (value, output) => writeBytes(hexToBytes(value), output),
+  );
+}
+
+/** A byte string of any length. */
+export const BYTES = defineScalar<Hex>('lowercase hex', isHex, (value, output) => {
+  writeVarint(value.length / 2, output);
+  writeBytes(hexToBytes(value), output);
+});
+
+export const HASH = defineByteArray(32);
+export const ED25519_PUBLIC_KEY = defineByteArray(32);
+export const ED25519_SIGNATURE = defineByteArray(64);
+export const BLS_PUBLIC_KEY = defineByteArray(96);
+export const BLS_SIGNATURE = defineByteArray(48);
+
+/** Defines a variant type without fields, whose value is one of `names`. */
+export function defineEnum<const Name extends string>(names: readonly Name[]): Codec<Name> {
+  return defineScalar<Name>(
+    `one of ${names.join(', ')}`,
+    (value) => names.includes(value as Name),
+    (value, output) => writeVarint(names.indexOf(value), output),
+  );
+}
+
+/** Defines a value that may be `null`. An absent JSON field is `null` too. */
+export function defineOptional<T>(codec: Codec<T>): Codec<T | null> {
+  return {
+    parse: (json) => (json === null || json === undefined ? null : codec.parse(json)),
+    write(value, output) {
+      output.push(value === null ? 0 : 1);
+      if (value !== null) codec.write(value, output);
+    },
+  };
+}
+
+/** Defines the lists of `minLength` to `maxLength` elements. */
+export function defineList<T>(codec: Codec<T>, maxLength: number, minLength = 0): Codec<T[]> {
+  const checkList = (value: unknown): unknown[] =>
+    Array.isArray(value) && value.length >= minLength && value.length <= maxLength
+      ? value
+      : rejectValue(`a list of ${minLength} to ${maxLength} elements`);
+  return {
+    parse: (json) => checkList(json).map((element, index) => checkArgument(index, codec, element)),
+    write(value, output) {
+      writeVarint(checkList(value).length, output);
+      for (const [index, element] of value.entries()) {
+        convertField(index, () => codec.write(element, output));
+      }
+    },
+  };
+}
+
+/** Defines a tuple of two values. */
+export function definePair<A, B>(first: Codec<A>, second: Codec<B>): Codec<[A, B]> {
+  const checkPair = (value: unknown): unknown[] =>
+    Array.isArray(value) && value.length === 2 ? value : rejectValue('a list of 2 elements');
+  return {
+    parse: (json) => [first.parse(checkPair(json)[0]), second.parse(checkPair(json)[1])],
+    write(value, output) {
+      checkPair(value);
+      first.write(value[0], output);
+      second.write(value[1], output);
+    },
+  };
+}
+
+/** Returns the JSON name of the field `key`. */
+export function convertToSnakeCase(key: string): string {
+  return key.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
+}
+
+/** Defines a record. Parsing drops unknown fields, so a value holds only what is encoded. */
+export function defineRecord<T>(codecs: FieldCodecs<T>): Codec<T> {
+  const fields = Object.entries<Codec<unknown>>(codecs).map(([key, codec]) => ({
+    key,
+    jsonKey: convertToSnakeCase(key),
+    codec,
+  }));
+  return {
+    parse(json) {
+      const object = checkObject(json);
+      const value: Record<string, unknown> = {};
+      for (const { key, jsonKey, codec } of fields) {
+        value[key] = checkArgument(jsonKey, codec, object[jsonKey]);
+      }
+      return value as T;
+    },
+    write(value, output) {
+      const object = checkObject(value);
+      for (const { key, codec } of fields)
+        convertField(key, () => codec.write(object[key], output));
+    },
+  };
+}
+
+/** Defines a record with the fields of `first` and then those of `second`. */
+export function mergeRecords<A, B>(first: Codec<A>, second: Codec<B>): Codec<A & B> {
+  return {
+    parse: (json) => ({ ...first.parse(json), ...second.parse(json) }),
+    write(value, output) {
+      first.write(value, output);
+      second.write(value, output);
+    },
+  };
+}
+
+/** Defines a record with the one field `key`, whose JSON form is that of the field alone. */
+export function defineWrapper<Key extends string, T>(
+  key: Key,
+  codec: Codec<T>,
+): Codec<Record<Key, T>> {
+  return {
+    parse: (json) => ({ [key]: codec.parse(json) }) as Record<Key, T>,
+    write: (value, output) => convertField(key, () => codec.write(value[key], output)),
+  };
+}
+
+/** The codec of the fields of each variant of `T`, or `null` if it has none, in index order. */
+type VariantCodecs<T extends { type: string }> = {
+  [Name in T['type']]: Codec<Omit<Extract<T, { type: Name }>, 'type'>> | null;
+};
+
+/** Defines a variant type, whose value holds the variant's name in `type`. */
+export function defineVariant<T extends { type: string }>(codecs: VariantCodecs<T>): Codec<T> {
+  const variants = new Map(Object.entries<Codec<object> | null>(codecs));
+  const names = defineEnum([...variants.keys()]);
+  return {
+    parse(json) {
+      const keys = typeof json === 'string' ? [json] : Object.keys(checkObject(json));
+      const type = names.parse(keys.length === 1 ? keys[0] : undefined);
+      const fields = convertField(type, () => variants.get(type)?.parse(checkObject(json)[type]));
+      return { type, ...fields } as T;
+    },
+    write(value, output) {
+      checkObject(value);
+      convertField('type', () => names.write(value.type, output));
+      variants.get(value.type)?.write(value, output);
+    },
+  };
+}

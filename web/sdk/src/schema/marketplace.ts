@@ -1,0 +1,75 @@
+/** Entries of the lists that indexed nodes serve. They carry no proof. */
+
+import {
+  type Codec,
+  defineEnum,
+  defineRecord,
+  HASH,
+  type Hex,
+  mergeRecords,
+  type Parser,
+  U32,
+  U53,
+} from './codec.js';
+import { OUTCOME, type Outcome, PRIZE, type Prize } from './ledger.js';
+import { OPERATION, type Operation } from './operation.js';
+
+/** A record with its index. */
+export type WithId<R> = { id: number } & R;
+
+export function defineWithId<R>(record: Codec<R>): Codec<WithId<R>> {
+  return mergeRecords(defineRecord({ id: U32 }), record);
+}
+
+/** Consecutive tickets that one transaction bought. */
+export interface TicketEntry {
+  draw: number;
+  firstTicket: number;
+  ticketCount: number;
+  height: number;
+  transactionId: Hex;
+}
+
+export const TICKET_ENTRY = defineRecord<TicketEntry>({
+  draw: U32,
+  firstTicket: U32,
+  ticketCount: U32,
+  height: U53,
+  transactionId: HASH,
+});
+
+/** An included transaction. */
+export interface TransactionEntry {
+  id: Hex;
+  height: number;
+  sender: number;
+  expiry: number;
+  operation: Operation;
+  outcome: Outcome;
+}
+
+export const TRANSACTION_ENTRY = defineRecord<TransactionEntry>({
+  id: HASH,
+  height: U53,
+  sender: U32,
+  expiry: U53,
+  operation: OPERATION,
+  outcome: OUTCOME,
+});
+
+/** A transaction that concerns an account, or a prize that it won. */
+export type HistoryEntry =
+  | ({ kind: 'transaction' } & TransactionEntry)
+  | { kind: 'prize'; height: number; draw: number; ticket: number; prize: Prize };
+
+const ENTRY_KIND = defineRecord({ kind: defineEnum(['transaction', 'prize']) });
+const PRIZE_ENTRY = defineRecord({ height: U53, draw: U32, ticket: U32, prize: PRIZE });
+
+export const HISTORY_ENTRY: Parser<HistoryEntry> = {
+  parse(json) {
+    const { kind } = ENTRY_KIND.parse(json);
+    return kind === 'prize'
+      ? { kind, ...PRIZE_ENTRY.parse(json) }
+      : { kind, ...TRANSACTION_ENTRY.parse(json) };
+  },
+};

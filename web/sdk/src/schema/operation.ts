@@ -1,0 +1,126 @@
+/** The operations that an account can sign. */
+
+import { VOTE_KIND, type VoteKind } from './chain.js';
+import {
+  BLS_PUBLIC_KEY,
+  BLS_SIGNATURE,
+  defineByteArray,
+  definePair,
+  defineRecord,
+  defineString,
+  defineVariant,
+  defineWrapper,
+  ED25519_PUBLIC_KEY,
+  ED25519_SIGNATURE,
+  HASH,
+  type Hex,
+  U32,
+  U53,
+  U64,
+} from './codec.js';
+import { DRAW_TERMS, type DrawTerms, NAME, TICKET_COUNT } from './ledger.js';
+
+/** A 253-byte DNS name, a colon and a port. */
+export const ADDRESS = defineString(259);
+
+/** A node's consent to be bonded by one account. The node's operator creates it with the CLI. */
+export interface BondRequest {
+  identityKey: Hex;
+  voteKey: Hex;
+  networkKey: Hex;
+  encryptionKey: Hex;
+  /** The `host:port` that peers dial. */
+  address: string;
+  possessionProof: Hex;
+  signature: Hex;
+}
+
+export const BOND_REQUEST = defineRecord<BondRequest>({
+  identityKey: ED25519_PUBLIC_KEY,
+  voteKey: BLS_PUBLIC_KEY,
+  networkKey: defineByteArray(32),
+  encryptionKey: defineByteArray(32),
+  address: ADDRESS,
+  possessionProof: BLS_SIGNATURE,
+  signature: ED25519_SIGNATURE,
+});
+
+/** Two conflicting messages, each with its signature. A proposal is named by its block ID. */
+export type Conflict =
+  | { type: 'proposals'; messages: [[Hex, Hex], [Hex, Hex]] }
+  | { type: 'votes'; messages: [[VoteKind, Hex], [VoteKind, Hex]] };
+
+/** A slashable offence in one view. */
+export interface Evidence {
+  /** The validator that signed both messages. */
+  offender: number;
+  /** Height of both messages. The offender chooses it, so it can exceed 2^53. */
+  height: bigint;
+  view: number;
+  conflict: Conflict;
+}
+
+const SIGNED_PROPOSAL = definePair(HASH, ED25519_SIGNATURE);
+const SIGNED_VOTE = definePair(VOTE_KIND, BLS_SIGNATURE);
+
+const EVIDENCE = defineRecord<Evidence>({
+  offender: U32,
+  height: U64,
+  view: U32,
+  conflict: defineVariant<Conflict>({
+    proposals: defineWrapper('messages', definePair(SIGNED_PROPOSAL, SIGNED_PROPOSAL)),
+    votes: defineWrapper('messages', definePair(SIGNED_VOTE, SIGNED_VOTE)),
+  }),
+});
+
+/** The effect that a transaction requests. */
+export type Operation =
+  | { type: 'create_account'; publicKey: Hex; amount: bigint }
+  | { type: 'transfer'; recipient: number; amount: bigint }
+  | { type: 'mint_item'; name: string }
+  | { type: 'transfer_item'; item: number; recipient: number }
+  | { type: 'list_item'; item: number; price: bigint }
+  | { type: 'cancel_listing'; item: number }
+  | { type: 'buy_item'; item: number; price: bigint }
+  | ({ type: 'create_draw' } & DrawTerms)
+  | { type: 'buy_tickets'; draw: number; ticketCount: number }
+  | { type: 'cancel_draw'; draw: number }
+  | ({ type: 'bond' } & BondRequest)
+  | { type: 'exit'; validator: number }
+  | { type: 'withdraw'; validator: number }
+  | ({ type: 'submit_evidence' } & Evidence);
+
+export const OPERATION = defineVariant<Operation>({
+  create_account: defineRecord({ publicKey: ED25519_PUBLIC_KEY, amount: U64 }),
+  transfer: defineRecord({ recipient: U32, amount: U64 }),
+  mint_item: defineRecord({ name: NAME }),
+  transfer_item: defineRecord({ item: U32, recipient: U32 }),
+  list_item: defineRecord({ item: U32, price: U64 }),
+  cancel_listing: defineRecord({ item: U32 }),
+  buy_item: defineRecord({ item: U32, price: U64 }),
+  create_draw: DRAW_TERMS,
+  buy_tickets: defineRecord({ draw: U32, ticketCount: TICKET_COUNT }),
+  cancel_draw: defineRecord({ draw: U32 }),
+  bond: BOND_REQUEST,
+  exit: defineRecord({ validator: U32 }),
+  withdraw: defineRecord({ validator: U32 }),
+  submit_evidence: EVIDENCE,
+});
+
+/** The part of a transaction that its ID and signature cover. */
+export interface TransactionBody {
+  /** Account that signs and pays the fee. */
+  sender: number;
+  /** Last height at which the transaction may execute. */
+  expiry: number;
+  /** Distinguishes transactions that are otherwise equal. */
+  salt: number;
+  operation: Operation;
+}
+
+export const TRANSACTION_BODY = defineRecord<TransactionBody>({
+  sender: U32,
+  expiry: U53,
+  salt: U32,
+  operation: OPERATION,
+});

@@ -1,0 +1,80 @@
+/** The responses that verified reads and sends use. */
+
+import { CERTIFIED_STATE, KEY_UPDATE } from './chain.js';
+import {
+  defineEnum,
+  defineList,
+  defineOptional,
+  defineRecord,
+  defineString,
+  TEXT,
+  U53,
+} from './codec.js';
+import { PURCHASE } from './ledger.js';
+import { defineLeafProof, EXPIRY_PROOF, RECEIPT_PROOF, type Table } from './proofs.js';
+
+/** Maximum number of purchases in one page of a ticket list. */
+export const TICKET_PAGE_SIZE = 10_000;
+const MAX_RESULT_COUNT = 1000;
+const MAX_UPDATE_COUNT = 1024;
+
+/** Body of an error response. */
+export interface ApiError {
+  /** Stable identifier, such as `insufficient_fee`. */
+  code: string;
+  message: string;
+  /** Final height of the node. */
+  height: number;
+}
+
+export const API_ERROR = defineRecord<ApiError>({
+  code: defineString(64),
+  message: TEXT,
+  height: U53,
+});
+
+export const STATE_RESPONSE = defineRecord({ state: CERTIFIED_STATE });
+
+/** Defines a record's proof with its state. The unproven copy of the record is ignored. */
+export function defineRecordResponse<R>(table: Table<R>) {
+  return defineRecord({
+    proof: defineRecord({ state: CERTIFIED_STATE, record: defineLeafProof(table.leaf) }),
+  });
+}
+
+export const KEY_UPDATE_PAGE = defineRecord({
+  prunedHeight: U53,
+  updates: defineList(KEY_UPDATE, MAX_UPDATE_COUNT),
+  nextAfter: defineOptional(U53),
+});
+
+export const TICKET_PAGE = defineRecord({ purchases: defineList(PURCHASE, TICKET_PAGE_SIZE) });
+
+const TRANSACTION_STATUS = defineEnum([
+  'pending',
+  'applied',
+  'failed',
+  'expired',
+  'unknown',
+  'refused',
+]);
+
+export const SUBMIT_RESPONSE = defineRecord({
+  results: defineList(
+    defineRecord({ status: TRANSACTION_STATUS, error: defineOptional(API_ERROR) }),
+    MAX_RESULT_COUNT,
+  ),
+});
+
+const RECEIPT_RESULT = defineRecord({
+  status: TRANSACTION_STATUS,
+  receiptProof: defineOptional(RECEIPT_PROOF),
+  expiryProof: defineOptional(EXPIRY_PROOF),
+});
+
+export type ReceiptResult = ReturnType<typeof RECEIPT_RESULT.parse>;
+
+export const RECEIPTS_RESPONSE = defineRecord({
+  state: defineOptional(CERTIFIED_STATE),
+  results: defineList(RECEIPT_RESULT, MAX_RESULT_COUNT),
+});

@@ -1,0 +1,224 @@
+/** Reads whose answers have no proof. */
+
+import type { ChainView } from './chain-view.js';
+import type { Endpoints, ReadOptions } from './network/endpoints.js';
+import { NodeClient, type NodeRequest } from './network/node-client.js';
+import { definePage, type ListOptions, MAX_PAGE_SIZE, PagedList } from './paged-list.js';
+import {
+  checkArgument,
+  defineInteger,
+  defineRecord,
+  ED25519_PUBLIC_KEY,
+  HASH,
+  type Hex,
+  type Parser,
+  U32,
+  U53,
+} from './schema/codec.js';
+import {
+  ACCOUNT,
+  type Account,
+  DRAW,
+  type Draw,
+  type DrawStatus,
+  ITEM,
+  type Item,
+  type Purchase,
+  type Winner,
+  WINNERS,
+} from './schema/ledger.js';
+import {
+  defineWithId,
+  HISTORY_ENTRY,
+  type HistoryEntry,
+  TICKET_ENTRY,
+  type TicketEntry,
+  TRANSACTION_ENTRY,
+  type TransactionEntry,
+  type WithId,
+} from './schema/marketplace.js';
+import { TICKET_PAGE } from './schema/responses.js';
+import {
+  BLOCK,
+  type Block,
+  DIAGNOSIS,
+  type Diagnosis,
+  DKG,
+  type Dkg,
+  GROUP,
+  type Group,
+  NODE_STATUS,
+  type NodeStatus,
+  VALIDATOR,
+  type Validator,
+} from './schema/views.js';
+import type { CallOptions } from './timing.js';
+
+const WINNERS_RESPONSE = defineRecord({ beaconHeight: U53, winners: WINNERS });
+const PAGE_SIZE = defineInteger(1, MAX_PAGE_SIZE);
+
+/** Settings of a call that describes a node. */
+export interface NodeOptions extends CallOptions {
+  /** Asks this endpoint, once. Default: any, with failover. */
+  endpoint?: string;
+}
+
+/**
+ * Returns what one node says. Answers are checked for their form only, so a faulty node can change
+ * or omit anything. Confirm single records with the verified reads of `Client`.
+ */
+export class UnverifiedReader {
+  constructor(
+    private readonly view: ChainView,
+    private readonly endpoints: Endpoints,
+  ) {}
+
+  /** Returns a node's height and health. */
+  getStatus(options: NodeOptions = {}): Promise<NodeStatus> {
+    return this.#describeNode(NODE_STATUS, 'status', options);
+  }
+
+  /** Returns whether a node advances, and why not. */
+  getDiagnosis(options: NodeOptions = {}): Promise<Diagnosis> {
+    return this.#describeNode(DIAGNOSIS, 'diagnosis', options);
+  }
+
+  /** Returns the block at `height`. */
+  async getBlock(height: number, options: CallOptions = {}): Promise<Block> {
+    const path = `blocks/${checkArgument('height', U53, height)}`;
+    return this.#readResource(BLOCK, { path }, options);
+  }
+
+  /** Returns the winners of a draw, as soon as the deciding beacon exists. */
+  async getWinners(
+    draw: number,
+    options: CallOptions = {},
+  ): Promise<{ beaconHeight: number; winners: Winner[] }> {
+    const path = `draws/${checkArgument('draw', U32, draw)}/winners`;
+    return this.#readCurrent(WINNERS_RESPONSE, { path }, options);
+  }
+
+  /** Returns at most `limit` purchases of a draw, from the one at `firstIndex`. */
+  async getPurchases(
+    draw: number,
+    firstIndex: number,
+    limit: number,
+    options: CallOptions = {},
+  ): Promise<Purchase[]> {
+    const path = `draws/${checkArgument('draw', U32, draw)}/tickets`;
+    const request = { path, query: { cursor: firstIndex, limit } };
+    return (await this.#readCurrent(TICKET_PAGE, request, options)).purchases;
+  }
+
+  /** Returns the validator `id`. */
+  async getValidator(id: number, options: CallOptions = {}): Promise<Validator> {
+    return this.#readCurrent(
+      VALIDATOR,
+      { path: `validators/${checkArgument('id', U32, id)}` },
+      options,
+    );
+  }
+
+  /** Returns the group `id`. */
+  async getGroup(id: number, options: CallOptions = {}): Promise<Group> {
+    return this.#readCurrent(GROUP, { path: `groups/${checkArgument('id', U32, id)}` }, options);
+  }
+
+  /** Lists the validators, ascending by ID. A cursor is the ID to start from. */
+  listValidators(options: ListOptions = {}): PagedList<Validator> {
+    return this.#createList(VALIDATOR, { path: 'validators' }, options, false);
+  }
+
+  /** Lists the groups, ascending by ID. A cursor is the ID to start from. */
+  listGroups(options: ListOptions = {}): PagedList<Group> {
+    return this.#createList(GROUP, { path: 'groups' }, options, false);
+  }
+
+  /** Lists the DKGs in progress. */
+  listDkgs(options: ListOptions = {}): PagedList<Dkg> {
+    return this.#createList(DKG, { path: 'dkgs' }, options, false);
+  }
+
+  /** Returns the included transaction `id`. This and all later methods need an indexed node. */
+  async getTransaction(id: Hex, options: CallOptions = {}): Promise<TransactionEntry> {
+    const path = `transactions/${checkArgument('id', HASH, id)}`;
+    return this.#readCurrent(TRANSACTION_ENTRY, { path }, { ...options, needsIndex: true });
+  }
+
+  /** Lists the transactions of the block at `height`. */
+  listBlockTransactions(height: number, options: ListOptions = {}): PagedList<TransactionEntry> {
+    const path = `blocks/${checkArgument('height', U53, height)}/transactions`;
+    return this.#createList(TRANSACTION_ENTRY, { path }, options);
+  }
+
+  /** Lists the accounts whose key is `publicKey`. */
+  listAccountsByKey(publicKey: Hex, options: ListOptions = {}): PagedList<WithId<Account>> {
+    const query = { public_key: checkArgument('publicKey', ED25519_PUBLIC_KEY, publicKey) };
+    return this.#createList(defineWithId(ACCOUNT), { path: 'accounts', query }, options);
+  }
+
+  /** Lists the items that `account` owns. */
+  listAccountItems(account: number, options: ListOptions = {}): PagedList<WithId<Item>> {
+    return this.#createList(defineWithId(ITEM), getAccountRequest(account, 'items'), options);
+  }
+
+  /** Lists the ticket purchases of `account`, newest first. */
+  listAccountTickets(account: number, options: ListOptions = {}): PagedList<TicketEntry> {
+    return this.#createList(TICKET_ENTRY, getAccountRequest(account, 'tickets'), options);
+  }
+
+  /** Lists the transactions and prizes of `account`, newest first. */
+  listAccountHistory(account: number, options: ListOptions = {}): PagedList<HistoryEntry> {
+    return this.#createList(HISTORY_ENTRY, getAccountRequest(account, 'history'), options);
+  }
+
+  /** Lists the items that are for sale. */
+  listListings(options: ListOptions = {}): PagedList<WithId<Item>> {
+    return this.#createList(defineWithId(ITEM), { path: 'listings' }, options);
+  }
+
+  /** Lists the draws, or those with `options.status`, newest first. */
+  listDraws(options: ListOptions & { status?: DrawStatus['type'] } = {}): PagedList<WithId<Draw>> {
+    const request = { path: 'draws', query: { status: options.status } };
+    return this.#createList(defineWithId(DRAW), request, options);
+  }
+
+  async #describeNode<T>(parser: Parser<T>, path: string, { endpoint, signal }: NodeOptions) {
+    if (endpoint === undefined) return this.#readResource(parser, { path }, { signal });
+    const node = new NodeClient(endpoint, this.endpoints.requestTimeoutMs);
+    return node.fetchJson(parser, { path }, signal);
+  }
+
+  #createList<T>(
+    entry: Parser<T>,
+    { path, query }: NodeRequest,
+    { limit, signal }: ListOptions,
+    needsIndex = true,
+  ): PagedList<T> {
+    if (limit !== undefined) checkArgument('limit', PAGE_SIZE, limit);
+    return new PagedList((cursor) => {
+      const request = { path, query: { ...query, limit, cursor: cursor ?? undefined } };
+      return this.#readCurrent(definePage(entry), request, { signal, needsIndex });
+    });
+  }
+
+  /** Reads current state, from at least the highest verified height. */
+  #readCurrent<T>(parser: Parser<T>, { path, query }: NodeRequest, options: ReadOptions) {
+    return this.#readResource(
+      parser,
+      { path, query: { ...query, ...this.view.getReadQuery() } },
+      options,
+    );
+  }
+
+  #readResource<T>(parser: Parser<T>, request: NodeRequest, options: ReadOptions): Promise<T> {
+    return this.endpoints.readWithFailover(
+      (node, signal) => node.fetchJson(parser, request, signal),
+      options,
+    );
+  }
+}
+
+function getAccountRequest(account: number, listName: string): NodeRequest {
+  return { path: `accounts/${checkArgument('account', U32, account)}/${listName}` };
+}

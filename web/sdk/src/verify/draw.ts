@@ -1,0 +1,121 @@
+/** Recomputation of a draw's winners, with every intermediate value. */
+
+import { hashParts } from '../crypto/hash.js';
+import { type Sample, Sampler } from '../crypto/sampler.js';
+import { VerificationError } from '../errors.js';
+import type { CertifiedState } from '../schema/chain.js';
+import { encodeValue, type Hex, U32 } from '../schema/codec.js';
+import type { Draw, Purchase, Winner } from '../schema/ledger.js';
+import { yieldToEventLoop } from '../timing.js';
+import type { VerifiedBeacon } from './beacon.js';
+import { checkHeight } from './proofs.js';
+import { type NumberedPurchase, TicketList } from './ticket-list.js';
+
+/** The winner of the prize with the same index, with the step of the shuffle that selected it. */
+export interface VerifiedWinner extends Winner {
+  /** Prize `i` goes to the ticket at position `i + sample.value` of the partly shuffled tickets. */
+  sample: Sample;
+  /** The purchase that holds the ticket. */
+  purchase: NumberedPurchase;
+}
+
+/** A closed or settled draw, with each step from the certified state to its winners. */
+export interface VerifiedDraw {
+  drawId: number;
+  /** Height of `state`. */
+  height: number;
+  /** The verified state that holds `draw`. */
+  state: CertifiedState;
+  draw: Draw;
+  /** The complete ticket list. Its `hash` equals `draw.ticketListHash`. */
+  tickets: TicketList;
+  /** The beacon of the height after the closing block. */
+  beacon: VerifiedBeacon;
+  /** Seed of the sampler, derived from the beacon's randomness and `drawId`. */
+  seed: Hex;
+  /** Winners in prize order. Prizes beyond the number of tickets go back to the creator. */
+  winners: VerifiedWinner[];
+}
+
+/** Progress of a verification. The stages come in the order listed; a failover repeats `tickets`. */
+export type DrawProgress =
+  | { stage: 'record' }
+  | { stage: 'beacon' }
+  | { stage: 'tickets'; hashedCount: number; purchaseCount: number }
+  | { stage: 'winners' };
+
+/** Settings of one verification of a draw. */
+export interface DrawOptions {
+  signal?: AbortSignal;
+  /** Called at the start of each stage, and after each page of the ticket list. */
+  onProgress?: (progress: DrawProgress) => void;
+}
+
+/** Returns the height of the beacon that decides `draw`, which must be closed or settled. */
+export function getBeaconHeight(drawId: number, { status }: Draw): number {
+  if (status.type === 'closed' || status.type === 'settled') return status.closingHeight + 1;
+  const message = `draw ${drawId} is ${status.type}, so it has no winners`;
+  throw new VerificationError('draw_not_closed', message);
+}
+
+/** Checks that `pages` hold the complete ticket list of `draw`. It yields after each page. */
+export async function verifyTickets(
+  draw: Draw,
+  pages: AsyncIterable<Purchase[]> | Iterable<Purchase[]>,
+  { signal, onProgress }: DrawOptions,
+): Promise<TicketList> {
+  const { purchaseCount } = draw;
+  const tickets = new TicketList();
+  onProgress?.({ stage: 'tickets', hashedCount: 0, purchaseCount });
+  for await (const page of pages) {
+    tickets.appendPurchases(page);
+    onProgress?.({ stage: 'tickets', hashedCount: tickets.purchaseCount, purchaseCount });
+    await yieldToEventLoop();
+    signal?.throwIfAborted();
+  }
+  if (tickets.hash !== draw.ticketListHash) {
+    const message = 'the ticket list does not hash to the certified ticket_list_hash';
+    throw new VerificationError('ticket_list_mismatch', message);
+  }
+  return tickets;
+}
+
+/** Selects the winners of `prizeCount` prizes, uniformly and without replacement over tickets. */
+export function selectWinners(
+  randomness: Hex,
+  drawId: number,
+  tickets: TicketList,
+  prizeCount: number,
+): Pick<VerifiedDraw, 'seed' | 'winners'> {
+  const seed = hashParts('dervanta/draw', randomness, encodeValue(U32, drawId));
+  const steps = new Sampler(seed).sampleDistinct(tickets.ticketCount, prizeCount);
+  const winners = steps.map(({ sample, element: ticket }) => {
+    const purchase = tickets.findPurchase(ticket);
+    return { ticket, account: purchase.buyer, sample, purchase };
+  });
+  return { seed, winners };
+}
+
+/** Recomputes the winners from verified `inputs`, and compares them with any settled ones. */
+export function verifyWinners(
+  inputs: Omit<VerifiedDraw, 'height' | 'seed' | 'winners'>,
+): VerifiedDraw {
+  const { drawId, state, draw, tickets, beacon } = inputs;
+  checkHeight(getBeaconHeight(drawId, draw), beacon.height);
+  const result = selectWinners(beacon.randomness, drawId, tickets, draw.terms.prizes.length);
+  if (draw.status.type === 'settled' && !areWinnersEqual(draw.status.winners, result.winners)) {
+    const message = `the settled winners of draw ${drawId} differ from the recomputed winners`;
+    throw new VerificationError('winners_mismatch', message);
+  }
+  return { ...inputs, height: state.certificate.statement.height, ...result };
+}
+
+function areWinnersEqual(left: Winner[], right: Winner[]): boolean {
+  return (
+    left.length === right.length &&
+    left.every(
+      ({ ticket, account }, index) =>
+        ticket === right[index]?.ticket && account === right[index].account,
+    )
+  );
+}

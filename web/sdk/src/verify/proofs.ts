@@ -1,0 +1,111 @@
+/** Checks of records, receipts and expiries against the ledger summary of a verified state. */
+
+import { isPathValid } from '../crypto/merkle.js';
+import { VerificationError } from '../errors.js';
+import type { LedgerSummary, MerkleRoot } from '../schema/chain.js';
+import { type Codec, encodeValue, HASH, type Hex } from '../schema/codec.js';
+import type { Outcome } from '../schema/ledger.js';
+import {
+  BLOCK_ROOTS,
+  type BlockRoots,
+  type ExpiryProof,
+  type LeafProof,
+  RECEIPT,
+  type ReceiptProof,
+  type Table,
+} from '../schema/proofs.js';
+
+/** A proven value. */
+export interface Verified<T> {
+  /** Height of the state that holds the value, or of the block that holds the receipt. */
+  height: number;
+  value: T;
+}
+
+/** Returns the record at `recordIndex` in `table`. */
+export function verifyRecord<R>(
+  ledger: LedgerSummary,
+  table: Table<R>,
+  recordIndex: number,
+  proof: LeafProof<R[]>,
+): R {
+  verifyLeaf(table.kind, table.leaf, proof, table.getRoot(ledger));
+  const record = proof.leaf[recordIndex % table.recordsPerLeaf];
+  const { leafIndex } = proof.path;
+  if (record === undefined || leafIndex !== Math.floor(recordIndex / table.recordsPerLeaf)) {
+    const message = `the proof's leaf ${leafIndex} does not hold ${table.kind} ${recordIndex}`;
+    throw new VerificationError('wrong_leaf', message);
+  }
+  return record;
+}
+
+/** Returns the outcome of the transaction `id`, with the height of the block that included it. */
+export function verifyReceipt(
+  ledger: LedgerSummary,
+  id: Hex,
+  proof: ReceiptProof,
+): Verified<Outcome> {
+  const { transactionId, outcome } = proof.receipt.leaf;
+  if (transactionId !== id) {
+    const message = `the receipt belongs to transaction ${transactionId}; expected ${id}`;
+    throw new VerificationError('wrong_transaction', message);
+  }
+  const height = verifyHistory(ledger, proof.history);
+  verifyLeaf('receipt', RECEIPT, proof.receipt, proof.history.leaf.receiptRoot);
+  return { height, value: outcome };
+}
+
+/**
+ * Checks that the transaction `id` was never included and no longer can be. `expiry` must come
+ * from the transaction's body: every other height also excludes the ID.
+ */
+export function verifyExpiry(
+  ledger: LedgerSummary,
+  id: Hex,
+  expiry: number,
+  { predecessor, successor, history }: ExpiryProof,
+): void {
+  checkHeight(expiry, verifyHistory(ledger, history));
+  const root = history.leaf.retiredRoot;
+  for (const neighbor of [predecessor, successor]) {
+    if (neighbor) verifyLeaf('retired ID', HASH, neighbor, root);
+  }
+  // The retired IDs ascend, so `id` is absent if it sorts between two adjacent leaves. Lowercase
+  // hex strings of equal length sort like their bytes.
+  const isAdjacent =
+    (predecessor?.path.leafIndex ?? -1) + 1 === (successor?.path.leafIndex ?? root.leafCount);
+  const isBetween = (!predecessor || predecessor.leaf < id) && (!successor || id < successor.leaf);
+  if (!isAdjacent || !isBetween) {
+    const message = `the expiry proof does not exclude transaction ${id} from the retired IDs`;
+    throw new VerificationError('exclusion_not_proven', message);
+  }
+}
+
+/** Fails unless a response has the `expected` height. */
+export function checkHeight(expected: number, actual: number): void {
+  if (actual !== expected) {
+    const message = `the response has height ${actual}; expected ${expected}`;
+    throw new VerificationError('height_mismatch', message);
+  }
+}
+
+/** Fails unless a response has the `expected` number of entries. */
+export function checkEntryCount(expected: number, actual: number): void {
+  if (actual !== expected) {
+    const message = `the response has ${actual} entries; expected ${expected}`;
+    throw new VerificationError('entry_count_mismatch', message);
+  }
+}
+
+/** Returns the height whose roots `proof` holds. */
+function verifyHistory(ledger: LedgerSummary, proof: LeafProof<BlockRoots>): number {
+  verifyLeaf('history entry', BLOCK_ROOTS, proof, ledger.history);
+  return proof.path.leafIndex + 1;
+}
+
+function verifyLeaf<T>(leafName: string, codec: Codec<T>, proof: LeafProof<T>, root: MerkleRoot) {
+  if (!isPathValid(encodeValue(codec, proof.leaf), proof.path, root)) {
+    const message = `the Merkle path of the ${leafName} does not lead to the certified root`;
+    throw new VerificationError('invalid_path', message);
+  }
+}
