@@ -1,5 +1,6 @@
 //! Endpoint health, selection and failover.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -39,16 +40,16 @@ pub(crate) struct Endpoints {
 
 impl Endpoints {
     pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
-        let first_node = NodeClient::new(config.endpoints.first().ok_or(ClientError::NoEndpoints)?)
-            .with_timeout(config.request_timeout)
-            .with_observer(config.observer.clone());
-        // A repeated URL must not count as a second confirmation.
-        let mut nodes: Vec<NodeClient> = Vec::new();
-        for node in config.endpoints.iter().map(|endpoint| first_node.with_endpoint(endpoint)) {
-            if nodes.iter().all(|other| other.get_endpoint() != node.get_endpoint()) {
-                nodes.push(node);
-            }
+        if config.endpoints.is_empty() {
+            return Err(ClientError::NoEndpoints);
         }
+        // A repeated URL must not count as a second confirmation.
+        let mut seen_endpoints = HashSet::new();
+        let nodes: Vec<_> = (NodeClient::create_clients(&config.endpoints).into_iter())
+            .filter(|node| seen_endpoints.insert(node.get_endpoint().to_owned()))
+            .map(|node| node.with_timeout(config.request_timeout))
+            .map(|node| node.with_observer(config.observer.clone()))
+            .collect();
         let now = Instant::now();
         let health = Health { failure_count: 0, avoided_until: now, retry_time: now };
         let health = Mutex::new(vec![health; nodes.len()]);

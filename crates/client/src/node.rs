@@ -26,6 +26,10 @@ const MAX_BLOCK_BYTES: usize = MAX_BATCH_COUNT * MAX_BATCH_BYTES + 1024 * 1024;
 /// Time for the transfer of a block, in addition to the request timeout.
 const BLOCK_TRANSFER_TIME: Duration = Duration::from_secs(30);
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// Above this many nodes, requests rarely repeat a node, and idle connections would exhaust the
+/// file descriptors. They are then kept only from a submission to its first poll.
+const MAX_POOLED_NODE_COUNT: usize = 1000;
+const SHORT_IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_IDLE_CONNECTIONS_PER_NODE: usize = 256;
 
 /// One completed HTTP request.
@@ -70,17 +74,30 @@ struct Response {
 impl NodeClient {
     /// Returns a client for the node at the base URL `endpoint`, with a new connection pool.
     pub fn new(endpoint: impl AsRef<str>) -> Self {
+        Self::create_pool(endpoint.as_ref(), IDLE_CONNECTION_TIMEOUT)
+    }
+
+    /// Returns a client for each of `endpoints`. They share one pool, which suits their number.
+    pub fn create_clients(endpoints: &[String]) -> Vec<Self> {
+        let is_large = endpoints.len() > MAX_POOLED_NODE_COUNT;
+        let timeout =
+            if is_large { SHORT_IDLE_CONNECTION_TIMEOUT } else { IDLE_CONNECTION_TIMEOUT };
+        let pool = Self::create_pool("", timeout);
+        endpoints.iter().map(|endpoint| pool.with_endpoint(endpoint)).collect()
+    }
+
+    fn create_pool(endpoint: &str, idle_timeout: Duration) -> Self {
         let http_client = reqwest::Client::builder()
             // An untrusted node must not direct requests to another host.
             .redirect(reqwest::redirect::Policy::none())
             .no_proxy()
-            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .pool_idle_timeout(idle_timeout)
             .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_NODE)
             .build()
             .expect("the HTTP client's settings are constant and valid");
         Self {
             http_client,
-            endpoint: endpoint.as_ref().trim_end_matches('/').into(),
+            endpoint: endpoint.trim_end_matches('/').into(),
             request_timeout: DEFAULT_REQUEST_TIMEOUT,
             observer: None,
         }

@@ -6,6 +6,7 @@ use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{Ed25519PublicKey, Hash, hash_parts};
 use dervanta_types::AccountId;
 
+use super::Shard;
 use crate::devnet::derive_account_seed;
 use crate::replay::Model;
 
@@ -17,6 +18,7 @@ const CREATED_KEY_COUNT: u32 = 1024;
 pub struct Keyring {
     account_seed: Hash,
     genesis_account_count: u32,
+    shard: Shard,
     created_keys: Vec<Ed25519PublicKey>,
     created_seeds: HashMap<Ed25519PublicKey, [u8; 32]>,
 }
@@ -32,12 +34,23 @@ impl Keyring {
         Self {
             account_seed,
             genesis_account_count,
+            shard: Shard::WHOLE,
             created_keys: keys.iter().map(|(public_key, _)| *public_key).collect(),
             created_seeds: keys.into_iter().collect(),
         }
     }
 
-    /// Returns the number of funded genesis accounts, whose IDs start at 0.
+    /// Drops the keys of the accounts outside `shard`.
+    pub fn restrict_to_shard(self, shard: Shard) -> Self {
+        Self { shard, ..self }
+    }
+
+    /// Returns the shard whose accounts the keyring holds.
+    pub fn get_shard(&self) -> Shard {
+        self.shard
+    }
+
+    /// Returns the number of funded genesis accounts of all shards, whose IDs start at 0.
     pub fn get_genesis_account_count(&self) -> u32 {
         self.genesis_account_count
     }
@@ -47,11 +60,25 @@ impl Keyring {
         &self.created_keys
     }
 
+    /// Returns whether the keyring holds the key of `account`.
+    pub fn has_account(&self, model: &Model, account: AccountId) -> bool {
+        self.shard.contains_index(account.0)
+            && (account.0 < self.genesis_account_count
+                || self.find_created_seed(model, account).is_some())
+    }
+
     /// Returns the seed of the signing key of `account`, if the keyring holds it.
     pub fn find_seed(&self, model: &Model, account: AccountId) -> Option<[u8; 32]> {
+        if !self.has_account(model, account) {
+            return None;
+        }
         if account.0 < self.genesis_account_count {
             return Some(derive_account_seed(&self.account_seed, account));
         }
+        self.find_created_seed(model, account)
+    }
+
+    fn find_created_seed(&self, model: &Model, account: AccountId) -> Option<[u8; 32]> {
         self.created_seeds.get(&model.accounts.get_record(account.to_index())?.public_key).copied()
     }
 }

@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use dervanta_types::clock::get_unix_time_ms;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::sender::{Sender, SharedRecords};
-use super::{OutcomeCounts, RateProfile, Request, TraceEntry, Workload};
-use crate::history::History;
+use super::sender::Sender;
+use super::{RateProfile, Request, Session, TraceEntry, Workload};
 
 /// Time between batches.
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
@@ -18,15 +17,14 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// this many more are pending, which bounds the connections and leaves the offered rate unchanged.
 const PENDING_BATCHES_PER_DOUBLING: usize = 800;
 const MAX_DOUBLING_COUNT: usize = 10;
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The workload, once the replay has caught up. It is locked after the model.
 pub(super) type SharedWorkload = Arc<Mutex<Option<Workload>>>;
 
 /// The source of requests and of their send times.
-pub(super) enum Schedule {
+pub(crate) enum Schedule {
     /// Requests of the default mix.
-    Generated { workload: SharedWorkload, profile: RateProfile },
+    Generated(RateProfile),
     /// A trace in order of send time.
     Trace(Vec<TraceEntry>),
 }
@@ -35,18 +33,18 @@ impl Schedule {
     /// Returns the send time of request `index` after the start, or `None` past the last request.
     fn get_offset(&self, index: u64) -> Option<Duration> {
         match self {
-            Self::Generated { profile, .. } => profile.get_offset(index),
+            Self::Generated(profile) => profile.get_offset(index),
             Self::Trace(entries) => {
                 Some(Duration::from_millis(entries.get(index as usize)?.offset_ms))
             }
         }
     }
 
-    fn create_request(&self, index: u64, history: &History) -> Request {
+    fn create_request(&self, index: u64, session: &Session) -> Request {
         match self {
-            Self::Generated { workload, .. } => {
-                let model = history.read_model();
-                let mut workload = workload.lock();
+            Self::Generated(_) => {
+                let model = session.history.read_model();
+                let mut workload = session.workload.lock();
                 let workload = workload.as_mut().expect("the setup creates the workload");
                 workload.generate_request(&model, get_unix_time_ms())
             }
@@ -55,19 +53,19 @@ impl Schedule {
     }
 
     /// Sends every request at its time, or until `stop` is cancelled.
-    pub async fn offer_load(
+    pub(super) async fn send_requests(
         &self,
-        sender: &mut Sender,
-        history: &History,
+        sender: &mut Sender<'_>,
+        session: &Session,
         stop: &CancellationToken,
     ) {
-        let start = sender.restart_clock();
+        let start = sender.get_start_time();
         let mut index = 0;
         loop {
             let elapsed = start.elapsed();
             let mut requests = Vec::new();
             while let Some(offset) = self.get_offset(index).filter(|&offset| offset <= elapsed) {
-                requests.push((start + offset, self.create_request(index, history)));
+                requests.push((start + offset, self.create_request(index, session)));
                 index += 1;
             }
             sender.send_requests(requests);
@@ -78,17 +76,5 @@ impl Schedule {
             let interval = BATCH_INTERVAL * (1 << doubling_count.min(MAX_DOUBLING_COUNT));
             stop.run_until_cancelled(sleep(interval)).await;
         }
-    }
-}
-
-/// Prints a line to stderr at each [`PROGRESS_INTERVAL`], until it is dropped.
-pub(super) async fn print_progress(history: Arc<History>, records: SharedRecords) {
-    let start = Instant::now();
-    loop {
-        sleep(PROGRESS_INTERVAL).await;
-        let counts = OutcomeCounts::count_outcomes(&records.lock());
-        let (seconds, height) = (start.elapsed().as_secs(), history.get_replayed_height());
-        let violation_count = history.lock_checker().get_violation_count();
-        eprintln!("{seconds:>4} s, height {height}: {counts}; {violation_count} violations");
     }
 }

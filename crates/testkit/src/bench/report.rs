@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use dervanta_client::SendOutcome;
-use dervanta_types::Outcome;
 use serde::Serialize;
 
 use super::{CriticalPath, Intervals, NodeStatistic, Recovery, ResourceUsage, Traffic};
-use crate::history::{BlockStatistics, Timeline, TransactionRecord, Violation};
+use crate::history::{
+    BlockStatistics, OutcomeKind, Summarize, Timeline, TransactionRecord, Violation,
+};
 
 /// Number of transactions with each outcome. The last five fields sum to the first.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
@@ -30,18 +30,22 @@ pub struct OutcomeCounts {
 
 impl OutcomeCounts {
     /// Counts the outcomes of `records`.
-    pub fn count_outcomes(records: &[TransactionRecord]) -> Self {
+    pub fn count_outcomes(records: &[impl Summarize]) -> Self {
         let mut counts = Self { offered: records.len() as u64, ..Self::default() };
         for record in records {
-            *match record.outcome {
-                SendOutcome::Final { outcome: Outcome::Applied(_), .. } => &mut counts.applied,
-                SendOutcome::Final { outcome: Outcome::Failed(_), .. } => &mut counts.failed,
-                SendOutcome::Refused(_) => &mut counts.refused,
-                SendOutcome::Expired => &mut counts.expired,
-                SendOutcome::Unknown => &mut counts.unknown,
-            } += 1;
+            *counts.get_count_mut(record.summarize_transaction().outcome) += 1;
         }
         counts
+    }
+
+    pub(super) fn get_count_mut(&mut self, outcome: OutcomeKind) -> &mut u64 {
+        match outcome {
+            OutcomeKind::Applied => &mut self.applied,
+            OutcomeKind::Failed => &mut self.failed,
+            OutcomeKind::Refused => &mut self.refused,
+            OutcomeKind::Expired => &mut self.expired,
+            OutcomeKind::Unknown => &mut self.unknown,
+        }
     }
 }
 
@@ -67,20 +71,23 @@ pub struct LatencyPercentiles {
 
 impl LatencyPercentiles {
     /// Computes the percentiles of `records`.
-    pub fn compute_percentiles(records: &[TransactionRecord]) -> Self {
-        let mut latencies: Vec<Duration> = records.iter().filter_map(|r| r.latency).collect();
-        latencies.sort_unstable();
-        let get_percentile = |percent: usize| {
-            Some(find_percentile(&latencies, records.len(), percent)?.as_micros().div_ceil(1000)
-                as u64)
-        };
+    pub fn compute_percentiles(records: &[impl Summarize]) -> Self {
+        let receipts = records.iter().filter_map(|record| record.summarize_transaction().receipt);
+        Self::rank_times(receipts.map(|receipt| receipt.latency_ms).collect(), records.len())
+    }
+
+    /// Computes the percentiles of `total_count` times, of which `times_ms` are the finite ones.
+    pub(crate) fn rank_times(mut times_ms: Vec<u32>, total_count: usize) -> Self {
+        times_ms.sort_unstable();
+        let get_percentile =
+            |percent| find_percentile(&times_ms, total_count, percent).map(u64::from);
         Self { p50: get_percentile(50), p99: get_percentile(99), max: get_percentile(100) }
     }
 }
 
 /// Returns the nearest-rank percentile of `total_count` values, if it is among the lowest ones,
 /// `sorted_values`.
-pub(super) fn find_percentile<T: Copy>(
+pub(crate) fn find_percentile<T: Copy>(
     sorted_values: &[T],
     total_count: usize,
     percent: usize,
@@ -106,11 +113,11 @@ pub struct BlockSummary {
 }
 
 impl BlockSummary {
-    pub(super) fn summarize_blocks(blocks: &[BlockStatistics]) -> Self {
+    pub(crate) fn summarize_blocks(blocks: &[BlockStatistics]) -> Self {
         let count = blocks.len() as u64;
         let key_setup_sizes = blocks.iter().map(|block| block.key_setup_bytes);
         let signers: BTreeSet<_> =
-            blocks.iter().filter_map(|block| block.on_chain_signer).collect();
+            blocks.iter().filter_map(BlockStatistics::get_on_chain_signer).collect();
         Self {
             count,
             mean_bytes: blocks.iter().map(|block| block.size_bytes).sum::<u64>() / count.max(1),

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use dervanta_client::SendOutcome;
 use dervanta_types::Height;
 use serde::{Deserialize, Serialize};
 
 use super::exposition::Histogram;
 use super::report::find_percentile;
-use crate::history::TransactionRecord;
+use crate::history::{ReceiptTiming, Summarize, TransactionSummary};
 
 /// Mean one-way delay between two nodes under `--wan`. Every roofline assumes that profile.
 const HOP_MS: u64 = 54;
@@ -166,20 +165,21 @@ impl CriticalPath {
     /// of the blocks that became final while they were pending.
     pub fn add_client_stages(
         mut self,
-        records: &[TransactionRecord],
+        records: &[impl Summarize],
         timestamps_ms: &BTreeMap<Height, u64>,
         round_interval_ms: u64,
     ) -> Self {
         let ordered_timestamps_ms: Vec<u64> = timestamps_ms.values().copied().collect();
         let (mut waits_ms, mut receipts_ms) = (Vec::new(), Vec::new());
         let mut leads = LeadBuckets::default();
-        for &TransactionRecord { scheduled_ms, ref outcome, latency, .. } in records {
-            if let (SendOutcome::Final { height, .. }, Some(latency)) = (outcome, latency)
-                && let Some(&timestamp_ms) = timestamps_ms.get(height)
+        for record in records {
+            let TransactionSummary { scheduled_ms, receipt, .. } = record.summarize_transaction();
+            if let Some(ReceiptTiming { height, latency_ms }) = receipt
+                && let Some(&timestamp_ms) = timestamps_ms.get(&height)
             {
                 let wait_ms = timestamp_ms.saturating_sub(scheduled_ms);
                 waits_ms.push(wait_ms);
-                receipts_ms.push((latency.as_millis() as u64).saturating_sub(wait_ms));
+                receipts_ms.push(u64::from(latency_ms).saturating_sub(wait_ms));
                 let next_index = ordered_timestamps_ms.partition_point(|&time| time < scheduled_ms);
                 if let Some(&next_ms) = ordered_timestamps_ms.get(next_index) {
                     leads.record_transaction(next_ms - scheduled_ms, timestamp_ms > next_ms);

@@ -120,6 +120,11 @@ impl Checker {
         &self.first_seen_ms
     }
 
+    /// Ignores the raw answers of `nodes` from now on.
+    pub fn distrust_nodes(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        self.untrusted_nodes.extend(nodes);
+    }
+
     /// Records a violation by `source`, unless it is an untrusted node.
     pub fn report_violation(&mut self, source: Source, kind: ViolationKind, detail: impl Display) {
         if !self.is_trusted(source) {

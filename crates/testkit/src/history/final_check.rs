@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use dervanta_client::{Client, ClientError};
+use dervanta_client::{Client, ClientError, SendOutcome};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{AccountId, DrawId, ItemId, Record};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,7 +16,7 @@ use crate::replay::Table;
 /// Maximum number of changed records of each table that are read with a proof. The comparison of
 /// table roots covers the others.
 pub const MAX_FINAL_READ_COUNT: usize = 3000;
-const MAX_CONCURRENT_READ_COUNT: usize = 32;
+const MAX_CONCURRENT_READ_COUNT: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone, Copy)]
@@ -28,17 +28,17 @@ enum Read {
 }
 
 impl History {
-    /// Compares `transactions` and verified reads with the replay, which must still be following
-    /// blocks. The monitor must have stopped.
+    /// Compares verified reads of up to `read_count` records of each table with the replay, which
+    /// must still be following blocks. The monitor must have stopped.
     ///
     /// Fails if a read or a block is unavailable for `timeout`. The history is then unchecked.
-    pub async fn check_final_state<'a>(
+    pub async fn check_final_state(
         &self,
         client: &Client,
-        transactions: impl IntoIterator<Item = &'a TransactionRecord>,
+        read_count: usize,
         timeout: Duration,
     ) -> Result<()> {
-        stream::iter(self.select_reads())
+        stream::iter(self.select_reads(read_count))
             .map(|read| self.record_verified_read(client, read, timeout))
             .buffer_unordered(MAX_CONCURRENT_READ_COUNT)
             .try_collect::<()>()
@@ -51,13 +51,23 @@ impl History {
 
         let model = self.read_model();
         let mut checker = self.lock_checker();
-        for record in transactions {
-            checker.check_transaction(&model, record);
-        }
         checker.check_end_of_history(&model);
         let unretained_count = checker.get_unretained_read_count();
         ensure!(unretained_count == 0, "{unretained_count} verified reads precede the undo log");
         Ok(())
+    }
+
+    /// Compares `records` with the replay. Unless `is_caught_up`, it omits receipts above the
+    /// replayed height.
+    pub fn check_transactions(&self, records: &[TransactionRecord], is_caught_up: bool) {
+        let model = self.read_model();
+        let mut checker = self.lock_checker();
+        for record in records {
+            let is_ahead = matches!(record.outcome, SendOutcome::Final { height, .. } if height > model.get_height());
+            if is_caught_up || !is_ahead {
+                checker.check_transaction(&model, record);
+            }
+        }
     }
 
     /// Reads the certified state, and waits until the replay has it and has compared its tables.
@@ -66,11 +76,12 @@ impl History {
         self.wait_for_height(client.get_highest_height(), timeout).await
     }
 
-    fn select_reads(&self) -> Vec<Read> {
+    fn select_reads(&self, count: usize) -> Vec<Read> {
         let model = self.read_model();
-        let accounts = sample_changed_ids(&model.accounts).map(|id| Read::Account(AccountId(id)));
-        let items = sample_changed_ids(&model.items).map(|id| Read::Item(ItemId(id)));
-        let draws = sample_changed_ids(&model.draws).map(|id| Read::Draw(DrawId(id)));
+        let accounts =
+            sample_changed_ids(&model.accounts, count).map(|id| Read::Account(AccountId(id)));
+        let items = sample_changed_ids(&model.items, count).map(|id| Read::Item(ItemId(id)));
+        let draws = sample_changed_ids(&model.draws, count).map(|id| Read::Draw(DrawId(id)));
         accounts.chain(items).chain(draws).collect()
     }
 
@@ -97,9 +108,12 @@ impl History {
     }
 }
 
-fn sample_changed_ids<R: Record + Clone>(table: &Table<R>) -> impl Iterator<Item = u32> {
+fn sample_changed_ids<R: Record + Clone>(
+    table: &Table<R>,
+    count: usize,
+) -> impl Iterator<Item = u32> {
     let indices = table.get_changed_indices().iter().map(|&index| index as u32);
-    indices.sample(&mut rand::rng(), MAX_FINAL_READ_COUNT).into_iter()
+    indices.sample(&mut rand::rng(), count).into_iter()
 }
 
 async fn execute_read(client: &Client, read: Read) -> Result<Observation, ClientError> {

@@ -12,27 +12,11 @@ use dervanta_types::*;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
-use super::{Checker, Observation, Sample, Source, ViolationKind};
+use super::{BlockStatistics, Checker, Observation, Sample, Source, ViolationKind};
 use crate::replay::{BlockInput, BlockSource, BlockVerifier, Model, ReplayedBlock};
 
-/// Figures of one final block.
-#[derive(Debug, Clone, Copy)]
-pub struct BlockStatistics {
-    /// Its height.
-    pub height: Height,
-    /// Its timestamp.
-    pub timestamp_ms: u64,
-    /// Total size of its batches.
-    pub size_bytes: u64,
-    /// View of the commit certificate that was fetched with it.
-    pub view: View,
-    /// Total size of its dealings, reports and late complaints.
-    pub key_setup_bytes: u64,
-    /// The group that signed its beacon, unless that is a genesis group.
-    pub on_chain_signer: Option<GroupId>,
-}
-
-/// State that the replay, the monitor and the load share. The model is locked before the checker.
+/// State that the replay, the monitor and the load share. The order of locks is membership, model,
+/// checker.
 pub struct History {
     model: RwLock<Model>,
     checker: Mutex<Checker>,
@@ -143,8 +127,11 @@ impl History {
         min_height: Height,
         observation: Observation,
     ) {
-        let sample =
-            Sample { source, start_ms, end_ms: get_unix_time_ms(), min_height, observation };
+        let end_ms = get_unix_time_ms();
+        self.check_sample(Sample { source, start_ms, end_ms, min_height, observation });
+    }
+
+    pub(super) fn check_sample(&self, sample: Sample) {
         let model = self.read_model();
         self.lock_checker().check_sample(&model, sample);
     }
@@ -158,37 +145,68 @@ impl History {
     ) -> Option<BlockVerifier> {
         let (header, now_ms) = (&final_block.block.header, get_unix_time_ms());
         let bodies = final_block.block.iter_transactions().map(|transaction| &transaction.body);
-        let mut model = self.model.write();
         let mut membership = self.membership.lock();
         // The parent's group signs the beacon.
-        let signer = membership.get_tip_group().filter(|group| group.polynomial_hash.is_none());
-        let on_chain_signer = signer.map(|group| group.id);
+        let signer = membership.get_tip_group().cloned();
+        let previous_keys = membership.get_group_keys();
         let mut execution =
             membership.begin_block(&BlockContext::from_header(self.chain_id, header));
+        // The load waits while the model is written, so the work of key setup is outside the lock.
+        let mut model = self.model.write();
         let block = model.apply_block(input, bodies, &mut execution);
-        let events = execution.finish_block(final_block.block.iter_validator_transactions());
-        model.forfeit_bonds(sum_penalties(&events));
         on_block(&model, &block);
-        let model = parking_lot::RwLockWriteGuard::downgrade(model);
-        self.lock_checker().record_group_keys(header.height, membership.get_group_keys());
-        self.lock_checker().check_replayed_block(&model, header, &block, now_ms);
-        self.blocks.lock().push(BlockStatistics {
+        drop(model);
+        let events = execution.finish_block(final_block.block.iter_validator_transactions());
+        self.model.write().forfeit_bonds(sum_penalties(&events));
+
+        let group_keys = membership.get_group_keys();
+        let first_seen_ms = {
+            let (model, mut checker) = (self.read_model(), self.lock_checker());
+            checker.record_group_keys(header.height, group_keys.clone());
+            checker.check_replayed_block(&model, header, &block, now_ms);
+            checker.get_first_seen_ms()[&header.height]
+        };
+        let validator_set = membership.get_validator_set(header.height);
+        let next_set = membership.get_validator_set(header.height.get_next());
+        let is_set_changed = validator_set != next_set;
+        let added_validator_count = if is_set_changed {
+            let members: BTreeSet<_> = validator_set.iter().collect();
+            next_set.iter().filter(|id| !members.contains(id)).count()
+        } else {
+            0
+        };
+        let activated_keys = group_keys.iter().filter(|key| !previous_keys.contains(key));
+        let statistics = BlockStatistics {
             height: header.height,
+            block_id: header.compute_id(),
+            beacon: header.beacon,
+            state_root: None,
             timestamp_ms: header.timestamp_ms,
+            first_seen_ms,
             size_bytes: header.batches.iter().map(|batch| u64::from(batch.size_bytes)).sum(),
             view: final_block.certificate.vote.view,
             key_setup_bytes: (final_block.block.iter_validator_transactions())
                 .filter(|transaction| transaction.body.operation.is_key_setup())
                 .map(|transaction| encoding::get_encoded_size(transaction) as u64)
                 .sum(),
-            on_chain_signer,
-        });
-        let validator_set = membership.get_validator_set(header.height);
+            signer: signer.as_ref().map(|group| group.id),
+            is_signer_on_chain: signer.is_some_and(|group| group.polynomial_hash.is_none()),
+            validator_count: next_set.len() as u32,
+            added_validator_count: added_validator_count as u32,
+            removed_validator_count: (validator_set.len() + added_validator_count - next_set.len())
+                as u32,
+            active_group_count: group_keys.len() as u32,
+            activated_group_count: activated_keys.count() as u32,
+        };
+        let mut blocks = self.blocks.lock();
+        if let Some(parent) = blocks.last_mut() {
+            parent.state_root = Some(header.parent_state_root);
+        }
+        blocks.push(statistics);
+        drop(blocks);
         let positions = final_block.certificate.signers.iter_positions();
         self.certificate_signers.lock().extend(positions.map(|position| validator_set[position]));
         self.replayed_height.send_replace(header.height);
-        let is_set_changed =
-            validator_set != membership.get_validator_set(header.height.get_next());
         is_set_changed.then(|| {
             BlockVerifier::from_membership(self.chain_id, &membership)
                 .expect("keys are validated before they enter the state")

@@ -8,11 +8,13 @@ mod final_check;
 mod live;
 mod monitor;
 mod record;
+mod summary;
 mod violation;
 
 pub use checker::Checker;
 pub use exchange_log::ExchangeLog;
 pub use final_check::MAX_FINAL_READ_COUNT;
-pub use live::{BlockStatistics, History};
-pub use record::{Observation, Sample, Source, Timeline, TransactionRecord};
+pub use live::History;
+pub use record::{BlockStatistics, Observation, Sample, Source, Timeline, TransactionRecord};
+pub use summary::{OutcomeKind, ReceiptTiming, Summarize, TransactionSummary};
 pub use violation::{Violation, ViolationKind};

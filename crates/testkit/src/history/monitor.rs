@@ -7,10 +7,10 @@ use dervanta_client::NodeClient;
 use dervanta_types::api::ReadOptions;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{AccountId, Height};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use super::{History, Observation, Source};
+use super::{History, Observation, Sample, Source};
 
 /// Time between requests, over all nodes together.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
@@ -20,22 +20,22 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
 const BUSY_ACCOUNT_COUNT: usize = 16;
 
 impl History {
-    /// Reads from each of `nodes` in turn until it is dropped. An error response is not a violation.
-    pub async fn monitor_nodes(self: Arc<Self>, nodes: Vec<NodeClient>) {
+    /// Reads from each of `nodes`, which come with their indices, in turn until it is dropped. An
+    /// error response is not a violation.
+    pub async fn monitor_nodes(self: Arc<Self>, nodes: Vec<(usize, NodeClient)>) {
         let mut timer = interval(SAMPLE_INTERVAL);
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut requests = JoinSet::new();
-        for (index, node) in nodes.iter().enumerate().cycle() {
+        for (index, node) in nodes.into_iter().cycle() {
             timer.tick().await;
             while requests.try_join_next().is_some() {}
-            let (history, node) = (self.clone(), node.clone());
-            requests.spawn(timeout(SAMPLE_TIMEOUT, async move {
-                history.sample_node(index, &node).await;
-            }));
+            requests.spawn(timeout(SAMPLE_TIMEOUT, self.clone().sample_node(index, node)));
         }
     }
 
-    async fn sample_node(&self, index: usize, node: &NodeClient) -> Option<()> {
+    /// The replay holds its locks just when receipts arrive, so only blocking threads wait for
+    /// them. A blocked worker thread would add to the measured latency.
+    async fn sample_node(self: Arc<Self>, index: usize, node: NodeClient) -> Option<()> {
         let start_ms = get_unix_time_ms();
         let tip = self.get_replayed_height().0;
         // Heights above the tip find answers that a node gives before it may.
@@ -51,14 +51,16 @@ impl History {
             2 => Observation::Beacon(node.get_beacon(height).await.ok()?),
             _ => {
                 min_height = Height([0, 0, tip, tip + 1][rand::random_range(0..4)]);
-                let id = self.sample_account();
+                let history = self.clone();
+                let id = spawn_blocking(move || history.sample_account()).await.ok()?;
                 let options = ReadOptions { min_height, ..ReadOptions::default() };
                 let response = node.get_account(id, options).await.ok()?;
                 Observation::Account(response.height, id, response.record)
             }
         };
-        self.record_answer(Source::Node(index), start_ms, min_height, observation);
-        Some(())
+        let (source, end_ms) = (Source::Node(index), get_unix_time_ms());
+        let sample = Sample { source, start_ms, end_ms, min_height, observation };
+        spawn_blocking(move || self.check_sample(sample)).await.ok()
     }
 
     fn sample_account(&self) -> AccountId {

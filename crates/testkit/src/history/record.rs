@@ -5,8 +5,10 @@ use std::fmt;
 use std::time::Duration;
 
 use dervanta_client::SendOutcome;
+use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_types::api::{BeaconResponse, BlockResponse, StatusResponse};
 use dervanta_types::*;
+use serde::{Deserialize, Serialize};
 
 /// The origin of an observation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -83,10 +85,56 @@ pub struct TransactionRecord {
     pub id: TransactionId,
     /// Scheduled send time.
     pub scheduled_ms: u64,
+    /// Time from the scheduled send time until the transaction was signed and given to the SDK.
+    pub send_lag: Duration,
     /// What the client learned.
     pub outcome: SendOutcome,
     /// Time from the scheduled send time to the verified receipt; `None` without a receipt.
     pub latency: Option<Duration>,
+}
+
+/// The identity and the figures of one final block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockStatistics {
+    /// Its height.
+    pub height: Height,
+    /// Its ID.
+    pub block_id: BlockId,
+    /// The beacon of its height.
+    pub beacon: BlsSignature,
+    /// Root of the state after it. The next header holds it, so the newest block has none.
+    pub state_root: Option<Hash>,
+    /// Its timestamp.
+    pub timestamp_ms: u64,
+    /// Time at which the replay or a trusted node first showed the height as final.
+    pub first_seen_ms: u64,
+    /// Total size of its batches.
+    pub size_bytes: u64,
+    /// View of the commit certificate that was fetched with it.
+    pub view: View,
+    /// Total size of its dealings, reports and late complaints.
+    pub key_setup_bytes: u64,
+    /// The group that signed its beacon.
+    pub signer: Option<GroupId>,
+    /// Whether that group is from an on-chain DKG, and not from genesis.
+    pub is_signer_on_chain: bool,
+    /// Number of validators that vote on the next block.
+    pub validator_count: u32,
+    /// Number of validators that it adds to that set.
+    pub added_validator_count: u32,
+    /// Number of validators that it removes from that set.
+    pub removed_validator_count: u32,
+    /// Number of active groups after it.
+    pub active_group_count: u32,
+    /// Number of groups that it activates.
+    pub activated_group_count: u32,
+}
+
+impl BlockStatistics {
+    /// Returns the group that signed the beacon, unless that is a genesis group.
+    pub fn get_on_chain_signer(&self) -> Option<GroupId> {
+        self.signer.filter(|_| self.is_signer_on_chain)
+    }
 }
 
 /// When things happened, for judging pauses and resume times.

@@ -1,9 +1,9 @@
 //! The ways in which a history can be wrong.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// The rule that a history breaks.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ViolationKind {
     /// One height has two beacons.
@@ -35,7 +35,7 @@ pub enum ViolationKind {
 }
 
 /// One breach of a rule.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{kind:?}: {description}")]
 pub struct Violation {
     /// The rule.

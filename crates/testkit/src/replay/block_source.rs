@@ -1,11 +1,13 @@
 //! Fetches final blocks from untrusted nodes and verifies their commit certificates.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_client::NodeClient;
 use dervanta_crypto::bls::KeySet;
 use dervanta_crypto::{BlsPublicKey, CryptoError};
 use dervanta_membership::Membership;
+use dervanta_types::api::ErrorCode;
 use dervanta_types::*;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -127,23 +129,28 @@ impl BlockSource {
     /// Waits for the final block of `height`. Calls `on_invalid` with the index of each node that
     /// returns a block that does not verify.
     ///
-    /// Requests overlap, so a node that does not respond costs one [`POLL_INTERVAL`].
+    /// Requests overlap, so a node that does not respond costs one [`POLL_INTERVAL`]. Each
+    /// node has at most one in flight. Every replay shares the archives, so they get more requests
+    /// than other nodes only for a block that some node has pruned.
     pub async fn fetch_block(
         &mut self,
         height: Height,
         mut on_invalid: impl FnMut(usize, BlockError),
     ) -> (FinalBlock, BlockInput) {
         let mut requests = FuturesUnordered::new();
-        let mut attempt = 0;
+        let mut pending_indices = BTreeSet::new();
+        let (mut attempt, mut is_pruned) = (0, false);
         loop {
             let index = match attempt % 4 {
                 0 => self.preferred_index,
-                2 => attempt / 4 % ARCHIVE_NODE_COUNT.min(self.nodes.len()),
+                2 if is_pruned => attempt / 4 % ARCHIVE_NODE_COUNT.min(self.nodes.len()),
                 _ => rand::random_range(0..self.nodes.len()),
             };
             attempt += 1;
-            let request = timeout(FETCH_TIMEOUT, self.nodes[index].get_block_body(height));
-            requests.push(async move { (index, request.await) });
+            if pending_indices.insert(index) {
+                let request = timeout(FETCH_TIMEOUT, self.nodes[index].get_block_body(height));
+                requests.push(async move { (index, request.await) });
+            }
 
             let mut poll_timer = std::pin::pin!(sleep(POLL_INTERVAL));
             loop {
@@ -151,7 +158,15 @@ impl BlockSource {
                     Some(completion) = requests.next() => completion,
                     () = &mut poll_timer => break,
                 };
-                let Ok(Ok(final_block)) = response else { continue };
+                pending_indices.remove(&index);
+                let final_block = match response {
+                    Ok(Ok(final_block)) => final_block,
+                    Ok(Err(error)) => {
+                        is_pruned |= error.get_code() == Some(ErrorCode::Pruned);
+                        continue;
+                    }
+                    Err(_) => continue,
+                };
                 match self.verifier.verify_block(height, &final_block) {
                     Ok(input) => {
                         self.preferred_index = index;

@@ -118,7 +118,13 @@ impl TestHistory {
 
     fn record_outcome(&mut self, salt: u32, outcome: SendOutcome) {
         let id = create_transfer(salt).compute_id(&self.chain.header.compute_chain_id());
-        let record = TransactionRecord { id, scheduled_ms: 0, outcome, latency: None };
+        let record = TransactionRecord {
+            id,
+            scheduled_ms: 0,
+            send_lag: Default::default(),
+            outcome,
+            latency: None,
+        };
         self.checker.check_transaction(&self.chain.model, &record);
     }
 }

@@ -10,11 +10,12 @@ use serde_json::json;
 
 /// Returns the percentiles of 100 transactions, of which those with a receipt took 1, 2, ... ms.
 fn compute_percentiles(receipt_count: u64) -> serde_json::Value {
-    let create_record = |rank| TransactionRecord {
-        id: TransactionId([0; 32]),
-        scheduled_ms: 0,
-        outcome: SendOutcome::Unknown,
-        latency: (rank <= receipt_count).then(|| Duration::from_millis(rank)),
+    let create_record = |rank| {
+        let record = create_final_record(0, 1, rank);
+        if rank <= receipt_count {
+            return record;
+        }
+        TransactionRecord { outcome: SendOutcome::Unknown, latency: None, ..record }
     };
     let records: Vec<_> = (1..=100).rev().map(create_record).collect();
     json!(LatencyPercentiles::compute_percentiles(&records))
@@ -32,6 +33,7 @@ fn counts_missing_receipt_as_infinitely_late() {
 fn create_final_record(scheduled_ms: u64, height: u64, latency_ms: u64) -> TransactionRecord {
     TransactionRecord {
         id: TransactionId([0; 32]),
+        send_lag: Duration::ZERO,
         scheduled_ms,
         outcome: SendOutcome::Final {
             height: Height(height),

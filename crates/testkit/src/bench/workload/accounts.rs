@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::sample_zipf_rank;
-use crate::bench::Keyring;
+use crate::bench::{Keyring, Shard};
 use crate::replay::Model;
 
 /// Share of the samples that come from accounts created after genesis.
@@ -20,22 +20,25 @@ const MAX_SAMPLE_COUNT: usize = 8;
 
 /// The accounts for which the keyring can sign.
 pub(super) struct AccountPool {
+    shard: Shard,
+    /// Number of genesis accounts in the shard.
     genesis_account_count: u32,
     created_accounts: Vec<AccountId>,
 }
 
 impl AccountPool {
     pub fn new(keyring: &Keyring, model: &Model) -> Self {
-        let genesis_account_count = keyring.get_genesis_account_count();
-        let mut pool = Self { genesis_account_count, created_accounts: Vec::new() };
-        for index in genesis_account_count..model.accounts.get_records().len() as u32 {
+        let (shard, total_count) = (keyring.get_shard(), keyring.get_genesis_account_count());
+        let genesis_account_count = shard.compute_share(total_count);
+        let mut pool = Self { shard, genesis_account_count, created_accounts: Vec::new() };
+        for index in total_count..model.accounts.get_records().len() as u32 {
             pool.add_account(keyring, model, AccountId(index));
         }
         pool
     }
 
     pub fn add_account(&mut self, keyring: &Keyring, model: &Model, account: AccountId) {
-        if keyring.find_seed(model, account).is_some() {
+        if keyring.has_account(model, account) {
             self.created_accounts.push(account);
         }
     }
@@ -46,7 +49,10 @@ impl AccountPool {
         for _ in 0..MAX_SAMPLE_COUNT {
             account = match self.created_accounts.choose(rng) {
                 Some(&created) if rng.random_bool(CREATED_ACCOUNT_SHARE) => created,
-                _ => AccountId(sample_zipf_rank(rng, self.genesis_account_count as usize) as u32),
+                _ => {
+                    let rank = sample_zipf_rank(rng, self.genesis_account_count as usize);
+                    AccountId(self.shard.get_index_at_rank(rank as u32))
+                }
             };
             if get_balance(model, account) >= MIN_BALANCE {
                 break;
@@ -58,7 +64,8 @@ impl AccountPool {
     /// Returns the creator and the initial balance of a new account. Creators are uniform, so that
     /// funding does not exhaust the busiest accounts.
     pub fn sample_funding(&self, rng: &mut ChaCha8Rng, model: &Model) -> (AccountId, Amount) {
-        let creator = AccountId(rng.random_range(0..self.genesis_account_count));
+        let rank = rng.random_range(0..self.genesis_account_count);
+        let creator = AccountId(self.shard.get_index_at_rank(rank));
         (creator, Amount(MAX_FUNDING.min(get_balance(model, creator) / 100)))
     }
 }

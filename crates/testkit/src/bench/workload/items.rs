@@ -32,8 +32,11 @@ pub(super) struct ItemPools {
 impl ItemPools {
     pub fn new(keyring: &Keyring, model: &Model) -> Self {
         let mut pools = Self::default();
-        let item_count = model.items.get_records().len();
-        for index in (0..item_count).step_by(item_count.div_ceil(MAX_INITIAL_ITEM_COUNT).max(1)) {
+        let items = model.items.get_records();
+        let is_owned = |index: &usize| matches!(items[*index].owner, Owner::Account(owner) if keyring.has_account(model, owner));
+        let owned_indices = (0..items.len()).filter(is_owned);
+        let stride = owned_indices.clone().count().div_ceil(MAX_INITIAL_ITEM_COUNT).max(1);
+        for index in owned_indices.step_by(stride) {
             pools.add_item(keyring, model, index);
         }
         pools
@@ -46,7 +49,7 @@ impl ItemPools {
     /// Adds the item at `index`, if `keyring` can sign for its owner.
     pub fn add_item(&mut self, keyring: &Keyring, model: &Model, index: usize) {
         let Some(item) = read_item(model, ItemId(index as u32)) else { return };
-        if keyring.find_seed(model, item.owner).is_some() && self.members.insert(item.id) {
+        if keyring.has_account(model, item.owner) && self.members.insert(item.id) {
             if item.price.is_some() { &mut self.listed } else { &mut self.unlisted }.push(item.id);
         }
     }

@@ -109,7 +109,7 @@ impl Workload {
                     self.accounts.add_account(&self.keyring, model, account);
                 }
                 Outcome::Applied(Created::Draw(draw)) => {
-                    if self.keyring.find_seed(model, body.sender).is_some() {
+                    if self.keyring.has_account(model, body.sender) {
                         self.draws.add_draw(model, draw);
                     }
                 }
