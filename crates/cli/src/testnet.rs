@@ -1,14 +1,15 @@
 //! Commands for a test network over several machines.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use dervanta_testkit::testnet::{
-    ChurnOptions, PrepareOptions, StartOptions, StatusOptions, check_status, prepare_testnet,
-    run_churn, run_host,
+    ChurnOptions, LoadOptions, PrepareOptions, ReportOptions, StartOptions, StatusOptions,
+    check_status, prepare_testnet, run_churn, run_host, run_load, write_report,
 };
 use serde_json::json;
 
+use crate::exit::Failure;
 use crate::options::GlobalOptions;
-use crate::run_async;
+use crate::{print_report, run_async, run_parallel};
 
 #[derive(clap::Subcommand)]
 pub enum TestnetCommand {
@@ -20,6 +21,10 @@ pub enum TestnetCommand {
     Churn(ChurnOptions),
     /// Show the heights of all nodes, and compare their block IDs and state roots
     Status(StatusOptions),
+    /// Offer one machine's share of a plan's load, and record its history
+    Load(LoadOptions),
+    /// Merge and check the records of a plan, and write a report with plots
+    Report(ReportOptions),
 }
 
 impl TestnetCommand {
@@ -34,6 +39,18 @@ impl TestnetCommand {
             }
             Self::Start(start) => run_async(run_host(*start)),
             Self::Churn(churn) => run_async(run_churn(churn)),
+            Self::Load(load) => {
+                let summary = run_parallel(run_load(load))?;
+                options.print_result(&summary)?;
+                ensure!(summary.violations == 0, Failure::Violations(summary.violations));
+                summary.error.map_or(Ok(()), |error| Err(anyhow!(error)))
+            }
+            Self::Report(report_options) => {
+                let report = write_report(&report_options)?;
+                print_report(&report, options)?;
+                ensure!(report.violations == 0, Failure::Violations(report.violations));
+                Ok(())
+            }
             Self::Status(status_options) => {
                 let status = run_async(check_status(&status_options))?;
                 options.print_result(&status)?;

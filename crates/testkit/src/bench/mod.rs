@@ -37,5 +37,7 @@ pub use traffic::{KindTotals, KindTraffic, Traffic};
 pub use workload::{Request, Workload};
 
 pub(crate) use self::load::Schedule;
+pub(crate) use self::rate::MAX_RATE;
 pub(crate) use self::records::RecordLog;
+pub(crate) use self::run::MAX_OFFERED_COUNT;
 pub(crate) use self::session::Session;

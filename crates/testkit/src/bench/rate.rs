@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 
 /// Maximum number of transactions offered each second.
-pub(super) const MAX_RATE: u32 = 100_000;
+pub(crate) const MAX_RATE: u32 = 100_000;
 
 /// A period in which another rate replaces the base rate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -32,7 +32,7 @@ pub struct NodeStatistic {
 
 impl NodeStatistic {
     /// Takes pairs of node index and value. Returns `None` if no value is finite.
-    pub(super) fn summarize_values(values: impl Iterator<Item = (usize, f64)>) -> Option<Self> {
+    pub(crate) fn summarize_values(values: impl Iterator<Item = (usize, f64)>) -> Option<Self> {
         let mut values: Vec<_> = values.filter(|(_, value)| value.is_finite()).collect();
         values.sort_by(|left, right| left.1.total_cmp(&right.1));
         let &(max_node, max) = values.last()?;

@@ -17,7 +17,7 @@ use crate::history::{ExchangeLog, History, Timeline};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 /// Maximum number of transactions in a run. The history keeps a record of each in memory.
-const MAX_OFFERED_COUNT: u64 = 100_000_000;
+pub(crate) const MAX_OFFERED_COUNT: u64 = 100_000_000;
 
 /// Runs the load and the checks. Fails if the checks cannot be completed.
 pub async fn run_bench(options: BenchOptions) -> Result<BenchReport> {
@@ -125,7 +125,8 @@ impl Run {
         self.monitor_tasks.shutdown().await;
         let counts = session.load_records.get_counts();
         eprintln!("{counts}; checking the history");
-        session.check_history(client, self.options.get_step_timeout()).await?;
+        session.check_final_state(client, self.options.get_step_timeout()).await?;
+        session.check_transactions(true);
 
         let records = session.load_records.take_records();
         let mut blocks = history.get_blocks_after(start_height);

@@ -143,17 +143,15 @@ impl Session {
         sender
     }
 
-    /// Compares verified reads and every sent transaction with the replay. The monitor must have
-    /// stopped. After an error, the transactions are compared as far as the replay reaches.
-    pub async fn check_history(&self, client: &Client, timeout: Duration) -> Result<()> {
+    /// Compares verified reads with the replay. The monitor must have stopped.
+    pub async fn check_final_state(&self, client: &Client, timeout: Duration) -> Result<()> {
         let read_count = self.keyring.get_shard().compute_share(MAX_FINAL_READ_COUNT as u32);
         let result = self.history.check_final_state(client, read_count as usize, timeout).await;
-        self.check_transactions(result.is_ok());
         result.context("the history checks cannot be completed")
     }
 
-    /// Compares every sent transaction with the replay. Unless `is_caught_up`, it omits receipts
-    /// above the replayed height.
+    /// Compares every sent transaction with the replay. `is_caught_up` is whether
+    /// [`Self::check_final_state`] succeeded; otherwise receipts above the replay are omitted.
     pub fn check_transactions(&self, is_caught_up: bool) {
         for log in [&self.setup_records, &self.load_records] {
             log.read_records(|records| self.history.check_transactions(records, is_caught_up));

@@ -9,7 +9,7 @@ use dervanta_types::api::{BeaconResponse, BlockResponse};
 use dervanta_types::*;
 
 use super::ViolationKind::{self, *};
-use super::{Observation, Sample, Source, TransactionRecord, Violation};
+use super::{Field, HeightValues, Observation, Sample, Source, TransactionRecord, Violation};
 use crate::replay::{Model, ReplayedBlock, Table};
 
 /// A synced node's newest block is at most this many round intervals old.
@@ -17,16 +17,7 @@ const MAX_SYNCED_ROUND_COUNT: u64 = 3;
 /// Allowed difference between the checker's clock and a node's.
 const CLOCK_TOLERANCE_MS: u64 = 1000;
 /// Maximum number of violations whose descriptions are stored and printed. All are counted.
-const MAX_DESCRIBED_VIOLATION_COUNT: usize = 10_000;
-
-/// A value of which each height has exactly one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-enum Field {
-    Beacon,
-    BlockId,
-    Timestamp,
-    StateRoot,
-}
+pub(crate) const MAX_DESCRIBED_VIOLATION_COUNT: usize = 10_000;
 
 /// Compares observations with each other and with the replay. It prints each violation to stderr.
 pub struct Checker {
@@ -34,8 +25,7 @@ pub struct Checker {
     max_age_ms: u64,
     genesis_coins: u128,
     untrusted_nodes: BTreeSet<usize>,
-    /// The first report of each value.
-    values: HashMap<(Height, Field), (String, Source)>,
+    values: HeightValues<Source>,
     verified_beacons: HashMap<Height, BeaconResponse>,
     /// The active keys after each replayed block that changed them.
     group_keys: BTreeMap<Height, Vec<GroupKey>>,
@@ -65,7 +55,7 @@ impl Checker {
             max_age_ms: MAX_SYNCED_ROUND_COUNT * header.parameters.round_interval_ms,
             genesis_coins: model.compute_total_coins(),
             untrusted_nodes,
-            values: HashMap::new(),
+            values: HeightValues::new(),
             verified_beacons: HashMap::new(),
             group_keys: [(Height(0), header.group_keys.clone())].into(),
             key_height: Height(0),
@@ -244,18 +234,7 @@ impl Checker {
     }
 
     fn check_value(&mut self, source: Source, height: Height, field: Field, value: impl Display) {
-        let value = value.to_string();
-        let (first_value, first_source) =
-            self.values.entry((height, field)).or_insert_with(|| (value.clone(), source));
-        if *first_value != value {
-            let detail = format!(
-                "{field:?} of height {height} is {value}; {first_source} has {first_value}"
-            );
-            let kind = match field {
-                Field::Beacon => ConflictingBeacon,
-                Field::BlockId | Field::Timestamp => ConflictingBlock,
-                Field::StateRoot => ConflictingState,
-            };
+        if let Some((kind, detail)) = self.values.insert_value(source, height, field, value) {
             self.report_violation(source, kind, detail);
         }
     }

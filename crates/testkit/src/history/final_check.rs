@@ -38,12 +38,13 @@ impl History {
         read_count: usize,
         timeout: Duration,
     ) -> Result<()> {
+        self.catch_up_replay(client, timeout).await?;
         stream::iter(self.select_reads(read_count))
             .map(|read| self.record_verified_read(client, read, timeout))
             .buffer_unordered(MAX_CONCURRENT_READ_COUNT)
             .try_collect::<()>()
             .await?;
-        self.catch_up_replay(client, timeout).await?;
+        self.wait_for_height(client.get_highest_height(), timeout).await?;
 
         // The chain is live here, so a claimed block that does not appear is a violation.
         let claimed_height = self.lock_checker().get_claimed_height();

@@ -5,6 +5,7 @@
 mod checker;
 mod exchange_log;
 mod final_check;
+mod height_values;
 mod live;
 mod monitor;
 mod record;
@@ -18,3 +19,6 @@ pub use live::History;
 pub use record::{BlockStatistics, Observation, Sample, Source, Timeline, TransactionRecord};
 pub use summary::{OutcomeKind, ReceiptTiming, Summarize, TransactionSummary};
 pub use violation::{Violation, ViolationKind};
+
+pub(crate) use self::checker::MAX_DESCRIBED_VIOLATION_COUNT;
+pub(crate) use self::height_values::{Field, HeightValues};

@@ -6,8 +6,10 @@
 
 mod churn;
 mod host;
+mod load;
 mod plan;
 mod prepare;
+mod report;
 mod status;
 mod timeline;
 
@@ -18,7 +20,9 @@ pub use self::host::{
     HostPhase, HostRecord, HostSample, LogMessage, NodeExit, NodePhase, NodeStart, Observation,
     StartCause, StartOptions, run_host,
 };
+pub use self::load::{GeneratorSample, LoadOptions, LoadRecord, LoadStep, LoadSummary, run_load};
 pub use self::plan::{Action, ChurnKind, Conditions, Phase, Plan, PlannedRequest};
 pub(crate) use self::prepare::open_genesis;
 pub use self::prepare::{PrepareOptions, prepare_testnet};
+pub use self::report::{ReportOptions, TestnetReport, write_report};
 pub use self::status::{StatusOptions, TestnetStatus, check_status};

@@ -1,0 +1,128 @@
+//! The figures of one phase, or of the whole run.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::Serialize;
+
+use super::hosts::{NodeFigures, StartTimes};
+use super::membership::MembershipFigures;
+use super::run::MergedRun;
+use crate::bench::{BlockSummary, CriticalPath, LatencyPercentiles, OutcomeCounts};
+use crate::history::TransactionSummary;
+use crate::testnet::{HostPhase, StartCause};
+
+/// The transactions that were sent in a period, and the blocks that became final in it.
+#[derive(Debug, Clone, Serialize)]
+pub struct PeriodReport {
+    /// Name of the phase, or `total`.
+    pub name: String,
+    /// Start, after the start of the first phase.
+    pub start_ms: u64,
+    /// End, after the start of the first phase.
+    pub end_ms: u64,
+    /// Outcomes of the transactions.
+    #[serde(flatten)]
+    pub counts: OutcomeCounts,
+    /// Time from the scheduled send time to the verified receipt.
+    pub latency_ms: LatencyPercentiles,
+    /// The part of the latency that passed in the generator before the send.
+    pub send_lag_ms: LatencyPercentiles,
+    /// Time from the start to the first receipt of one of the transactions.
+    pub resume_ms: Option<u64>,
+    /// The blocks.
+    pub blocks: BlockSummary,
+    /// Number of blocks by the view of their commit certificate.
+    pub view_counts: BTreeMap<u64, u64>,
+    /// Time from the start to the first of the blocks.
+    pub first_block_ms: Option<u64>,
+    /// Longest time within the period without a new final block, as far as load records cover it.
+    pub longest_gap_ms: Option<u64>,
+    /// The stages between a send and its receipt.
+    pub stages: CriticalPath,
+    /// Joins, exits and groups.
+    pub membership: MembershipFigures,
+    /// The nodes that started in the period, by cause.
+    pub starts: BTreeMap<StartCause, StartTimes>,
+    /// Number of described exits that the plan does not contain.
+    pub unexpected_exit_count: usize,
+}
+
+/// One phase.
+#[derive(Debug, Clone, Serialize)]
+pub struct PhaseReport {
+    /// What the load machines and the hosts saw.
+    #[serde(flatten)]
+    pub period: PeriodReport,
+    /// Resource use of the honest nodes.
+    pub nodes: NodeFigures,
+}
+
+impl MergedRun<'_> {
+    /// Returns the report of each phase, and of their union.
+    pub fn summarize_phases(&self) -> (Vec<PhaseReport>, PeriodReport) {
+        let (records, periods_ms) = (self.records, self.records.list_periods_ms());
+        let summarize_phase = |(index, period_ms): (usize, &Range<u64>)| {
+            let host_phases: Vec<_> =
+                records.hosts.values().filter_map(|host| host.phases.get(index)).collect();
+            let name = &records.plan.phases[index].name;
+            PhaseReport {
+                period: self.summarize_period(name, period_ms, &host_phases),
+                nodes: NodeFigures::summarize_hosts(&host_phases),
+            }
+        };
+        let phases = periods_ms.iter().enumerate().map(summarize_phase).collect();
+        let end_ms = periods_ms.last().expect("a plan has a phase").end;
+        let host_phases: Vec<_> = records.hosts.values().flat_map(|host| &host.phases).collect();
+        (phases, self.summarize_period("total", &(records.get_start_ms()..end_ms), &host_phases))
+    }
+
+    fn summarize_period(
+        &self,
+        name: &str,
+        period_ms: &Range<u64>,
+        host_phases: &[&HostPhase],
+    ) -> PeriodReport {
+        let records = self.records;
+        let (transactions, blocks) =
+            (self.select_transactions(period_ms), self.select_blocks(period_ms));
+        let lags_ms = transactions.iter().map(|transaction| transaction.send_lag_ms).collect();
+        let first_receipt_ms =
+            transactions.iter().filter_map(TransactionSummary::get_receipt_time_ms).min();
+        let mut view_counts = BTreeMap::new();
+        for block in blocks {
+            *view_counts.entry(block.view.0.into()).or_default() += 1;
+        }
+        let timestamps_ms = self.blocks.iter().map(|block| (block.height, block.timestamp_ms));
+        let stages = CriticalPath::summarize_totals(host_phases.iter().map(|phase| &phase.stages))
+            .add_client_stages(transactions, &timestamps_ms.collect(), self.round_interval_ms);
+        let exits = records.hosts.values().flat_map(|host| &host.unexpected_exits);
+        PeriodReport {
+            name: name.to_owned(),
+            start_ms: period_ms.start - records.get_start_ms(),
+            end_ms: period_ms.end - records.get_start_ms(),
+            counts: OutcomeCounts::count_outcomes(transactions),
+            latency_ms: LatencyPercentiles::compute_percentiles(transactions),
+            send_lag_ms: LatencyPercentiles::rank_times(lags_ms, transactions.len()),
+            resume_ms: first_receipt_ms.map(|time_ms| time_ms - period_ms.start),
+            blocks: BlockSummary::summarize_blocks(blocks),
+            view_counts,
+            first_block_ms: blocks.first().map(|block| block.first_seen_ms - period_ms.start),
+            longest_gap_ms: self.find_longest_gap_ms(period_ms),
+            stages,
+            membership: MembershipFigures::summarize_period(self, period_ms),
+            starts: StartTimes::summarize_period(records, period_ms),
+            unexpected_exit_count: exits
+                .filter(|exit| period_ms.contains(&records.convert_offset(exit.offset_ms)))
+                .count(),
+        }
+    }
+
+    fn find_longest_gap_ms(&self, period_ms: &Range<u64>) -> Option<u64> {
+        let end_ms = Some(period_ms.end.min(self.end_ms)).filter(|&end| end > period_ms.start)?;
+        let blocks = self.select_blocks(&(period_ms.start..end_ms));
+        let times_ms = blocks.iter().map(|block| block.first_seen_ms);
+        let start_times_ms = [period_ms.start].into_iter().chain(times_ms.clone());
+        times_ms.chain([end_ms]).zip(start_times_ms).map(|(end, start)| end - start).max()
+    }
+}
