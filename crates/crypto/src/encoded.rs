@@ -87,8 +87,8 @@ pub mod serde_array {
 /// Defines a newtype over `[u8; LENGTH]` that prints, parses and serializes as hex.
 #[macro_export]
 macro_rules! define_byte_array {
-    ($(#[$attribute:meta])* $name:ident, $length:expr) => {
-        $(#[$attribute])*
+    ($(#[doc = $doc:literal])* $name:ident, $length:expr) => {
+        $(#[doc = $doc])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub struct $name(pub [u8; $length]);
 
@@ -103,6 +103,14 @@ macro_rules! define_byte_array {
                 $crate::serde_array::deserialize(source).map(Self)
             }
         }
+
+        impl $crate::schema::PartialSchema for $name {
+            fn schema() -> $crate::schema::JsonSchema {
+                $crate::schema::build_hex_schema(concat!($($doc),*), $length)
+            }
+        }
+
+        impl $crate::schema::ToSchema for $name {}
 
         impl ::std::fmt::Display for $name {
             fn fmt(&self, formatter: &mut ::std::fmt::Formatter<'_>) -> ::std::fmt::Result {

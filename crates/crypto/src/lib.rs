@@ -9,6 +9,8 @@ mod error;
 mod hash;
 pub mod merkle;
 mod sampling;
+#[doc(hidden)]
+pub mod schema;
 pub mod threshold;
 
 pub use encoded::{

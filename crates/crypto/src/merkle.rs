@@ -4,6 +4,7 @@
 //! The last node of a level with an odd length moves up unchanged.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{Hash, hash_bytes};
 
@@ -17,7 +18,7 @@ fn hash_children(left: &Hash, right: &Hash) -> Hash {
 }
 
 /// A commitment to a list of leaves. The count fixes the shape of the tree.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MerkleRoot {
     /// Number of leaves.
     pub leaf_count: u64,
@@ -26,7 +27,7 @@ pub struct MerkleRoot {
 }
 
 /// The position of a leaf and its sibling hashes, from the bottom up.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MerklePath {
     /// Index of the leaf.
     pub leaf_index: u64,

@@ -2,9 +2,11 @@
 
 use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 pub use crate::diagnosis::*;
 use crate::encoding::serde_bytes;
+use crate::schema::build_record_proof_schema;
 use crate::*;
 
 /// Maximum number of transactions or receipt queries in one request.
@@ -15,7 +17,7 @@ pub const MAX_PAGE_SIZE: usize = 10_000;
 pub const MAX_WAIT_MS: u64 = 30_000;
 
 /// Stable identifier of an error.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     /// 400: the path, query or body cannot be parsed, or exceeds a limit.
@@ -53,7 +55,7 @@ pub enum ErrorCode {
 }
 
 /// Body of every error response.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message} (node height {height})")]
 pub struct ApiError {
     /// Stable identifier.
@@ -77,7 +79,7 @@ pub struct ReadOptions {
 }
 
 /// `GET /v1/status`
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StatusResponse {
     /// The chain.
     pub chain_id: ChainId,
@@ -108,7 +110,7 @@ pub struct StatusResponse {
 }
 
 /// `GET /v1/state`
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StateResponse {
     /// Height of the state.
     pub height: Height,
@@ -117,7 +119,7 @@ pub struct StateResponse {
 }
 
 /// `GET /v1/key-updates?after=H`
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct KeyUpdatePage {
     /// Final height of the node.
     pub height: Height,
@@ -131,7 +133,7 @@ pub struct KeyUpdatePage {
 }
 
 /// `GET /v1/beacons/{height}`
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BeaconResponse {
     /// Height of the beacon.
     pub height: Height,
@@ -139,6 +141,7 @@ pub struct BeaconResponse {
     pub signature: BlsSignature,
     /// The previous beacon, or the chain ID at height 1.
     #[serde(with = "serde_bytes")]
+    #[schema(value_type = String, pattern = "^([0-9a-f]{64}|[0-9a-f]{96})$")]
     pub previous_signature: Vec<u8>,
     /// SHA-256 of `signature`.
     pub randomness: Hash,
@@ -149,7 +152,7 @@ pub struct BeaconResponse {
 }
 
 /// `GET /v1/blocks/{height}`
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BlockResponse {
     /// Height of the block.
     pub height: Height,
@@ -168,16 +171,17 @@ pub struct BlockResponse {
 }
 
 /// A record's proof with the state that it refers to.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProvenRecord<R> {
     /// The state at the response's height.
     pub state: CertifiedState,
     /// The leaf that holds the record.
+    #[schema(schema_with = build_record_proof_schema::<R>, required)]
     pub record: RecordProof<R>,
 }
 
 /// `GET /v1/accounts/{index}`, `GET /v1/items/{index}` and `GET /v1/draws/{index}`
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecordResponse<R> {
     /// Height of the state that was read.
     pub height: Height,
@@ -186,11 +190,12 @@ pub struct RecordResponse<R> {
     pub record: R,
     /// Present if the request had `proof=true`.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(inline, nullable = false)]
     pub proof: Option<ProvenRecord<R>>,
 }
 
 /// `GET /v1/draws/{index}/tickets?cursor=N&limit=N`
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TicketPage {
     /// Final height of the node.
     pub height: Height,
@@ -201,7 +206,7 @@ pub struct TicketPage {
 }
 
 /// `GET /v1/draws/{index}/winners`: available as soon as the deciding beacon is.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WinnersResponse {
     /// Final height of the node.
     pub height: Height,
@@ -212,7 +217,8 @@ pub struct WinnersResponse {
 }
 
 /// A transaction in its versioned binary encoding, as hex.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String, pattern = "^([0-9a-f]{2})*$")]
 pub struct EncodedTransaction(#[serde(with = "serde_bytes")] pub Vec<u8>);
 
 impl From<&Transaction> for EncodedTransaction {
@@ -222,15 +228,16 @@ impl From<&Transaction> for EncodedTransaction {
 }
 
 /// `POST /v1/transactions`
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SubmitRequest {
     /// One or more transactions.
+    #[schema(min_items = 1, max_items = 1000)]
     pub transactions: Vec<EncodedTransaction>,
 }
 
 /// State of a transaction at one node.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TransactionStatus {
     /// The node holds the transaction and forwards it. It is not saved.
@@ -248,7 +255,7 @@ pub enum TransactionStatus {
 }
 
 /// The answer for one submitted transaction.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SubmitResult {
     /// ID of the transaction; `None` if it cannot be decoded.
     pub id: Option<TransactionId>,
@@ -256,12 +263,13 @@ pub struct SubmitResult {
     pub status: TransactionStatus,
     /// The cause, if the status is `refused`.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub error: Option<ApiError>,
 }
 
 /// Response to [`SubmitRequest`]. If every transaction is refused, the response is instead the
 /// first one's error, with its HTTP status.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SubmitResponse {
     /// Final height of the node.
     pub height: Height,
@@ -270,7 +278,7 @@ pub struct SubmitResponse {
 }
 
 /// Names a transaction whose outcome is requested.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReceiptQuery {
     /// ID of the transaction.
@@ -280,18 +288,20 @@ pub struct ReceiptQuery {
 }
 
 /// `POST /v1/receipts`, or `GET /v1/receipts/{id}?expiry=H&wait_ms=N` for one transaction.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReceiptsRequest {
     /// The transactions.
+    #[schema(min_items = 1, max_items = 1000)]
     pub queries: Vec<ReceiptQuery>,
-    /// The node answers as soon as any transaction has a provable outcome, or after this time.
+    /// The node answers as soon as any transaction has a provable outcome, or after this time,
+    /// which it caps at 30,000.
     #[serde(default)]
     pub wait_ms: u64,
 }
 
 /// The answer for one [`ReceiptQuery`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReceiptResult {
     /// ID of the transaction.
     pub id: TransactionId,
@@ -299,14 +309,16 @@ pub struct ReceiptResult {
     pub status: TransactionStatus,
     /// Present if the status is `applied` or `failed`.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub receipt_proof: Option<ReceiptProof>,
     /// Present if the status is `expired`.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub expiry_proof: Option<ExpiryProof>,
 }
 
 /// Response to [`ReceiptsRequest`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReceiptsResponse {
     /// Final height of the node.
     pub height: Height,

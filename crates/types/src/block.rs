@@ -5,6 +5,7 @@ use std::sync::Arc;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::{BlsSignature, Hash, hash_parts};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::encoding::{deserialize_bounded_list, encode, hash_value};
 use crate::{
@@ -64,7 +65,9 @@ impl Batch {
 }
 
 /// Names a batch. The size lets a node enforce the block limit before it fetches anything.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 pub struct BatchReference {
     /// Hash of the encoded batch.
     pub id: BatchId,
@@ -81,7 +84,7 @@ pub fn is_within_block_limits(batches: &[BatchReference], max_block_bytes: u32) 
 }
 
 /// A block header. It omits the view, so that a later view can repeat the block.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Header {
     /// Height of the block.
     pub height: Height,

@@ -5,6 +5,7 @@ use dervanta_crypto::{
     BlsPublicKey, BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, define_byte_array,
 };
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::encoding::hash_value;
 use crate::{AccountId, Amount, ChainId, Evidence, Failure, ValidatorId};
@@ -21,7 +22,7 @@ define_byte_array!(
 );
 
 /// A node's consent to be bonded by one account. The node never holds that account's key.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BondRequest {
     /// Verifies proposals and validator transactions.
     pub identity_key: Ed25519PublicKey,
@@ -103,7 +104,7 @@ impl ValidatorRegistry for EmptyRegistry {
 }
 
 /// The coins that have left accounts as bonds.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BondTotals {
     /// Sum of the bonds that are neither withdrawn nor forfeited.
     pub bonded: Amount,

@@ -2,6 +2,7 @@
 
 use dervanta_crypto::{BlsSignature, Hash, hash_bytes};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::encoding::{hash_value, serde_bytes};
 use crate::{BlockId, ChainId, GroupId, Height, View};
@@ -17,7 +18,9 @@ pub fn compute_threshold(group_size: usize) -> usize {
 }
 
 /// The content of a vote within its height and view.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum VoteKind {
     /// The voter holds this notarized, justified block durably.
@@ -29,7 +32,9 @@ pub enum VoteKind {
 }
 
 /// A statement that validators sign with their vote keys.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 pub struct Vote {
     /// Height that is being decided.
     pub height: Height,
@@ -47,7 +52,8 @@ impl Vote {
 }
 
 /// A set of positions: bit `i % 8` of byte `i / 8` stands for position `i`.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String, pattern = "^([0-9a-f]{2})*$")]
 pub struct Bitmap(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl Bitmap {
@@ -91,7 +97,7 @@ impl FromIterator<usize> for Bitmap {
 }
 
 /// A quorum of one vote.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Certificate {
     /// The vote that every signer cast.
     pub vote: Vote,
@@ -139,7 +145,7 @@ pub fn compute_notarization_message(
 }
 
 /// The result of executing a final block.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StateStatement {
     /// Height of the block.
     pub height: Height,
@@ -159,7 +165,7 @@ impl StateStatement {
 }
 
 /// A group's signature on a state, which a light client checks with one pairing equation.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StateCertificate {
     /// The signed statement.
     pub statement: StateStatement,

@@ -2,6 +2,7 @@
 
 use dervanta_crypto::{Hash, Sampler};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::encoding::{deserialize_bounded_list, hash_value};
 use crate::{AccountId, Amount, DrawId, Height, ItemId, MAX_TRANSACTION_BYTES};
@@ -11,7 +12,7 @@ use crate::{AccountId, Amount, DrawId, Height, ItemId, MAX_TRANSACTION_BYTES};
 const MAX_DECODED_PRIZE_COUNT: usize = MAX_TRANSACTION_BYTES / 2;
 
 /// One prize of a draw.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Prize {
     /// Coins from the creator's balance.
@@ -21,7 +22,7 @@ pub enum Prize {
 }
 
 /// The rules of a draw, fixed at its creation.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DrawTerms {
     /// Display name.
     pub name: String,
@@ -37,7 +38,7 @@ pub struct DrawTerms {
 }
 
 /// One entry of a draw's ticket list. Tickets are numbered from 0 in order of purchase.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Purchase {
     /// Holder of the tickets.
     pub buyer: AccountId,
@@ -54,7 +55,7 @@ impl Purchase {
 }
 
 /// The winner of the prize with the same index.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Winner {
     /// Number of the winning ticket.
     pub ticket: u32,
@@ -63,7 +64,7 @@ pub struct Winner {
 }
 
 /// Stage of a draw.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DrawStatus {
     /// Tickets are on sale.
@@ -85,7 +86,7 @@ pub enum DrawStatus {
 }
 
 /// A draw as the state commits to it.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Draw {
     /// Account that escrowed the prizes, and that receives the ticket revenue at settlement.
     pub creator: AccountId,

@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{DrawChange, DrawId, DrawStatus, Height, Winner};
 
@@ -88,7 +89,7 @@ impl FromStr for EventId {
 }
 
 /// The status of a draw, without its fields.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "`DrawStatus` documents each variant")]
 pub enum DrawEventStatus {
@@ -99,7 +100,7 @@ pub enum DrawEventStatus {
 }
 
 /// A change of a draw's status.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DrawEvent {
     /// Height of the block that made the change.
     pub height: Height,
@@ -109,6 +110,7 @@ pub struct DrawEvent {
     pub status: DrawEventStatus,
     /// Winners in prize order; present if the status is `settled`.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub winners: Option<Vec<Winner>>,
 }
 

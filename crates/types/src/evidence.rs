@@ -5,6 +5,7 @@ use dervanta_crypto::{
     BlsPublicKey, BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, ed25519,
 };
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::encoding::hash_value;
 use crate::{BlockId, ChainId, Height, ValidatorId, View, Vote, VoteKind};
@@ -34,7 +35,7 @@ impl VoteKind {
 }
 
 /// The two signed messages.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Conflict {
     /// Proposals of different blocks.
@@ -45,7 +46,7 @@ pub enum Conflict {
 
 /// A slashable offence in one view. Threshold shares are no evidence, since a threshold of members
 /// can forge those of the rest.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Evidence {
     /// The signer of both messages.
     pub offender: ValidatorId,

@@ -3,6 +3,7 @@
 use dervanta_crypto::bls::VerifyingKey;
 use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::encoding::hash_value;
 use crate::{Amount, ChainId, GroupId, StateSummary};
@@ -11,7 +12,7 @@ use crate::{Amount, ChainId, GroupId, StateSummary};
 pub const PROTOCOL_VERSION: u32 = 1;
 
 /// Protocol constants of one chain. Lengths, lifetimes and delays without a unit are in heights.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// Minimum time between the timestamps of consecutive blocks.
@@ -81,7 +82,7 @@ impl Default for Parameters {
 }
 
 /// The public key of an active group.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GroupKey {
     /// The group.
     pub group_id: GroupId,
@@ -102,7 +103,7 @@ pub fn hash_group_keys(group_keys: &[GroupKey]) -> Hash {
 }
 
 /// The root of trust of a chain.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisHeader {
     /// Equals [`PROTOCOL_VERSION`].

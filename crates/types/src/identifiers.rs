@@ -7,11 +7,12 @@ use std::str::FromStr;
 use dervanta_crypto::define_byte_array;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::ToSchema;
 
 macro_rules! define_integer {
     ($(#[$attribute:meta])* $name:ident, $integer:ty) => {
+        #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
         $(#[$attribute])*
-        #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         pub struct $name(pub $integer);
 
         impl fmt::Display for $name {
@@ -84,6 +85,7 @@ define_index!(
 );
 define_integer!(
     /// A number of coins. JSON holds it as a decimal string, since it can exceed 2^53.
+    #[schema(value_type = String, pattern = "^(0|[1-9][0-9]{0,19})$")]
     Amount, u64
 );
 

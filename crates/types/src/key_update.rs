@@ -2,6 +2,7 @@
 
 use dervanta_crypto::Hash;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::encoding::hash_value;
 use crate::{CertifiedState, ChainId, GroupKey, Height};
@@ -10,7 +11,7 @@ use crate::{CertifiedState, ChainId, GroupKey, Height};
 ///
 /// Changes form a hash chain that starts at the hash of the genesis keys. A state's
 /// `group_keys_hash` is the head of that chain, so it commits to the keys of every height.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct KeyChange {
     /// Height of the block.
     pub height: Height,
@@ -33,7 +34,7 @@ impl KeyChange {
 
 /// Consecutive changes, with a state that commits to the last of them. The group that certifies the
 /// state was active before the first.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct KeyUpdate {
     /// The state.
     pub state: CertifiedState,
@@ -56,7 +57,7 @@ impl KeyUpdate {
 /// The active keys at a recent height: a root of trust that replaces the genesis keys.
 ///
 /// Nothing authenticates a checkpoint. Like a chain ID, it must come from a trusted source.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Checkpoint {
     /// Equals [`PROTOCOL_VERSION`](crate::PROTOCOL_VERSION).

@@ -20,6 +20,7 @@ mod key_update;
 pub mod marketplace;
 mod proof;
 mod receipt;
+mod schema;
 mod state;
 mod transaction;
 mod validator_transaction;

@@ -2,11 +2,12 @@
 
 use dervanta_crypto::merkle::MerklePath;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{HistoryEntry, Receipt, StateCertificate, StateSummary, TransactionId};
 
 /// A state root's preimage, with the group's signature on that root.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CertifiedState {
     /// Signature on the root of `summary`.
     pub certificate: StateCertificate,
@@ -15,7 +16,7 @@ pub struct CertifiedState {
 }
 
 /// A leaf's content with its Merkle path.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LeafProof<T> {
     /// Value whose encoding is the leaf.
     pub leaf: T,
@@ -27,7 +28,7 @@ pub struct LeafProof<T> {
 pub type RecordProof<R> = LeafProof<Vec<R>>;
 
 /// Proof that a transaction has a receipt in a final block.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReceiptProof {
     /// The receipt, under the block's receipt root.
     pub receipt: LeafProof<Receipt>,
@@ -36,7 +37,7 @@ pub struct ReceiptProof {
 }
 
 /// Proof that a transaction was never included and no longer can be.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ExpiryProof {
     /// The greatest retired ID below the transaction's, if there is one.
     pub predecessor: Option<LeafProof<TransactionId>>,

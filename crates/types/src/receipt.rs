@@ -2,6 +2,7 @@
 
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{
     AccountId, DrawId, DrawStatus, Height, ItemId, Purchase, TransactionId, ValidatorId,
@@ -9,7 +10,9 @@ use crate::{
 };
 
 /// Reason that an included transaction had no effect beyond its fee.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema, thiserror::Error,
+)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "the error message documents each variant")]
 pub enum Failure {
@@ -68,7 +71,7 @@ pub enum Failure {
 }
 
 /// What an applied transaction created.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Created {
     /// The operation creates nothing.
@@ -89,7 +92,7 @@ pub enum Created {
 }
 
 /// The outcome of an included transaction.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// The operation took effect.
@@ -99,7 +102,7 @@ pub enum Outcome {
 }
 
 /// The leaf of a block's receipt tree.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
     /// The transaction.
     pub transaction_id: TransactionId,
@@ -108,7 +111,7 @@ pub struct Receipt {
 }
 
 /// The leaf of the state's history tree. Height `h` has index `h - 1`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HistoryEntry {
     /// Root over [`BlockResults::receipts`].
     pub receipt_root: MerkleRoot,

@@ -3,6 +3,7 @@
 use dervanta_crypto::merkle::{MerkleRoot, hash_leaf};
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::encoding::{encode, hash_value};
 use crate::{AccountId, Amount, BondTotals, DrawId};
@@ -25,7 +26,7 @@ pub trait Record: Serialize {
 }
 
 /// An account.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Account {
     /// Key that signs the account's transactions. It never changes.
     pub public_key: Ed25519PublicKey,
@@ -34,7 +35,7 @@ pub struct Account {
 }
 
 /// The holder of an item.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Owner {
     /// An account.
@@ -44,7 +45,7 @@ pub enum Owner {
 }
 
 /// A game item.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Item {
     /// Current holder.
     pub owner: Owner,
@@ -81,7 +82,7 @@ impl Record for crate::Draw {
 }
 
 /// Commitment to the whole ledger.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LedgerSummary {
     /// Number of accounts.
     pub account_count: u32,
@@ -104,7 +105,7 @@ pub struct LedgerSummary {
 }
 
 /// The preimage of the state root.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StateSummary {
     /// Commitment to the ledger.
     pub ledger: LedgerSummary,

@@ -3,6 +3,7 @@
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::encoding::hash_value;
 use crate::{
@@ -22,7 +23,7 @@ pub const MAX_TRANSACTION_BYTES: usize = 4096;
 pub const TRANSACTION_NAMESPACE: &[u8] = b"dervanta/transaction";
 
 /// The effect that a transaction requests.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Operation {
     /// Creates an account and funds it from the sender's balance.

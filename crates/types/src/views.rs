@@ -2,6 +2,7 @@
 
 use dervanta_crypto::{BlsPublicKey, Ed25519PublicKey};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{AccountId, Amount, GroupId, Height, NetworkKey, ValidatorId};
 
@@ -9,7 +10,7 @@ use crate::{AccountId, Amount, GroupId, Height, NetworkKey, ValidatorId};
 pub const MAX_VIEW_PAGE_SIZE: usize = 200;
 
 /// `GET /v1/validators`, `GET /v1/groups` and `GET /v1/dkgs`, each with `?cursor=ID&limit=N`
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ViewPage<V> {
     /// Height of the state that was read.
     pub height: Height,
@@ -20,7 +21,7 @@ pub struct ViewPage<V> {
 }
 
 /// `GET /v1/validators/{id}`, `GET /v1/groups/{id}` and `GET /v1/dkgs/{id}`
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ViewResponse<V> {
     /// Height of the state that was read.
     pub height: Height,
@@ -39,7 +40,7 @@ pub trait MembershipView: Serialize + serde::de::DeserializeOwned + Send + 'stat
 }
 
 /// The stage of a validator's life cycle.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ValidatorStage {
     /// Bonded, and not in the validator set yet.
@@ -59,7 +60,7 @@ pub enum ValidatorStage {
 }
 
 /// The state of one validator.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ValidatorStatus {
     /// The stage at the next height.
     pub stage: ValidatorStage,
@@ -80,7 +81,7 @@ pub struct ValidatorStatus {
 }
 
 /// A registered validator.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ValidatorView {
     /// The validator.
     pub validator: ValidatorId,
@@ -98,7 +99,7 @@ pub struct ValidatorView {
 }
 
 /// The stage of a group's life cycle after its DKG.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum GroupStage {
     /// It awaits `activation_height`.
@@ -110,7 +111,7 @@ pub enum GroupStage {
 }
 
 /// A group that has qualified and was not discarded.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GroupView {
     /// The group.
     pub group_id: GroupId,
@@ -128,7 +129,7 @@ pub struct GroupView {
 }
 
 /// The members of a group that has not retired.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct GroupRoster {
     /// Height at which its lifetime ends.
     pub expiry_height: Height,
@@ -143,7 +144,7 @@ pub struct GroupRoster {
 }
 
 /// What the next block accepts for a DKG.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DkgPhase {
     /// Dealings.
@@ -155,7 +156,7 @@ pub enum DkgPhase {
 }
 
 /// A DKG in progress.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DkgView {
     /// The group that it creates.
     pub group_id: GroupId,
