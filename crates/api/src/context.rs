@@ -1,7 +1,8 @@
 //! The state that handlers share, and the execution of backend calls within the limits.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use axum::body::Bytes;
 use dervanta_types::api::{ApiError, EncodedTransaction, ErrorCode, SubmitResponse};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -35,6 +36,8 @@ pub(crate) struct Context {
     pub body_bytes: Quota,
     pub event_streams: Quota,
     pub events: EventSource,
+    /// The OpenAPI document, from its first request.
+    pub document: OnceLock<Bytes>,
     queued_transactions: Quota,
     queued_disk_reads: Quota,
     memory_read_threads: Arc<Semaphore>,
@@ -55,6 +58,7 @@ impl Context {
             body_bytes: Quota::new("buffered request bytes", limits.max_buffered_body_bytes),
             event_streams: Quota::new("event streams", limits.max_event_stream_count),
             events: EventSource::default(),
+            document: OnceLock::new(),
             queued_transactions: Quota::new(
                 "transactions awaiting verification",
                 limits.max_queued_transaction_count,

@@ -13,7 +13,15 @@ use crate::routes::ContextState;
 const QUERY_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Says why the node does not advance.
+///
 /// Answers at once, unless the chain is paused and the collectors are being asked for their counts.
+#[utoipa::path(
+    get,
+    path = "/v1/diagnosis",
+    tag = "node",
+    responses((status = 200, body = DiagnosisResponse))
+)]
 pub(crate) async fn get_diagnosis(State(context): ContextState) -> Json<DiagnosisResponse> {
     let deadline = Instant::now() + QUERY_WAIT_TIMEOUT;
     loop {

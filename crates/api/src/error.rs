@@ -17,14 +17,18 @@ impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
         let status = get_http_status(self.0.code);
         let mut response = (status, Json(self.0)).into_response();
-        if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+        if has_retry_after(status) {
             response.headers_mut().insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS);
         }
         response
     }
 }
 
-fn get_http_status(code: ErrorCode) -> StatusCode {
+pub(crate) fn has_retry_after(status: StatusCode) -> bool {
+    matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
+}
+
+pub(crate) fn get_http_status(code: ErrorCode) -> StatusCode {
     use ErrorCode::*;
     match code {
         InvalidRequest | MalformedTransaction | InvalidSignature | UnknownSender | ExpiryTooFar

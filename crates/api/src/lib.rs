@@ -12,9 +12,9 @@ mod extract;
 mod index_backend;
 mod limits;
 mod marketplace;
+mod openapi;
 mod routes;
 mod server;
-mod views;
 mod wait;
 
 pub use backend::{Access, Backend, Progress, ReadError, ReadResult};

@@ -2,44 +2,54 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use axum::routing::get;
-use axum::{Json, Router};
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::{ErrorCode, ReadOptions, StatusResponse};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
+use utoipa::IntoParams;
+use utoipa_axum::routes;
 
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
 use crate::extract::{PathValue, QueryValue};
-use crate::routes::check_count;
+use crate::openapi::errors::{AccountListErrors, HistoryErrors, ListErrors, TransactionErrors};
+use crate::routes::{ApiRouter, FreshnessOptions, check_count};
 use crate::{Access, IndexBackend, IndexResult, PageRequest};
 
 type PageResult<T> = HttpResult<Json<ListPage<T>>>;
 
-pub(crate) fn build_marketplace_router() -> Router<Arc<Context>> {
-    Router::new()
-        .route("/v1/accounts", get(list_accounts))
-        .route("/v1/accounts/{index}/items", get(list_account_items))
-        .route("/v1/accounts/{index}/tickets", get(list_account_tickets))
-        .route("/v1/accounts/{index}/history", get(list_account_history))
-        .route("/v1/listings", get(list_listings))
-        .route("/v1/draws", get(list_draws))
-        .route("/v1/blocks/{height}/transactions", get(list_block_transactions))
-        .route("/v1/transactions/{id}", get(get_transaction))
+pub(crate) fn build_marketplace_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(list_accounts))
+        .routes(routes!(list_account_items))
+        .routes(routes!(list_account_tickets))
+        .routes(routes!(list_account_history))
+        .routes(routes!(list_listings))
+        .routes(routes!(list_draws))
+        .routes(routes!(list_block_transactions))
+        .routes(routes!(get_transaction))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 struct AccountFilter {
     /// Key of the accounts.
     public_key: Ed25519PublicKey,
 }
 
 /// Lists the accounts with a public key, by ascending ID.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts",
+    tag = "marketplace",
+    params(AccountFilter, ListOptions, FreshnessOptions),
+    responses((status = 200, body = ListPage<RecordEntry<Account>>), ListErrors)
+)]
 async fn list_accounts(
     request: IndexRequest,
     QueryValue(AccountFilter { public_key }): QueryValue<AccountFilter>,
@@ -48,6 +58,13 @@ async fn list_accounts(
 }
 
 /// Lists the items that an account owns, by ascending ID.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{index}/items",
+    tag = "marketplace",
+    params(("index" = AccountId, Path), ListOptions, FreshnessOptions),
+    responses((status = 200, body = ListPage<RecordEntry<Item>>), AccountListErrors)
+)]
 async fn list_account_items(
     request: IndexRequest,
     PathValue(owner): PathValue<AccountId>,
@@ -56,6 +73,13 @@ async fn list_account_items(
 }
 
 /// Lists an account's ticket purchases, newest first.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{index}/tickets",
+    tag = "marketplace",
+    params(("index" = AccountId, Path), ListOptions, FreshnessOptions),
+    responses((status = 200, body = ListPage<TicketEntry>), HistoryErrors)
+)]
 async fn list_account_tickets(
     request: IndexRequest,
     PathValue(buyer): PathValue<AccountId>,
@@ -64,6 +88,13 @@ async fn list_account_tickets(
 }
 
 /// Lists an account's transactions and prizes, newest first.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{index}/history",
+    tag = "marketplace",
+    params(("index" = AccountId, Path), ListOptions, FreshnessOptions),
+    responses((status = 200, body = ListPage<AccountHistoryEntry>), HistoryErrors)
+)]
 async fn list_account_history(
     request: IndexRequest,
     PathValue(account): PathValue<AccountId>,
@@ -72,17 +103,32 @@ async fn list_account_history(
 }
 
 /// Lists the items that are for sale, by ascending ID.
+#[utoipa::path(
+    get,
+    path = "/v1/listings",
+    tag = "marketplace",
+    params(ListOptions, FreshnessOptions),
+    responses((status = 200, body = ListPage<RecordEntry<Item>>), ListErrors)
+)]
 async fn list_listings(request: IndexRequest) -> PageResult<RecordEntry<Item>> {
     request.read_memory(|index, page| index.read_listings(page)).await
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 struct DrawFilter {
     /// Lists only the draws with this status.
     status: Option<DrawStage>,
 }
 
 /// Lists draws, newest first.
+#[utoipa::path(
+    get,
+    path = "/v1/draws",
+    tag = "marketplace",
+    params(DrawFilter, ListOptions, FreshnessOptions),
+    responses((status = 200, body = ListPage<RecordEntry<Draw>>), ListErrors)
+)]
 async fn list_draws(
     request: IndexRequest,
     QueryValue(DrawFilter { status }): QueryValue<DrawFilter>,
@@ -91,6 +137,13 @@ async fn list_draws(
 }
 
 /// Lists the executed transactions of a block, in order.
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/{height}/transactions",
+    tag = "marketplace",
+    params(("height" = Height, Path), ListOptions, FreshnessOptions),
+    responses((status = 200, body = ListPage<TransactionEntry>), TransactionErrors)
+)]
 async fn list_block_transactions(
     request: IndexRequest,
     PathValue(height): PathValue<Height>,
@@ -99,13 +152,21 @@ async fn list_block_transactions(
     request.read_disk(move |index, page| index.read_block_transactions(height, page)).await
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 struct TransactionOptions {
     /// Expiry of the transaction. It lets the node tell `pruned` and `not_final` from `not_found`.
     expiry: Option<Height>,
 }
 
 /// Returns an executed transaction.
+#[utoipa::path(
+    get,
+    path = "/v1/transactions/{id}",
+    tag = "marketplace",
+    params(("id" = TransactionId, Path), TransactionOptions, FreshnessOptions),
+    responses((status = 200, body = TransactionEntry), TransactionErrors)
+)]
 async fn get_transaction(
     request: IndexRequest,
     PathValue(id): PathValue<TransactionId>,
@@ -155,12 +216,12 @@ impl FromRequestParts<Arc<Context>> for IndexRequest {
             let message = "this node has no marketplace index; use one that runs with --index";
             context.create_error(ErrorCode::NotIndexed, message)
         })?;
-        let QueryValue(options) = QueryValue::from_request_parts(parts, context).await?;
+        let QueryValue::<FreshnessOptions>(options) =
+            QueryValue::from_request_parts(parts, context).await?;
         let QueryValue::<ListOptions>(list) =
             QueryValue::from_request_parts(parts, context).await?;
         check_count(context, "limit", list.limit, MAX_LIST_LIMIT)?;
-        let options = ReadOptions { proof: false, ..options };
-        Ok(Self { context: context.clone(), index, options, list })
+        Ok(Self { context: context.clone(), index, options: options.into(), list })
     }
 }
 

@@ -1,6 +1,7 @@
 //! The body of `GET /v1/diagnosis`. None of it is verifiable.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{GroupId, Height, ValidatorId, View};
 
@@ -8,7 +9,7 @@ use crate::{GroupId, Height, ValidatorId, View};
 pub const MAX_ABSENT_VALIDATOR_COUNT: usize = 256;
 
 /// `GET /v1/diagnosis`
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DiagnosisResponse {
     /// Newest final block.
     pub height: Height,
@@ -39,7 +40,7 @@ pub struct DiagnosisResponse {
 }
 
 /// Whether a node advances.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     /// It executes blocks as they become final.
@@ -54,7 +55,7 @@ pub enum NodeState {
 }
 
 /// A step of a height that has not completed.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PauseReason {
     /// A threshold of beacon shares from the previous height's group.
@@ -76,7 +77,7 @@ pub enum PauseReason {
 }
 
 /// Whether a node votes, or why it does not.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Participation {
     /// Its restart fence is final.
@@ -93,7 +94,7 @@ pub enum Participation {
 }
 
 /// A threshold signature or a certificate that does not exist yet.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Shortfall {
     /// The step that needs it.
     pub step: PauseReason,
@@ -108,7 +109,7 @@ pub struct Shortfall {
 }
 
 /// The signatures that collectors claim to hold.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Tally {
     /// The median of the collectors' counts.
     pub seen_count: u32,
@@ -125,7 +126,7 @@ pub struct Tally {
 }
 
 /// How far a node has caught up.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SyncProgress {
     /// The current activity.
     pub stage: SyncStage,
@@ -136,7 +137,7 @@ pub struct SyncProgress {
 }
 
 /// The activity of a node that is catching up.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SyncStage {
     /// It knows of no newer block yet.
@@ -151,7 +152,7 @@ pub enum SyncStage {
 }
 
 /// The download of one snapshot.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SnapshotProgress {
     /// Height of the snapshot.
     pub height: Height,

@@ -6,6 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::marketplace::DrawStage;
 use crate::{DrawChange, DrawId, DrawStatus, Height, Winner};
 
 /// The kind of an event, and its name in the stream.
@@ -88,17 +89,6 @@ impl FromStr for EventId {
     }
 }
 
-/// The status of a draw, without its fields.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "`DrawStatus` documents each variant")]
-pub enum DrawEventStatus {
-    Open,
-    Closed,
-    Settled,
-    Cancelled,
-}
-
 /// A change of a draw's status.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DrawEvent {
@@ -107,7 +97,7 @@ pub struct DrawEvent {
     /// The draw.
     pub draw: DrawId,
     /// Its new status.
-    pub status: DrawEventStatus,
+    pub status: DrawStage,
     /// Winners in prize order; present if the status is `settled`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -117,15 +107,11 @@ pub struct DrawEvent {
 impl DrawEvent {
     /// Describes a `change` of the block at `height`.
     pub fn new(height: Height, change: &DrawChange) -> Self {
-        let (status, winners) = match &change.status {
-            DrawStatus::Open => (DrawEventStatus::Open, None),
-            DrawStatus::Closed { .. } => (DrawEventStatus::Closed, None),
-            DrawStatus::Settled { winners, .. } => {
-                (DrawEventStatus::Settled, Some(winners.clone()))
-            }
-            DrawStatus::Cancelled => (DrawEventStatus::Cancelled, None),
+        let winners = match &change.status {
+            DrawStatus::Settled { winners, .. } => Some(winners.clone()),
+            _ => None,
         };
-        Self { height, draw: change.draw, status, winners }
+        Self { height, draw: change.draw, status: DrawStage::from(&change.status), winners }
     }
 }
 

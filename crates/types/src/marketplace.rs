@@ -5,6 +5,7 @@ use std::num::ParseIntError;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{AccountId, DrawId, DrawStatus, Height, Operation, Outcome, Prize, TransactionId};
 
@@ -15,8 +16,9 @@ pub const MAX_LIST_LIMIT: usize = 200;
 
 /// The position of an entry in a list. It is the same on every node and at every height. Clients
 /// treat it as an opaque string.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(into = "String", try_from = "String")]
+#[schema(value_type = String, pattern = "^[0-9a-f]{1,32}$")]
 pub struct Cursor(pub u128);
 
 impl fmt::Display for Cursor {
@@ -48,12 +50,14 @@ impl TryFrom<String> for Cursor {
 }
 
 /// Query parameters that select one page of a list.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(default)]
+#[into_params(parameter_in = Query)]
 pub struct ListOptions {
     /// The `next_cursor` of the previous page; absent for the first page.
     pub cursor: Option<Cursor>,
     /// Maximum number of entries, from 1 to 200.
+    #[param(minimum = 1, maximum = 200, default = 50)]
     pub limit: usize,
 }
 
@@ -64,12 +68,13 @@ impl Default for ListOptions {
 }
 
 /// One page of a list.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ListPage<T> {
     /// The page is exact at this height.
     pub height: Height,
     /// In a list of past events: the first height that it covers, which is 1 if it is complete.
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
     pub first_height: Option<Height>,
     /// The entries.
     pub entries: Vec<T>,
@@ -78,7 +83,7 @@ pub struct ListPage<T> {
 }
 
 /// An account, item or draw with its index.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecordEntry<R> {
     /// Index of the record.
     pub id: u32,
@@ -88,7 +93,7 @@ pub struct RecordEntry<R> {
 }
 
 /// A [`DrawStatus`] without its fields.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DrawStage {
     /// Tickets are on sale.
@@ -128,7 +133,7 @@ impl From<&DrawStatus> for DrawStage {
 }
 
 /// An executed transaction.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TransactionEntry {
     /// ID of the transaction.
     pub id: TransactionId,
@@ -145,7 +150,7 @@ pub struct TransactionEntry {
 }
 
 /// An applied purchase of tickets.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TicketEntry {
     /// The draw.
     pub draw: DrawId,
@@ -160,7 +165,7 @@ pub struct TicketEntry {
 }
 
 /// A prize that a ticket won.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PrizeEntry {
     /// Height of the block that settled the draw.
     pub height: Height,
@@ -173,7 +178,7 @@ pub struct PrizeEntry {
 }
 
 /// One event of an account's history.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum AccountHistoryEntry {
     /// The account sent the transaction, or is its recipient, its seller or its new account.

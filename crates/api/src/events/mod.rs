@@ -8,25 +8,24 @@ mod cursor;
 mod source;
 
 use std::convert::Infallible;
-use std::sync::Arc;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
 use dervanta_types::api::ErrorCode;
 use dervanta_types::{EventId, EventTopic, Height};
 use futures::StreamExt;
 use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
 
 use self::cursor::open_stream;
 pub(crate) use self::source::EventSource;
-use crate::context::Context;
 use crate::error::HttpResult;
 use crate::extract::QueryValue;
-use crate::routes::ContextState;
+use crate::openapi::errors::EventErrors;
+use crate::routes::{ApiRouter, ContextState};
 
 const RESPONSE_HEADERS: [(&str, &str); 2] = [
     ("content-type", "text/event-stream"),
@@ -34,17 +33,44 @@ const RESPONSE_HEADERS: [(&str, &str); 2] = [
     ("x-accel-buffering", "no"),
 ];
 
-pub(crate) fn build_event_router() -> Router<Arc<Context>> {
-    Router::new().route("/v1/events", get(stream_events))
+pub(crate) fn build_event_router() -> ApiRouter {
+    ApiRouter::new().routes(routes!(stream_events))
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 struct EventOptions {
+    /// The topics, separated by commas. The default is all of them.
+    #[param(pattern = "^(beacon|block|draw)(,(beacon|block|draw))*$")]
     topics: Option<String>,
+    /// Starts after every event of this height. The default is the node's height.
     after: Option<Height>,
+    /// Starts after this event. It takes precedence over `after`.
+    #[param(value_type = Option<EventId>)]
     last_event_id: Option<String>,
 }
 
+/// Streams beacons, blocks and changes of draws as server-sent events.
+///
+/// `x-events` has the schema of each event's `data`. An ID is the same on every node and for every
+/// choice of topics, and a request with the last one resumes without a gap or a duplicate. An `id`
+/// without `data` reports the position, and comment lines keep the stream alive.
+#[utoipa::path(
+    get,
+    path = "/v1/events",
+    tag = "chain",
+    params(
+        EventOptions,
+        ("Last-Event-ID" = Option<EventId>, Header, nullable = false,
+            description = "Starts after this event. It takes precedence over both parameters.")
+    ),
+    responses((status = 200, content_type = "text/event-stream", body = String), EventErrors),
+    extensions(("x-events" = json!({
+        "beacon": { "$ref": "#/components/schemas/BeaconResponse" },
+        "block": { "$ref": "#/components/schemas/BlockResponse" },
+        "draw": { "$ref": "#/components/schemas/DrawEvent" }
+    })))
+)]
 async fn stream_events(
     State(context): ContextState,
     QueryValue(options): QueryValue<EventOptions>,

@@ -1,0 +1,77 @@
+//! The routes whose responses never change.
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use dervanta_types::api::{BeaconResponse, BlockResponse};
+use dervanta_types::{GenesisHeader, Height};
+use utoipa_axum::routes;
+
+use super::{ApiRouter, ContextState, JsonResult};
+use crate::error::HttpResult;
+use crate::extract::PathValue;
+use crate::openapi::errors::{CapacityErrors, HeightErrors};
+
+pub(super) fn build_block_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(get_genesis))
+        .routes(routes!(get_beacon))
+        .routes(routes!(get_block))
+        .routes(routes!(get_block_body))
+}
+
+/// Returns the preimage of the chain ID.
+#[utoipa::path(
+    get,
+    path = "/v1/genesis",
+    tag = "chain",
+    responses((status = 200, body = GenesisHeader), CapacityErrors)
+)]
+async fn get_genesis(State(context): ContextState) -> Response {
+    Json(context.backend.get_genesis_header()).into_response()
+}
+
+/// Returns the beacon of a height from 1, up to the height after the newest block.
+#[utoipa::path(
+    get,
+    path = "/v1/beacons/{height}",
+    tag = "chain",
+    params(("height" = Height, Path)),
+    responses((status = 200, body = BeaconResponse), HeightErrors)
+)]
+async fn get_beacon(
+    State(context): ContextState,
+    PathValue(height): PathValue<Height>,
+) -> JsonResult<BeaconResponse> {
+    context.run_read(move |backend, access| backend.read_beacon(height, access)).await.map(Json)
+}
+
+/// Describes a final block. Height 0 is genesis.
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/{height}",
+    tag = "chain",
+    params(("height" = Height, Path)),
+    responses((status = 200, body = BlockResponse), HeightErrors)
+)]
+async fn get_block(
+    State(context): ContextState,
+    PathValue(height): PathValue<Height>,
+) -> JsonResult<BlockResponse> {
+    context.run_read(move |backend, access| backend.read_block(height, access)).await.map(Json)
+}
+
+/// Returns a final block and its certificate in the versioned binary encoding.
+#[utoipa::path(
+    get,
+    path = "/v1/blocks/{height}/body",
+    tag = "chain",
+    params(("height" = Height, Path)),
+    responses((status = 200, content_type = "application/octet-stream"), HeightErrors)
+)]
+async fn get_block_body(
+    State(context): ContextState,
+    PathValue(height): PathValue<Height>,
+) -> HttpResult<Vec<u8>> {
+    context.run_read(move |backend, access| backend.read_block_body(height, access)).await
+}

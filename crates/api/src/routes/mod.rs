@@ -1,0 +1,121 @@
+//! The route table and its middleware.
+//!
+//! `routes!` registers a handler together with its `#[utoipa::path]` description, and `clippy.toml`
+//! forbids every other way to add a route. A handler's doc comment is its text in the document.
+
+mod blocks;
+mod keys;
+mod state;
+mod status;
+mod transactions;
+mod views;
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, Method, Uri, header};
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::{Json, Router};
+use dervanta_types::Height;
+use dervanta_types::api::{ErrorCode, ReadOptions};
+use serde::Deserialize;
+use tower_http::cors::CorsLayer;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::context::Context;
+use crate::error::{HttpError, HttpResult};
+use crate::{events, marketplace, openapi};
+
+pub(crate) type ApiRouter = OpenApiRouter<Arc<Context>>;
+pub(crate) type ContextState = State<Arc<Context>>;
+pub(crate) type JsonResult<T> = HttpResult<Json<T>>;
+
+pub(crate) fn build_router(context: Arc<Context>) -> Router {
+    build_described_router(&context)
+        .split_for_parts()
+        .0
+        .fallback(reject_route)
+        .method_not_allowed_fallback(reject_method)
+        .layer(middleware::map_response(forbid_caching_by_default))
+        .layer(CorsLayer::permissive())
+        .with_state(context)
+}
+
+pub(crate) fn build_described_router(context: &Arc<Context>) -> ApiRouter {
+    blocks::build_block_router()
+        .route_layer(middleware::map_response(allow_caching))
+        .merge(state::build_state_router())
+        .merge(transactions::build_transaction_router())
+        .merge(keys::build_key_router())
+        .merge(views::build_view_router())
+        .merge(marketplace::build_marketplace_router())
+        .merge(events::build_event_router())
+        .merge(openapi::build_document_router())
+        .route_layer(middleware::from_fn_with_state(context.clone(), limit_requests))
+        .merge(status::build_status_router())
+}
+
+/// The query parameters of every read of current state.
+#[derive(Clone, Copy, Default, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct FreshnessOptions {
+    /// Waits briefly for this height, then fails. Pass the highest height seen, so that a change of
+    /// node never goes backwards.
+    pub min_height: Height,
+    /// Answers even if the node is not synced.
+    pub allow_stale: bool,
+}
+
+impl From<FreshnessOptions> for ReadOptions {
+    fn from(FreshnessOptions { min_height, allow_stale }: FreshnessOptions) -> Self {
+        Self { min_height, allow_stale, proof: false }
+    }
+}
+
+pub(crate) fn check_count(
+    context: &Context,
+    name: &str,
+    count: usize,
+    max_count: usize,
+) -> HttpResult<()> {
+    if (1..=max_count).contains(&count) {
+        return Ok(());
+    }
+    let message = format!("{name} is {count}; expected 1 to {max_count}");
+    Err(context.create_error(ErrorCode::InvalidRequest, message))
+}
+
+async fn limit_requests(
+    State(context): ContextState,
+    request: Request,
+    next: Next,
+) -> HttpResult<Response> {
+    let _permit = context.reserve_quota(&context.requests, 1)?;
+    Ok(next.run(request).await)
+}
+
+async fn allow_caching(mut response: Response) -> Response {
+    if response.status().is_success() {
+        let value = HeaderValue::from_static("public, max-age=31536000, immutable");
+        response.headers_mut().insert(header::CACHE_CONTROL, value);
+    }
+    response
+}
+
+async fn forbid_caching_by_default(mut response: Response) -> Response {
+    let value = HeaderValue::from_static("no-store");
+    response.headers_mut().entry(header::CACHE_CONTROL).or_insert(value);
+    response
+}
+
+async fn reject_route(State(context): ContextState, uri: Uri) -> HttpError {
+    context.create_error(ErrorCode::NotFound, format!("route {} does not exist", uri.path()))
+}
+
+async fn reject_method(State(context): ContextState, method: Method, uri: Uri) -> HttpError {
+    let message = format!("route {} does not take method {method}", uri.path());
+    context.create_error(ErrorCode::MethodNotAllowed, message)
+}

@@ -1,0 +1,159 @@
+//! The routes that read the current ledger.
+
+use axum::Json;
+use axum::extract::State;
+use dervanta_types::api::*;
+use dervanta_types::*;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult, check_count};
+use crate::Backend;
+use crate::extract::{PathValue, QueryValue};
+use crate::openapi::errors::{RecordErrors, StateErrors, TicketErrors, WinnerErrors};
+
+pub(super) fn build_state_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(get_state))
+        .routes(routes!(get_account))
+        .routes(routes!(get_item))
+        .routes(routes!(get_draw))
+        .routes(routes!(get_tickets))
+        .routes(routes!(get_winners))
+}
+
+/// Returns the state's roots and record counts, with their certificate.
+#[utoipa::path(
+    get,
+    path = "/v1/state",
+    tag = "state",
+    params(FreshnessOptions),
+    responses((status = 200, body = StateResponse), StateErrors)
+)]
+async fn get_state(
+    State(context): ContextState,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+) -> JsonResult<StateResponse> {
+    let options = ReadOptions { proof: true, ..options.into() };
+    context.read_current_state(options, |backend, _| backend.read_certified_state()).await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct ProofOption {
+    /// Adds a Merkle proof, and waits briefly for the state certificate that it needs.
+    #[serde(default)]
+    proof: bool,
+}
+
+/// Returns an account.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{index}",
+    tag = "state",
+    params(("index" = AccountId, Path), FreshnessOptions, ProofOption),
+    responses((status = 200, body = RecordResponse<Account>), RecordErrors)
+)]
+async fn get_account(
+    State(context): ContextState,
+    PathValue(id): PathValue<AccountId>,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+    QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
+) -> JsonResult<RecordResponse<Account>> {
+    let read = move |backend: &dyn Backend, access| backend.read_account(id, proof, access);
+    context.read_current_record(ReadOptions { proof, ..options.into() }, read).await.map(Json)
+}
+
+/// Returns an item.
+#[utoipa::path(
+    get,
+    path = "/v1/items/{index}",
+    tag = "state",
+    params(("index" = ItemId, Path), FreshnessOptions, ProofOption),
+    responses((status = 200, body = RecordResponse<Item>), RecordErrors)
+)]
+async fn get_item(
+    State(context): ContextState,
+    PathValue(id): PathValue<ItemId>,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+    QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
+) -> JsonResult<RecordResponse<Item>> {
+    let read = move |backend: &dyn Backend, access| backend.read_item(id, proof, access);
+    context.read_current_record(ReadOptions { proof, ..options.into() }, read).await.map(Json)
+}
+
+/// Returns a draw.
+#[utoipa::path(
+    get,
+    path = "/v1/draws/{index}",
+    tag = "state",
+    params(("index" = DrawId, Path), FreshnessOptions, ProofOption),
+    responses((status = 200, body = RecordResponse<Draw>), RecordErrors)
+)]
+async fn get_draw(
+    State(context): ContextState,
+    PathValue(id): PathValue<DrawId>,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+    QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
+) -> JsonResult<RecordResponse<Draw>> {
+    let read = move |backend: &dyn Backend, access| backend.read_draw(id, proof, access);
+    context.read_current_record(ReadOptions { proof, ..options.into() }, read).await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct TicketPageOptions {
+    /// Index of the first purchase.
+    #[serde(default)]
+    cursor: u32,
+    /// Maximum number of purchases.
+    #[param(minimum = 1, maximum = 10000, default = 10000)]
+    limit: Option<usize>,
+}
+
+/// Lists a draw's purchases, in order.
+#[utoipa::path(
+    get,
+    path = "/v1/draws/{index}/tickets",
+    tag = "state",
+    params(("index" = DrawId, Path), FreshnessOptions, TicketPageOptions),
+    responses((status = 200, body = TicketPage), TicketErrors)
+)]
+async fn get_tickets(
+    State(context): ContextState,
+    PathValue(id): PathValue<DrawId>,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+    QueryValue(TicketPageOptions { cursor, limit }): QueryValue<TicketPageOptions>,
+) -> JsonResult<TicketPage> {
+    let limit = limit.unwrap_or(MAX_PAGE_SIZE);
+    check_count(&context, "limit", limit, MAX_PAGE_SIZE)?;
+    let page = context.read_current_state(options.into(), move |backend, access| {
+        backend.read_tickets(id, cursor, limit, access)
+    });
+    page.await.map(Json)
+}
+
+/// Returns a draw's winners, as soon as the deciding beacon is verified.
+///
+/// Winners never change, so only their absence depends on whether the node is synced.
+#[utoipa::path(
+    get,
+    path = "/v1/draws/{index}/winners",
+    tag = "state",
+    params(("index" = DrawId, Path), FreshnessOptions),
+    responses((status = 200, body = WinnersResponse), WinnerErrors)
+)]
+async fn get_winners(
+    State(context): ContextState,
+    PathValue(id): PathValue<DrawId>,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+) -> JsonResult<WinnersResponse> {
+    let stale_options = ReadOptions { allow_stale: true, ..options.into() };
+    let result =
+        context.read_current_state(stale_options, move |backend, _| backend.read_winners(id)).await;
+    if result.is_err() && !options.allow_stale {
+        context.check_synced()?;
+    }
+    result.map(Json)
+}

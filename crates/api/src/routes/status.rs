@@ -1,0 +1,52 @@
+//! The routes that describe the node. They answer even at the limit of concurrent requests.
+
+use axum::Json;
+use axum::extract::State;
+use dervanta_types::api::StatusResponse;
+use utoipa_axum::routes;
+
+use super::{ApiRouter, ContextState, JsonResult};
+use crate::diagnosis;
+use crate::openapi::errors::ReadinessErrors;
+
+pub(super) fn build_status_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(get_status))
+        .routes(routes!(diagnosis::get_diagnosis))
+        .routes(routes!(get_health))
+        .routes(routes!(get_readiness))
+}
+
+/// Returns the node's newest block, and whether the node is synced.
+#[utoipa::path(
+    get,
+    path = "/v1/status",
+    tag = "node",
+    responses((status = 200, body = StatusResponse))
+)]
+async fn get_status(State(context): ContextState) -> Json<StatusResponse> {
+    Json(context.get_status())
+}
+
+/// Returns the status, for a liveness probe.
+#[utoipa::path(
+    get,
+    path = "/health",
+    tag = "node",
+    responses((status = 200, body = StatusResponse))
+)]
+async fn get_health(context: ContextState) -> Json<StatusResponse> {
+    get_status(context).await
+}
+
+/// Returns the status if the node is synced, for a load balancer.
+#[utoipa::path(
+    get,
+    path = "/ready",
+    tag = "node",
+    responses((status = 200, body = StatusResponse), ReadinessErrors)
+)]
+async fn get_readiness(State(context): ContextState) -> JsonResult<StatusResponse> {
+    context.check_synced()?;
+    Ok(Json(context.get_status()))
+}

@@ -1,0 +1,124 @@
+//! The submission of transactions, and their receipts.
+
+use axum::Json;
+use axum::extract::State;
+use dervanta_types::api::*;
+use dervanta_types::{Height, TransactionId};
+use serde::Deserialize;
+use utoipa::openapi::schema::{AdditionalProperties, OneOfBuilder};
+use utoipa::openapi::{ObjectBuilder, Ref, RefOr, Schema};
+use utoipa::{IntoParams, PartialSchema, ToSchema};
+use utoipa_axum::routes;
+
+use super::{ApiRouter, ContextState, JsonResult, check_count};
+use crate::error::HttpError;
+use crate::extract::{JsonBody, PathValue, QueryValue};
+use crate::openapi::errors::{BodyErrors, QueryErrors, SubmitErrors};
+
+pub(super) fn build_transaction_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(submit_transactions))
+        .routes(routes!(get_receipts))
+        .routes(routes!(get_receipt))
+}
+
+/// A [`SubmitRequest`], or its form for one transaction.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SubmitBody {
+    transaction: Option<EncodedTransaction>,
+    transactions: Option<Vec<EncodedTransaction>>,
+}
+
+/// The handler requires exactly one field, which a derived schema cannot state.
+impl PartialSchema for SubmitBody {
+    fn schema() -> RefOr<Schema> {
+        let single_form = ObjectBuilder::new()
+            .property("transaction", Ref::from_schema_name(EncodedTransaction::name()))
+            .required("transaction")
+            .additional_properties(Some(AdditionalProperties::FreeForm(false)));
+        OneOfBuilder::new().item(SubmitRequest::schema()).item(single_form).into()
+    }
+}
+
+impl ToSchema for SubmitBody {
+    fn schemas(schemas: &mut Vec<(String, RefOr<Schema>)>) {
+        SubmitRequest::schemas(schemas);
+    }
+}
+
+/// Submits signed transactions.
+///
+/// Sending the same bytes again, to any node, is harmless. If every transaction is refused, the
+/// response is the first one's error.
+#[utoipa::path(
+    post,
+    path = "/v1/transactions",
+    tag = "transactions",
+    request_body = SubmitBody,
+    responses((status = 200, body = SubmitResponse), SubmitErrors)
+)]
+async fn submit_transactions(
+    State(context): ContextState,
+    JsonBody(body): JsonBody<SubmitBody>,
+) -> JsonResult<SubmitResponse> {
+    let transactions = match (body.transaction, body.transactions) {
+        (Some(transaction), None) => vec![transaction],
+        (None, Some(transactions)) => transactions,
+        _ => {
+            let message = "expected exactly one of the fields `transaction` and `transactions`";
+            return Err(context.create_error(ErrorCode::InvalidRequest, message));
+        }
+    };
+    check_count(&context, "transaction count", transactions.len(), MAX_REQUEST_ENTRY_COUNT)?;
+    let response = context.submit_transactions(transactions.into()).await?;
+    let is_refused = response.results.iter().all(|result| result.error.is_some());
+    match response.results.first().and_then(|result| result.error.as_ref()) {
+        Some(error) if is_refused => Err(HttpError(error.clone())),
+        _ => Ok(Json(response)),
+    }
+}
+
+/// Returns the status of transactions, with a proof of each final outcome.
+#[utoipa::path(
+    post,
+    path = "/v1/receipts",
+    tag = "transactions",
+    request_body = ReceiptsRequest,
+    responses((status = 200, body = ReceiptsResponse), BodyErrors)
+)]
+async fn get_receipts(
+    State(context): ContextState,
+    JsonBody(request): JsonBody<ReceiptsRequest>,
+) -> JsonResult<ReceiptsResponse> {
+    check_count(&context, "query count", request.queries.len(), MAX_REQUEST_ENTRY_COUNT)?;
+    context.poll_receipts(request).await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct ReceiptOptions {
+    /// Expiry of the transaction. Without it the node searches only its last 128 blocks, and never
+    /// answers `expired`.
+    expiry: Option<Height>,
+    /// Time for which the node waits for a provable outcome. It is capped at 30,000.
+    #[serde(default)]
+    wait_ms: u64,
+}
+
+/// Returns the status of one transaction, with a proof if its outcome is final.
+#[utoipa::path(
+    get,
+    path = "/v1/receipts/{id}",
+    tag = "transactions",
+    params(("id" = TransactionId, Path), ReceiptOptions),
+    responses((status = 200, body = ReceiptsResponse), QueryErrors)
+)]
+async fn get_receipt(
+    State(context): ContextState,
+    PathValue(id): PathValue<TransactionId>,
+    QueryValue(ReceiptOptions { expiry, wait_ms }): QueryValue<ReceiptOptions>,
+) -> JsonResult<ReceiptsResponse> {
+    let request = ReceiptsRequest { queries: vec![ReceiptQuery { id, expiry }], wait_ms };
+    context.poll_receipts(request).await.map(Json)
+}

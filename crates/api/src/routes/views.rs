@@ -1,0 +1,168 @@
+//! The routes of validators, groups and DKGs.
+
+use axum::Json;
+use axum::extract::State;
+use dervanta_types::api::ErrorCode;
+use dervanta_types::*;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult, check_count};
+use crate::context::Context;
+use crate::error::HttpResult;
+use crate::extract::{PathValue, QueryValue};
+use crate::openapi::errors::{RecordErrors, StateErrors};
+use crate::{Backend, ReadResult};
+
+/// Reads a page, given its cursor and its limit.
+type PageReader<V> = fn(&dyn Backend, u32, usize) -> ReadResult<ViewPage<V>>;
+
+const READ_VALIDATORS: PageReader<ValidatorView> =
+    |backend, cursor, limit| backend.read_validators(cursor, limit);
+const READ_GROUPS: PageReader<GroupView> =
+    |backend, cursor, limit| backend.read_groups(cursor, limit);
+const READ_DKGS: PageReader<DkgView> = |backend, cursor, limit| backend.read_dkgs(cursor, limit);
+
+pub(super) fn build_view_router() -> ApiRouter {
+    ApiRouter::new()
+        .routes(routes!(list_validators))
+        .routes(routes!(get_validator))
+        .routes(routes!(list_groups))
+        .routes(routes!(get_group))
+        .routes(routes!(list_dkgs))
+        .routes(routes!(get_dkg))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct ViewPageOptions {
+    /// The least ID to list.
+    #[serde(default)]
+    cursor: u32,
+    /// Maximum number of entries.
+    #[param(minimum = 1, maximum = 200, default = 200)]
+    limit: Option<usize>,
+}
+
+/// Lists the registered validators, by ascending ID.
+#[utoipa::path(
+    get,
+    path = "/v1/validators",
+    tag = "membership",
+    params(FreshnessOptions, ViewPageOptions),
+    responses((status = 200, body = ViewPage<ValidatorView>), StateErrors)
+)]
+async fn list_validators(
+    State(context): ContextState,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+    QueryValue(page): QueryValue<ViewPageOptions>,
+) -> JsonResult<ViewPage<ValidatorView>> {
+    read_page(&context, READ_VALIDATORS, options, page).await.map(Json)
+}
+
+/// Returns a validator.
+#[utoipa::path(
+    get,
+    path = "/v1/validators/{id}",
+    tag = "membership",
+    params(("id" = ValidatorId, Path), FreshnessOptions),
+    responses((status = 200, body = ViewResponse<ValidatorView>), RecordErrors)
+)]
+async fn get_validator(
+    State(context): ContextState,
+    PathValue(id): PathValue<u32>,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+) -> JsonResult<ViewResponse<ValidatorView>> {
+    read_entry(&context, READ_VALIDATORS, options, id).await.map(Json)
+}
+
+/// Lists the groups that have qualified, by ascending ID.
+#[utoipa::path(
+    get,
+    path = "/v1/groups",
+    tag = "membership",
+    params(FreshnessOptions, ViewPageOptions),
+    responses((status = 200, body = ViewPage<GroupView>), StateErrors)
+)]
+async fn list_groups(
+    State(context): ContextState,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+    QueryValue(page): QueryValue<ViewPageOptions>,
+) -> JsonResult<ViewPage<GroupView>> {
+    read_page(&context, READ_GROUPS, options, page).await.map(Json)
+}
+
+/// Returns a group.
+#[utoipa::path(
+    get,
+    path = "/v1/groups/{id}",
+    tag = "membership",
+    params(("id" = GroupId, Path), FreshnessOptions),
+    responses((status = 200, body = ViewResponse<GroupView>), RecordErrors)
+)]
+async fn get_group(
+    State(context): ContextState,
+    PathValue(id): PathValue<u32>,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+) -> JsonResult<ViewResponse<GroupView>> {
+    read_entry(&context, READ_GROUPS, options, id).await.map(Json)
+}
+
+/// Lists the DKGs in progress, by ascending group ID.
+#[utoipa::path(
+    get,
+    path = "/v1/dkgs",
+    tag = "membership",
+    params(FreshnessOptions, ViewPageOptions),
+    responses((status = 200, body = ViewPage<DkgView>), StateErrors)
+)]
+async fn list_dkgs(
+    State(context): ContextState,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+    QueryValue(page): QueryValue<ViewPageOptions>,
+) -> JsonResult<ViewPage<DkgView>> {
+    read_page(&context, READ_DKGS, options, page).await.map(Json)
+}
+
+/// Returns the DKG of a group while it is in progress.
+#[utoipa::path(
+    get,
+    path = "/v1/dkgs/{id}",
+    tag = "membership",
+    params(("id" = GroupId, Path), FreshnessOptions),
+    responses((status = 200, body = ViewResponse<DkgView>), RecordErrors)
+)]
+async fn get_dkg(
+    State(context): ContextState,
+    PathValue(id): PathValue<u32>,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+) -> JsonResult<ViewResponse<DkgView>> {
+    read_entry(&context, READ_DKGS, options, id).await.map(Json)
+}
+
+async fn read_page<V: MembershipView>(
+    context: &Context,
+    reader: PageReader<V>,
+    options: FreshnessOptions,
+    ViewPageOptions { cursor, limit }: ViewPageOptions,
+) -> HttpResult<ViewPage<V>> {
+    let limit = limit.unwrap_or(MAX_VIEW_PAGE_SIZE);
+    check_count(context, "limit", limit, MAX_VIEW_PAGE_SIZE)?;
+    let read = move |backend: &dyn Backend, _| reader(backend, cursor, limit);
+    context.read_current_state(options.into(), read).await
+}
+
+async fn read_entry<V: MembershipView>(
+    context: &Context,
+    reader: PageReader<V>,
+    options: FreshnessOptions,
+    id: u32,
+) -> HttpResult<ViewResponse<V>> {
+    let page = ViewPageOptions { cursor: id, limit: Some(1) };
+    let ViewPage { height, mut entries, .. } = read_page(context, reader, options, page).await?;
+    let entry = entries.pop().filter(|entry| entry.get_id() == id);
+    entry.map(|entry| ViewResponse { height, entry }).ok_or_else(|| {
+        context.create_error(ErrorCode::NotFound, format!("{} {id} does not exist", V::KIND))
+    })
+}
