@@ -1,5 +1,6 @@
 //! Tests of the SDK against mock nodes on loopback.
 
+mod draw_proof;
 mod mock;
 mod read;
 mod rotation;

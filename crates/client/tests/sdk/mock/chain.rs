@@ -111,6 +111,26 @@ pub fn start_chain(round_interval_ms: u64) -> SharedChain {
     chain
 }
 
+/// Creates draw 0 and sells it out in `purchase_count` purchases.
+pub fn close_draw(chain: &SharedChain, purchase_count: u32) {
+    let mut chain = chain.lock();
+    let (chain_id, signers) = (chain.chain_id, [1, 2, 3].map(create_signer));
+    let terms = DrawTerms {
+        name: "draw".to_owned(),
+        ticket_price: Amount(1),
+        ticket_cap: 2 * purchase_count,
+        close_time_ms: u64::MAX,
+        prizes: vec![Prize::Coins(Amount(5)); 3],
+    };
+    let purchase = Operation::BuyTickets { draw: DrawId(0), ticket_count: 2 };
+    let operations = std::iter::once(Operation::CreateDraw(Box::new(terms)))
+        .chain(std::iter::repeat_n(purchase, purchase_count as usize));
+    let transactions: Vec<_> = (operations.zip(signers.iter().cycle()))
+        .map(|(operation, signer)| signer.sign_operation(&chain_id, Height(50), operation))
+        .collect();
+    chain.produce_block(&transactions);
+}
+
 impl MockChain {
     pub fn get_height(&self) -> Height {
         self.ledger.get_height()

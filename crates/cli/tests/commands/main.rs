@@ -1,7 +1,8 @@
 //! Tests of the client commands against the SDK's mock nodes.
 
+mod draw_proofs;
 #[allow(dead_code, reason = "the SDK's own tests use the rest")]
-#[path = "../../client/tests/sdk/mock/mod.rs"]
+#[path = "../../../client/tests/sdk/mock/mod.rs"]
 mod mock;
 
 use std::process::{Command, Output};

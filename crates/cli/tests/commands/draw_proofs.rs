@@ -1,0 +1,148 @@
+//! `draw export`, and `draw verify --file` on intact, changed and re-saved proofs.
+
+use std::fs::{self, File};
+use std::process::Command;
+
+use dervanta_client::DrawProof;
+use dervanta_types::GroupId;
+use serde_json::{Value, json};
+
+use crate::Fixture;
+use crate::mock::{GROUP_COUNT, derive_group_key};
+
+/// Port 0 accepts no connection, so this command fails if it needs a node.
+const VERIFY_COMMAND: &str = "draw verify --file proof.json --endpoint http://127.0.0.1:0";
+
+/// Returns the proof of a settled draw, with `rotation_count` replacements of all groups both
+/// before and after it.
+fn export_proof(fixture: &Fixture, rotation_count: usize) -> Value {
+    let rotate_groups = || {
+        let mut chain = fixture.chain.lock();
+        (0..rotation_count).for_each(|_| chain.rotate_groups(GROUP_COUNT.into()));
+    };
+    rotate_groups();
+    let terms = "--ticket-price 2 --ticket-cap 5 --duration 1h --prize coins:5 --prize coins:1";
+    fixture.run_command(&format!("draw create raffle\u{1b}\u{9b}é {terms}"), 0);
+    fixture.run_command("draw export 0", 1);
+    fixture.run_command("draw buy 0 --tickets 2", 0);
+    fixture.run_command("draw buy 0 --tickets 3", 0);
+    fixture.chain.lock().produce_block(&[]);
+    rotate_groups();
+    fixture.run_json("draw export 0", 0)
+}
+
+#[track_caller]
+fn assert_rejection(fixture: &Fixture, arguments: &str, exit_code: i32, expected_text: &str) {
+    let output = fixture.run_command(arguments, exit_code);
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(message.contains(expected_text) && output.stdout.is_empty(), "{message}");
+}
+
+#[test]
+fn rejects_each_changed_field_with_its_reason() {
+    for rotation_count in [0, 2] {
+        let fixture = Fixture::new();
+        let proof = export_proof(&fixture, rotation_count);
+        fixture.write_file("proof.json", &proof.to_string());
+        let mut expected_result = fixture.run_json("draw verify 0", 0);
+        expected_result["root_of_trust"] = json!("chain_id");
+        assert_eq!(fixture.run_json(VERIFY_COMMAND, 0), expected_result);
+
+        let other_hash = json!("11".repeat(32));
+        let other_signature = proof["state"]["certificate"]["signature"].clone();
+        let other_key = json!(derive_group_key(GroupId(99)).get_public_key());
+        let mut changes = vec![
+            ("/purchases/0/0", json!(2), "ticket list does not hash"),
+            ("/purchases/1/1", json!(4), "ticket list does not hash"),
+            ("/purchases", json!([[1, 3], [1, 2]]), "ticket list does not hash"),
+            ("/purchases", json!([[1, u32::MAX], [1, u32::MAX]]), "ticket list does not hash"),
+            ("/winners/1/account", json!(2), "winners[1] differs"),
+            ("/winners/0/ticket", json!(5), "winners[0] differs"),
+            ("/winners", json!([proof["winners"][0]]), "winners[1] differs"),
+            ("/record/leaf/0/status/settled/winners/0/account", json!(2), "path of the record"),
+            ("/record/leaf/0/terms/prizes/0/coins", json!("6"), "path of the record"),
+            ("/record/leaf/0/terms/name", json!("other"), "path of the record"),
+            ("/record/leaf", json!([]), "path of the record"),
+            ("/draw_id", json!(1), "does not hold record 1"),
+            ("/beacon/signature", other_signature, "invalid randomness"),
+            ("/beacon/randomness", other_hash.clone(), "invalid randomness"),
+            ("/beacon/previous_signature", proof["beacon"]["signature"].clone(), "beacon"),
+            ("/beacon/height", json!(1), "has height 1"),
+            ("/beacon/group_id", json!(99), "names group 99"),
+            ("/beacon/group_public_key", other_key.clone(), "invalid group_public_key"),
+            ("/state/summary/ledger/draws/hash", other_hash.clone(), "certified state_root"),
+            ("/state/certificate/statement/timestamp_ms", json!(1), "invalid signature"),
+            ("/genesis/group_keys/0/public_key", other_key.clone(), "hashes to chain_id"),
+            ("/chain_id", other_hash, "hashes to chain_id"),
+        ];
+        if rotation_count > 0 {
+            changes.extend([
+                ("/key_updates/1/changes/0/added/0/public_key", other_key, "other group keys"),
+                ("/key_updates", json!([]), "other group keys"),
+            ]);
+        }
+        for (pointer, value, expected_text) in changes {
+            let mut changed_proof = proof.clone();
+            *changed_proof.pointer_mut(pointer).expect(pointer) = value;
+            fixture.write_file("proof.json", &changed_proof.to_string());
+            assert_rejection(&fixture, VERIFY_COMMAND, 5, expected_text);
+        }
+    }
+}
+
+#[test]
+fn names_the_root_of_trust() {
+    let fixture = Fixture::new();
+    let mut proof = export_proof(&fixture, 1);
+    fixture.run_command("draw export 0 --output proof.json", 0);
+    let arguments = format!("{VERIFY_COMMAND} --chain-id {}", "11".repeat(32));
+    assert_rejection(&fixture, &arguments, 5, "hashes to chain_id");
+
+    let output = Command::new(env!("CARGO_BIN_EXE_dervanta"))
+        .args(["draw", "verify", "--json", "--file", "proof.json"])
+        .current_dir(&fixture.directory)
+        .env_clear()
+        .output()
+        .unwrap();
+    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(
+        (&result["root_of_trust"], &result["chain_id"]),
+        (&json!("file"), &proof["chain_id"])
+    );
+    assert!(String::from_utf8_lossy(&output.stderr).contains("own genesis header is trusted"));
+
+    proof["checkpoint"] = fixture.run_json("checkpoint", 0);
+    fixture.write_file("checkpoint.json", &proof["checkpoint"].to_string());
+    fixture.write_file("proof.json", &proof.to_string());
+    assert_rejection(&fixture, VERIFY_COMMAND, 5, "a chain ID does not authenticate");
+    let arguments = format!("{VERIFY_COMMAND} --checkpoint-file checkpoint.json");
+    assert_eq!(fixture.run_json(&arguments, 0)["root_of_trust"], "checkpoint");
+}
+
+#[test]
+fn reads_resaved_files_and_refuses_others() {
+    let fixture = Fixture::new();
+    let mut proof = export_proof(&fixture, 0);
+    let path = fixture.directory.path().join("proof.json");
+    fixture.write_file("proof.json", &proof.to_string());
+    let expected_result = fixture.run_json(VERIFY_COMMAND, 0);
+
+    proof.sort_all_objects();
+    let text = format!("\u{feff}{proof:#}\n\n").replace('\n', "\r\n").replace("  ", "\t");
+    let utf16_bytes = text.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for bytes in [text.into_bytes(), utf16_bytes] {
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(fixture.run_json(VERIFY_COMMAND, 0), expected_result);
+    }
+
+    for (text, expected_text) in [
+        (r#"{"version": 2, "other": 0}"#, "version 2 is not supported"),
+        (r#"{"version": 1, "other": 0}"#, "unknown field `other`"),
+        (r#"{"version": 1, "purchases": [[1, "#, "EOF while parsing"),
+    ] {
+        fixture.write_file("proof.json", text);
+        assert_rejection(&fixture, VERIFY_COMMAND, 1, expected_text);
+    }
+    File::create(&path).unwrap().set_len(DrawProof::MAX_FILE_BYTES + 1).unwrap();
+    assert_rejection(&fixture, VERIFY_COMMAND, 1, "exceeds 536870912 bytes");
+}

@@ -1,0 +1,145 @@
+//! The `devnet` command: its site, its faucet, and a draw proof from its real nodes.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
+
+use dervanta_testkit::devnet::{DevnetManifest, find_free_base_port};
+use serde_json::{Value, json};
+
+use crate::support::{BackgroundCommand, Workspace};
+
+const DEVNET: &str = "--devnet devnet/devnet.json";
+const INDEX_PAGE: &str = "<!doctype html><title>Explorer</title>";
+
+/// The address of a running devnet's site.
+struct Site {
+    address: String,
+    _devnet: BackgroundCommand,
+}
+
+impl Site {
+    fn start_devnet(workspace: &Workspace, base_port: u16, flags: &str) -> Self {
+        let devnet = workspace.spawn_command(&format!(
+            "devnet --base-port {base_port} --accounts 8 --items 8 --round-interval 300ms {flags}"
+        ));
+        workspace.wait_for_result(&format!("status {DEVNET}"), |_| true);
+        let manifest = DevnetManifest::read(&workspace.get_path("devnet/devnet.json")).unwrap();
+        let address = manifest.explorer_url.unwrap().replace("http://", "");
+        Self { address, _devnet: devnet }
+    }
+
+    /// Returns the status and the body. An HTTP library would normalize the path in `target`.
+    fn send_request(&self, target: &str, body: &str) -> (u16, String) {
+        let mut stream = TcpStream::connect(&self.address).unwrap();
+        let request = format!("{target} HTTP/1.0\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        stream.write_all(request.as_bytes()).unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
+    }
+
+    #[track_caller]
+    fn request_json(&self, target: &str, body: &Value, expected_status: u16) -> Value {
+        let (status, text) = self.send_request(target, &body.to_string());
+        assert_eq!(status, expected_status, "{text}");
+        serde_json::from_str(&text).unwrap()
+    }
+}
+
+#[test]
+fn serves_explorer_files_and_nothing_outside_them() {
+    let workspace = Workspace::new();
+    fs::create_dir_all(workspace.get_path("site/assets")).unwrap();
+    workspace.assert_failure("devnet --explorer-directory site", "has no index.html");
+    fs::write(workspace.get_path("site/index.html"), INDEX_PAGE).unwrap();
+    fs::write(workspace.get_path("site/assets/app.js"), "let a;").unwrap();
+    fs::write(workspace.get_path("outside.txt"), "outside").unwrap();
+    let base_port = find_free_base_port(1).unwrap();
+    let site = Site::start_devnet(&workspace, base_port, "--nodes 1 --explorer-directory site");
+    assert_eq!(site.address, format!("127.0.0.1:{}", base_port - 1));
+
+    let expected_config = json!({
+        "version": 1,
+        "chain_id": workspace.run_command(&format!("status {DEVNET}"))["chain_id"],
+        "endpoints": [format!("http://127.0.0.1:{}", base_port + 1)],
+        "faucet_url": format!("http://{}/faucet", site.address),
+    });
+    assert_eq!(site.request_json("GET /config.json", &Value::Null, 200), expected_config);
+    assert_eq!(site.send_request("GET /assets/app.js", ""), (200, "let a;".to_owned()));
+    for path in ["/", "/index.html", "/draw/7?query=a.b", "/assets", "/../devnet"] {
+        assert_eq!(site.send_request(&format!("GET {path}"), ""), (200, INDEX_PAGE.to_owned()));
+    }
+    let absolute_path = format!("/{}", workspace.get_path("outside.txt").display());
+    for path in [
+        "/missing.js",
+        "/../outside.txt",
+        "/assets/%2e%2e%2f..%2foutside.txt",
+        "/%00.js",
+        &absolute_path,
+    ] {
+        assert_eq!(site.send_request(&format!("GET {path}"), ""), (404, String::new()), "{path}");
+    }
+}
+
+#[test]
+fn runs_faucet_without_explorer_on_another_port_if_the_default_is_taken() {
+    let workspace = Workspace::new();
+    let base_port = find_free_base_port(1).unwrap();
+    let _listener = TcpListener::bind((Ipv4Addr::LOCALHOST, base_port - 1)).unwrap();
+    let flags = format!("--nodes 1 --base-port {base_port} --explorer-port {}", base_port - 1);
+    workspace.assert_failure(&format!("devnet --directory other {flags}"), "--explorer-port");
+    let site = Site::start_devnet(&workspace, base_port, "--nodes 1");
+    let (status, text) = site.send_request("GET /", "");
+    assert!(status == 404 && text.contains("--explorer-directory"), "{text}");
+
+    let public_key = &workspace.run_command("wallet new --no-password")["public_key"];
+    let grant = site.request_json("POST /faucet", &json!({ "public_key": public_key }), 200);
+    let request = json!({ "public_key": public_key, "account": grant["account"] });
+    assert_eq!(site.request_json("POST /faucet", &request, 200)["amount"], "100000");
+    assert_eq!(workspace.run_command(&format!("account show {DEVNET}"))["balance"], "200000");
+
+    let foreign_request = json!({ "public_key": public_key, "account": 0 });
+    for (target, body, status, code) in [
+        ("POST /faucet", &foreign_request, 400, "invalid_request"),
+        ("POST /faucet", &json!({ "public_key": public_key, "account": 99 }), 404, "not_found"),
+        ("POST /faucet", &json!({ "public_key": "00".repeat(32) }), 400, "invalid_request"),
+        ("POST /faucet", &json!({ "public_key": "00" }), 400, "invalid_request"),
+        ("POST /faucet", &json!({ "public_key": "0".repeat(1024) }), 413, "body_too_large"),
+        ("GET /faucet", &Value::Null, 405, "method_not_allowed"),
+    ] {
+        assert_eq!(site.request_json(target, body, status)["code"], code, "{body}");
+    }
+    let body = foreign_request.to_string();
+    assert!((0..240).any(|_| site.send_request("POST /faucet", &body).0 == 429));
+}
+
+#[test]
+fn exports_draw_after_rotation_and_verifies_it_once_the_devnet_has_stopped() {
+    let workspace = Workspace::new();
+    let flags = "--group-count 2 --epoch-length 4 --group-lifetime 24 --activation-delay 2 \
+                 --dkg-phase-length 4";
+    let site = Site::start_devnet(&workspace, find_free_base_port(4).unwrap(), flags);
+    let wait_for_retirement = |group_id: u64| {
+        let arguments = format!("group show {group_id} {DEVNET}");
+        workspace.wait_for_result(&arguments, |group| group["stage"] == "retired");
+    };
+    (0..2).for_each(wait_for_retirement);
+    let report =
+        workspace.run_command(&format!("bench-draw --tickets 2500 --purchases 1200 {DEVNET}"));
+    let draw = &report["draw"];
+    let mut expected_result = workspace.run_command(&format!("draw verify {draw} {DEVNET}"));
+    assert_eq!(expected_result["ticket_count"], 2500);
+    let beacon = format!("beacon show {} {DEVNET}", expected_result["beacon_height"]);
+    wait_for_retirement(workspace.run_command(&beacon)["group_id"].as_u64().unwrap());
+    let summary =
+        workspace.run_command(&format!("draw export {draw} --output proof.json {DEVNET}"));
+    drop(site);
+
+    let chain_id = summary["chain_id"].as_str().unwrap();
+    let result =
+        workspace.run_command(&format!("draw verify --file proof.json --chain-id {chain_id}"));
+    expected_result["root_of_trust"] = json!("chain_id");
+    assert_eq!(result, expected_result);
+}
