@@ -2,10 +2,11 @@
 
 import { VerificationError } from './errors.js';
 import type { NodeClient } from './network/node-client.js';
-import type { Beacon, CertifiedState, KeyChange, StateStatement } from './schema/chain.js';
+import type { Beacon, CertifiedState, KeyUpdate, StateStatement } from './schema/chain.js';
 import { KEY_UPDATE_PAGE, STATE_RESPONSE } from './schema/responses.js';
+import { yieldToEventLoop } from './timing.js';
 import { getBeaconKeyHeight, type VerifiedBeacon, verifyBeacon } from './verify/beacon.js';
-import { createExpiredError, type KeyHistory } from './verify/key-history.js';
+import { countKeys, createExpiredError, type KeyHistory } from './verify/key-history.js';
 
 /** A node counts as synced while its newest block is at most this many round intervals old. */
 const SYNCED_ROUND_COUNT = 3;
@@ -15,6 +16,8 @@ const CLOCK_SKEW_MS = 10_000;
 const MAX_OLD_PAGE_COUNT = 256;
 /** Maximum number of keys in the changes of those pages, which are unverified until the last. */
 const MAX_OLD_KEY_COUNT = 2 ** 18;
+/** Maximum number of heights between a stream's renewals of the trusted keys. */
+const MAX_RENEWAL_DISTANCE = 100;
 /** The failures that newer keys can resolve. */
 const OUTDATED_KEY_CODES = [
   'group_keys_mismatch',
@@ -108,6 +111,17 @@ export class ChainView {
     }
   }
 
+  /** Renews the trusted keys if `height` is far above them. Only a state does so, not a beacon. */
+  async renewKeys(node: NodeClient, height: number, signal: AbortSignal): Promise<void> {
+    const distance = Math.min(
+      this.keys.genesis.parameters.evidencePeriod / 4,
+      MAX_RENEWAL_DISTANCE,
+    );
+    if (height > this.keys.trustedHeight + distance) {
+      await this.fetchState(node, signal, { min_height: 0, allow_stale: true });
+    }
+  }
+
   /** Verifies `beacon` with the keys that were active at its height. */
   acceptBeacon(node: NodeClient, beacon: Beacon, signal: AbortSignal): Promise<VerifiedBeacon> {
     const keyHeight = getBeaconKeyHeight(beacon.height);
@@ -156,6 +170,7 @@ export class ChainView {
       for (const update of page.updates) {
         this.keys.checkAge(Date.now());
         this.keys.applyUpdate(update);
+        await yieldToEventLoop(signal);
       }
       const newHeight = this.keys.trustedHeight;
       if (page.nextAfter === null || newHeight >= height || newHeight === after) return;
@@ -165,18 +180,16 @@ export class ChainView {
   /** Extends the known changes back to `height`, as far as `node` retains them. */
   async #fetchOldKeys(node: NodeClient, height: number, signal: AbortSignal): Promise<void> {
     const { oldestHeight } = this.keys;
-    const changes: KeyChange[] = [];
+    const allUpdates: KeyUpdate[] = [];
     let [after, keyCount] = [height, 0];
     for (let pageCount = 0; pageCount < MAX_OLD_PAGE_COUNT; pageCount++) {
       const { updates, nextAfter } = await fetchKeyUpdates(node, after, signal);
-      for (const change of updates.flatMap((update) => update.changes)) {
-        changes.push(change);
-        keyCount += Math.max(change.added.length + change.removed.length, 1);
-      }
+      allUpdates.push(...updates);
+      for (const update of updates) keyCount += countKeys(update);
       if (nextAfter === null || nextAfter >= oldestHeight || keyCount >= MAX_OLD_KEY_COUNT) break;
       after = nextAfter;
     }
-    this.keys.prependChanges(changes);
+    this.keys.prependChanges(allUpdates.flatMap((update) => update.changes));
   }
 }
 

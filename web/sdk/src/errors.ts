@@ -55,6 +55,8 @@ export class VerificationError extends DervantaError<
   | 'ticket_list_mismatch'
   | 'draw_not_closed'
   | 'winners_mismatch'
+  | 'false_winner'
+  | 'untrusted_checkpoint'
   | 'event_out_of_order'
 > {
   override readonly name = 'VerificationError';

@@ -38,8 +38,10 @@ import { checkHeight } from './verify/proofs.js';
 const MAX_EVENT_BYTES = 1024 * 1024;
 const BEACON_INDEX = 0;
 const BLOCK_INDEX = 1;
-/** An index that follows every event of its height. */
-const FINAL_INDEX = Infinity;
+/** The index of the end of a height. No event has it. */
+const FINAL_INDEX = 2 ** 32 - 1;
+/** The errors after which a node can never continue the stream. */
+const PERMANENT_ERROR_CODES = ['pruned', 'trust_expired'];
 const TOPICS = ['beacon', 'block', 'draw'] as const;
 
 /** A kind of event. */
@@ -108,7 +110,7 @@ export class EventStream {
     }
   }
 
-  /** Yields events from one node after another. It fails once every node has pruned the position. */
+  /** Yields events from one node after another. It fails once no node can continue. */
   async *readEvents(signal?: AbortSignal): AsyncGenerator<ChainEvent, void> {
     let rotation = new Rotation(this.endpoints.nodes);
     for (;;) {
@@ -119,10 +121,8 @@ export class EventStream {
       } catch (thrown) {
         signal?.throwIfAborted();
         const error = requireNodeFault(thrown);
-        // No endpoint can renew trusted keys that are too old.
-        this.view.keys.checkAge(Date.now());
         this.endpoints.recordFailure(node, error);
-        if (error.code === 'pruned') rotation.excludeNode(node);
+        if (PERMANENT_ERROR_CODES.includes(error.code)) rotation.excludeNode(node);
         if (!rotation.hasNodes) throw createExhaustedError(node, error);
       }
       if (startHeight !== undefined && this.#position?.height !== startHeight) {
@@ -141,28 +141,24 @@ export class EventStream {
         height: (await this.view.fetchState(node, signal)).certificate.statement.height,
         index: FINAL_INDEX,
       });
-      const query = {
-        topics: [...new Set(['beacon', ...this.#topics])].join(','),
-        ...(position.index === FINAL_INDEX
-          ? { after: position.height }
-          : { last_event_id: formatEventId(position) }),
-      };
+      const topics = [...new Set(['beacon', ...this.#topics])].join(',');
+      const query = { topics, last_event_id: formatEventId(position) };
       const response = await node.openResponse({ path: 'events', query }, signal);
       for await (const message of readMessages(response)) {
         const next = parseEventId(message.id ?? '');
         this.#checkOrder(position, next);
         const event = await this.#acceptMessage(node, next, message.data, signal);
         this.#position = position = next;
-        // The time that the consumer takes does not count against the node.
-        deadline.restart(Infinity);
+        // Only a verified event earns the node more time, and the consumer's time does not count.
+        const remainingMs = deadline.suspend();
         if (this.#topics.includes(event.type)) yield event;
         signal.throwIfAborted();
-        deadline.restart(beaconTimeoutMs);
+        deadline.restart(event.type === 'beacon' ? beaconTimeoutMs : remainingMs);
       }
       throw new NodeError('transport', 'the node closed the event stream');
     } catch (error) {
       if (!signal.aborted) throw error;
-      throw new NodeError('transport', `the node sent no event within ${beaconTimeoutMs} ms`);
+      throw new NodeError('transport', `the node sent no beacon within ${beaconTimeoutMs} ms`);
     } finally {
       deadline.release();
     }
@@ -176,9 +172,7 @@ export class EventStream {
         ? next.index === (isBlockDue ? BLOCK_INDEX : Math.max(last.index, BLOCK_INDEX) + 1)
         : next.height === last.height + 1 && next.index === BEACON_INDEX && !isBlockDue;
     if (!isInOrder) {
-      const lastName =
-        last.index === FINAL_INDEX ? `height ${last.height}` : `event ${formatEventId(last)}`;
-      const message = `event ${formatEventId(next)} does not follow ${lastName}`;
+      const message = `event ${formatEventId(next)} does not follow ${formatEventId(last)}`;
       throw new VerificationError('event_out_of_order', message);
     }
   }
@@ -197,6 +191,7 @@ export class EventStream {
     };
     switch (position.index) {
       case BEACON_INDEX: {
+        await this.view.renewKeys(node, height, signal);
         const beacon = await this.view.acceptBeacon(node, parseData(BEACON), signal);
         return { type: 'beacon', id, height, beacon };
       }

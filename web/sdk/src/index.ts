@@ -12,7 +12,7 @@ export {
   WalletError,
 } from './errors.js';
 export type { ChainEvent, DrawChange, StreamOptions, Topic } from './events.js';
-export { formatCheckpoint, parseCheckpoint } from './files.js';
+export { formatCheckpoint, parseBondRequest, parseCheckpoint, parseEvidence } from './files.js';
 export type { ListOptions, Page, PagedList } from './paged-list.js';
 export type {
   Beacon,
@@ -30,6 +30,7 @@ export type {
   VoteKind,
 } from './schema/chain.js';
 export type { Hex } from './schema/codec.js';
+export type { Diagnosis, PauseReason, Shortfall, SyncProgress, Tally } from './schema/diagnosis.js';
 export { MAX_NAME_BYTES, MAX_PRIZE_COUNT } from './schema/ledger.js';
 export type {
   Account,
@@ -54,7 +55,7 @@ export type {
   TransactionBody,
 } from './schema/operation.js';
 export type { ApiError } from './schema/responses.js';
-export type { Block, Diagnosis, Dkg, Group, NodeStatus, Validator } from './schema/views.js';
+export type { Block, Dkg, Group, NodeStatus, Validator } from './schema/views.js';
 export type { SendOptions, SendOutcome, SendResult } from './send.js';
 export type { CallOptions } from './timing.js';
 export {
@@ -66,6 +67,7 @@ export {
 export type { NodeOptions, UnverifiedReader } from './unverified.js';
 export type { GroupSelection, VerifiedBeacon } from './verify/beacon.js';
 export type { DrawOptions, DrawProgress, VerifiedDraw, VerifiedWinner } from './verify/draw.js';
+export { type DrawProofOptions, verifyDrawProof } from './verify/draw-proof.js';
 export type { Verified } from './verify/proofs.js';
 export type { NumberedPurchase, TicketList } from './verify/ticket-list.js';
 export { Wallet } from './wallet.js';

@@ -19,6 +19,8 @@ export const MAX_PAGE_SIZE = 200;
 export interface Page<T> {
   /** Height at which the node read the page. */
   height: number;
+  /** In a list of past events: the first height that the node covers, which is 1 if it has all. */
+  firstHeight: number | null;
   entries: T[];
   /** Cursor of the next page; `null` on the last. */
   nextCursor: string | null;
@@ -36,19 +38,15 @@ const CURSOR: Codec<string> = {
   ...CURSOR_TEXT,
   parse: (json) => (typeof json === 'number' ? String(U53.parse(json)) : CURSOR_TEXT.parse(json)),
 };
-const PAGE = defineRecord<Page<unknown>>({
-  height: U53,
-  entries: defineList<unknown>({ parse: (json) => json, write: () => undefined }, MAX_PAGE_SIZE),
-  nextCursor: defineOptional(CURSOR),
-});
 
+/** Defines a page of entries. The lists are never encoded, so an entry needs only a parser. */
 export function definePage<T>(entry: Parser<T>): Parser<Page<T>> {
-  return {
-    parse(json) {
-      const page = PAGE.parse(json);
-      return { ...page, entries: page.entries.map((element) => entry.parse(element)) };
-    },
-  };
+  return defineRecord<Page<T>>({
+    height: U53,
+    firstHeight: defineOptional(U53),
+    entries: defineList(entry as Codec<T>, MAX_PAGE_SIZE),
+    nextCursor: defineOptional(CURSOR),
+  });
 }
 
 /** An unverified list. Request single pages, or iterate over all entries with `for await`. */

@@ -14,6 +14,7 @@ export class Deadline {
   readonly #controller = new AbortController();
   readonly #parent: AbortSignal | undefined;
   readonly #abortWithParent = () => this.#controller.abort(this.#parent?.reason);
+  #endTimeMs = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(timeoutMs: number, parent?: AbortSignal) {
@@ -30,9 +31,16 @@ export class Deadline {
   /** Moves the deadline to `timeoutMs` from now. */
   restart(timeoutMs: number): void {
     clearTimeout(this.#timer);
+    this.#endTimeMs = performance.now() + timeoutMs;
     const abort = () =>
       this.#controller.abort(new DOMException(`timed out after ${timeoutMs} ms`, 'TimeoutError'));
     this.#timer = setTimeout(abort, Math.min(timeoutMs, MAX_TIMER_DELAY_MS));
+  }
+
+  /** Stops the timer until {@link restart}, and returns the time that remained. */
+  suspend(): number {
+    clearTimeout(this.#timer);
+    return Math.max(this.#endTimeMs - performance.now(), 0);
   }
 
   /** Aborts whatever still uses the signal, and frees the timer. */
@@ -55,13 +63,12 @@ export async function waitUntil(timeMs: number, signal?: AbortSignal): Promise<v
 }
 
 /** Lets pending tasks run. It posts a message, since browsers throttle timers to 4 ms or 1 s. */
-export function yieldToEventLoop(): Promise<void> {
+export async function yieldToEventLoop(signal?: AbortSignal): Promise<void> {
   const { port1, port2 } = new MessageChannel();
-  return new Promise((resolve) => {
-    port1.onmessage = () => {
-      port1.close();
-      resolve();
-    };
+  await new Promise((resolve) => {
+    port1.onmessage = resolve;
     port2.postMessage(null);
   });
+  port1.close();
+  signal?.throwIfAborted();
 }

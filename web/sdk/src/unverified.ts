@@ -15,6 +15,7 @@ import {
   U32,
   U53,
 } from './schema/codec.js';
+import { DIAGNOSIS, type Diagnosis } from './schema/diagnosis.js';
 import {
   ACCOUNT,
   type Account,
@@ -41,8 +42,6 @@ import { TICKET_PAGE } from './schema/responses.js';
 import {
   BLOCK,
   type Block,
-  DIAGNOSIS,
-  type Diagnosis,
   DKG,
   type Dkg,
   GROUP,

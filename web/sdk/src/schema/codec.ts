@@ -34,13 +34,13 @@ export function encodeValue<T>(codec: Codec<T>, value: T): Uint8Array {
   return Uint8Array.from(output);
 }
 
-/** Parses and validates JSON `text`. */
+/** Parses and validates JSON `text`, which may start with a byte order mark. */
 export function parseJson<T>(parser: Parser<T>, text: string): T {
   let json: unknown;
   try {
     // A user can choose a u64 field above 2^53, which `JSON.parse` would round, so it is quoted
     // first. A quote between a word character and a colon ends a key, and is never inside a string.
-    json = JSON.parse(text.replace(/(\w":\s*)(\d{16,})/g, '$1"$2"'));
+    json = JSON.parse(text.trimStart().replace(/(\w":\s*)(\d{16,})/g, '$1"$2"'));
   } catch {
     throw new FormatError('expected JSON');
   }

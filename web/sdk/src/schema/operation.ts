@@ -63,7 +63,7 @@ export interface Evidence {
 const SIGNED_PROPOSAL = definePair(HASH, ED25519_SIGNATURE);
 const SIGNED_VOTE = definePair(VOTE_KIND, BLS_SIGNATURE);
 
-const EVIDENCE = defineRecord<Evidence>({
+export const EVIDENCE = defineRecord<Evidence>({
   offender: U32,
   height: U64,
   view: U32,

@@ -12,7 +12,6 @@ import {
   ED25519_PUBLIC_KEY,
   HASH,
   type Hex,
-  TEXT,
   U32,
   U53,
   U64,
@@ -33,7 +32,7 @@ export interface NodeStatus {
   synced: boolean;
   voting: boolean;
   /** Whether the node serves the marketplace lists. */
-  indexed: boolean | null;
+  indexed: boolean;
   validatorCount: number;
   activeGroupCount: number;
   genesisDealerCount: number;
@@ -49,24 +48,11 @@ export const NODE_STATUS = defineRecord<NodeStatus>({
   stateRoot: HASH,
   synced: BOOLEAN,
   voting: BOOLEAN,
-  indexed: defineOptional(BOOLEAN),
+  indexed: BOOLEAN,
   validatorCount: U32,
   activeGroupCount: U32,
   genesisDealerCount: U32,
   oldestHeight: U53,
-});
-
-/** Whether a node advances, and why not. */
-export interface Diagnosis {
-  height: number;
-  state: 'running' | 'paused' | 'syncing' | 'disconnected';
-  message: string;
-}
-
-export const DIAGNOSIS = defineRecord<Diagnosis>({
-  height: U53,
-  state: defineEnum(['running', 'paused', 'syncing', 'disconnected']),
-  message: TEXT,
 });
 
 /** A final block without its body. */

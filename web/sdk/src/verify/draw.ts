@@ -70,8 +70,7 @@ export async function verifyTickets(
   for await (const page of pages) {
     tickets.appendPurchases(page);
     onProgress?.({ stage: 'tickets', hashedCount: tickets.purchaseCount, purchaseCount });
-    await yieldToEventLoop();
-    signal?.throwIfAborted();
+    await yieldToEventLoop(signal);
   }
   if (tickets.hash !== draw.ticketListHash) {
     const message = 'the ticket list does not hash to the certified ticket_list_hash';
@@ -110,7 +109,7 @@ export function verifyWinners(
   return { ...inputs, height: state.certificate.statement.height, ...result };
 }
 
-function areWinnersEqual(left: Winner[], right: Winner[]): boolean {
+export function areWinnersEqual(left: Winner[], right: Winner[]): boolean {
   return (
     left.length === right.length &&
     left.every(

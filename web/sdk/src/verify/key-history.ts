@@ -26,13 +26,22 @@ const MAX_CHANGE_COUNT = 2 ** 16;
 const MAX_CACHED_CERTIFICATE_COUNT = 128;
 
 /** Returns the chain ID of `genesis`. */
-export function computeChainId(genesis: Genesis): Hex {
+function computeChainId(genesis: Genesis): Hex {
   return hashParts('dervanta/genesis', encodeValue(GENESIS, genesis));
 }
 
 /** Returns the `groupKeysHash` after `change`. */
-export function hashKeyChange(change: KeyChange): Hex {
+function hashKeyChange(change: KeyChange): Hex {
   return hashParts('dervanta/key-change', encodeValue(KEY_CHANGE, change));
+}
+
+/** Returns the number of keys in `update`, and at least one for it and for each of its changes. */
+export function countKeys({ changes }: KeyUpdate): number {
+  const counts = changes.map(({ added, removed }) => Math.max(added.length + removed.length, 1));
+  return Math.max(
+    counts.reduce((sum, count) => sum + count, 0),
+    1,
+  );
 }
 
 /**
