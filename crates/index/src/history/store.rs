@@ -10,6 +10,7 @@ use std::{fs, io};
 use dervanta_ledger::Ledger;
 use dervanta_types::encoding::{decode_versioned, encode, encode_versioned};
 use dervanta_types::{ChainId, Height, Item, ItemId, Owner};
+use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -123,7 +124,11 @@ impl HistoryStore {
             .worker_threads(WORKER_THREAD_COUNT)
             .open()?;
         let keyspace = database.keyspace("history", || {
-            KeyspaceCreateOptions::default().max_memtable_size(MAX_MEMTABLE_BYTES)
+            // With whole filter and index blocks of megabytes, a page takes ten times as long.
+            KeyspaceCreateOptions::default()
+                .max_memtable_size(MAX_MEMTABLE_BYTES)
+                .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+                .index_block_partitioning_policy(PartitioningPolicy::all(true))
         })?;
         Ok(Self { keyspace, database, base_height: Height(0), height: Mutex::default() })
     }
