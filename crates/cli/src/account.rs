@@ -1,9 +1,11 @@
 //! The `account` and `transfer` commands.
 
 use anyhow::Result;
+use dervanta_client::List;
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::{AccountId, Amount, Operation};
 
+use crate::lists::AccountListArguments;
 use crate::options::GlobalOptions;
 use crate::send::WaitOptions;
 use crate::wallet::resolve_account;
@@ -25,6 +27,12 @@ pub enum AccountCommand {
         /// Index of the account; the default is the wallet's
         account: Option<AccountId>,
     },
+    /// List an account's items, as a node with an index reports them
+    Items(AccountListArguments),
+    /// List an account's ticket purchases, newest first, as a node with an index reports them
+    Tickets(AccountListArguments),
+    /// List an account's transactions and prizes, newest first, as a node with an index reports them
+    History(AccountListArguments),
 }
 
 impl AccountCommand {
@@ -34,6 +42,9 @@ impl AccountCommand {
                 wait.execute_operation(options, Operation::CreateAccount { public_key, amount })
                     .await
             }
+            Self::Items(arguments) => arguments.print_list(options, List::for_items).await,
+            Self::Tickets(arguments) => arguments.print_list(options, List::for_tickets).await,
+            Self::History(arguments) => arguments.print_list(options, List::for_history).await,
             Self::Show { account } => {
                 let client = options.connect_client().await?;
                 let account = match account {

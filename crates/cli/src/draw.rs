@@ -4,9 +4,12 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
+use dervanta_client::List;
+use dervanta_types::marketplace::DrawStage;
 use dervanta_types::{Amount, DrawId, DrawTerms, Operation, Prize};
 
 use crate::draw_proof::{export_draw, verify_draw, verify_proof_file};
+use crate::lists::{PageArguments, build_stage_parser};
 use crate::options::GlobalOptions;
 use crate::send::WaitOptions;
 
@@ -48,6 +51,14 @@ pub enum DrawCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
+    /// List draws, newest first, as a node with an index reports them
+    List {
+        /// List only the draws with this status
+        #[arg(long, value_parser = build_stage_parser())]
+        status: Option<DrawStage>,
+        #[command(flatten)]
+        page: PageArguments,
+    },
     /// Show a draw's terms and status
     Show {
         /// Index of the draw
@@ -86,6 +97,9 @@ impl DrawCommand {
                 (wait, Operation::BuyTickets { draw, ticket_count })
             }
             Self::Cancel { draw, wait } => (wait, Operation::CancelDraw { draw }),
+            Self::List { status, page } => {
+                return page.print_list(options, List::for_draws(status)).await;
+            }
             Self::Show { draw } => {
                 let record = options.connect_client().await?.get_draw(draw).await?;
                 return options.print_record("draw", draw.0, &record);

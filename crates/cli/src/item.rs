@@ -1,8 +1,10 @@
 //! The `item` commands.
 
 use anyhow::Result;
+use dervanta_client::List;
 use dervanta_types::{AccountId, Amount, ItemId, Operation};
 
+use crate::lists::PageArguments;
 use crate::options::GlobalOptions;
 use crate::send::WaitOptions;
 
@@ -51,6 +53,8 @@ pub enum ItemCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
+    /// List the items that are for sale, as a node with an index reports them
+    Listings(PageArguments),
     /// Show an item's owner, issuer, price and name
     Show {
         /// Index of the item
@@ -68,6 +72,7 @@ impl ItemCommand {
             Self::List { item, price, wait } => (wait, Operation::ListItem { item, price }),
             Self::Cancel { item, wait } => (wait, Operation::CancelListing { item }),
             Self::Buy { item, price, wait } => (wait, Operation::BuyItem { item, price }),
+            Self::Listings(page) => return page.print_list(options, List::for_listings()).await,
             Self::Show { item } => {
                 let record = options.connect_client().await?.get_item(item).await?;
                 return options.print_record("item", item.0, &record);

@@ -8,6 +8,7 @@ mod exit;
 mod genesis;
 mod init;
 mod item;
+mod lists;
 mod membership;
 mod operator;
 mod options;

@@ -5,6 +5,7 @@ use std::io::Read;
 
 use anyhow::{Context, Result, ensure};
 use dervanta_client::{Client, Signer, Wallet, WalletFile};
+use dervanta_crypto::Ed25519PublicKey;
 use dervanta_testkit::devnet::derive_account_seed;
 use dervanta_types::AccountId;
 use serde_json::json;
@@ -12,7 +13,7 @@ use zeroize::Zeroizing;
 
 use crate::options::GlobalOptions;
 
-/// Number of newest accounts that are searched for the wallet's key.
+/// Number of newest accounts that are searched for the wallet's key if no index lists it.
 const MAX_SEARCHED_ACCOUNT_COUNT: u32 = 4096;
 const MAX_PASSWORD_BYTES: usize = 1024;
 
@@ -31,7 +32,7 @@ pub enum WalletCommand {
     Show,
     /// Record the index of the account that has the wallet's key
     Link {
-        /// Index of the account; the default is to search the newest 4096 accounts
+        /// Index of the account; the default is to search an index, then the newest 4096 accounts
         account: Option<AccountId>,
     },
 }
@@ -117,7 +118,7 @@ async fn link_account(
     let key = file.get_public_key();
     let account = match account {
         Some(account) => check_account_key(client, file, account).await.map(|()| account)?,
-        None => client.find_account(&key, MAX_SEARCHED_ACCOUNT_COUNT).await?.with_context(|| {
+        None => find_account(client, &key).await?.with_context(|| {
             format!(
                 "none of the newest {MAX_SEARCHED_ACCOUNT_COUNT} accounts has the wallet's key. \
                  Have a funded account run `dervanta account create {key}`, or run \
@@ -128,6 +129,14 @@ async fn link_account(
     file.account = Some(account);
     file.write(&options.wallet)?;
     Ok(account)
+}
+
+/// An index may be absent or may omit the account, so only its positive answer is final.
+async fn find_account(client: &Client, key: &Ed25519PublicKey) -> Result<Option<AccountId>> {
+    match client.find_indexed_account(key).await {
+        Ok(Some(account)) => Ok(Some(account)),
+        Ok(None) | Err(_) => Ok(client.find_account(key, MAX_SEARCHED_ACCOUNT_COUNT).await?),
+    }
 }
 
 async fn check_account_key(client: &Client, file: &WalletFile, account: AccountId) -> Result<()> {

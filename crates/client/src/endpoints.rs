@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use dervanta_types::api::ErrorCode;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -29,6 +30,8 @@ struct Health {
     failure_count: u32,
     avoided_until: Instant,
     retry_time: Instant,
+    /// Whether the node has answered `not_indexed`.
+    lacks_index: bool,
 }
 
 /// The configured nodes, which share one connection pool.
@@ -51,7 +54,8 @@ impl Endpoints {
             .map(|node| node.with_observer(config.observer.clone()))
             .collect();
         let now = Instant::now();
-        let health = Health { failure_count: 0, avoided_until: now, retry_time: now };
+        let health =
+            Health { failure_count: 0, avoided_until: now, retry_time: now, lacks_index: false };
         let health = Mutex::new(vec![health; nodes.len()]);
         Ok(Self { nodes, health, read_timeout: config.read_timeout })
     }
@@ -93,6 +97,7 @@ impl Endpoints {
             endpoints: self,
             preferred_index: first_endpoint_index.map(|index| index % self.nodes.len()),
             is_tried: vec![false; self.nodes.len()],
+            is_excluded: vec![false; self.nodes.len()],
             attempt_count: 0,
             next_attempt_time: Instant::now(),
         }
@@ -112,21 +117,40 @@ impl Endpoints {
         read_timeout: Duration,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
-        let max_attempt_count =
-            (3 * self.nodes.len()).clamp(MIN_READ_ATTEMPT_COUNT, MAX_READ_ATTEMPT_COUNT);
-        let mut rotation = self.start_rotation(None);
+        self.read_in_rotation(self.start_rotation(None), read_timeout, read).await
+    }
+
+    /// Like [`Self::read_with_failover`], but tries the nodes that had no index last.
+    pub async fn read_from_index<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        read: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, ClientError> {
+        let is_tried = self.health.lock().iter().map(|health| health.lacks_index).collect();
+        let rotation = Rotation { is_tried, ..self.start_rotation(None) };
+        self.read_in_rotation(rotation, self.read_timeout, read).await
+    }
+
+    async fn read_in_rotation<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        mut rotation: Rotation<'a>,
+        read_timeout: Duration,
+        read: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, ClientError> {
+        let mut request_count = 0;
         let mut reported: Option<(usize, NodeError)> = None;
         let mut missing_count = 0;
         let attempts = async {
-            while (rotation.attempt_count as usize) < max_attempt_count
-                && missing_count < MAX_CONFIRMATION_COUNT
-            {
+            while rotation.has_read_attempts() && missing_count < MAX_CONFIRMATION_COUNT {
                 let endpoint_index = rotation.select_endpoint().await;
+                request_count += 1;
                 let error = match read(&self.nodes[endpoint_index]).await {
                     Ok(value) => return Some(value),
                     Err(error) => error,
                 };
-                if error.is_missing_data() {
+                if error.get_code() == Some(ErrorCode::NotIndexed) {
+                    self.health.lock()[endpoint_index].lacks_index = true;
+                    rotation.exclude_endpoint(endpoint_index);
+                } else if error.is_missing_data() {
                     missing_count += 1;
                 } else {
                     self.record_failure(endpoint_index, &error);
@@ -141,7 +165,7 @@ impl Endpoints {
             (Ok(Some(value)), _) => Ok(value),
             (_, None) => Err(ClientError::Timeout(read_timeout)),
             (_, Some((endpoint_index, error))) => Err(ClientError::Exhausted {
-                attempt_count: rotation.attempt_count as usize,
+                attempt_count: request_count,
                 endpoint: self.nodes[endpoint_index].get_endpoint().to_owned(),
                 error,
             }),
@@ -154,6 +178,7 @@ pub(crate) struct Rotation<'a> {
     endpoints: &'a Endpoints,
     preferred_index: Option<usize>,
     is_tried: Vec<bool>,
+    is_excluded: Vec<bool>,
     attempt_count: u32,
     next_attempt_time: Instant,
 }
@@ -174,9 +199,24 @@ impl Rotation<'_> {
         endpoint_index
     }
 
+    fn has_read_attempts(&self) -> bool {
+        let endpoint_count = self.is_excluded.iter().filter(|&&is_excluded| !is_excluded).count();
+        let max_attempt_count =
+            (3 * endpoint_count).clamp(MIN_READ_ATTEMPT_COUNT, MAX_READ_ATTEMPT_COUNT);
+        endpoint_count > 0 && (self.attempt_count as usize) < max_attempt_count
+    }
+
+    /// Drops an endpoint that does not serve the operation. Its attempt costs no backoff and does
+    /// not count, so that a read finds the few nodes with an index among many.
+    fn exclude_endpoint(&mut self, endpoint_index: usize) {
+        self.is_excluded[endpoint_index] = true;
+        self.attempt_count -= 1;
+        self.next_attempt_time = Instant::now();
+    }
+
     fn sample_endpoint(&mut self) -> (usize, Instant) {
         if !self.is_tried.contains(&false) {
-            self.is_tried.fill(false);
+            self.is_tried.clone_from(&self.is_excluded);
         }
         let now = Instant::now();
         let health = self.endpoints.health.lock();
@@ -212,7 +252,7 @@ fn rank_error(error: &NodeError) -> u8 {
     match error {
         _ if error.is_missing_data() => 3,
         NodeError::Verification(_) => 2,
-        NodeError::Api { .. } => 1,
+        NodeError::Api { error, .. } if error.code != ErrorCode::NotIndexed => 1,
         _ => 0,
     }
 }

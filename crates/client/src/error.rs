@@ -101,9 +101,9 @@ impl NodeError {
 
     /// Returns whether the node says that it lacks the data, as a healthy node also may.
     pub fn is_missing_data(&self) -> bool {
-        use ErrorCode::{NotFinal, NotFound, NotIndexed, Pruned};
+        use ErrorCode::{NotFinal, NotFound, Pruned};
         matches!(self, Self::NoReceipt(_))
-            || matches!(self.get_code(), Some(NotFinal | NotFound | NotIndexed | Pruned))
+            || matches!(self.get_code(), Some(NotFinal | NotFound | Pruned))
     }
 }
 

@@ -224,7 +224,7 @@ impl NodeClient {
     ) -> Result<ViewPage<V>, NodeError> {
         let query = format!("cursor={cursor}&limit={limit}&{}", format_query(options));
         let path = format!("/v1/{}s?{query}", V::KIND);
-        parse_json(&self.send_request(&path, None, Duration::ZERO, MAX_VIEW_BYTES).await?)
+        self.get_bounded_json(&path, MAX_VIEW_BYTES).await
     }
 
     /// `GET /v1/validators/{id}`, `GET /v1/groups/{id}` or `GET /v1/dkgs/{id}`
@@ -234,7 +234,7 @@ impl NodeClient {
         options: ReadOptions,
     ) -> Result<ViewResponse<V>, NodeError> {
         let path = format!("/v1/{}s/{id}?{}", V::KIND, format_query(options));
-        parse_json(&self.send_request(&path, None, Duration::ZERO, MAX_RECORD_BYTES).await?)
+        self.get_bounded_json(&path, MAX_RECORD_BYTES).await
     }
 
     /// `POST /v1/transactions`
@@ -259,11 +259,19 @@ impl NodeClient {
         options: ReadOptions,
     ) -> Result<RecordResponse<R>, NodeError> {
         let path = format!("/v1/{}s/{index}?{}", R::KIND, format_query(options));
-        parse_json(&self.send_request(&path, None, Duration::ZERO, MAX_RECORD_BYTES).await?)
+        self.get_bounded_json(&path, MAX_RECORD_BYTES).await
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, NodeError> {
-        parse_json(&self.send_request(path, None, Duration::ZERO, MAX_JSON_BYTES).await?)
+        self.get_bounded_json(path, MAX_JSON_BYTES).await
+    }
+
+    pub(crate) async fn get_bounded_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        max_response_bytes: usize,
+    ) -> Result<T, NodeError> {
+        parse_json(&self.send_request(path, None, Duration::ZERO, max_response_bytes).await?)
     }
 
     async fn post_json<T: DeserializeOwned>(
@@ -374,6 +382,6 @@ fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeError> {
     serde_json::from_slice(body).map_err(|error| NodeError::InvalidResponse(error.to_string()))
 }
 
-fn format_query(ReadOptions { min_height, allow_stale, proof }: ReadOptions) -> String {
+pub(crate) fn format_query(ReadOptions { min_height, allow_stale, proof }: ReadOptions) -> String {
     format!("min_height={min_height}&allow_stale={allow_stale}&proof={proof}")
 }

@@ -1,0 +1,69 @@
+//! The options and the output of the commands that list the marketplace.
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
+use dervanta_client::List;
+use dervanta_types::AccountId;
+use dervanta_types::marketplace::{
+    Cursor, DEFAULT_LIST_LIMIT, DrawStage, ListOptions, MAX_LIST_LIMIT,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::options::GlobalOptions;
+use crate::wallet::resolve_account;
+
+#[derive(clap::Args)]
+pub struct PageArguments {
+    /// The next_cursor of the previous page
+    #[arg(long)]
+    cursor: Option<Cursor>,
+    /// Maximum number of entries
+    #[arg(long, default_value_t = DEFAULT_LIST_LIMIT)]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAX_LIST_LIMIT as u64))]
+    limit: usize,
+}
+
+impl PageArguments {
+    pub async fn print_list<T: Serialize + DeserializeOwned>(
+        self,
+        options: &GlobalOptions,
+        list: List<T>,
+    ) -> Result<()> {
+        let client = options.connect_client().await?;
+        options.print_result(&client.get_unverified_list(&list, self.into()).await?)
+    }
+}
+
+impl From<PageArguments> for ListOptions {
+    fn from(PageArguments { cursor, limit }: PageArguments) -> Self {
+        Self { cursor, limit }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct AccountListArguments {
+    /// Index of the account; the default is the wallet's
+    account: Option<AccountId>,
+    #[command(flatten)]
+    page: PageArguments,
+}
+
+impl AccountListArguments {
+    pub async fn print_list<T: Serialize + DeserializeOwned>(
+        self,
+        options: &GlobalOptions,
+        select_list: fn(AccountId) -> List<T>,
+    ) -> Result<()> {
+        let account = match self.account {
+            Some(account) => account,
+            None => resolve_account(options, &options.connect_client().await?).await?,
+        };
+        self.page.print_list(options, select_list(account)).await
+    }
+}
+
+pub fn build_stage_parser() -> impl TypedValueParser<Value = DrawStage> {
+    PossibleValuesParser::new(DrawStage::ALL.map(DrawStage::get_name))
+        .try_map(|name| serde_json::from_value(name.into()))
+}

@@ -1,0 +1,138 @@
+//! The marketplace queries. Their answers have no proof, and a node can omit entries.
+
+use std::marker::PhantomData;
+
+use dervanta_crypto::Ed25519PublicKey;
+use dervanta_types::api::ReadOptions;
+use dervanta_types::marketplace::*;
+use dervanta_types::*;
+use serde::de::DeserializeOwned;
+
+use crate::node::format_query;
+use crate::{Client, ClientError, NodeClient, NodeError};
+
+/// The largest entry, a settled draw with 256 prizes, takes under 21 KiB.
+const MAX_ENTRY_BYTES: usize = 24 * 1024;
+
+/// A list that nodes with an index serve, with entries of type `T`.
+#[derive(Debug, Clone)]
+pub struct List<T> {
+    /// The route and its filter, ready for a further query parameter.
+    path_prefix: String,
+    entry_type: PhantomData<fn() -> T>,
+}
+
+impl<T> List<T> {
+    fn new(path_prefix: String) -> Self {
+        Self { path_prefix, entry_type: PhantomData }
+    }
+}
+
+impl List<RecordEntry<Account>> {
+    /// The accounts with `public_key`, by ascending ID.
+    pub fn for_public_key(public_key: &Ed25519PublicKey) -> Self {
+        Self::new(format!("/v1/accounts?public_key={public_key}&"))
+    }
+}
+
+impl List<RecordEntry<Item>> {
+    /// The items that `owner` holds, by ascending ID.
+    pub fn for_items(owner: AccountId) -> Self {
+        Self::new(format!("/v1/accounts/{owner}/items?"))
+    }
+
+    /// The items that are for sale, by ascending ID.
+    pub fn for_listings() -> Self {
+        Self::new("/v1/listings?".into())
+    }
+}
+
+impl List<RecordEntry<Draw>> {
+    /// The draws in `stage`, or all draws, newest first.
+    pub fn for_draws(stage: Option<DrawStage>) -> Self {
+        let filter = stage.map(|stage| format!("status={}&", stage.get_name()));
+        Self::new(format!("/v1/draws?{}", filter.unwrap_or_default()))
+    }
+}
+
+impl List<TicketEntry> {
+    /// The ticket purchases of `buyer`, newest first.
+    pub fn for_tickets(buyer: AccountId) -> Self {
+        Self::new(format!("/v1/accounts/{buyer}/tickets?"))
+    }
+}
+
+impl List<AccountHistoryEntry> {
+    /// The transactions and prizes of `account`, newest first.
+    pub fn for_history(account: AccountId) -> Self {
+        Self::new(format!("/v1/accounts/{account}/history?"))
+    }
+}
+
+impl List<TransactionEntry> {
+    /// The executed transactions of the block at `height`, in order.
+    pub fn for_block(height: Height) -> Self {
+        Self::new(format!("/v1/blocks/{height}/transactions?"))
+    }
+}
+
+impl NodeClient {
+    /// Requests one page of `list`.
+    pub async fn get_list_page<T: DeserializeOwned>(
+        &self,
+        list: &List<T>,
+        ListOptions { cursor, limit }: ListOptions,
+        options: ReadOptions,
+    ) -> Result<ListPage<T>, NodeError> {
+        let cursor = cursor.map(|cursor| format!("&cursor={cursor}")).unwrap_or_default();
+        let path = format!("{}limit={limit}{cursor}&{}", list.path_prefix, format_query(options));
+        self.get_bounded_json(&path, (limit.min(MAX_LIST_LIMIT) + 1) * MAX_ENTRY_BYTES).await
+    }
+
+    /// `GET /v1/transactions/{id}`
+    pub async fn get_transaction(
+        &self,
+        id: TransactionId,
+        options: ReadOptions,
+    ) -> Result<TransactionEntry, NodeError> {
+        let path = format!("/v1/transactions/{id}?{}", format_query(options));
+        self.get_bounded_json(&path, MAX_ENTRY_BYTES).await
+    }
+}
+
+impl Client {
+    /// Returns one node's page of `list`, which is not verified.
+    pub async fn get_unverified_list<T: DeserializeOwned>(
+        &self,
+        list: &List<T>,
+        options: ListOptions,
+    ) -> Result<ListPage<T>, ClientError> {
+        (self.endpoints)
+            .read_from_index(|node| node.get_list_page(list, options, self.get_read_options()))
+            .await
+    }
+
+    /// Returns one node's description of the executed transaction `id`, which is not verified.
+    pub async fn get_unverified_transaction(
+        &self,
+        id: TransactionId,
+    ) -> Result<TransactionEntry, ClientError> {
+        self.endpoints
+            .read_from_index(|node| node.get_transaction(id, self.get_read_options()))
+            .await
+    }
+
+    /// Returns the newest of the first 200 accounts that an index lists for `public_key`, if a proof
+    /// confirms its key. `None` does not prove that there is no such account.
+    pub async fn find_indexed_account(
+        &self,
+        public_key: &Ed25519PublicKey,
+    ) -> Result<Option<AccountId>, ClientError> {
+        let options = ListOptions { cursor: None, limit: MAX_LIST_LIMIT };
+        let page = self.get_unverified_list(&List::for_public_key(public_key), options).await?;
+        let Some(id) = page.entries.last().map(|entry| AccountId(entry.id)) else {
+            return Ok(None);
+        };
+        Ok((self.get_account(id).await?.value.public_key == *public_key).then_some(id))
+    }
+}
