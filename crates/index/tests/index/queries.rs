@@ -1,0 +1,148 @@
+//! Answers, cursors and errors of an intact index.
+
+use std::collections::BTreeSet;
+
+use dervanta_api::{IndexBackend, PageRequest};
+use dervanta_crypto::Ed25519PublicKey;
+use dervanta_index::ChainSource;
+use dervanta_types::api::ErrorCode::*;
+use dervanta_types::marketplace::*;
+use dervanta_types::*;
+use tempfile::TempDir;
+
+use crate::chain::{GENESIS_LISTING, TestChain};
+use crate::expectations::{get_transaction, scan_events};
+use crate::fixture::{build_listing, build_transaction};
+use crate::support::{Node, PAGE_LIMIT, get_error_code};
+
+#[test]
+fn matches_brute_force_scan() {
+    let mut stages = BTreeSet::new();
+    for seed in 0..6 {
+        let (chain, directory) = (TestChain::new(seed), TempDir::new().unwrap());
+        let node = Node::start(&chain, directory.path());
+        for block_count in [0, 1, 1, 2, 1, 9, 1, 1, 20, 1, 3, 1, 1, 30] {
+            node.execute_random_blocks(block_count);
+            node.check_records();
+            let draws = node.read_list(None, |index, page| index.read_draws(None, page));
+            stages.extend(draws.iter().map(|draw| DrawStage::from(&draw.record.status)));
+        }
+        node.check_history(Height(1));
+    }
+    assert_eq!(stages, DrawStage::ALL.into());
+}
+
+#[test]
+fn attributes_each_sale_within_a_block_to_its_seller() {
+    let (chain, directory) = (TestChain::new(0), TempDir::new().unwrap());
+    let purchase = Operation::BuyItem { item: GENESIS_LISTING, price: Amount(7) };
+    let operations =
+        [(2, purchase.clone()), (2, build_listing(GENESIS_LISTING.0, 7)), (3, purchase)];
+    chain.execute_block(
+        operations.map(|(sender, operation)| build_transaction(sender, 1, 0, operation)).into(),
+    );
+    let node = Node::start(&chain, directory.path());
+    let list_senders = |account| -> Vec<_> {
+        let history =
+            node.read_list(Some(Height(1)), |index, page| index.read_history(account, page));
+        history.iter().filter_map(get_transaction).map(|entry| entry.sender.0).collect()
+    };
+    assert_eq!(list_senders(AccountId(1)), [2]);
+    assert_eq!(list_senders(AccountId(2)), [3, 2, 2]);
+    assert_eq!(list_senders(AccountId(3)), [3]);
+}
+
+#[test]
+fn continues_pages_while_blocks_arrive() {
+    let (chain, directory) = (TestChain::new(1), TempDir::new().unwrap());
+    let node = Node::start(&chain, directory.path());
+    node.execute_random_blocks(30);
+    let read_history = |index: &_, page| IndexBackend::read_history(index, AccountId(0), page);
+    let read_draws = |index: &_, page| IndexBackend::read_draws(index, None, page);
+    let history = node.read_list(Some(Height(1)), read_history);
+    let draw_ids: Vec<_> = node.read_list(None, read_draws).iter().map(|draw| draw.id).collect();
+    let history_cursor = read_history(&node.index, node.create_request(None)).unwrap().next_cursor;
+    let draw_cursor = read_draws(&node.index, node.create_request(None)).unwrap().next_cursor;
+
+    node.execute_random_blocks(10);
+    assert!(node.read_list(Some(Height(1)), read_history).len() > history.len());
+    assert!(node.read_list(None, read_draws).len() > draw_ids.len());
+    let second_page = PAGE_LIMIT..2 * PAGE_LIMIT;
+    let page = read_history(&node.index, node.create_request(history_cursor)).unwrap();
+    assert_eq!(page.entries, history[second_page.clone()]);
+    let page = read_draws(&node.index, node.create_request(draw_cursor)).unwrap();
+    assert_eq!(Vec::from_iter(page.entries.iter().map(|draw| draw.id)), draw_ids[second_page]);
+}
+
+#[test]
+fn reports_lag_until_a_block_is_repaired() {
+    let (chain, directory) = (TestChain::new(2), TempDir::new().unwrap());
+    chain.availability.lock().damaged_height = Some(Height(20));
+    let node = Node::start(&chain, directory.path());
+    node.execute_random_blocks(40);
+    node.wait_until(|| node.index.get_history_height() == Some(Height(19)));
+    node.check_records();
+    let request = node.create_request(None);
+    let error = node.index.read_history(AccountId(0), request).unwrap_err();
+    assert_eq!(error.code, HeightNotReached);
+    assert_eq!(error.message, "the index lags at height 19; expected 40");
+    let stale_request = PageRequest { min_height: Height(0), ..request };
+    assert_eq!(node.index.read_history(AccountId(0), stale_request).unwrap().height, Height(19));
+    let result = node.index.read_block_transactions(Height(20), stale_request);
+    assert_eq!(get_error_code(result), HeightNotReached);
+    assert_eq!(*chain.retention_height.lock(), Some(Height(16)));
+
+    chain.availability.lock().damaged_height = None;
+    node.check_history(Height(1));
+}
+
+#[test]
+fn distinguishes_unknown_not_final_and_pruned() {
+    let (chain, directory) = (TestChain::new(3), TempDir::new().unwrap());
+    chain.execute_random_blocks(80);
+    chain.availability.lock().base_height = Height(10);
+    let node = Node::start(&chain, directory.path());
+    node.check_history(Height(11));
+    let (index, request) = (&node.index, node.create_request(None));
+
+    assert_eq!(index.read_block_transactions(Height(0), request).unwrap().entries, []);
+    assert_eq!(get_error_code(index.read_block_transactions(Height(10), request)), Pruned);
+    assert_eq!(get_error_code(index.read_block_transactions(Height(81), request)), NotFinal);
+    let unknown_account = AccountId(chain.read_ledger().get_summary().account_count);
+    assert_eq!(get_error_code(index.read_items(unknown_account, request)), NotFound);
+    assert_eq!(get_error_code(index.read_tickets(unknown_account, request)), NotFound);
+    assert_eq!(get_error_code(index.read_history(unknown_account, request)), NotFound);
+    let unknown_key = Ed25519PublicKey([9; 32]);
+    assert_eq!(node.read_list(None, |index, page| index.read_accounts(&unknown_key, page)), []);
+
+    // This ID shares the indexed prefix of an executed one.
+    let events = scan_events(&chain, Height(11));
+    let mut id = events.iter().find_map(|(_, entry)| get_transaction(entry)).unwrap().id;
+    id.0[31] ^= 1;
+    let look_up = |expiry: Option<u64>| {
+        get_error_code(index.read_transaction(id, expiry.map(Height), Height(0)))
+    };
+    let codes = [None, Some(70), Some(71), Some(80), Some(81)].map(look_up);
+    assert_eq!(codes, [NotFound, Pruned, NotFound, NotFound, NotFinal]);
+    chain.availability.lock().pending_id = Some(id);
+    assert_eq!(look_up(None), NotFinal);
+}
+
+#[test]
+fn rejects_cursors_outside_a_list() {
+    let (chain, directory) = (TestChain::new(4), TempDir::new().unwrap());
+    chain.execute_random_blocks(12);
+    chain.availability.lock().base_height = Height(5);
+    let node = Node::start(&chain, directory.path());
+    node.check_history(Height(6));
+    let (index, account) = (&node.index, AccountId(0));
+    let request = |value| node.create_request(Some(Cursor(value)));
+    assert_eq!(get_error_code(index.read_listings(request(1 << 32))), InvalidRequest);
+    assert_eq!(get_error_code(index.read_history(account, request(u128::MAX))), InvalidRequest);
+    assert_eq!(get_error_code(index.read_history(account, request(5 << 32))), Pruned);
+    assert_eq!(get_error_code(index.read_tickets(account, request(13 << 32))), HeightNotReached);
+    for cursor in [7 << 32, 8 << 32 | 1 << 31] {
+        let result = index.read_block_transactions(Height(7), request(cursor));
+        assert_eq!(get_error_code(result), InvalidRequest);
+    }
+}

@@ -1,0 +1,91 @@
+//! A running index, and reads that wait for it.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use dervanta_api::{IndexResult, PageRequest};
+use dervanta_index::{ChainSource, Index, Indexer};
+use dervanta_types::Height;
+use dervanta_types::api::ErrorCode;
+use dervanta_types::marketplace::{Cursor, ListOptions, ListPage};
+
+use crate::chain::TestChain;
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Small, so that most lists have several pages.
+pub const PAGE_LIMIT: usize = 7;
+
+pub struct Node {
+    pub chain: Arc<TestChain>,
+    pub index: Arc<Index>,
+    indexer: Indexer,
+}
+
+impl Node {
+    /// Keeps the history in `data_directory`/index.
+    pub fn start(chain: &Arc<TestChain>, data_directory: &Path) -> Self {
+        let indexer = Indexer::start(chain.clone(), data_directory.join("index"), || {}).unwrap();
+        Self { chain: chain.clone(), index: indexer.get_index(), indexer }
+    }
+
+    /// Wakes the threads after each block, so that they run while the ledger advances.
+    pub fn execute_random_blocks(&self, block_count: usize) {
+        for _ in 0..block_count {
+            self.chain.execute_random_blocks(1);
+            self.indexer.wake_threads();
+        }
+    }
+
+    pub fn wait_until(&self, is_satisfied: impl Fn() -> bool) {
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        while !is_satisfied() {
+            assert!(Instant::now() < deadline, "timeout after {WAIT_TIMEOUT:?}");
+            self.indexer.wake_threads();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    /// Repeats `read` while the index lags or reports damage.
+    pub fn read_when_ready<T>(&self, read: impl Fn(&Index) -> IndexResult<T>) -> IndexResult<T> {
+        let result = std::cell::Cell::new(None);
+        self.wait_until(|| {
+            let attempt = read(&self.index);
+            let code = attempt.as_ref().err().map(|error| error.code);
+            result.set(Some(attempt));
+            !matches!(code, Some(ErrorCode::HeightNotReached | ErrorCode::Unavailable))
+        });
+        result.into_inner().unwrap()
+    }
+
+    /// Requests a page at the chain's height.
+    pub fn create_request(&self, cursor: Option<Cursor>) -> PageRequest {
+        let list = ListOptions { cursor, limit: PAGE_LIMIT };
+        PageRequest { list, min_height: self.chain.get_height() }
+    }
+
+    /// Concatenates the pages of a list, and checks their heights and sizes.
+    pub fn read_list<T>(
+        &self,
+        first_height: Option<Height>,
+        read: impl Fn(&Index, PageRequest) -> IndexResult<ListPage<T>>,
+    ) -> Vec<T> {
+        let (mut entries, mut cursor) = (Vec::new(), None);
+        loop {
+            let page = self.read_when_ready(|index| read(index, self.create_request(cursor)));
+            let page = page.unwrap();
+            assert_eq!((page.height, page.first_height), (self.chain.get_height(), first_height));
+            assert!(cursor.is_none() || !page.entries.is_empty());
+            assert!(page.next_cursor.is_none() || page.entries.len() == PAGE_LIMIT);
+            entries.extend(page.entries);
+            cursor = page.next_cursor;
+            if cursor.is_none() {
+                return entries;
+            }
+        }
+    }
+}
+
+pub fn get_error_code<T: std::fmt::Debug>(result: IndexResult<T>) -> ErrorCode {
+    result.unwrap_err().code
+}
