@@ -16,15 +16,12 @@ mod sign_everything;
 mod signatures;
 mod sync;
 
-use std::io::IsTerminal;
 use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Parser;
 use dervanta_node::keys::KeyDirectory;
-use dervanta_node::{NodeOptions, run_node_with};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
+use dervanta_node::{NodeOptions, run_node_with, start_logging};
 
 use crate::behaviour::parse_behaviours;
 use crate::control::Control;
@@ -62,12 +59,7 @@ fn main() -> Result<()> {
 }
 
 fn run_faulty_node(options: NodeOptions, behaviours: &str, behaviour_seed: u64) -> Result<()> {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter.from_env_lossy())
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
-        .init();
+    start_logging(options.log_format);
     let default_behaviours = parse_behaviours(behaviours)?;
     let identity = KeyDirectory::open(&options.key_directory)?.get_identity().clone();
     let control = Control::start(&options, default_behaviours, behaviour_seed)?;

@@ -34,8 +34,16 @@ pub enum Failure {
     Schedules(usize),
 }
 
+/// Stands for an error that is already in a structured log, which a second report would corrupt.
+#[derive(Debug, thiserror::Error)]
+#[error("the log names the cause")]
+pub struct LoggedError;
+
 /// Prints `error` and returns its exit code.
 pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
+    if error.is::<LoggedError>() {
+        return ExitCode::FAILURE;
+    }
     let (exit_code, code) = classify_error(error);
     let message = format!("{error:#}");
     if is_json {

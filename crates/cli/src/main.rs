@@ -10,6 +10,7 @@ mod init;
 mod item;
 mod lists;
 mod membership;
+mod node;
 mod operator;
 mod options;
 mod output;
@@ -19,20 +20,18 @@ mod testnet;
 mod wallet;
 
 use std::fmt::Display;
-use std::io::{IsTerminal, Write};
+use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
-use dervanta_node::{NodeOptions, run_node};
+use dervanta_node::{LogFormat, start_logging};
 use dervanta_testkit::bench::{
     BenchOptions, LargeDrawOptions, ReadBenchOptions, create_large_draw, run_bench, run_read_bench,
 };
 use dervanta_testkit::devnet::{DevnetOptions, run_devnet};
 use dervanta_testkit::faults::{FaultOptions, ScheduleReport, run_faults};
 use serde::Serialize;
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
 use crate::exit::Failure;
 use crate::options::GlobalOptions;
@@ -92,7 +91,7 @@ enum Command {
     /// Create a node's keys, and print its public keys and seed string
     Init(init::InitOptions),
     /// Run a node: a validator if its identity is bonded, and otherwise an observer
-    Node(NodeOptions),
+    Node(node::NodeCommand),
     /// Let a stopped validator whose safety log is lost vote without a restart fence
     Recover(operator::RecoverOptions),
     /// Create the genesis of a new chain together with other operators
@@ -123,12 +122,9 @@ enum Command {
 
 fn main() -> ExitCode {
     let Arguments { command, options } = Arguments::parse();
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter.from_env_lossy())
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
-        .init();
+    if !matches!(command, Command::Node(_)) {
+        start_logging(LogFormat::Text);
+    }
     match run_command(command, &options) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::report_error(&error, options.json),
@@ -153,7 +149,7 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Receipt(receipt) => run_async(receipt.run_command(options)),
         Command::Resend(resend) => run_async(resend.run_command(options)),
         Command::Init(init) => init.run_command(options),
-        Command::Node(node) => run_node(node),
+        Command::Node(node) => node.run_command(options),
         Command::Recover(recover) => recover.run_command(options),
         Command::Genesis(command) => command.run_command(options),
         Command::Devnet(devnet) => run_parallel(run_devnet(devnet)),

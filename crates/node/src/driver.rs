@@ -167,7 +167,7 @@ impl Driver {
             Action::BanPeer { peer, duration, cause } => self.peers.ban_peer(peer, duration, cause),
             Action::AppendSafetyRecord(record) => {
                 if let SafetyRecord::Vote(vote) = &record {
-                    info!(height = %vote.height, view = %vote.view, kind = ?vote.kind, "signed a vote");
+                    info!(height = vote.height.0, view = vote.view.0, kind = ?vote.kind, "signed a vote");
                 }
                 self.journal.append_record(&record)?;
             }

@@ -5,6 +5,7 @@ use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
 use dervanta_consensus::Input;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{FinalBlock, TransactionId};
 use parking_lot::Mutex;
 use tracing::info;
@@ -16,6 +17,9 @@ use crate::key_setup::KeySetup;
 use crate::mailbox::Mailbox;
 use crate::registry::RegistryFollower;
 use crate::upkeep::Upkeep;
+
+/// Older blocks appear only as sync progress, so that a long catch-up does not flood the log.
+const MAX_LOGGED_AGE_MS: u64 = 15 * 60 * 1000;
 
 pub(crate) struct Executor {
     pub chain: Arc<Chain>,
@@ -39,7 +43,7 @@ impl Executor {
     pub fn install_snapshot(&mut self, snapshot: VerifiedSnapshot) -> Result<()> {
         if self.writer.install_snapshot(snapshot)? {
             self.report_progress(Vec::new())?;
-            info!(height = %self.chain.get_height(), "installed a snapshot");
+            info!(height = self.chain.get_height().0, "installed a snapshot");
         }
         Ok(())
     }
@@ -56,13 +60,15 @@ impl Executor {
         let mut included_ids = self.chain.list_validator_transaction_ids(&block.block);
         included_ids.extend(results.receipts.iter().map(|held| held.transaction_id));
         self.report_progress(included_ids)?;
-        info!(
-            height = %block.get_height(),
-            view = %block.certificate.vote.view,
-            proposer = %block.block.header.proposer,
-            receipt_count = results.receipts.len(),
-            "executed a final block",
-        );
+        if get_unix_time_ms().saturating_sub(block.block.header.timestamp_ms) <= MAX_LOGGED_AGE_MS {
+            info!(
+                height = block.get_height().0,
+                view = block.certificate.vote.view.0,
+                proposer = block.block.header.proposer.0,
+                receipt_count = results.receipts.len(),
+                "executed a final block",
+            );
+        }
         Ok(self.writer.run_maintenance()?)
     }
 

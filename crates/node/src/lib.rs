@@ -2,6 +2,7 @@
 
 mod bounded_pool;
 pub mod chain;
+mod configuration;
 mod context;
 mod diagnosis;
 mod driver;
@@ -12,6 +13,7 @@ mod index;
 mod key_setup;
 mod keyring;
 pub mod keys;
+mod logging;
 mod mailbox;
 mod metrics;
 mod options;
@@ -27,8 +29,10 @@ mod upkeep;
 mod validator_sets;
 mod wire;
 
+pub use configuration::{ConfigurationError, NodeArguments};
 pub use diagnosis::DiagnosisMessage;
 pub use extension::Extension;
+pub use logging::{LogFormat, start_logging};
 pub use options::{NodeOptions, parse_address};
 pub use registry::describe_peer;
 pub use run::{run_node, run_node_with};

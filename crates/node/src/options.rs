@@ -1,16 +1,18 @@
-//! Command-line options of a node.
+//! The options of a node. Each field is both a flag and a key of the configuration file.
 
 use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
+use clap::{Arg, ArgAction};
 use dervanta_membership::{RegistrationError, is_valid_address};
 use dervanta_network::Peer;
 
-use crate::Checkpoint;
+use crate::{Checkpoint, LogFormat};
 
 /// Options of `dervanta node`.
 #[derive(Debug, Clone, clap::Args)]
+#[command(mut_args = allow_explicit_boolean)]
 pub struct NodeOptions {
     /// Directory with genesis.json and the initial state.
     #[arg(long, value_name = "DIRECTORY")]
@@ -36,6 +38,9 @@ pub struct NodeOptions {
     /// Address of the Prometheus metrics; off by default.
     #[arg(long, value_name = "ADDRESS")]
     pub metrics_listen: Option<SocketAddr>,
+    /// Format of the log on stderr. RUST_LOG sets the level.
+    #[arg(long, value_name = "FORMAT", value_enum, default_value_t)]
+    pub log_format: LogFormat,
     /// Worker threads, divided among four pools of at least one; by default one for each core.
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
@@ -64,6 +69,15 @@ pub struct NodeOptions {
     /// For tests: a file that is polled for a JSON array of unreachable validator IDs.
     #[arg(long, value_name = "FILE")]
     pub partition_file: Option<PathBuf>,
+}
+
+/// Lets `--archive=false` override the configuration file, and keeps `--archive` valid.
+fn allow_explicit_boolean(argument: Arg) -> Arg {
+    if !matches!(argument.get_action(), ArgAction::SetTrue) {
+        return argument;
+    }
+    let argument = argument.num_args(0..=1).require_equals(true).value_name("BOOLEAN");
+    argument.default_missing_value("true").hide_possible_values(true)
 }
 
 /// Accepts what the chain accepts as a validator's address.

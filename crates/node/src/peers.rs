@@ -52,7 +52,7 @@ impl Peers {
     }
 
     pub fn ban_peer(&self, peer: ValidatorId, duration: Duration, cause: &str) {
-        warn!(%peer, cause, "banning a peer");
+        warn!(peer = peer.0, cause, "banning a peer");
         self.metrics.bans.inc();
         self.network.ban_peer(PeerId(peer.0), duration);
     }

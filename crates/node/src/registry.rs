@@ -66,7 +66,7 @@ impl RegistryFollower {
         }
         let overlay = self.build_overlay(membership);
         if self.overlay.as_ref().is_some_and(|previous| previous.local_id != overlay.local_id) {
-            info!(validator = %overlay.local_id, "the local identity is registered");
+            info!(validator = overlay.local_id.0, "the local identity is registered");
         }
         if self.overlay.as_ref() != Some(&overlay) {
             self.mailbox.post_input(Input::OverlayChanged(overlay.clone()));

@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
-use dervanta_consensus::{Input, Replica, ReplicaConfig};
+use dervanta_consensus::{Input, Replica, ReplicaConfig, UNREGISTERED_ID};
 use dervanta_crypto::Hash;
 use dervanta_network::{Config, LinkConditions, Network};
 use dervanta_types::{Entry, Transaction, TransactionId};
@@ -139,7 +139,14 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         }
     })?;
 
-    info!(chain_id = %genesis.chain_id, validator = %local_id, height = %context.get_height(), "started");
+    info!(
+        version = env!("CARGO_PKG_VERSION"),
+        chain_id = %genesis.chain_id,
+        validator = (local_id != UNREGISTERED_ID).then_some(local_id.0),
+        height = context.get_height().0,
+        listen = %options.listen,
+        "started"
+    );
     let config = ReplicaConfig {
         chain_id: genesis.chain_id,
         parameters: genesis.header.parameters.clone(),

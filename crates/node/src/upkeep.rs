@@ -47,7 +47,8 @@ impl Upkeep {
     pub fn hold_evidence(&self, evidence: Box<Evidence>) {
         let mut held = self.evidence.lock();
         if held.len() < MAX_HELD_EVIDENCE_COUNT && !held.contains_key(&evidence.offender) {
-            warn!(?evidence, "a validator equivocated");
+            let json = serde_json::json!(evidence);
+            warn!(validator = evidence.offender.0, evidence = %json, "a validator equivocated");
             held.insert(evidence.offender, evidence);
         }
     }

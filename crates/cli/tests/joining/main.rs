@@ -1,7 +1,9 @@
 //! Observers, pauses and changes of the validator set, on real processes.
 
 mod diagnosis;
+mod evidence;
 mod observers;
 mod rotation;
+mod service;
 mod support;
 mod validators;

@@ -13,7 +13,7 @@ use dervanta_types::{AccountId, Amount, BondRequest, Created, Operation, Outcome
 use serde_json::Value;
 use tempfile::TempDir;
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta");
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta");
 const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The ports of the nodes that a test adds follow those of the genesis validators.
@@ -143,7 +143,7 @@ pub struct AddedNode {
     pub api: NodeClient,
     pub seed: String,
     pub address: String,
-    api_address: String,
+    pub api_address: String,
     directory: PathBuf,
     genesis_directory: PathBuf,
     process: Option<Child>,

@@ -58,7 +58,9 @@ impl ChainSource for Chain {
             .find_map(|height| {
                 let result = self.load_stored_ledger(height);
                 result
-                    .inspect_err(|error| tracing::warn!(%height, %error, "cannot load a ledger"))
+                    .inspect_err(
+                        |error| tracing::warn!(height = height.0, %error, "cannot load a ledger"),
+                    )
                     .ok()
             })
     }

@@ -42,7 +42,7 @@ pub(super) fn recover_state(genesis: &Genesis, store: &Store) -> Result<ChainSta
             store.mark_damaged(height);
         }
     }
-    tracing::info!(%base_height, %height, "recovered the chain");
+    tracing::info!(base_height = base_height.0, height = height.0, "recovered the chain");
     Ok(state)
 }
 
@@ -68,7 +68,7 @@ fn load_base_state(genesis: &Genesis, store: &Store) -> Result<ChainState, Chain
             Ok(state) if state.tip.height == height => return Ok(state),
             result => {
                 let error = result.err().unwrap_or(SnapshotError::Mismatch("height"));
-                tracing::warn!(%height, %error, "removing an unusable snapshot");
+                tracing::warn!(height = height.0, %error, "removing an unusable snapshot");
                 store.snapshots.remove_snapshot(height.0)?;
             }
         }
@@ -101,7 +101,10 @@ fn replay_blocks(
         };
         let Some(block) = block.filter(|block| state.check_header(&block.block.header).is_ok())
         else {
-            tracing::warn!(%height, "truncating the block log at a damaged or unconnected block");
+            tracing::warn!(
+                height = height.0,
+                "truncating the block log at a damaged or unconnected block"
+            );
             return Ok(store.blocks.truncate_after(state.tip.height.0)?);
         };
         store.append_results(&state.execute_block(&block, &genesis.header.parameters).results)?;

@@ -45,7 +45,7 @@ impl Store {
     pub fn read_block_bytes(&self, height: Height) -> Option<Vec<u8>> {
         self.blocks.read(height.0).unwrap_or_else(|error| {
             if !error.is_corruption() || self.mark_damaged(height) {
-                tracing::warn!(%height, %error, "cannot read a block");
+                tracing::warn!(height = height.0, %error, "cannot read a block");
             }
             None
         })

@@ -94,7 +94,7 @@ impl Chain {
 
     fn remove_if_damaged<T>(&self, height: Height, result: Result<T, StorageError>) -> Option<T> {
         if let Err(error @ StorageError::Corrupt { .. }) = &result {
-            tracing::warn!(%height, %error, "removing a damaged snapshot");
+            tracing::warn!(height = height.0, %error, "removing a damaged snapshot");
             // A failure disables the store, so the next snapshot reports it and stops the node.
             _ = self.store.snapshots.remove_snapshot(height.0);
         }

@@ -50,7 +50,7 @@ impl ChainWriter {
         drop(state);
 
         for event in &applied_block.events {
-            tracing::info!(height = %header.height, "{event}");
+            tracing::info!(height = header.height.0, "{event}");
         }
         self.unwritten_results = Some(applied_block.results.clone());
         let is_snapshot_due = header.height.0.is_multiple_of(chain.options.snapshot_interval);
@@ -114,7 +114,7 @@ impl ChainWriter {
             _ => {}
         }
         chain.store.mark_repaired(height);
-        tracing::info!(%height, "repaired a damaged block");
+        tracing::info!(height = height.0, "repaired a damaged block");
         Ok(())
     }
 

@@ -114,9 +114,9 @@ impl Worker<'_> {
         seat.load_share();
         seat.set_polynomial(polynomial, is_share_valid);
         if is_share_valid {
-            info!(group = %group.id, "the local share matches the group's polynomial");
+            info!(group = group.id.0, "the local share matches the group's polynomial");
         } else {
-            warn!(group = %group.id, "the local share is invalid; the node does not sign with it");
+            warn!(group = group.id.0, "the local share is invalid; the node does not sign with it");
         }
     }
 

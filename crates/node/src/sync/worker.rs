@@ -109,7 +109,11 @@ impl Worker {
             }
             Effect::BanPeer(peer, cause) => self.peers.ban_peer(peer, BAN_DURATION, cause),
             Effect::StartDownload(Offer { height, manifest, .. }) => {
-                info!(%height, size_bytes = manifest.size_bytes, "downloading a snapshot");
+                info!(
+                    height = height.0,
+                    size_bytes = manifest.size_bytes,
+                    "downloading a snapshot"
+                );
                 self.download = Some(self.chain.begin_download(height, (*manifest).clone())?);
                 board.set_snapshot_progress(Some(SnapshotProgress {
                     height,
@@ -140,7 +144,7 @@ impl Worker {
 
     fn install_snapshot(&mut self, offer: &Offer, supporters: &[ValidatorId]) -> Result<()> {
         let download = self.download.take().context("no snapshot is staged")?;
-        info!(height = %offer.height, peer_count = supporters.len(), "verifying the snapshot");
+        info!(height = offer.height.0, peer_count = supporters.len(), "verifying the snapshot");
         let result = self.chain.verify_download(download, &offer.anchor).and_then(|snapshot| {
             if verify_tip_certificate(snapshot.get_state(), &self.chain_id) {
                 return Ok(snapshot);

@@ -1,0 +1,56 @@
+//! The `node` command.
+
+use anyhow::Result;
+use dervanta_node::genesis::Genesis;
+use dervanta_node::keys::KeyDirectory;
+use dervanta_node::{LogFormat, NodeArguments, NodeOptions, run_node, start_logging};
+use dervanta_types::Checkpoint;
+use serde_json::json;
+
+use crate::exit::LoggedError;
+use crate::options::{GlobalOptions, read_json_file};
+
+#[derive(clap::Args)]
+pub struct NodeCommand {
+    /// Check the options and read the files that they name, then exit. The node may be running
+    #[arg(long)]
+    check: bool,
+    #[command(flatten)]
+    arguments: NodeArguments,
+}
+
+impl NodeCommand {
+    /// Sets up logging itself, because the configuration file can choose the format.
+    pub fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let node_options = self.arguments.resolve_options()?;
+        let log_format = node_options.log_format;
+        start_logging(log_format);
+        if self.check {
+            return check_files(&node_options, options);
+        }
+        run_node(node_options).map_err(|error| match log_format {
+            LogFormat::Text => error,
+            LogFormat::Json => {
+                tracing::error!(error = format!("{error:#}"), "the node has stopped");
+                LoggedError.into()
+            }
+        })
+    }
+}
+
+/// Writes nothing, locks nothing and opens no socket.
+fn check_files(node: &NodeOptions, options: &GlobalOptions) -> Result<()> {
+    let genesis = Genesis::open(&node.genesis)?;
+    let keys = KeyDirectory::open(&node.key_directory)?;
+    node.checkpoint_file.as_deref().map(read_json_file::<Checkpoint>).transpose()?;
+    options.print_result(&json!({
+        "chain_id": genesis.chain_id,
+        "identity_key": keys.get_identity().signing_key.get_public_key(),
+        "data_directory": std::path::absolute(&node.data_directory)?.to_string_lossy(),
+        "listen": node.listen,
+        "advertise": node.advertise,
+        "api_listen": node.api_listen,
+        "metrics_listen": node.metrics_listen,
+        "seed_count": node.seeds.len(),
+    }))
+}

@@ -1,0 +1,58 @@
+//! A node that is run as a service: from a configuration file, with JSON logs.
+
+use std::fs::{self, File};
+use std::os::unix::process::ExitStatusExt;
+use std::process::Stdio;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::{Value, json};
+use tokio::process::Command;
+
+use crate::support::*;
+
+#[tokio::test]
+async fn configured_node_logs_json_and_ends_on_sigterm() {
+    let mut network = TestNetwork::start(|_| {}).await;
+    let node = network.create_node();
+    let (path, manifest) = (node.get_path("node.toml"), network.devnet.get_manifest());
+    let text = format!(
+        "genesis = {:?}\nkey_directory = 'keys'\ndata_directory = 'data'\nlisten = {:?}\n\
+         api_listen = {:?}\nthreads = 1\nlog_format = 'json'\n",
+        manifest.genesis_directory, node.address, node.api_address
+    );
+    fs::write(&path, text).unwrap();
+    let create_command = || {
+        let mut command = Command::new(EXECUTABLE);
+        command.args(["node", "--json", "--config"]).arg(&path).env_remove("RUST_LOG");
+        command.stdin(Stdio::null()).kill_on_drop(true);
+        command
+    };
+
+    let output = create_command().arg("--check").output().await.unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["chain_id"], json!(manifest.chain_id));
+    assert!(output.status.success() && !node.get_path("data").exists());
+
+    let log_file = File::create(node.get_path("log")).unwrap();
+    let mut process = create_command().stderr(log_file).spawn().unwrap();
+    let read_log = async || fs::read_to_string(node.get_path("log"));
+    wait_for_value(read_log, |log| log.contains("the node follows the chain")).await;
+    assert!(create_command().arg("--check").output().await.unwrap().status.success());
+    let duplicate = create_command().output().await.unwrap();
+    let event: Value = serde_json::from_slice(&duplicate.stderr).unwrap();
+    assert_eq!((duplicate.status.code(), &event["level"]), (Some(1), &json!("ERROR")));
+
+    kill(Pid::from_raw(process.id().unwrap() as i32), Signal::SIGTERM).unwrap();
+    assert_eq!(process.wait().await.unwrap().signal(), Some(Signal::SIGTERM as i32));
+    let identity: Value =
+        serde_json::from_slice(&fs::read(node.get_path("keys/identity.key")).unwrap()).unwrap();
+    let log = node.read_log();
+    assert!(!log.contains(identity["seed"].as_str().unwrap()));
+    for line in log.lines() {
+        let event: Value = serde_json::from_str(line).unwrap();
+        let is_text = |field| event.get(field).is_some_and(Value::is_string);
+        assert!(["timestamp", "level", "target", "message"].into_iter().all(is_text), "{line}");
+        assert!(event.get("height").is_none_or(Value::is_u64), "{line}");
+    }
+}

@@ -1,0 +1,110 @@
+//! The configuration file and its interaction with flags.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use clap::{Args, Command, Parser};
+use dervanta_node::{LogFormat, NodeArguments, NodeOptions};
+use tempfile::TempDir;
+
+const EXAMPLE: &str = include_str!("../../../deploy/node.toml");
+const REQUIRED_KEYS: &str = "genesis = 'g'\nkey_directory = '/k'\ndata_directory = '../d'\n";
+
+#[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    node: NodeArguments,
+}
+
+/// Returns the options, or the error without the file's directory.
+fn resolve_options(directory: &Path, text: &str, flags: &[&str]) -> Result<NodeOptions, String> {
+    let path = directory.join("node.toml");
+    std::fs::write(&path, text).unwrap();
+    let arguments = [&["node", "--config", path.to_str().unwrap()], flags].concat();
+    let result = Arguments::parse_from(arguments).node.resolve_options();
+    result.map_err(|error| error.to_string().replace(&format!("{}/", directory.display()), ""))
+}
+
+fn uncomment_example() -> String {
+    let is_setting = |line: &&str| line.starts_with(|first: char| first.is_ascii_lowercase());
+    let lines = EXAMPLE.lines().map(|line| line.trim_start_matches('#')).filter(is_setting);
+    lines.collect::<Vec<_>>().join("\n")
+}
+
+#[test]
+fn example_has_every_option_with_its_default() {
+    let (directory, text) = (TempDir::new().unwrap(), uncomment_example());
+    let command = NodeOptions::augment_args(Command::new("node"));
+    let expected: BTreeSet<_> =
+        command.get_arguments().map(|held| held.get_id().as_str()).collect();
+    let keys: BTreeSet<_> = text.lines().filter_map(|line| line.split(' ').next()).collect();
+    assert_eq!(keys, expected);
+
+    let complete = resolve_options(directory.path(), &text, &[]).unwrap();
+    let without_examples = NodeOptions {
+        advertise: None,
+        seeds: Vec::new(),
+        threads: None,
+        checkpoint: None,
+        checkpoint_file: None,
+        partition_file: None,
+        ..complete
+    };
+    let shipped = resolve_options(directory.path(), EXAMPLE, &[]).unwrap();
+    assert_eq!(format!("{without_examples:?}"), format!("{shipped:?}"));
+}
+
+#[test]
+fn flags_replace_keys_and_only_paths_in_the_file_are_relative_to_it() {
+    let directory = TempDir::new().unwrap();
+    let [first_seed, second_seed] = ["01", "02"].map(|byte| byte.repeat(32) + "@example.org:1");
+    let text = format!(
+        "{REQUIRED_KEYS}archive = true\nindex = true\nthreads = 2\nretained_blocks = 0x1_0\n\
+         log_format = 'json'\nseeds = ['{first_seed}']"
+    );
+    let flags = ["--genesis", "h", "--archive=false", "--threads", "3", "--seed", &second_seed];
+    let options = resolve_options(directory.path(), &text, &flags).unwrap();
+    assert_eq!(options.genesis, Path::new("h"));
+    assert_eq!(options.key_directory, Path::new("/k"));
+    assert_eq!(options.data_directory, directory.path().join("../d"));
+    assert_eq!((options.archive, options.index), (false, true));
+    assert_eq!((options.threads.unwrap().get(), options.retained_blocks), (3, 16));
+    assert_eq!(options.log_format, LogFormat::Json);
+    assert_eq!(options.seeds, [second_seed.parse().unwrap()]);
+}
+
+#[test]
+fn accepts_a_byte_order_mark_and_crlf() {
+    let directory = TempDir::new().unwrap();
+    let text = format!("\u{feff}{}", REQUIRED_KEYS.replace('\n', "\r\n"));
+    let options = resolve_options(directory.path(), &text, &[]).unwrap();
+    assert_eq!(options.genesis, directory.path().join("g"));
+}
+
+#[test]
+fn errors_name_the_file_line_and_key() {
+    let directory = TempDir::new().unwrap();
+    for (line, expected) in [
+        ("api-listen = '[::]:1'", "4: unknown key `api-listen`; did you mean `api_listen`?"),
+        ("[storage]", "4: unknown key `storage`; expected one of genesis, key_directory, "),
+        ("threads = '4'", "4: key `threads` has type string; expected integer"),
+        ("archive = 1", "4: key `archive` has type integer; expected boolean"),
+        ("seeds = 'x'", "4: key `seeds` has type string; expected array"),
+        ("seeds = [\n\n'x']", "6: key `seeds` has the invalid value `x`: peer \"x\" is not KEY@"),
+        ("threads = 0", "4: key `threads` has the invalid value `0`: "),
+        ("listen = '7000'", "4: key `listen` has the invalid value `7000`: invalid socket address"),
+        ("log_format = 'x'", "4: key `log_format` has the invalid value `x`: expected one of text"),
+        ("checkpoint_file = ''", "4: key `checkpoint_file` has the invalid value ``: it is empty"),
+        ("checkpoint_file = '~/c'", "4: key `checkpoint_file` has the invalid value `~/c`: `~` is"),
+        ("genesis = 'h'", "4: invalid TOML in `genesis = 'h'`: duplicate key"),
+        ("log_format = json", "4: invalid TOML in `log_format = json`: "),
+    ] {
+        let text = format!("{REQUIRED_KEYS}{line}");
+        let error = resolve_options(directory.path(), &text, &[]).unwrap_err();
+        assert!(error.starts_with(&format!("node.toml:{expected}")), "{error}");
+    }
+    let error = resolve_options(directory.path(), "genesis = 'g'", &[]).unwrap_err();
+    assert_eq!(error, "node.toml: missing key `key_directory`; add it, or pass --key-directory");
+    let error = resolve_options(directory.path(), &"#".repeat(2 << 20), &[]).unwrap_err();
+    assert_eq!(error, "cannot read node.toml: it exceeds 1048576 bytes");
+}

@@ -1,0 +1,58 @@
+# Prometheus alert rules for nodes that are scraped as the job `dervanta`, with 5 s rounds.
+groups:
+  - name: dervanta
+    rules:
+      - alert: DervantaNodeDown
+        expr: up{job="dervanta"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is down. A validator is ejected after ejection_timeout."
+
+      - alert: DervantaChainPaused
+        expr: dervanta_paused == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} sees no new block. Run `dervanta status` for the reason."
+
+      - alert: DervantaSignaturesMissing
+        expr: max_over_time(dervanta_missing_signatures[1m]) > 0
+        for: 2m
+        labels: { severity: info }
+        annotations:
+          summary: "The step {{ $labels.step }} lacks {{ $value }} shares or votes."
+
+      - alert: DervantaDisconnected
+        expr: dervanta_state{state="disconnected"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reaches none of its neighbours."
+
+      - alert: DervantaFewNeighbours
+        expr: dervanta_connected_neighbours < dervanta_neighbours / 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reaches only {{ $value }} neighbours."
+
+      - alert: DervantaNotVoting
+        expr: dervanta_in_validator_set == 1 and dervanta_voting == 0 and dervanta_paused == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is in the validator set and does not vote."
+
+      - alert: DervantaNotSynced
+        expr: dervanta_synced == 0 and dervanta_paused == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has no recent block. Check its sync progress and its clock."
+
+      - alert: DervantaRestarting
+        expr: changes(process_start_time_seconds{job="dervanta"}[15m]) > 3
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} restarts repeatedly. Its last log line names the cause."
