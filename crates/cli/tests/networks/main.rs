@@ -2,5 +2,7 @@
 
 mod devnet;
 mod genesis;
+#[cfg(target_os = "linux")]
+mod plan;
 mod support;
 mod testnet;

@@ -66,6 +66,16 @@ impl Workspace {
     }
 }
 
+/// Polls `predicate` until it holds.
+#[track_caller]
+pub fn wait_until(description: &str, mut predicate: impl FnMut() -> bool) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !predicate() {
+        assert!(Instant::now() < deadline, "timeout before {description}");
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
 /// A process that gets SIGTERM on drop.
 pub struct BackgroundCommand(Child);
 
