@@ -78,7 +78,7 @@ pub struct StartOptions {
     #[arg(long, value_name = "FILE", requires = "plan")]
     pub byzantine_executable: Option<PathBuf>,
     /// Time from the end of the last phase until the nodes stop, in which the load drains
-    #[arg(long, value_name = "DURATION", default_value = "2m", requires = "plan")]
+    #[arg(long, value_name = "DURATION", default_value = "3m", requires = "plan")]
     #[arg(value_parser = humantime::parse_duration)]
     pub stop_delay: Duration,
     /// Further arguments of each node, such as --snapshot-interval 20
