@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::hash::RandomState;
 
+use dervanta_types::encoding::append_encoding;
 use dervanta_types::{AccountId, Amount, DrawId, Failure, Item, ItemId, Owner};
 use string_interner::backend::StringBackend;
 use string_interner::{DefaultSymbol, StringInterner};
@@ -59,6 +60,10 @@ impl ItemStore {
         self.items[index].is_listed().then(|| self.prices[&index])
     }
 
+    fn get_name(&self, item: PackedItem) -> &str {
+        self.names.resolve(item.name).expect("the name is interned")
+    }
+
     fn set_holding(&mut self, index: usize, owner: Owner, price: Option<Amount>) {
         let item = &mut self.items[index];
         match price {
@@ -87,8 +92,15 @@ impl Store for ItemStore {
             owner: item.get_owner(),
             issuer: item.issuer,
             price: self.get_price(index),
-            name: self.names.resolve(item.name).expect("the name is interned").to_owned(),
+            name: self.get_name(*item).to_owned(),
         })
+    }
+
+    /// A record is encoded like the tuple of its fields.
+    fn encode_record(&self, index: usize, buffer: &mut Vec<u8>) {
+        let item = self.items[index];
+        let fields = (item.get_owner(), item.issuer, self.get_price(index), self.get_name(item));
+        append_encoding(&fields, buffer);
     }
 
     fn push_record(&mut self, Item { owner, issuer, price, name }: Item) {

@@ -3,7 +3,7 @@
 //! An ID covers its transaction's expiry, so the set is partitioned by expiry. Each bucket is a
 //! sorted array with no spare capacity, and a block hashes only the buckets that it changes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, HashSet};
 
 use dervanta_crypto::{Hash, hash_parts};
 use dervanta_types::encoding::hash_value;
@@ -11,6 +11,12 @@ use dervanta_types::{Height, TransactionId};
 
 /// Ascending IDs, as plain arrays so that they hash as one contiguous byte string.
 pub(crate) type SortedIds = Vec<[u8; 32]>;
+
+/// Returns a key with the order of the bytes of `id`, whose comparison needs no `memcmp` call.
+fn get_sort_key(id: &[u8; 32]) -> (u128, u128) {
+    let (halves, _) = id.as_chunks();
+    (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+}
 
 /// The IDs with one expiry. It is never empty.
 #[derive(Clone)]
@@ -29,8 +35,8 @@ impl Bucket {
 #[derive(Clone)]
 pub(crate) struct ReplaySet {
     buckets: BTreeMap<Height, Bucket>,
-    /// IDs of the block that is executing. Empty between blocks.
-    pending_ids: BTreeMap<Height, BTreeSet<TransactionId>>,
+    /// IDs of the block that is executing. Empty between blocks, and sorted before use.
+    pending_ids: BTreeMap<Height, HashSet<TransactionId>>,
 }
 
 impl ReplaySet {
@@ -41,7 +47,9 @@ impl ReplaySet {
 
     /// Returns whether a committed block inserted `id`.
     pub fn contains_id(&self, id: &TransactionId, expiry: Height) -> bool {
-        self.buckets.get(&expiry).is_some_and(|bucket| bucket.ids.binary_search(&id.0).is_ok())
+        let key = get_sort_key(&id.0);
+        (self.buckets.get(&expiry))
+            .is_some_and(|bucket| bucket.ids.binary_search_by_key(&key, get_sort_key).is_ok())
     }
 
     /// Inserts `id`, and returns whether it was absent.
@@ -54,9 +62,11 @@ impl ReplaySet {
         for (expiry, new_ids) in std::mem::take(&mut self.pending_ids) {
             let mut ids = self.remove_bucket(expiry);
             ids.reserve_exact(new_ids.len());
+            let old_count = ids.len();
             ids.extend(new_ids.into_iter().map(|id| id.0));
+            ids[old_count..].sort_unstable_by_key(get_sort_key);
             // The stable sort detects the two ascending runs and merges them.
-            ids.sort();
+            ids.sort_by_key(get_sort_key);
             self.buckets.insert(expiry, Bucket::new(ids));
         }
         self.remove_bucket(height).into_iter().map(TransactionId).collect()

@@ -27,6 +27,9 @@ pub(crate) trait Store {
 
     fn push_record(&mut self, record: Self::Record);
 
+    /// Appends the encoding of the record at `index`, which exists.
+    fn encode_record(&self, index: usize, buffer: &mut Vec<u8>);
+
     fn iter_records(&self) -> impl Iterator<Item = Self::Record> {
         (0..).map_while(|index| self.get_record(index))
     }
@@ -45,6 +48,10 @@ impl<R: Record + Clone> Store for Vec<R> {
 
     fn push_record(&mut self, record: R) {
         push_compactly(self, record);
+    }
+
+    fn encode_record(&self, index: usize, buffer: &mut Vec<u8>) {
+        append_encoding(&self[index], buffer);
     }
 }
 
@@ -118,17 +125,18 @@ impl<S: Store> Table<S> {
         indices.map_while(|index| store.get_record(index))
     }
 
-    /// Equals `hash_leaf_value` of each leaf's records, but reuses its buffers.
+    /// Equals `hash_leaf_value` of each leaf's records, but copies no record.
     fn hash_leaves(
         store: &S,
         leaf_indices: impl Iterator<Item = usize>,
     ) -> impl Iterator<Item = Hash> {
-        let (mut records, mut bytes) = (Vec::new(), Vec::new());
+        let mut bytes = Vec::new();
         leaf_indices.map(move |leaf_index| {
-            records.clear();
-            records.extend(Self::iter_leaf(store, leaf_index));
+            let start = leaf_index * Self::RECORDS_PER_LEAF;
+            let indices = start..store.get_record_count().min(start + Self::RECORDS_PER_LEAF);
             bytes.clear();
-            append_encoding(&records, &mut bytes);
+            append_encoding(&indices.len(), &mut bytes);
+            indices.for_each(|index| store.encode_record(index, &mut bytes));
             hash_leaf(&bytes)
         })
     }

@@ -7,6 +7,7 @@ use std::fmt;
 use std::marker::PhantomData;
 
 use dervanta_crypto::{Hash, hash_parts};
+use postcard::ser_flavors::Flavor;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -32,8 +33,36 @@ pub enum DecodeError {
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn append_encoding<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    *buffer = postcard::to_extend(value, std::mem::take(buffer))
+    postcard::serialize_with_flavor(value, Appender(buffer))
         .expect("every protocol type has a postcard encoding");
+}
+
+/// Postcard's own appending output calls `memmove` for each byte of a hash or a signature.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        // A varint has at most 10 bytes, and a loop copies those faster than a call does.
+        if bytes.len() <= 10 {
+            bytes.iter().for_each(|&byte| self.0.push(byte));
+        } else {
+            self.0.extend_from_slice(bytes);
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Returns the encoding of `value`.

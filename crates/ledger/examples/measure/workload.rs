@@ -24,7 +24,7 @@ pub fn build_genesis() -> Ledger {
     for index in 0..ITEM_COUNT {
         let issuer = AccountId(index % ACCOUNT_COUNT);
         let owner = Owner::Account(issuer);
-        builder.add_item(Item { owner, issuer, price: None, name: String::new() });
+        builder.add_item(Item { owner, issuer, price: None, name: format!("Item {}", index % 1000) });
     }
     builder.build().expect("the allocation is valid")
 }
