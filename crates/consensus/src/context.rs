@@ -56,6 +56,9 @@ pub trait GroupKeys: Send + Sync {
         message: &Hash,
         shares: &[(u16, BlsSignature)],
     ) -> Option<Vec<u16>>;
+
+    /// Does ahead of time whatever makes [`GroupKeys::find_invalid_shares`] faster.
+    fn prepare_share_checks(&self) {}
 }
 
 /// The validators of an epoch. A position is both a bit in a certificate and a cell of the grid.

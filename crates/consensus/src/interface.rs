@@ -9,7 +9,9 @@ use dervanta_types::{
     StateCertificate, TransactionId, ValidatorId,
 };
 
-use crate::{CombineJob, CombineResult, HeightContext, Message, Overlay, SafetyRecord, Signer};
+use crate::{
+    CombineJob, CombineResult, Group, HeightContext, Message, Overlay, SafetyRecord, Signer,
+};
 
 /// What stays constant while a replica runs.
 pub struct ReplicaConfig {
@@ -125,6 +127,9 @@ pub enum Action {
     SetNeighbours(Vec<ValidatorId>),
     /// Connects to peers that this height will need.
     PrepareLinks(Vec<ValidatorId>),
+    /// Calls [`prepare_share_checks`](crate::GroupKeys::prepare_share_checks) in the background,
+    /// for a group whose shares the node is about to collect. The host may ignore it.
+    PrepareShareChecks(Arc<Group>),
     /// Cuts off a peer that sent what no correct node sends.
     BanPeer {
         /// The peer.

@@ -20,6 +20,7 @@ use tracing::{info, warn};
 use crate::bounded_pool::BoundedPool;
 use crate::chain::Chain;
 use crate::diagnosis::Monitor;
+use crate::key_setup::KeySetup;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 use crate::safety_log::SafetyJournal;
@@ -51,6 +52,7 @@ pub(crate) struct Driver {
     pub sync_inbox: Arc<Mailbox>,
     pub peers: Peers,
     pub upkeep: Arc<Upkeep>,
+    pub key_setup: Arc<KeySetup>,
     pub chain: Arc<Chain>,
     pub monitor: Monitor,
     pub executor: Sender<FinalBlock>,
@@ -164,6 +166,7 @@ impl Driver {
                 self.monitor.set_neighbours(&peers);
             }
             Action::PrepareLinks(peers) => self.peers.prepare_links(&peers),
+            Action::PrepareShareChecks(group) => self.key_setup.prepare_share_checks(group),
             Action::BanPeer { peer, duration, cause } => self.peers.ban_peer(peer, duration, cause),
             Action::AppendSafetyRecord(record) => {
                 if let SafetyRecord::Vote(vote) = &record {

@@ -59,7 +59,7 @@ impl ValidatorKeys for BlsValidatorKeys {
     }
 }
 
-/// The keys of a group. What only the search for invalid shares needs is derived on first use.
+/// The keys of a group. What only the search for invalid shares needs is derived only by a collector.
 pub(crate) struct BlsGroupKeys {
     group_key: VerifyingKey,
     threshold: usize,
@@ -78,6 +78,17 @@ impl BlsGroupKeys {
             polynomial: OnceLock::new(),
             share_keys: vec![OnceLock::new(); share_key_count],
         }
+    }
+
+    fn load_polynomial(&self) -> Option<&PublicPolynomial> {
+        let coefficients = self.seat.as_ref()?.get_polynomial()?;
+        let decode = || PublicPolynomial::decode_trusted(coefficients).expect(KEYS_ARE_VALID);
+        Some(self.polynomial.get_or_init(decode))
+    }
+
+    fn load_share_key(&self, polynomial: &PublicPolynomial, member_index: u16) -> &VerifyingKey {
+        self.share_keys[usize::from(member_index)]
+            .get_or_init(|| Box::new(polynomial.get_share_key(member_index)))
     }
 }
 
@@ -99,14 +110,18 @@ impl GroupKeys for BlsGroupKeys {
         message: &Hash,
         shares: &[(u16, BlsSignature)],
     ) -> Option<Vec<u16>> {
-        let coefficients = self.seat.as_ref()?.get_polynomial()?;
-        let polynomial = (self.polynomial)
-            .get_or_init(|| PublicPolynomial::decode_trusted(coefficients).expect(KEYS_ARE_VALID));
+        let polynomial = self.load_polynomial()?;
         let is_invalid = |&&(member_index, share): &&(u16, BlsSignature)| {
-            let share_key = self.share_keys[usize::from(member_index)]
-                .get_or_init(|| Box::new(polynomial.get_share_key(member_index)));
-            !share_key.verify(&message.0, &share)
+            !self.load_share_key(polynomial, member_index).verify(&message.0, &share)
         };
         Some(shares.par_iter().filter(is_invalid).map(|&(member_index, _)| member_index).collect())
+    }
+
+    /// In a group of 400, deriving a share's key takes five times as long as checking the share.
+    fn prepare_share_checks(&self) {
+        let Some(polynomial) = self.load_polynomial() else { return };
+        for member_index in 0..self.share_keys.len() as u16 {
+            self.load_share_key(polynomial, member_index);
+        }
     }
 }

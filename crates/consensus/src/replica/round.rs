@@ -20,7 +20,7 @@ use crate::roles::{GroupRoles, VoteRoles, rank_proposers};
 use crate::shares::ShareCollector;
 use crate::slots::Slots;
 use crate::timing::ViewSchedule;
-use crate::{Finality, HeightContext, SafetyState};
+use crate::{Action, Finality, HeightContext, SafetyState};
 
 /// What follows from the height's beacon.
 pub(super) struct Selection {
@@ -123,6 +123,9 @@ impl Round {
         let vote_roles = VoteRoles::new(&self.context.validators, env.local_id, &randomness);
         if group_roles.get_member_index(env.local_id).is_some() {
             env.prepare_links(group_roles.collectors.get_for_attempt(0));
+        }
+        if group_roles.collectors.is_primary(env.local_id) {
+            env.actions.push(Action::PrepareShareChecks(group_roles.group.clone()));
         }
         if vote_roles.aggregators.is_primary(env.local_id) {
             env.prepare_links(vote_roles.collectors.get_for_attempt(0));

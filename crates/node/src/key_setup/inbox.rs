@@ -1,9 +1,10 @@
-//! The key-setup thread's input: the newest state, and one response from each awaited peer.
+//! The key-setup thread's input: the newest state and group, and one response from each peer.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dervanta_consensus::Group;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_membership::Membership;
 use dervanta_types::ValidatorId;
@@ -13,6 +14,8 @@ use parking_lot::{Condvar, Mutex};
 pub(super) struct Updates {
     pub membership: Option<Membership>,
     pub dealings: Vec<(ValidatorId, Arc<Dealing>)>,
+    /// A group whose shares the node is about to collect.
+    pub collected_group: Option<Arc<Group>>,
 }
 
 #[derive(Default)]
@@ -33,6 +36,11 @@ impl Inbox {
         self.is_not_empty.notify_one();
     }
 
+    pub fn post_collected_group(&self, group: Arc<Group>) {
+        self.content.lock().updates.collected_group = Some(group);
+        self.is_not_empty.notify_one();
+    }
+
     /// A peer that lacks the dealing is replaced when its request times out.
     pub fn post_response(&self, peer: ValidatorId, dealing: Option<Arc<Dealing>>) {
         let mut content = self.content.lock();
@@ -49,7 +57,8 @@ impl Inbox {
     /// Returns the updates since the last call, after waiting up to `timeout` if there are none.
     pub fn wait_for_updates(&self, timeout: Duration) -> Updates {
         let mut content = self.content.lock();
-        if content.updates.membership.is_none() && content.updates.dealings.is_empty() {
+        let Updates { membership, dealings, collected_group } = &content.updates;
+        if membership.is_none() && dealings.is_empty() && collected_group.is_none() {
             self.is_not_empty.wait_for(&mut content, timeout);
         }
         std::mem::take(&mut content.updates)

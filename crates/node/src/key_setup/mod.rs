@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
+use dervanta_consensus::Group;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_membership::{Identity, Membership};
 use dervanta_types::{ChainId, ValidatorId};
@@ -52,6 +53,11 @@ impl KeySetup {
     /// Hands over the newest state, so that the thread never takes the state lock.
     pub fn publish_state(&self, membership: Membership) {
         self.inbox.post_state(membership);
+    }
+
+    /// Has the thread derive the share keys of `group` before its shares arrive.
+    pub fn prepare_share_checks(&self, group: Arc<Group>) {
+        self.inbox.post_collected_group(group);
     }
 
     /// Hands over the answer of `peer` to a request for a dealing.

@@ -78,6 +78,9 @@ fn read_thread_cpu_time() -> Duration {
 
 impl Worker<'_> {
     fn apply_updates(&mut self, updates: Updates) {
+        if let Some(group) = updates.collected_group {
+            group.keys.prepare_share_checks();
+        }
         if let Some(membership) = updates.membership {
             self.shared.seats.remove_unused_seats(&membership);
             self.participant.set_state(membership);
