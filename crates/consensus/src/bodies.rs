@@ -17,6 +17,8 @@ use crate::{Action, Message};
 const ANNOUNCEMENT_FANOUT: usize = 8;
 const MAX_ANNOUNCEMENTS_PER_PEER: usize = 2 * MAX_BATCH_COUNT;
 const MAX_ANNOUNCED_BATCH_COUNT: usize = 64 * MAX_BATCH_COUNT;
+/// A holder that has timed out before gets this fraction of the time before another is asked too.
+const SUSPECT_TIMEOUT_DIVISOR: u32 = 4;
 
 enum Validity {
     Verifying,
@@ -201,7 +203,9 @@ impl Bodies {
             }
             download.asked_holders.push(holder);
             // A holder that announces and withholds costs this timeout, at every hop.
-            download.holder_deadline = env.clock.schedule_after(delay);
+            let has_timed_out = env.batch_timeout_counts.contains_key(&holder);
+            let timeout = if has_timed_out { delay / SUSPECT_TIMEOUT_DIVISOR } else { delay };
+            download.holder_deadline = env.clock.schedule_after(timeout);
             vec![holder]
         } else if env.clock.has_reached(download.search_deadline) {
             download.search_deadline = env.clock.schedule_after(delay);

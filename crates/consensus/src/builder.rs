@@ -53,6 +53,19 @@ impl Builder {
         }
     }
 
+    /// Opens the stream with an empty batch. Its pulls form the push tree while the first
+    /// transactions are still on their way, and no pull waits for the transfer of another.
+    pub fn publish_probe(&mut self, env: &mut Environment, bodies: &mut Bodies) {
+        self.batches.push(bodies.publish_batch(env, Batch::default(), Vec::new()));
+    }
+
+    /// Returns the published batches, without the probe.
+    pub fn into_block_batches(mut self) -> Vec<BatchReference> {
+        let probe = Batch::default().compute_reference();
+        self.batches.retain(|reference| *reference != probe);
+        self.batches
+    }
+
     /// Reuses the verified batches of a better rank that fell silent, which most nodes hold. They
     /// get at most half of the block, so that a faulty rank cannot crowd out new transactions.
     pub fn adopt_batches(&mut self, bodies: &Bodies, references: &[BatchReference]) {
@@ -61,6 +74,7 @@ impl Builder {
             let total_bytes = self.accepted_bytes + reference.size_bytes as usize;
             if total_bytes <= self.max_block_bytes / 2
                 && self.batches.len() < MAX_BATCH_COUNT / 2
+                && !self.batches.contains(reference)
                 && !ids.iter().any(|id| self.accepted_ids.contains(id))
                 && let Some(batch) = bodies.get_batch(reference)
                 && self.key_setup_queue.adopt_entries(&batch.entries)

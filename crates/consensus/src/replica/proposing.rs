@@ -83,6 +83,7 @@ impl Replica {
         let slots = &mut selection.slots;
         let builder = round.builder.get_or_insert_with(|| {
             let mut builder = Builder::new(&env.parameters, round.height);
+            builder.publish_probe(env, &mut round.bodies);
             for better_slot in &slots.ranks[..rank] {
                 builder.adopt_batches(&round.bodies, better_slot.get_batches());
             }
@@ -100,7 +101,7 @@ impl Replica {
                 parent_state_root: parent.statement.state_root,
                 parent_state_signature: round.state_signature,
                 parent_receipt_root: parent.receipt_root,
-                batches: round.builder.take()?.batches,
+                batches: round.builder.take()?.into_block_batches(),
             }));
         }
         let interval = env.timing.stream_interval;

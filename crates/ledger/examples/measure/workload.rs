@@ -24,7 +24,12 @@ pub fn build_genesis() -> Ledger {
     for index in 0..ITEM_COUNT {
         let issuer = AccountId(index % ACCOUNT_COUNT);
         let owner = Owner::Account(issuer);
-        builder.add_item(Item { owner, issuer, price: None, name: format!("Item {}", index % 1000) });
+        builder.add_item(Item {
+            owner,
+            issuer,
+            price: None,
+            name: format!("Item {}", index % 1000),
+        });
     }
     builder.build().expect("the allocation is valid")
 }
