@@ -50,6 +50,16 @@ impl Timing {
             aggregation_interval: network_delay / 16,
         }
     }
+
+    /// Returns the time to a stream's next update. It shrinks towards the seal, because every vote
+    /// waits for the transfer and the verification of what the last interval gathers.
+    pub fn get_update_interval(&self, time_to_seal: Duration) -> Duration {
+        if time_to_seal > self.stream_interval / 2 {
+            self.stream_interval.min(time_to_seal * 2 / 3)
+        } else {
+            self.stream_interval
+        }
+    }
 }
 
 /// The deadlines of one view, on the monotonic clock.

@@ -104,7 +104,8 @@ impl Replica {
                 batches: round.builder.take()?.into_block_batches(),
             }));
         }
-        let interval = env.timing.stream_interval;
+        let time_to_seal = slots.schedule.seal_time - env.clock.get_time();
+        let interval = env.timing.get_update_interval(time_to_seal);
         let sequence = builder.update_schedule.poll_attempt(&mut env.clock, interval)?;
         builder.publish_batches(env, &mut round.bodies);
         let mut stream = Stream {
