@@ -1,12 +1,11 @@
 //! The wall clock of a planned run, and the output that each of its commands writes.
 
-use std::fmt;
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::Duration;
+use std::{fmt, fs};
 
-use anyhow::Result;
-use dervanta_storage::write_file_atomically;
+use anyhow::{Context, Result};
 use dervanta_types::clock::get_unix_time_ms;
 use serde::Serialize;
 
@@ -43,7 +42,15 @@ pub(super) fn convert_to_offset_ms(duration: Duration) -> i64 {
 
 /// Replaces the file at `path` atomically with compact JSON.
 pub(super) fn write_compact_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    Ok(write_file_atomically(path, &serde_json::to_vec(value)?, 0o644)?)
+    replace_file(path, &serde_json::to_vec(value)?)
+}
+
+/// Replaces the file at `path` atomically. There is no fsync, which would delay the plan's next
+/// action for as long as the nodes keep the disk busy.
+pub(super) fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
+    let temporary_path = path.with_added_extension("tmp");
+    (fs::write(&temporary_path, bytes).and_then(|()| fs::rename(&temporary_path, path)))
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Prints a line to stderr. Unlike `eprintln!` it does not end the run if that disk is full.

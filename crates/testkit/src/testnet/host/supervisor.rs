@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use dervanta_node::keys::KeyHistory;
-use dervanta_storage::write_file_atomically;
 
 use super::Host;
 use super::record::StartCause;
@@ -20,7 +19,8 @@ use crate::devnet::creation::ignore_missing;
 use crate::devnet::process::ProcessSet;
 use crate::devnet::run_until_signal;
 use crate::testnet::timeline::{
-    SAMPLE_INTERVAL, Timeline, convert_to_offset_ms, print_progress, write_compact_json,
+    SAMPLE_INTERVAL, Timeline, convert_to_offset_ms, print_progress, replace_file,
+    write_compact_json,
 };
 use crate::testnet::{Action, ChurnKind, Conditions, Plan};
 
@@ -104,6 +104,7 @@ impl<'a> Supervisor<'a> {
     /// Runs until the end of the plan or a signal, writes the record and stops the nodes.
     pub async fn run_plan(mut self) -> Result<()> {
         let result = run_until_signal(self.execute_steps()).await;
+        // The signal may have reached the nodes too, so their exits are no longer recorded.
         if self.is_in_phase {
             self.finish_phase().await;
         }
@@ -126,6 +127,7 @@ impl<'a> Supervisor<'a> {
                 () = timeline.sleep_until(offset_ms) => {}
                 () = self.monitor_nodes() => {}
             }
+            self.reap_nodes();
             match step {
                 Step::StartSpare { index } => {
                     let result = self.start_node(index, StartCause::Spare);
@@ -136,7 +138,7 @@ impl<'a> Supervisor<'a> {
                     self.finish_phase().await;
                     self.is_complete = true;
                 }
-                Step::Stop => self.reap_nodes(),
+                Step::Stop => {}
             }
             self.write_record();
         }
@@ -178,7 +180,6 @@ impl<'a> Supervisor<'a> {
     /// Before the first phase, it only takes the metrics from which that phase is measured.
     async fn finish_phase(&mut self) {
         self.recorder.scrape_metrics().await;
-        self.reap_nodes();
         let name = self.phase_index.map(|phase_index| &*self.plan.phases[phase_index].name);
         self.recorder.finish_phase(name);
         self.is_in_phase = false;
@@ -261,7 +262,7 @@ impl<'a> Supervisor<'a> {
         let conditions = self.get_conditions().filter(|current| current.lying.contains(&index));
         let is_lying = conditions.is_some();
         match conditions {
-            Some(current) => write_file_atomically(path, current.behaviours.as_bytes(), 0o644)?,
+            Some(current) => replace_file(&path, current.behaviours.as_bytes())?,
             None => ignore_missing(&path, fs::remove_file(&path))?,
         }
         self.recorder.set_lying(index, is_lying);
