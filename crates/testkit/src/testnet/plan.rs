@@ -8,7 +8,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use dervanta_crypto::hash_parts;
+use dervanta_crypto::{Hash, hash_parts};
+use dervanta_types::encoding::hash_value;
 use serde::{Deserialize, Serialize};
 
 use crate::devnet::ARCHIVE_NODE_COUNT;
@@ -147,6 +148,11 @@ impl Plan {
             ensure!(names.insert(&phase.name), "two phases have the name {:?}", phase.name);
         }
         Ok(plan)
+    }
+
+    /// Returns the hash by which a record names its plan. The file's formatting does not affect it.
+    pub fn compute_hash(&self) -> Hash {
+        hash_value("dervanta/testnet-plan-hash", self)
     }
 
     /// Returns the start and end of each phase, measured from the start of the first.

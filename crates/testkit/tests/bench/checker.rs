@@ -186,6 +186,15 @@ fn ignores_untrusted_node() {
 }
 
 #[test]
+fn checks_node_until_it_is_distrusted() {
+    assert_violations(&[RecordMismatch], |history| {
+        history.record_balance(1, 5);
+        history.checker.distrust_nodes([0]);
+        history.record_status(|status| status.block_id = BlockId([1; 32]));
+    });
+}
+
+#[test]
 fn flags_conflicting_blocks_and_states() {
     let other_id = BlockId([1; 32]);
     assert_violations(&[ConflictingBlock], |history| {

@@ -1,5 +1,6 @@
 //! Tests of the load generator, the replay and the history checker.
 
+mod block_source;
 mod block_verifier;
 mod bonds;
 mod checker;

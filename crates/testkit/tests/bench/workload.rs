@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
-use dervanta_testkit::bench::{Keyring, Request, Workload};
+use dervanta_testkit::bench::{Keyring, Request, Shard, Workload};
 use dervanta_types::*;
 
 use crate::fixture::{GENESIS_TIME_MS, TestChain};
@@ -19,7 +19,8 @@ const FINALITY_MS: u64 = 1500;
 
 struct Simulation {
     chain: TestChain,
-    keyring: Arc<Keyring>,
+    /// One for each shard.
+    keyrings: Vec<Arc<Keyring>>,
     now_ms: u64,
     next_salt: u32,
 }
@@ -28,13 +29,30 @@ type Executions = Vec<(TransactionBody, Outcome)>;
 
 impl Simulation {
     fn new(account_count: u32, item_count: u32) -> Self {
-        let chain = TestChain::new(account_count, item_count, 1_000_000_000);
-        let keyring = Arc::new(Keyring::new(Hash::ZERO, account_count));
-        Self { chain, keyring, now_ms: GENESIS_TIME_MS, next_salt: 0 }
+        Self::with_shards(account_count, item_count, 1)
     }
 
-    fn create_body(&mut self, Request { sender, operation }: Request) -> TransactionBody {
-        assert!(self.keyring.find_seed(&self.chain.model, sender).is_some());
+    fn with_shards(account_count: u32, item_count: u32, shard_count: u32) -> Self {
+        let chain = TestChain::new(account_count, item_count, 1_000_000_000);
+        let create_keyring = |index| {
+            let shard = Shard::new(index, shard_count).unwrap();
+            Arc::new(Keyring::new(Hash::ZERO, account_count).restrict_to_shard(shard))
+        };
+        let keyrings = (0..shard_count).map(create_keyring).collect();
+        Self { chain, keyrings, now_ms: GENESIS_TIME_MS, next_salt: 0 }
+    }
+
+    fn create_body(
+        &mut self,
+        shard_index: usize,
+        Request { sender, operation }: Request,
+    ) -> TransactionBody {
+        for (index, keyring) in self.keyrings.iter().enumerate() {
+            assert_eq!(
+                keyring.find_seed(&self.chain.model, sender).is_some(),
+                index == shard_index
+            );
+        }
         self.next_salt += 1;
         let expiry = Height(self.chain.model.get_height().0 + 50);
         TransactionBody { sender, expiry, salt: self.next_salt, operation }
@@ -43,11 +61,11 @@ impl Simulation {
     /// Executes the block that becomes visible now.
     fn finalize_block(
         &mut self,
-        workload: &mut Workload,
+        workloads: &mut [Workload],
         bodies: &[TransactionBody],
     ) -> Executions {
         let block = self.chain.execute_block(self.now_ms - FINALITY_MS, bodies);
-        workload.observe_block(&self.chain.model, &block);
+        workloads.iter_mut().for_each(|workload| workload.observe_block(&self.chain.model, &block));
         block.executions.iter().map(|(body, receipt)| ((*body).clone(), receipt.outcome)).collect()
     }
 
@@ -59,12 +77,18 @@ impl Simulation {
         round_count: u64,
         pause: Range<u64>,
     ) -> Executions {
-        let TestChain { model, header, .. } = &self.chain;
-        let mut workload = Workload::new(seed, self.keyring.clone(), model, &header.parameters);
-        let setup = workload.generate_setup(model, rate, self.now_ms);
-        let setup: Vec<_> = setup.into_iter().map(|request| self.create_body(request)).collect();
+        let (mut workloads, mut setup) = (Vec::new(), Vec::new());
+        for (index, keyring) in self.keyrings.clone().into_iter().enumerate() {
+            let TestChain { model, header, .. } = &self.chain;
+            let shard_rate = keyring.get_shard().compute_share(rate);
+            let mut workload =
+                Workload::new(seed + index as u64, keyring, model, &header.parameters);
+            let requests = workload.generate_setup(model, shard_rate, self.now_ms);
+            setup.extend(requests.into_iter().map(|request| self.create_body(index, request)));
+            workloads.push(workload);
+        }
         self.now_ms += ROUND_MS + FINALITY_MS;
-        assert_eq!(get_success_rate(&self.finalize_block(&mut workload, &setup)), 1.0);
+        assert_eq!(get_success_rate(&self.finalize_block(&mut workloads, &setup)), 1.0);
 
         let (mut executions, mut pending) = (Vec::new(), Vec::new());
         let count_requests = |duration_ms| (duration_ms * u64::from(rate) / 1000) as usize;
@@ -72,14 +96,15 @@ impl Simulation {
             let request_count = if round < round_count { count_requests(ROUND_MS) } else { 0 };
             for index in 0..request_count as u64 {
                 let now_ms = self.now_ms + index * 1000 / u64::from(rate);
-                let request = workload.generate_request(&self.chain.model, now_ms);
-                pending.push(self.create_body(request));
+                let shard_index = index as usize % workloads.len();
+                let request = workloads[shard_index].generate_request(&self.chain.model, now_ms);
+                pending.push(self.create_body(shard_index, request));
             }
             self.now_ms += ROUND_MS;
             if !pause.contains(&round) {
                 let late_count = count_requests(FINALITY_MS + FORWARDING_MS).min(request_count);
                 let bodies: Vec<_> = pending.drain(..pending.len() - late_count).collect();
-                executions.extend(self.finalize_block(&mut workload, &bodies));
+                executions.extend(self.finalize_block(&mut workloads, &bodies));
             }
         }
         assert_eq!(executions.len(), count_requests(round_count * ROUND_MS));
@@ -141,6 +166,36 @@ fn holds_mix_on_second_run_with_same_seed() {
 fn holds_mix_through_pause() {
     let executions = Simulation::new(100, 100).run_load(3, 300, 20, 2..14);
     assert_mix(&executions);
+}
+
+#[test]
+fn holds_mix_and_skew_in_concurrent_shards() {
+    for (account_count, item_count, shard_count) in [(10_000, 20_000, 4), (101, 50, 7)] {
+        let mut simulation = Simulation::with_shards(account_count, item_count, shard_count);
+        let executions = simulation.run_load(7, 1200, 10, 0..0);
+        assert_mix(&executions);
+        for account in (0..shard_count).map(AccountId) {
+            let sent_count = executions.iter().filter(|(body, _)| body.sender == account).count();
+            assert!(
+                sent_count * shard_count as usize > executions.len() / 25,
+                "{account} is not busy"
+            );
+        }
+    }
+}
+
+#[test]
+fn divides_every_total_among_shards() {
+    for (total, shard_count) in [(3000, 4), (3001, 7), (2, 5)] {
+        let mut indices = Vec::new();
+        for shard in (0..shard_count).map(|index| Shard::new(index, shard_count).unwrap()) {
+            let ranks = 0..shard.compute_share(total);
+            indices.extend(ranks.map(|rank| shard.get_index_at_rank(rank)));
+        }
+        indices.sort_unstable();
+        assert_eq!(indices, (0..total).collect::<Vec<_>>());
+    }
+    assert!(Shard::new(4, 4).is_err() && Shard::new(0, 0).is_err());
 }
 
 #[test]

@@ -70,6 +70,7 @@ pub async fn run_churn(options: ChurnOptions) -> Result<()> {
         record: Mutex::new(ChurnRecord {
             version: ChurnRecord::VERSION,
             chain_id: genesis.chain_id,
+            plan_hash: plan.compute_hash(),
             start_time: options.start_time,
             is_complete: false,
             requests: requests.iter().map(describe_request).collect(),

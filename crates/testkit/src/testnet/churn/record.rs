@@ -4,6 +4,7 @@
 
 use std::fmt;
 
+use dervanta_crypto::Hash;
 use dervanta_types::{ChainId, Height, ValidatorId};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,8 @@ pub struct ChurnRecord {
     pub version: u32,
     /// The chain.
     pub chain_id: ChainId,
+    /// Identifies the plan.
+    pub plan_hash: Hash,
     /// Start of the first phase, in Unix seconds.
     pub start_time: u64,
     /// Whether the command reached the end of the plan.

@@ -20,6 +20,8 @@ pub struct HostRecord {
     pub version: u32,
     /// The chain.
     pub chain_id: ChainId,
+    /// Identifies the plan.
+    pub plan_hash: Hash,
     /// Index of the host.
     pub host_index: usize,
     /// Start of the first phase, in Unix seconds.

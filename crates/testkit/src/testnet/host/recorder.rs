@@ -23,6 +23,7 @@ use crate::devnet::manifest::read_json_file;
 use crate::devnet::ports::Service;
 use crate::devnet::process::read_log_tail;
 use crate::faults::node_log::read_log;
+use crate::testnet::Plan;
 use crate::testnet::timeline::{Timeline, print_progress, write_compact_json};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -65,10 +66,11 @@ pub(super) struct Recorder<'a> {
 }
 
 impl<'a> Recorder<'a> {
-    pub fn new(host: &'a Host, timeline: Timeline) -> Result<Self> {
+    pub fn new(host: &'a Host, plan: &Plan, timeline: Timeline) -> Result<Self> {
         let record = HostRecord {
             version: HostRecord::VERSION,
             chain_id: host.chain_id,
+            plan_hash: plan.compute_hash(),
             host_index: host.options.host_index,
             start_time: timeline.start_time,
             core_count: std::thread::available_parallelism()?.get(),

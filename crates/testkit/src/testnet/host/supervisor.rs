@@ -81,7 +81,7 @@ impl<'a> Supervisor<'a> {
                 check_behaviours(&byzantine_executable, behaviours)?;
             }
         }
-        let mut recorder = Recorder::new(host, timeline)?;
+        let mut recorder = Recorder::new(host, &plan, timeline)?;
         recorder.write_record(output_path, false)?;
         Ok(Self {
             conditions: plan.list_conditions(host.configuration.get_node_count()),

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use dervanta_crypto::Hash;
 use dervanta_types::ChainId;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -44,7 +45,7 @@ impl Records {
         let Some((first_path, first_record)) = files.first() else {
             bail!("the inputs hold no readable load, host or churn record: {read_errors:?}");
         };
-        let (first_path, start_time) = (first_path.clone(), first_record.get_run().1);
+        let (first_path, start_time) = (first_path.clone(), first_record.get_run().start_time);
         ensure!(start_time <= u32::MAX.into(), "the start time {start_time} is out of range");
         let recorded_plan = files.iter().find_map(|(_, record)| match record {
             Record::Load(load) => Some(load.plan.clone()),
@@ -53,18 +54,16 @@ impl Records {
         let plan = plan.or(recorded_plan).context("without a load record, --plan is required")?;
         let (loads, hosts) = Default::default();
         let mut records = Self { plan, start_time, loads, hosts, churn: None, read_errors };
+        let expected = RunId { chain_id, plan_hash: records.plan.compute_hash(), start_time };
         for (path, record) in files {
-            let (path, (record_chain_id, record_start_time)) = (path.display(), record.get_run());
-            ensure!(
-                record_chain_id == chain_id,
-                "{path} is of chain {record_chain_id}; --directory has chain {chain_id}"
-            );
-            ensure!(
-                record_start_time == start_time,
-                "{path} has start time {record_start_time}; {} has {start_time}",
-                first_path.display()
-            );
-            records.add_record(record).with_context(|| format!("{path} is of another run"))?;
+            (record.get_run().check_equal(&expected).and_then(|()| records.add_record(record)))
+                .with_context(|| {
+                    format!(
+                        "{} is of another run (first record: {})",
+                        path.display(),
+                        first_path.display()
+                    )
+                })?;
         }
         Ok(records)
     }
@@ -91,7 +90,6 @@ impl Records {
     fn add_record(&mut self, record: Record) -> Result<()> {
         match record {
             Record::Load(load) => {
-                ensure!(load.plan == self.plan, "its plan differs");
                 let (index, count) = (load.shard.get_index(), load.shard.get_count());
                 let expected = self.loads.values().next().map_or(count, |o| o.shard.get_count());
                 ensure!(count == expected, "its load count is {count}; expected {expected}");
@@ -100,12 +98,6 @@ impl Records {
                 }
             }
             Record::Host(host) => {
-                let names: Vec<_> = host.phases.iter().map(|phase| &phase.name).collect();
-                let expected: Vec<_> = self.plan.phases.iter().map(|phase| &phase.name).collect();
-                ensure!(
-                    expected.starts_with(&names),
-                    "its phases are {names:?}; expected {expected:?}"
-                );
                 let get_progress =
                     |host: &HostRecord| (host.is_complete, host.samples.len(), host.phases.len());
                 let old_progress = self.hosts.get(&host.host_index).map(get_progress);
@@ -124,13 +116,43 @@ impl Records {
     }
 }
 
+/// What all records of one run share.
+struct RunId {
+    chain_id: ChainId,
+    plan_hash: Hash,
+    start_time: u64,
+}
+
+impl RunId {
+    fn check_equal(&self, expected: &Self) -> Result<()> {
+        let Self { chain_id, plan_hash, start_time } = *self;
+        ensure!(
+            chain_id == expected.chain_id,
+            "its chain is {chain_id}; --directory has {}",
+            expected.chain_id
+        );
+        ensure!(
+            plan_hash == expected.plan_hash,
+            "its plan hash is {plan_hash}; expected {}",
+            expected.plan_hash
+        );
+        ensure!(
+            start_time == expected.start_time,
+            "its start time is {start_time}; expected {}",
+            expected.start_time
+        );
+        Ok(())
+    }
+}
+
 impl Record {
-    fn get_run(&self) -> (ChainId, u64) {
-        match self {
-            Self::Load(record) => (record.chain_id, record.start_time),
-            Self::Host(record) => (record.chain_id, record.start_time),
-            Self::Churn(record) => (record.chain_id, record.start_time),
-        }
+    fn get_run(&self) -> RunId {
+        let (chain_id, plan_hash, start_time) = match self {
+            Self::Load(record) => (record.chain_id, record.plan.compute_hash(), record.start_time),
+            Self::Host(record) => (record.chain_id, record.plan_hash, record.start_time),
+            Self::Churn(record) => (record.chain_id, record.plan_hash, record.start_time),
+        };
+        RunId { chain_id, plan_hash, start_time }
     }
 }
 

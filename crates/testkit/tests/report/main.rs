@@ -1,0 +1,6 @@
+//! `testnet report` on synthetic records, whose figures are known.
+
+mod conflicts;
+mod figures;
+mod fixture;
+mod inputs;
