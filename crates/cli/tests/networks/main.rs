@@ -3,6 +3,8 @@
 mod devnet;
 mod genesis;
 #[cfg(target_os = "linux")]
+mod load;
+#[cfg(target_os = "linux")]
 mod plan;
 mod support;
 mod testnet;

@@ -20,6 +20,7 @@ fn assigns_transactions_by_send_time_and_blocks_by_finality() {
     for (pointer, expected) in [
         ("/offered", json!([200, 200, 200])),
         ("/latency_ms/max", json!([25_000, 23_000, 6000])),
+        ("/trimmed_latency_ms/max", json!([6000, 23_000, 6000])),
         ("/send_lag_ms/p99", json!([5, 5, 5])),
         ("/resume_ms", json!([4000, 23_000, 3000])),
         ("/blocks/count", json!([4, 0, 4])),

@@ -39,7 +39,7 @@ pub(super) struct Series {
 pub(super) enum Scale {
     /// From 0.
     Linear,
-    /// Whole decades around the positive values.
+    /// From the power of ten below the lowest positive value.
     Logarithmic,
 }
 
@@ -82,7 +82,13 @@ pub(super) fn draw_panels(axis: &Axis, panels: &[Panel]) -> Result<String> {
                 Scale::Logarithmic => {
                     let min = 10f64.powf(values.fold(max, f64::min).log10().floor());
                     let range = min..(max * (max / min).powf(0.25)).max(min * 10.0);
-                    draw_chart(&chart_area, axis, panel, range.clone(), range.log_scale())?;
+                    let ticks = (0..).flat_map(|exponent| {
+                        [1.0, 2.0, 5.0].map(|factor| factor * min * 10f64.powi(exponent))
+                    });
+                    let ticks = ticks.take_while(|tick| *tick <= range.end).collect();
+                    let coordinates =
+                        LogCoord::from(range.clone().log_scale()).with_key_points(ticks);
+                    draw_chart(&chart_area, axis, panel, range, coordinates)?;
                 }
             }
             draw_legend(&legend_area, panel)?;

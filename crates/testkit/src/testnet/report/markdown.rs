@@ -14,7 +14,7 @@ use crate::testnet::StartCause;
 const MAX_LISTED_COUNT: usize = 50;
 const ABSENT: &str = "-";
 
-/// Returns an array of the values' texts.
+/// Returns a vector of the values' texts.
 macro_rules! format_cells {
     ($($value:expr),* $(,)?) => { vec![$($value.to_string()),*] };
 }
@@ -81,13 +81,26 @@ fn format_transactions(report: &TestnetReport) -> String {
             0 => ABSENT.to_owned(),
             _ => format_latency(time_ms),
         }));
+        cells.push(format_option(period.trimmed_latency_ms.map(format_percentiles)));
         cells
     });
     let headings = [
-        "Phase", "Time", "Offered", "Applied", "Failed", "Refused", "Expired", "Unknown", "p50",
-        "p99", "Worst", "Resume",
+        "Phase",
+        "Time",
+        "Offered",
+        "Applied",
+        "Failed",
+        "Refused",
+        "Expired",
+        "Unknown",
+        "p50",
+        "p99",
+        "Worst",
+        "Resume",
+        "Trimmed p50 / p99 / worst",
     ];
-    let note = "By send time, in seconds. A transaction without a receipt is infinitely late.";
+    let note = "By send time, in seconds. A transaction without a receipt is infinitely late. \
+                Trimmed figures omit the last three rounds, which can wait through the next fault.";
     format_table("Transactions", note, &headings, rows)
 }
 
@@ -196,10 +209,7 @@ fn format_starts(report: &TestnetReport) -> String {
                 StartCause::Spare => "spare",
             };
             let mut cells = format_cells![name, cause, count, voting_count];
-            cells
-                .extend([responding_ms, synced_ms, voting_ms].map(|times| {
-                    [times.p50, times.p99, times.max].map(format_latency).join(" / ")
-                }));
+            cells.extend([responding_ms, synced_ms, voting_ms].map(format_percentiles));
             cells
         })
     });
@@ -335,4 +345,8 @@ fn format_seconds(time_ms: u64) -> String {
 
 fn format_latency(time_ms: Option<u64>) -> String {
     time_ms.map_or("infinite".to_owned(), format_seconds)
+}
+
+fn format_percentiles(times_ms: LatencyPercentiles) -> String {
+    [times_ms.p50, times_ms.p99, times_ms.max].map(format_latency).join(" / ")
 }

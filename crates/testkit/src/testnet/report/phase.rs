@@ -12,6 +12,9 @@ use crate::bench::{BlockSummary, CriticalPath, LatencyPercentiles, OutcomeCounts
 use crate::history::TransactionSummary;
 use crate::testnet::{HostPhase, StartCause};
 
+/// The next phase's action can delay the transactions of this many rounds before it.
+const TRIMMED_ROUND_COUNT: u64 = 3;
+
 /// The transactions that were sent in a period, and the blocks that became final in it.
 #[derive(Debug, Clone, Serialize)]
 pub struct PeriodReport {
@@ -26,6 +29,9 @@ pub struct PeriodReport {
     pub counts: OutcomeCounts,
     /// Time from the scheduled send time to the verified receipt.
     pub latency_ms: LatencyPercentiles,
+    /// The same without the sends of the last three rounds, which can wait through the next
+    /// phase's fault. `None` if no other transaction remains.
+    pub trimmed_latency_ms: Option<LatencyPercentiles>,
     /// The part of the latency that passed in the generator before the send.
     pub send_lag_ms: LatencyPercentiles,
     /// Time from the start to the first receipt of one of the transactions.
@@ -38,7 +44,7 @@ pub struct PeriodReport {
     pub first_block_ms: Option<u64>,
     /// Longest time within the period without a new final block, as far as load records cover it.
     pub longest_gap_ms: Option<u64>,
-    /// The stages between a send and its receipt.
+    /// The stages between a send and its receipt. The client's are of the trimmed transactions.
     pub stages: CriticalPath,
     /// Joins, exits and groups.
     pub membership: MembershipFigures,
@@ -86,6 +92,10 @@ impl MergedRun<'_> {
         let records = self.records;
         let (transactions, blocks) =
             (self.select_transactions(period_ms), self.select_blocks(period_ms));
+        let trimmed_end_ms =
+            period_ms.end.saturating_sub(TRIMMED_ROUND_COUNT * self.round_interval_ms);
+        let trimmed =
+            self.select_transactions(&(period_ms.start..trimmed_end_ms.max(period_ms.start)));
         let lags_ms = transactions.iter().map(|transaction| transaction.send_lag_ms).collect();
         let first_receipt_ms =
             transactions.iter().filter_map(TransactionSummary::get_receipt_time_ms).min();
@@ -95,7 +105,7 @@ impl MergedRun<'_> {
         }
         let timestamps_ms = self.blocks.iter().map(|block| (block.height, block.timestamp_ms));
         let stages = CriticalPath::summarize_totals(host_phases.iter().map(|phase| &phase.stages))
-            .add_client_stages(transactions, &timestamps_ms.collect(), self.round_interval_ms);
+            .add_client_stages(trimmed, &timestamps_ms.collect(), self.round_interval_ms);
         let exits = records.hosts.values().flat_map(|host| &host.unexpected_exits);
         PeriodReport {
             name: name.to_owned(),
@@ -103,6 +113,8 @@ impl MergedRun<'_> {
             end_ms: period_ms.end - records.get_start_ms(),
             counts: OutcomeCounts::count_outcomes(transactions),
             latency_ms: LatencyPercentiles::compute_percentiles(transactions),
+            trimmed_latency_ms: (!trimmed.is_empty())
+                .then(|| LatencyPercentiles::compute_percentiles(trimmed)),
             send_lag_ms: LatencyPercentiles::rank_times(lags_ms, transactions.len()),
             resume_ms: first_receipt_ms.map(|time_ms| time_ms - period_ms.start),
             blocks: BlockSummary::summarize_blocks(blocks),
