@@ -1,5 +1,6 @@
 //! Real node processes that lose, damage or cannot write their data.
 
 mod damage;
+mod marketplace;
 mod snapshots;
 mod support;

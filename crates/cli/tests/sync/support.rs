@@ -13,9 +13,9 @@ use tempfile::TempDir;
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta");
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta");
 const NODE_COUNT: u16 = 4;
-const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
 pub const INSTALLATION_MESSAGE: &str = "installed a snapshot";
 
 pub struct Cluster {

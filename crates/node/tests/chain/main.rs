@@ -3,6 +3,7 @@
 mod admission;
 mod events;
 mod limits;
+mod marketplace;
 mod reads;
 mod receipts;
 mod recovery;

@@ -1,0 +1,151 @@
+//! The marketplace index of real nodes, through HTTP and the command line.
+
+use std::fs;
+
+use dervanta_client::{List, NodeClient};
+use dervanta_types::api::ReadOptions;
+use dervanta_types::marketplace::*;
+use dervanta_types::*;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tokio::process::Command;
+
+use crate::support::{Cluster, EXECUTABLE, INSTALLATION_MESSAGE, WAIT_TIMEOUT, wait_until};
+
+/// Returns the `first_height` and all entries of `list`, from a node at the height of node 0.
+async fn read_list<T: DeserializeOwned>(
+    cluster: &Cluster,
+    node_index: usize,
+    list: List<T>,
+) -> (Option<Height>, Vec<T>) {
+    let min_height = cluster.get_status(0).await.height;
+    let options = ReadOptions { min_height, allow_stale: true, proof: false };
+    let (node, mut entries, mut cursor) = (cluster.get_client(node_index), Vec::new(), None);
+    loop {
+        let mut page = None;
+        wait_until("a page", async || {
+            page = node.get_list_page(&list, ListOptions { cursor, limit: 9 }, options).await.ok();
+            page.is_some()
+        })
+        .await;
+        let ListPage { first_height, entries: page_entries, next_cursor, .. } = page.unwrap();
+        entries.extend(page_entries);
+        cursor = next_cursor;
+        if cursor.is_none() {
+            return (first_height, entries);
+        }
+    }
+}
+
+/// Returns the height and the body of every transaction in the blocks of the archive `node`.
+async fn scan_blocks(node: &NodeClient) -> Vec<(Height, TransactionBody)> {
+    let mut transactions = Vec::new();
+    for height in (1..=node.get_status().await.unwrap().height.0).map(Height) {
+        let block = node.get_block_body(height).await.unwrap().block;
+        transactions.extend(block.iter_transactions().map(|held| (height, held.body.clone())));
+    }
+    transactions
+}
+
+/// Compares the index of node 1 with the blocks and records of node 0, and returns its
+/// `first_height`.
+async fn check_index(cluster: &Cluster) -> Height {
+    let (archive, chain_id) = (cluster.get_client(0), cluster.devnet.get_manifest().chain_id);
+    let options = ReadOptions { allow_stale: true, ..ReadOptions::default() };
+    let first_height = read_list(cluster, 1, List::for_history(AccountId(0))).await.0.unwrap();
+    let listings = read_list(cluster, 1, List::for_listings()).await.1;
+    let mut indexed_count = 0;
+    for (height, body) in scan_blocks(&archive).await {
+        if let Operation::ListItem { item, .. } | Operation::BuyItem { item, .. } = body.operation {
+            let record = archive.get_item(item, options).await.unwrap().record;
+            let entry = listings.iter().find(|entry| entry.id == item.0);
+            assert_eq!(entry.map(|entry| &entry.record), record.price.map(|_| &record));
+            // A draw that settles between the two reads can move the item.
+            wait_until("equal owners", async || {
+                let items = read_list(cluster, 1, List::for_items(body.sender)).await.1;
+                let owner = archive.get_item(item, options).await.unwrap().record.owner;
+                items.iter().any(|held| held.id == item.0) == (owner == Owner::Account(body.sender))
+            })
+            .await;
+        }
+        let id = body.compute_id(&chain_id);
+        let expected = archive.get_transaction(id, ReadOptions::default()).await.unwrap();
+        assert_eq!((expected.sender, &expected.operation), (body.sender, &body.operation));
+        let history = read_list(cluster, 1, List::for_history(body.sender)).await.1;
+        let is_indexed = expected.height >= first_height;
+        assert_eq!(history.contains(&AccountHistoryEntry::Transaction(expected)), is_indexed);
+        indexed_count += usize::from(height >= first_height);
+    }
+    assert!(indexed_count >= 50 && !listings.is_empty(), "{indexed_count} {listings:?}");
+    first_height
+}
+
+#[tokio::test]
+async fn index_survives_kills_deletion_and_snapshot_sync() {
+    let mut cluster = Cluster::start(true).await;
+    cluster.send_load().await;
+    cluster.devnet.kill_node(1);
+    cluster.send_load().await;
+    cluster.restart_and_check(1).await;
+    assert_eq!(check_index(&cluster).await, Height(1));
+
+    cluster.devnet.kill_node(1);
+    fs::remove_dir_all(cluster.get_data_directory(1).join("index")).unwrap();
+    cluster.restart_and_check(1).await;
+    assert_eq!(check_index(&cluster).await, Height(1));
+
+    // Without the archive, node 1 can reach the chain only through a snapshot.
+    cluster.erase_node(1);
+    cluster.devnet.edit_node_command(1, |command| command.retain(|held| held != "--archive"));
+    cluster.wait_until_pruned(&[2, 3], Height(1)).await;
+    cluster.devnet.kill_node(0);
+    cluster.devnet.restart_node(1).unwrap();
+    wait_until("a snapshot", async || cluster.count_log_messages(1, INSTALLATION_MESSAGE) > 0)
+        .await;
+    cluster.devnet.restart_node(0).unwrap();
+    cluster.devnet.wait_until_ready([0, 1], WAIT_TIMEOUT).await.unwrap();
+    cluster.send_load().await;
+    assert!(check_index(&cluster).await > Height(1));
+}
+
+/// Runs the space-separated `arguments` against all nodes, two of which have no index.
+async fn run_command(cluster: &Cluster, arguments: &str) -> Value {
+    let mut command = Command::new(EXECUTABLE);
+    command.args(arguments.split(' ')).args(["--json", "--devnet"]);
+    command.arg(cluster.devnet.get_manifest_path()).current_dir(&cluster.directory);
+    let output = command.output().await.unwrap();
+    assert!(output.status.success(), "{arguments}: {output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[tokio::test]
+async fn commands_list_the_marketplace_and_link_an_old_account() {
+    let cluster = Cluster::start(true).await;
+    let run = async |arguments: &str| run_command(&cluster, arguments).await;
+    run("wallet new --devnet-account 7").await;
+    let wallet_path = cluster.directory.path().join("wallet.json");
+    let mut wallet: Value = serde_json::from_slice(&fs::read(&wallet_path).unwrap()).unwrap();
+    wallet["account"] = Value::Null;
+    fs::write(&wallet_path, wallet.to_string()).unwrap();
+    assert_eq!(run("wallet link").await["account"], 7);
+
+    let item = run("item mint sword").await["item"].clone();
+    run(&format!("item list {item} --price 30")).await;
+    run("draw create raffle --ticket-price 2 --ticket-cap 3 --duration 1h --prize coins:5").await;
+    let height = run("draw buy 0 --tickets 3").await["height"].as_u64().unwrap();
+    for index in 0..2 {
+        wait_until("settlement", async || cluster.get_status(index).await.height.0 > height).await;
+    }
+
+    assert_eq!(run("item listings").await["entries"][0]["price"], "30");
+    let items = run("account items --limit 200").await;
+    assert_eq!(items["entries"].as_array().unwrap().last().unwrap()["id"], item);
+    assert_eq!(run("account tickets 7").await["entries"][0]["ticket_count"], 3);
+    assert_eq!(run("draw list --status settled").await["entries"][0]["terms"]["name"], "raffle");
+    assert_eq!(run("draw list --status open").await["entries"], Value::Array(Vec::new()));
+    let page = run("account history --limit 1").await;
+    assert_eq!(page["entries"][0]["prize"]["coins"], "5");
+    let page =
+        run(&format!("account history --cursor {}", page["next_cursor"].as_str().unwrap())).await;
+    assert_eq!(page["entries"].as_array().unwrap().len(), 4);
+}

@@ -1,0 +1,146 @@
+//! The marketplace routes over the chain's logs and their pruning.
+
+use std::time::Duration;
+
+use dervanta_api::{IndexBackend, serve_api_with_limits};
+use dervanta_index::{ChainSource, Indexer};
+use dervanta_types::api::ErrorCode::*;
+use dervanta_types::api::StatusResponse;
+use dervanta_types::marketplace::*;
+use dervanta_types::*;
+use tokio::net::TcpListener;
+
+use crate::support::*;
+
+const HISTORY_PATH: &str = "/v1/accounts/1/history?limit=200";
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Starts an index on `node`, and a second server that has it.
+async fn start_index(fixture: &Fixture, node: &Node) -> (Indexer, Api) {
+    let indexer =
+        Indexer::start(node.chain.clone(), fixture.get_data_path("index"), || {}).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut api = node.api.clone();
+    api.address = listener.local_addr().unwrap();
+    let (backend, limits) = (node.chain.clone(), fixture.limits.clone());
+    tokio::spawn(serve_api_with_limits(listener, backend, Some(indexer.get_index()), limits));
+    (indexer, api)
+}
+
+async fn wait_for_history(indexer: &Indexer, height: u64) {
+    let index = indexer.get_index();
+    let mut advances = index.subscribe_advances();
+    indexer.wake_threads();
+    let advance = advances.wait_for(|()| index.get_history_height() == Some(Height(height)));
+    tokio::time::timeout(WAIT_TIMEOUT, advance).await.unwrap().unwrap();
+}
+
+/// Commits `block_count` blocks, each with one transfer to account 1.
+fn commit_transfers(fixture: &Fixture, node: &mut Node, block_count: usize) {
+    for _ in 0..block_count {
+        let expiry = node.chain.get_height().0 + 1;
+        node.commit_transactions(&[fixture.sign_transfer(0, expiry, 1)]);
+    }
+}
+
+/// Returns the `first_height` of account 1's history, and its number of entries.
+async fn get_history_range(api: &Api) -> (Option<Height>, usize) {
+    let page: ListPage<AccountHistoryEntry> = api.get_json(HISTORY_PATH).await;
+    (page.first_height, page.entries.len())
+}
+
+#[tokio::test]
+async fn node_without_index_refuses_queries_and_stores_nothing() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    commit_transfers(&fixture, &mut node, 1);
+    for path in ["/v1/listings", "/v1/draws", HISTORY_PATH, "/v1/blocks/1/transactions"] {
+        assert_eq!(node.api.get_refusal(path).await, (501, NotIndexed), "{path}");
+    }
+    assert!(!node.api.get_json::<StatusResponse>("/v1/status").await.indexed);
+    assert!(!fixture.get_data_path("index").exists());
+}
+
+#[tokio::test]
+async fn rejects_invalid_parameters() {
+    let fixture = Fixture::new();
+    let (_indexer, api) = start_index(&fixture, &fixture.start_node().await).await;
+    for path in [
+        "listings?limit=0",
+        "listings?limit=201",
+        "listings?cursor=next",
+        "listings?allow_stale=true&cursor=100000000",
+        "draws?status=won",
+        "accounts",
+        "accounts?public_key=00",
+        "accounts/-1/items",
+        "transactions/00",
+    ] {
+        assert_eq!(api.get_refusal(&format!("/v1/{path}")).await, (400, InvalidRequest), "{path}");
+    }
+    assert_eq!(api.get_refusal("/v1/listings").await, (503, NotSynced));
+}
+
+#[tokio::test]
+async fn waits_for_the_index_to_reach_a_new_block() {
+    let mut fixture = Fixture::new();
+    fixture.limits.read_wait_timeout = WAIT_TIMEOUT;
+    let mut node = fixture.start_node().await;
+    let (_indexer, api) = start_index(&fixture, &node).await;
+    node.commit_empty_blocks(1);
+    let mint = fixture.sign_operation(0, 9, Operation::MintItem { name: "sword".into() });
+    node.api.submit_transactions(std::slice::from_ref(&mint)).await.unwrap();
+    let path = format!("/v1/transactions/{}", fixture.create_query(&mint).id);
+    assert_eq!(api.get_refusal(&path).await, (404, NotFinal));
+
+    node.commit_transactions(&[mint]);
+    let items: ListPage<RecordEntry<Item>> = api.get_json("/v1/accounts/0/items").await;
+    assert_eq!((items.height, items.entries[0].record.name.as_str()), (Height(2), "sword"));
+    let transaction: TransactionEntry = api.get_json(&path).await;
+    assert_eq!(transaction.outcome, Outcome::Applied(Created::Item(ItemId(0))));
+}
+
+#[tokio::test]
+async fn stalled_index_reports_its_lag_and_keeps_its_blocks() {
+    let mut fixture = Fixture::new();
+    fixture.options.is_archive = false;
+    fixture.limits.read_wait_timeout = Duration::from_millis(50);
+    let mut node = fixture.start_node().await;
+    let (indexer, api) = start_index(&fixture, &node).await;
+    commit_transfers(&fixture, &mut node, 3);
+    wait_for_history(&indexer, 3).await;
+    drop(indexer);
+
+    commit_transfers(&fixture, &mut node, 80);
+    assert_eq!(node.chain.get_oldest_height(), Height(1));
+    for path in ["/v1/listings", HISTORY_PATH, "/v1/blocks/4/transactions"] {
+        assert_eq!(api.get_refusal(path).await, (503, HeightNotReached), "{path}");
+    }
+    let page: ListPage<AccountHistoryEntry> =
+        api.get_json(&format!("{HISTORY_PATH}&allow_stale=true")).await;
+    assert_eq!((page.height, page.entries.len()), (Height(3), 3));
+    let status: StatusResponse = api.get_json("/v1/status").await;
+    assert_eq!((status.indexed, status.indexed_height), (true, Some(Height(3))));
+
+    node.chain.retain_blocks_after(Height(83));
+    commit_transfers(&fixture, &mut node, 10);
+    assert!(node.chain.get_oldest_height() > Height(1));
+}
+
+#[tokio::test]
+async fn late_index_starts_at_genesis_or_at_the_oldest_snapshot() {
+    for (is_archive, first_height) in [(true, 1), (false, 71)] {
+        let mut fixture = Fixture::new();
+        fixture.options.is_archive = is_archive;
+        let mut node = fixture.start_node().await;
+        commit_transfers(&fixture, &mut node, 85);
+        let (indexer, api) = start_index(&fixture, &node).await;
+        wait_for_history(&indexer, 85).await;
+        let expected = (Some(Height(first_height)), 86 - first_height as usize);
+        assert_eq!(get_history_range(&api).await, expected);
+        assert_eq!(api.get_refusal("/v1/blocks/86/transactions").await, (404, NotFinal));
+        if !is_archive {
+            assert_eq!(api.get_refusal("/v1/blocks/70/transactions").await, (410, Pruned));
+        }
+    }
+}
