@@ -3,6 +3,7 @@
 mod error;
 mod follower;
 mod keys;
+mod manifest;
 mod reader;
 mod store;
 mod writer;

@@ -1,7 +1,7 @@
 //! Opening, creating and discarding the history store.
 //!
 //! All data is in one keyspace and each block is one atomic batch, so a crash leaves a prefix of
-//! the blocks. Every block of the store's files has a checksum.
+//! the blocks. Every batch in a journal and every block of a table has a checksum.
 
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::{HistoryError, HistoryResult};
 use super::keys::{HEADER_KEY, List, Position, encode_seller_key};
+use super::manifest::verify_manifests;
 
 /// Version of the keys and values. A store with another version is rebuilt.
 const LAYOUT_VERSION: u32 = 1;
@@ -48,6 +49,7 @@ impl HistoryStore {
         if !directory.try_exists()? {
             return Ok(None);
         }
+        verify_manifests(directory)?;
         let mut store = Self::open_database(directory)?;
         let Some(header) = store.keyspace.get(HEADER_KEY)? else { return Ok(None) };
         let header: Header = decode_versioned(&header)?;

@@ -124,6 +124,21 @@ fn recovers_from_damage_to_any_file() {
     }
 }
 
+/// The store's own parser panics on some of these leading bytes.
+#[test]
+fn recovers_from_damaged_manifest() {
+    let scenario = Scenario::create();
+    let directory = scenario.directory.path().join("index/keyspaces/1");
+    let number = fs::read(directory.join("current")).unwrap()[0];
+    for offset in 0..6 {
+        scenario.check_damaged_copy(&directory.join(format!("v{number}")), |path| {
+            let mut bytes = fs::read(path).unwrap();
+            bytes[offset] ^= 2;
+            fs::write(path, bytes).unwrap();
+        });
+    }
+}
+
 #[test]
 fn rebuilds_store_with_another_version_or_a_missing_key() {
     let edits: [fn(&Keyspace); 3] = [
