@@ -103,7 +103,9 @@ pub fn read_json_file_within<T: DeserializeOwned>(path: &Path, max_bytes: u64) -
 
 fn parse_endpoint(text: &str) -> Result<String, &'static str> {
     match text.trim().split_once("://") {
-        Some((scheme, host)) if scheme.eq_ignore_ascii_case("http") && !host.is_empty() => {
+        Some((scheme, host))
+            if matches!(&*scheme.to_ascii_lowercase(), "http" | "https") && !host.is_empty() =>
+        {
             Ok(text.trim().to_owned())
         }
         _ => Err("expected a URL such as http://127.0.0.1:8000"),

@@ -11,7 +11,7 @@ use reqwest::{Method, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::NodeError;
+use crate::{NodeError, create_http_client_builder};
 
 pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Maximum size of a JSON response. A receipt with its proof takes under 4 KiB.
@@ -87,10 +87,7 @@ impl NodeClient {
     }
 
     fn create_pool(endpoint: &str, idle_timeout: Duration) -> Self {
-        let http_client = reqwest::Client::builder()
-            // An untrusted node must not direct requests to another host.
-            .redirect(reqwest::redirect::Policy::none())
-            .no_proxy()
+        let http_client = create_http_client_builder()
             .pool_idle_timeout(idle_timeout)
             .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS_PER_NODE)
             .build()

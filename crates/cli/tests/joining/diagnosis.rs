@@ -46,7 +46,7 @@ async fn wait_for_shortfall(
 }
 
 async fn fetch_metrics(network: &TestNetwork, index: usize) -> String {
-    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let client = dervanta_client::create_http_client_builder().build().unwrap();
     let request = client.get(&network.devnet.get_manifest().nodes[index].metrics_url);
     request.send().await.unwrap().text().await.unwrap()
 }

@@ -88,7 +88,7 @@ impl Fixture {
         let address = listener.local_addr().unwrap();
         let server =
             tokio::spawn(serve_api_with_limits(listener, chain.clone(), None, self.limits.clone()));
-        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         Node { chain, writer, api: Api { address, client }, submitted_ids, server }
     }
 

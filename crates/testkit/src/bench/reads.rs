@@ -74,7 +74,7 @@ pub async fn run_read_bench(options: ReadBenchOptions) -> Result<ReadBenchReport
         format!("--node-index is {node_index}, but the devnet has {} nodes", nodes.len())
     })?;
     let metrics_urls = std::slice::from_ref(&node.metrics_url);
-    let client = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?;
+    let client = dervanta_client::create_http_client_builder().timeout(REQUEST_TIMEOUT).build()?;
     let mut phases = Vec::new();
     for (name, connection_count, with_proof) in [
         ("idle", 0, false),

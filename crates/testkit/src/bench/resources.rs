@@ -125,7 +125,7 @@ impl ResourceSnapshot {
     /// Reads each of `metrics_urls`, and omits the nodes that do not respond.
     pub async fn scrape_nodes(metrics_urls: &[String]) -> Self {
         // An idle connection to every node would take file descriptors from the load.
-        let builder = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0);
+        let builder = dervanta_client::create_http_client_builder().pool_max_idle_per_host(0);
         let client = (builder.timeout(METRICS_TIMEOUT).build())
             .expect("the HTTP client's settings are constant and valid");
         let requests: Vec<_> = metrics_urls.iter().map(|url| client.get(url)).enumerate().collect();

@@ -1,0 +1,259 @@
+//! Calls every documented operation on a devnet, and provokes every documented status.
+
+use dervanta_api::ApiLimits;
+use dervanta_client::Wallet;
+use dervanta_types::api::EncodedTransaction;
+use dervanta_types::*;
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use crate::events::{parse_events, read_events_until};
+use crate::scenario::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_operation_and_status_matches_the_document() {
+    let mut scenario = Scenario::start().await;
+    scenario.play_operations().await;
+    scenario.check_successes().await;
+    scenario.check_receipts().await;
+    scenario.check_events().await;
+    scenario.check_strictness().await;
+    scenario.check_group_replacement().await;
+    scenario.check_invalid_requests().await;
+    scenario.check_limits().await;
+    scenario.check_unserved_requests().await;
+    scenario.check_overload().await;
+    scenario.check_unsynced_node().await;
+    scenario.check_pruning().await;
+    scenario.check_pause().await;
+
+    // A status whose only cause is `unavailable` needs a damaged store, as in the chain's tests.
+    let missing_statuses: Vec<_> = (scenario.client.list_unobserved_statuses().into_iter())
+        .filter(|(operation, status)| operation.list_error_codes(*status) != ["unavailable"])
+        .map(|(operation, status)| (operation.get_name(), status))
+        .collect();
+    assert_eq!(missing_statuses, []);
+}
+
+impl Scenario {
+    async fn check_successes(&self) {
+        // A DKG exists only for some heights.
+        for operation in
+            self.client.operations.iter().filter(|entry| entry.template != "/v1/dkgs/{id}")
+        {
+            self.call_operation(self.get_endpoint(ARCHIVE_NODE), operation, "", 200).await;
+        }
+        let key = Wallet::from_seed([1; 32], None).get_public_key();
+        for path in [
+            "/v1/blocks/0",
+            "/v1/blocks/3",
+            "/v1/beacons/2",
+            "/v1/accounts/0?proof=true&min_height=1",
+            "/v1/items/9?proof=true&allow_stale=true",
+            "/v1/draws/0?proof=true",
+            "/v1/draws/1",
+            "/v1/draws/2/tickets?cursor=1",
+            "/v1/draws?status=open",
+            &format!("/v1/accounts?public_key={key}"),
+        ] {
+            self.get_json(ARCHIVE_NODE, path, 200).await;
+        }
+    }
+
+    /// Covers a receipt proof, an expiry proof and an unknown transaction.
+    async fn check_receipts(&self) {
+        let unknown_id = TransactionId([0; 32]);
+        let queries = json!([
+            { "id": self.get_transaction_id(), "expiry": self.transaction.body.expiry },
+            { "id": unknown_id, "expiry": 1 },
+            { "id": unknown_id, "expiry": null },
+        ]);
+        let body = json!({ "queries": queries, "wait_ms": 30_000 });
+        let response = self.post_json("/v1/receipts", body, 200).await;
+        let statuses = [0, 1, 2].map(|index| &response["results"][index]["status"]);
+        assert_eq!(statuses, ["applied", "expired", "unknown"]);
+    }
+
+    async fn check_events(&self) {
+        let url = format!("{}/v1/events?after=0", self.get_endpoint(ARCHIVE_NODE));
+        let (response, _) = self.client.send_request(&url, None).await;
+        let (mut stream, mut events) = (parse_events(response), Vec::new());
+        read_events_until(&mut stream, &mut events, |event| event.data.contains("cancelled")).await;
+        let mut operations = self.client.operations.iter();
+        let operation = operations.find(|operation| operation.template == "/v1/events").unwrap();
+        for event in events {
+            let schema = &operation.description["x-events"][&event.event];
+            let data = serde_json::from_str(&event.data).unwrap();
+            assert_eq!(self.client.list_violations(schema, &data), [""; 0], "{event:?}");
+        }
+    }
+
+    /// The other checks prove nothing unless a wrong response fails them.
+    async fn check_strictness(&self) {
+        let schema = json!({ "$ref": "#/components/schemas/RecordResponse_Item" });
+        let item = self.get_json(ARCHIVE_NODE, "/v1/items/0?proof=true", 200).await;
+        for (pointer, field, value) in [
+            ("", "extra", Some(json!(1))),
+            ("/owner", "extra", Some(json!(1))),
+            ("/proof/record/leaf/0", "extra", Some(json!(1))),
+            ("/proof/state/certificate", "signature", Some(json!("00"))),
+            ("", "price", Some(json!(5))),
+            ("", "price", None),
+            ("", "proof", Some(Value::Null)),
+            ("", "issuer", Some(json!(1_u64 << 32))),
+        ] {
+            let mut item = item.clone();
+            let object = item.pointer_mut(pointer).unwrap().as_object_mut().unwrap();
+            object.remove(field);
+            object.extend(value.map(|value| (field.into(), value)));
+            assert_ne!(self.client.list_violations(&schema, &item), [""; 0], "{pointer}/{field}");
+        }
+    }
+
+    async fn check_group_replacement(&self) {
+        let polling = async {
+            loop {
+                let has_entry = |page: &Value| page["entries"][0].is_object();
+                let page = self.wait_for_json(ARCHIVE_NODE, "/v1/dkgs", has_entry).await;
+                let id = &page["entries"][0]["group_id"];
+                let url = format!("{}/v1/dkgs/{id}", self.get_endpoint(ARCHIVE_NODE));
+                if self.client.fetch_json(&url, None).await.0 == 200 {
+                    return;
+                }
+            }
+        };
+        tokio::time::timeout(WAIT_TIMEOUT, polling).await.expect("no DKG was in progress");
+        let has_retired_group = |page: &Value| page.to_string().contains("retired");
+        self.wait_for_json(ARCHIVE_NODE, "/v1/groups", has_retired_group).await;
+        let has_update = |page: &Value| page["updates"][0].is_object();
+        self.wait_for_json(ARCHIVE_NODE, "/v1/key-updates?after=0", has_update).await;
+    }
+
+    /// Every documented parameter is parsed, and every path parameter can name an absent record.
+    async fn check_invalid_requests(&self) {
+        let endpoint = self.get_endpoint(ARCHIVE_NODE);
+        for operation in &self.client.operations {
+            for parameter in operation.iter_parameters() {
+                let name = parameter["name"].as_str().unwrap();
+                let fill_template =
+                    |value: &str| operation.template.replace(&format!("{{{name}}}"), value);
+                if parameter["in"] == "path" {
+                    self.get_json(ARCHIVE_NODE, &fill_template("x"), 400).await;
+                    let is_hash = parameter["schema"].to_string().contains("TransactionId");
+                    let absent_id = if is_hash { "00".repeat(32) } else { "999999".into() };
+                    let url = format!("{endpoint}{}", fill_template(&absent_id));
+                    self.client.fetch_json(&url, None).await;
+                } else if parameter["in"] == "query" {
+                    self.call_operation(endpoint, operation, &format!("{name}=x"), 400).await;
+                }
+            }
+        }
+        self.get_json(ARCHIVE_NODE, "/v1/draws/2/winners", 404).await;
+        self.post_json("/v1/transactions", json!({ "transaction": "00" }), 400).await;
+    }
+
+    /// The documented bounds are those that the node enforces.
+    async fn check_limits(&self) {
+        let endpoint = self.get_endpoint(ARCHIVE_NODE);
+        for operation in &self.client.operations {
+            for parameter in operation.iter_parameters().filter(|entry| entry["name"] == "limit") {
+                let [minimum, maximum] =
+                    ["minimum", "maximum"].map(|key| parameter["schema"][key].as_u64().unwrap());
+                for (limit, status) in
+                    [(minimum - 1, 400), (minimum, 200), (maximum, 200), (maximum + 1, 400)]
+                {
+                    self.call_operation(endpoint, operation, &format!("limit={limit}"), status)
+                        .await;
+                }
+            }
+        }
+        let query = json!({ "id": self.get_transaction_id() });
+        let encoding = json!(EncodedTransaction::from(&self.transaction));
+        for (path, field, entry, schema_name) in [
+            ("/v1/receipts", "queries", query, "ReceiptsRequest"),
+            ("/v1/transactions", "transactions", encoding, "SubmitBody"),
+        ] {
+            let schema = json!({ "$ref": format!("#/components/schemas/{schema_name}") });
+            for (count, status) in [(0, 400), (1000, 200), (1001, 400)] {
+                let body = json!({ field: vec![&entry; count] });
+                assert_eq!(self.client.list_violations(&schema, &body).is_empty(), status == 200);
+                self.post_json(path, body, status).await;
+            }
+            // With its quotes, the string exceeds the limit by one byte.
+            self.post_json(path, json!("0".repeat(ApiLimits::default().max_body_bytes - 1)), 413)
+                .await;
+        }
+    }
+
+    async fn check_unserved_requests(&self) {
+        for operation in self.iter_operations(501) {
+            self.call_operation(self.get_endpoint(UNINDEXED_NODE), operation, "", 501).await;
+        }
+        let waiting_operations = (self.iter_operations(503))
+            .filter(|operation| operation.list_error_codes(503).contains(&"height_not_reached"));
+        let endpoint = self.get_endpoint(ARCHIVE_NODE);
+        join_all(
+            waiting_operations.map(|operation| {
+                self.call_operation(endpoint, operation, "min_height=999999", 503)
+            }),
+        )
+        .await;
+    }
+
+    async fn check_overload(&self) {
+        let limits = ApiLimits { max_request_count: 0, ..ApiLimits::default() };
+        let (endpoint, _directory) = self.serve_genesis(limits).await;
+        for operation in self.iter_operations(429) {
+            self.call_operation(&endpoint, operation, "", 429).await;
+        }
+    }
+
+    /// At genesis, a node cannot tell whether an unknown sender exists by now.
+    async fn check_unsynced_node(&self) {
+        let (endpoint, _directory) = self.serve_genesis(ApiLimits::default()).await;
+        let mut transaction = self.transaction.clone();
+        transaction.body.sender = AccountId(999_999);
+        let body = json!({ "transaction": EncodedTransaction::from(&transaction) });
+        for (path, body) in
+            [("/v1/transactions", Some(&body)), ("/ready", None), ("/v1/state", None)]
+        {
+            self.client.expect_status(&format!("{endpoint}{path}"), body, 503).await;
+        }
+    }
+
+    /// An index that starts after pruning lacks the early history too.
+    async fn check_pruning(&mut self) {
+        let winners = self.get_json(ARCHIVE_NODE, "/v1/draws/0/winners", 200).await;
+        let settlement_height = winners["beacon_height"].as_u64();
+        let has_pruned = |status: &Value| status["oldest_height"].as_u64() > settlement_height;
+        self.wait_for_json(PRUNING_NODE, "/v1/status", has_pruned).await;
+        let devnet = &mut self.network.devnet;
+        devnet.kill_node(PRUNING_NODE);
+        devnet.edit_node_command(PRUNING_NODE, |command| command.push("--index".into()));
+        devnet.restart_node(PRUNING_NODE).unwrap();
+        devnet.wait_until_ready([PRUNING_NODE], WAIT_TIMEOUT).await.unwrap();
+        self.wait_for_json(PRUNING_NODE, "/v1/accounts/0/history", |_| true).await;
+
+        let history = self.get_json(ARCHIVE_NODE, "/v1/accounts/0/history", 200).await;
+        let limit = history["entries"].as_array().unwrap().len() - 1;
+        let path = format!("/v1/accounts/0/history?limit={limit}");
+        let page = self.get_json(ARCHIVE_NODE, &path, 200).await;
+        let cursor = page["next_cursor"].as_str().unwrap();
+        for operation in self.iter_operations(410) {
+            let query = match operation.template.as_str() {
+                "/v1/events" => "after=0".into(),
+                "/v1/transactions/{id}" => format!("expiry={}", self.transaction.body.expiry),
+                path if path.starts_with("/v1/accounts/") => format!("cursor={cursor}"),
+                _ => String::new(),
+            };
+            self.call_operation(self.get_endpoint(PRUNING_NODE), operation, &query, 410).await;
+        }
+    }
+
+    async fn check_pause(&mut self) {
+        self.network.devnet.kill_node(PRUNING_NODE);
+        self.network.devnet.kill_node(UNINDEXED_NODE);
+        let has_tally = |diagnosis: &Value| diagnosis["shortfalls"][0]["tally"].is_object();
+        self.wait_for_json(ARCHIVE_NODE, "/v1/diagnosis", has_tally).await;
+    }
+}
