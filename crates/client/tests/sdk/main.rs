@@ -6,5 +6,6 @@ mod read;
 mod rotation;
 mod send;
 mod throughput;
+mod vectors;
 mod verifier;
 mod wallet;

@@ -45,6 +45,18 @@ export interface LedgerSummary {
   bonds: { bonded: bigint; forfeited: bigint };
 }
 
+export const LEDGER_SUMMARY = defineRecord<LedgerSummary>({
+  accountCount: U32,
+  itemCount: U32,
+  drawCount: U32,
+  accounts: MERKLE_ROOT,
+  items: MERKLE_ROOT,
+  draws: MERKLE_ROOT,
+  history: MERKLE_ROOT,
+  replaySetHash: HASH,
+  bonds: defineRecord({ bonded: U64, forfeited: U64 }),
+});
+
 /** The preimage of a state root. */
 export interface StateSummary {
   ledger: LedgerSummary;
@@ -54,17 +66,7 @@ export interface StateSummary {
 }
 
 export const STATE_SUMMARY = defineRecord<StateSummary>({
-  ledger: defineRecord<LedgerSummary>({
-    accountCount: U32,
-    itemCount: U32,
-    drawCount: U32,
-    accounts: MERKLE_ROOT,
-    items: MERKLE_ROOT,
-    draws: MERKLE_ROOT,
-    history: MERKLE_ROOT,
-    replaySetHash: HASH,
-    bonds: defineRecord({ bonded: U64, forfeited: U64 }),
-  }),
+  ledger: LEDGER_SUMMARY,
   groupKeysHash: HASH,
   membershipHash: HASH,
 });

@@ -38,13 +38,21 @@ export function encodeValue<T>(codec: Codec<T>, value: T): Uint8Array {
 export function parseJson<T>(parser: Parser<T>, text: string): T {
   let json: unknown;
   try {
-    // A user can choose a u64 field above 2^53, which `JSON.parse` would round, so it is quoted
-    // first. A quote between a word character and a colon ends a key, and is never inside a string.
-    json = JSON.parse(text.trimStart().replace(/(\w":\s*)(\d{16,})/g, '$1"$2"'));
+    json = JSON.parse(quoteLargeIntegers(text.trimStart()));
   } catch {
     throw new FormatError('expected JSON');
   }
   return parser.parse(json);
+}
+
+/**
+ * Quotes each field value that `JSON.parse` would round, since a user can choose any u64 as a close
+ * time. A quote between a word character and a colon ends a key, and is never inside a string.
+ */
+function quoteLargeIntegers(text: string): string {
+  return text.replace(/(\w":\s*)(\d{16,})/g, (field, key: string, digits: string) =>
+    Number.isSafeInteger(Number(digits)) ? field : `${key}"${digits}"`,
+  );
 }
 
 function rejectValue(expected: string): never {

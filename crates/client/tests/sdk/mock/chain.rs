@@ -35,6 +35,8 @@ pub struct MockChain {
     pub block_events: watch::Sender<()>,
     /// Subtracted from the clock for the timestamps of new blocks.
     pub clock_lag: Duration,
+    /// Replaces the clock, which makes the chain reproducible.
+    pub fixed_timestamp_ms: Option<u64>,
     group_keys_hash: Hash,
     blocks: Vec<ExecutedBlock>,
     receipt_positions: HashMap<TransactionId, (Height, usize)>,
@@ -57,6 +59,13 @@ fn list_group_keys(first_index: u32, count: u32) -> Vec<GroupKey> {
 
 /// Returns a chain at height 1 that advances only on request.
 pub fn create_chain(round_interval_ms: u64) -> SharedChain {
+    let mut chain = create_empty_chain(round_interval_ms);
+    chain.produce_block(&[]);
+    Arc::new(Mutex::new(chain))
+}
+
+/// Returns a chain at height 0.
+pub fn create_empty_chain(round_interval_ms: u64) -> MockChain {
     let mut builder = LedgerBuilder::new();
     for index in 0..ACCOUNT_COUNT {
         let public_key = SigningKey::from_seed(&[index; 32]).get_public_key();
@@ -76,7 +85,7 @@ pub fn create_chain(round_interval_ms: u64) -> SharedChain {
         },
         group_keys,
     };
-    let mut chain = MockChain {
+    MockChain {
         chain_id: genesis.compute_chain_id(),
         group_keys_hash: genesis.state.group_keys_hash,
         genesis,
@@ -88,11 +97,10 @@ pub fn create_chain(round_interval_ms: u64) -> SharedChain {
         pending: HashMap::new(),
         block_events: watch::Sender::new(()),
         clock_lag: Duration::ZERO,
+        fixed_timestamp_ms: None,
         blocks: Vec::new(),
         receipt_positions: HashMap::new(),
-    };
-    chain.produce_block(&[]);
-    Arc::new(Mutex::new(chain))
+    }
 }
 
 /// Returns a chain that includes its pending transactions once in each round interval.
@@ -210,7 +218,7 @@ impl MockChain {
         self.produce_beacon();
         let BeaconResponse { height, randomness, .. } = *self.beacons.last().unwrap();
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap() - self.clock_lag;
-        let timestamp_ms = time.as_millis() as u64;
+        let timestamp_ms = self.fixed_timestamp_ms.unwrap_or(time.as_millis() as u64);
         let context = BlockContext {
             chain_id: self.chain_id,
             height,

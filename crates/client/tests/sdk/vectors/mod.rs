@@ -1,0 +1,39 @@
+//! Generates the test vectors that the TypeScript SDK checks, and compares them with the file.
+//!
+//! `DERVANTA_UPDATE_VECTORS=1 cargo test -p dervanta-client vectors` rewrites the file.
+
+mod primitives;
+mod proofs;
+mod transactions;
+
+use std::{env, fs};
+
+use serde_json::json;
+
+const VECTORS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../web/sdk/test/vectors.json");
+
+#[test]
+fn matches_committed_vectors() {
+    let mut vectors = json!({
+        "version": 1,
+        "hashes": primitives::list_hashes(),
+        "merkle_trees": primitives::list_merkle_trees(),
+        "samples": primitives::list_samples(),
+        "winners": primitives::list_winners(),
+        "bls_signatures": primitives::list_bls_signatures(),
+        "transactions": transactions::list_transactions(),
+        "malformed_operations": transactions::list_malformed_operations(),
+        "outcomes": transactions::list_outcomes(),
+        "proofs": proofs::list_proofs(),
+    });
+    // Another crate of the workspace can enable the `preserve_order` feature of `serde_json`.
+    vectors.sort_all_objects();
+    let text = serde_json::to_string_pretty(&vectors).unwrap() + "\n";
+    if env::var_os("DERVANTA_UPDATE_VECTORS").is_some() {
+        fs::write(VECTORS_PATH, &text).unwrap();
+    }
+    assert!(
+        fs::read_to_string(VECTORS_PATH).unwrap() == text,
+        "{VECTORS_PATH} is outdated; run this test with DERVANTA_UPDATE_VECTORS=1"
+    );
+}

@@ -1,0 +1,232 @@
+//! Vectors of proofs, with the Rust verifier's verdict on each and on its modified copies.
+//!
+//! A case has a valid `input`. `mutations` maps the JSON pointer of each number and string in it to
+//! the verdict after [`mutate_scalar`]. Each of `variants` replaces the fields in its `patch`.
+
+use dervanta_client::{DrawProof, VerificationError, Verifier};
+use dervanta_crypto::Ed25519Signature;
+use dervanta_types::*;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Map, Value, json};
+
+use crate::mock::*;
+
+const DRAW_ID: DrawId = DrawId(0);
+const EXPIRY: Height = Height(3);
+
+#[derive(Deserialize)]
+struct RecordInput<R> {
+    index: u32,
+    proof: RecordProof<R>,
+}
+
+#[derive(Deserialize)]
+struct ReceiptInput {
+    id: TransactionId,
+    proof: ReceiptProof,
+}
+
+#[derive(Deserialize)]
+struct ExpiryInput {
+    id: TransactionId,
+    expiry: Height,
+    proof: ExpiryProof,
+}
+
+#[derive(Deserialize)]
+struct DrawInput {
+    chain_id: ChainId,
+    checkpoint: Option<Checkpoint>,
+    proof: DrawProof,
+}
+
+pub fn list_proofs() -> Value {
+    let (chain, ids) = build_chain();
+    let verifier = Verifier::new(chain.genesis.clone());
+    chain.updates.iter().for_each(|update| verifier.apply_key_update(update, 0).unwrap());
+    let state = verifier.verify_state(&chain.get_state()).unwrap();
+    let ledger = &chain.ledger;
+    let absent_id = TransactionId([0x80; 32]);
+    let prove_expiry = |id| json!({"/id": id, "/proof": chain.prove_expiry(&id, EXPIRY)});
+    json!({
+        "ledger": state.get_ledger(),
+        "account": describe_case(
+            json!({"index": 17, "proof": ledger.prove_account(AccountId(17))}),
+            json!({"record of another leaf": {"/index": 1}, "absent record": {"/index": 20}}),
+            |input: RecordInput<Account>| verifier.verify_record(&state, input.index, &input.proof),
+        ),
+        "item": describe_case(
+            json!({"index": 1, "proof": ledger.prove_item(ItemId(1))}),
+            json!({"removed price": {"/proof/leaf/0/price": null}}),
+            |input: RecordInput<Item>| verifier.verify_record(&state, input.index, &input.proof),
+        ),
+        "receipt": describe_case(
+            json!({"id": ids[1], "proof": chain.prove_receipt(&ids[1])}),
+            json!({
+                "receipt of another transaction": {"/proof": chain.prove_receipt(&ids[2])},
+                "false failure": {"/proof/receipt/leaf/outcome": {"failed": "sold_out"}},
+                "missing siblings": {"/proof/receipt/path/siblings": []},
+            }),
+            |input: ReceiptInput| verifier.verify_receipt(&state, &input.id, &input.proof),
+        ),
+        "expiry": describe_case(
+            json!({"id": absent_id, "expiry": EXPIRY, "proof": chain.prove_expiry(&absent_id, EXPIRY)}),
+            json!({
+                "below every ID": prove_expiry(TransactionId([0; 32])),
+                "above every ID": prove_expiry(TransactionId([0xff; 32])),
+                "included transaction": prove_expiry(ids[0]),
+                "omitted predecessor": {"/proof/predecessor": null},
+                "omitted successor": {"/proof/successor": null},
+                "empty list": {"/expiry": 1, "/proof": chain.prove_expiry(&absent_id, Height(1))},
+                "other height": {"/id": ids[0], "/proof": chain.prove_expiry(&ids[0], Height(1))},
+            }),
+            |input: ExpiryInput| verifier.verify_expiry(&state, &input.id, input.expiry, &input.proof),
+        ),
+        "draw": describe_draw_case(&chain, verifier.get_checkpoint()),
+    })
+}
+
+/// Returns a chain that rotates groups before and after a draw, and the IDs of its transactions.
+fn build_chain() -> (MockChain, Vec<TransactionId>) {
+    let mut chain = create_empty_chain(5000);
+    chain.fixed_timestamp_ms = Some(1_800_000_000_000);
+    chain.rotate_groups(1);
+    let terms = json!({
+        "name": "Draw",
+        "ticket_price": "10",
+        "ticket_cap": 6,
+        "close_time_ms": u64::MAX,
+        "prizes": [{"item": 1}, {"coins": "500"}],
+    });
+    let operations = [
+        (1, json!({"mint_item": {"name": "Sword"}})),
+        (1, json!({"mint_item": {"name": "Shield"}})),
+        (1, json!({"list_item": {"item": 0, "price": "250"}})),
+        (1, json!({"create_draw": terms})),
+        (2, json!({"buy_tickets": {"draw": DRAW_ID, "ticket_count": 1}})),
+        (3, json!({"buy_tickets": {"draw": DRAW_ID, "ticket_count": 3}})),
+        (4, json!({"buy_tickets": {"draw": DRAW_ID, "ticket_count": 2}})),
+    ];
+    let transactions = operations.map(|(sender, operation)| {
+        let (sender, operation) = (AccountId(sender), serde_json::from_value(operation).unwrap());
+        let body = TransactionBody { sender, expiry: EXPIRY, salt: 0, operation };
+        Transaction { body, signature: Ed25519Signature([0; 64]) }
+    });
+    chain.produce_block(&transactions);
+    chain.rotate_groups(1);
+    chain.produce_block(&[]);
+    let ids = transactions.map(|transaction| transaction.body.compute_id(&chain.chain_id));
+    (chain, ids.into())
+}
+
+/// The draw's proof covers genesis, key updates, a state, a record, a beacon and a ticket list.
+fn describe_draw_case(chain: &MockChain, checkpoint: Checkpoint) -> Value {
+    let (state, beacon) = (chain.get_state(), &chain.beacons[2]);
+    let purchases = chain.get_purchases(DRAW_ID);
+    let proof = DrawProof {
+        version: DrawProof::VERSION,
+        chain_id: chain.chain_id,
+        draw_id: DRAW_ID,
+        winners: select_winners(&beacon.randomness, DRAW_ID, &purchases, 2),
+        genesis: chain.genesis.clone(),
+        checkpoint: None,
+        key_updates: chain.updates.clone(),
+        state,
+        record: chain.ledger.prove_draw(DRAW_ID).unwrap(),
+        beacon: beacon.clone(),
+        purchases,
+    };
+    let other_group = GroupId(beacon.group_id.0 % u32::from(GROUP_COUNT) + 1);
+    let merged_update = |group_id| {
+        let changes = chain.updates.iter().flat_map(|update| update.changes.clone()).collect();
+        [KeyUpdate { state: chain.sign_state(state, GroupId(group_id)), changes }]
+    };
+    let variants = json!({
+        "beacon of an unselected group": {
+            "/proof/beacon": chain.sign_beacon(beacon.height, Some(other_group)),
+        },
+        "beacon of another height": {"/proof/beacon": chain.beacons[3]},
+        "state of a retired group": {"/proof/state": chain.sign_state(state, GroupId(1))},
+        "missing first update": {"/proof/key_updates": chain.updates[1..]},
+        "missing last update": {"/proof/key_updates": chain.updates[..1]},
+        "merged update of a remaining group": {"/proof/key_updates": merged_update(2)},
+        "merged update of a removed group": {"/proof/key_updates": merged_update(0)},
+        "merged update of an added group": {"/proof/key_updates": merged_update(4)},
+        "truncated ticket list": {"/proof/purchases": [[2, 1], [3, 3]]},
+        "omitted winners": {"/proof/winners": []},
+        "trusted checkpoint": {"/proof/checkpoint": checkpoint, "/checkpoint": checkpoint},
+        "untrusted checkpoint": {"/proof/checkpoint": checkpoint},
+        "checkpoint without older keys": {
+            "/proof/checkpoint": checkpoint, "/checkpoint": checkpoint, "/proof/key_updates": [],
+        },
+        "checkpoint with a false older key": {
+            "/proof/checkpoint": checkpoint,
+            "/checkpoint": checkpoint,
+            "/proof/key_updates/1/changes/0/removed/0/group_id": 0,
+        },
+    });
+    let input = json!({"chain_id": chain.chain_id, "checkpoint": null, "proof": proof});
+    describe_case(input, variants, |DrawInput { chain_id, checkpoint, proof }| {
+        proof.verify_winners(chain_id, checkpoint, &|_| {})
+    })
+}
+
+fn describe_case<I: DeserializeOwned, T>(
+    input: Value,
+    patches: Value,
+    verify: impl Fn(I) -> Result<T, VerificationError>,
+) -> Value {
+    let get_verdict = |patch: &Value| {
+        let mut input = input.clone();
+        for (pointer, value) in patch.as_object().unwrap() {
+            *input.pointer_mut(pointer).unwrap() = value.clone();
+        }
+        match serde_json::from_value(input).map(&verify) {
+            Ok(Ok(_)) => "valid".to_owned(),
+            Ok(Err(error)) => get_error_code(&error),
+            Err(_) => "invalid_format".to_owned(),
+        }
+    };
+    assert_eq!(get_verdict(&json!({})), "valid");
+    let mutations: Map<_, _> = (list_mutations(String::new(), &input).into_iter())
+        .map(|(pointer, value)| (pointer.clone(), get_verdict(&json!({pointer: value})).into()))
+        .collect();
+    let variants: Map<_, _> = (patches.as_object().unwrap().iter())
+        .map(|(name, patch)| (name.clone(), json!({"patch": patch, "verdict": get_verdict(patch)})))
+        .collect();
+    json!({"input": input, "mutations": mutations, "variants": variants})
+}
+
+/// Returns the pointer and the mutated value of each number and string below `pointer`.
+fn list_mutations(pointer: String, value: &Value) -> Vec<(String, Value)> {
+    let children: Vec<(String, &Value)> = match value {
+        Value::Array(list) => (0..).map(|index: usize| index.to_string()).zip(list).collect(),
+        Value::Object(map) => map.keys().cloned().zip(map.values()).collect(),
+        _ => return Vec::from_iter(mutate_scalar(value).map(|value| (pointer, value))),
+    };
+    (children.into_iter())
+        .flat_map(|(key, child)| list_mutations(format!("{pointer}/{key}"), child))
+        .collect()
+}
+
+/// Toggles the lowest bit of a number. Replaces the last character of a string by `0`, or by `1`
+/// if it is `0`.
+fn mutate_scalar(value: &Value) -> Option<Value> {
+    if let Some(number) = value.as_u64() {
+        return Some((number ^ 1).into());
+    }
+    let mut text = value.as_str()?.to_owned();
+    let replacement = if text.pop() == Some('0') { '1' } else { '0' };
+    Some(format!("{text}{replacement}").into())
+}
+
+/// Returns the name of the innermost variant of `error`, in snake case.
+fn get_error_code(error: &VerificationError) -> String {
+    let description = format!("{error:?}");
+    let name =
+        description.trim_start_matches("Trust(").chars().take_while(char::is_ascii_alphabetic);
+    let code: String =
+        name.flat_map(|c| c.is_uppercase().then_some('_').into_iter().chain([c])).collect();
+    code[1..].to_lowercase()
+}

@@ -1,0 +1,217 @@
+/** A proxy changes a node's answers. The client rejects them, and fails over if it can. */
+
+import { setTimeout as sleep } from 'node:timers/promises';
+import { beforeEach, describe, expect, test, vi } from 'vitest';
+import type { Client, ClientOptions } from '../src/index.js';
+import { startFixture, TRANSFER } from './support/fixture.js';
+import { answerWithError, changeField, type ProxyHandler, startProxy } from './support/proxy.js';
+
+const {
+  nodeUrl,
+  client: honestClient,
+  seller,
+  connectClient,
+  applyOperation,
+  settleDraw,
+} = await startFixture();
+const drawId = await settleDraw(3);
+const [transfer, otherTransfer] = [
+  await applyOperation(seller, TRANSFER),
+  await applyOperation(seller, TRANSFER),
+];
+
+// The first healthy endpoint is selected, so every call meets the proxy first.
+beforeEach(() => void vi.spyOn(Math, 'random').mockReturnValue(0));
+
+/** Returns a client of the proxy and then of `options.endpoints`, and the codes of its errors. */
+async function connectThroughProxy(
+  pattern: RegExp,
+  handler: ProxyHandler,
+  options: Partial<ClientOptions> = {},
+) {
+  const errorCodes: string[] = [];
+  const client = await connectClient({
+    ...options,
+    endpoints: [await startProxy(nodeUrl, pattern, handler), ...(options.endpoints ?? [])],
+    onEndpointError: (_endpoint, error) => errorCodes.push(error.code),
+  });
+  return { client, errorCodes };
+}
+
+function forwardTo(url: string): ProxyHandler {
+  return ({ forward }) => forward(url);
+}
+
+const READS = {
+  accounts: async (client: Client) => (await client.getAccount(50)).value,
+  items: async (client: Client) => (await client.getItem(0)).value,
+  receipts: (client: Client) => client.getReceipt(transfer.id, transfer.transaction.body),
+  beacons: (client: Client) => client.getBeacon(3),
+  tickets: async (client: Client) => (await client.verifyDraw(drawId)).winners,
+};
+
+const sendEndlessBody = () =>
+  new Response(new ReadableStream({ pull: (stream) => stream.enqueue(new Uint8Array(65_536)) }));
+const sendOtherReceipt = () =>
+  fetch(
+    `${nodeUrl}/v1/receipts/${otherTransfer.id}?expiry=${otherTransfer.transaction.body.expiry}`,
+  );
+
+describe.each<[string, keyof typeof READS, ProxyHandler, string]>([
+  ['changed balance', 'accounts', changeField('/proof/record/leaf/2/balance'), 'invalid_path'],
+  [
+    'changed root',
+    'accounts',
+    changeField('/proof/state/summary/ledger/accounts/hash'),
+    'state_root_mismatch',
+  ],
+  [
+    'changed timestamp',
+    'accounts',
+    changeField('/proof/state/certificate/statement/timestamp_ms'),
+    'invalid_certificate',
+  ],
+  ['proof of another account', 'accounts', forwardTo('/v1/accounts/2?proof=true'), 'wrong_leaf'],
+  ['missing proof', 'accounts', forwardTo('/v1/accounts/50'), 'invalid_response'],
+  ['denied account', 'accounts', answerWithError(404, 'not_found'), 'missing_field'],
+  ['changed owner', 'items', changeField('/proof/record/leaf/0/owner/account'), 'invalid_path'],
+  [
+    'changed receipt',
+    'receipts',
+    changeField('/results/0/receipt_proof/receipt/leaf/outcome', () => ({ failed: 'sold_out' })),
+    'invalid_path',
+  ],
+  ['receipt of another transaction', 'receipts', sendOtherReceipt, 'wrong_transaction'],
+  ['changed randomness', 'beacons', changeField('/randomness'), 'invalid_beacon'],
+  ['changed group', 'beacons', changeField('/group_id'), 'wrong_group'],
+  ['beacon of another height', 'beacons', forwardTo('/v1/beacons/2'), 'height_mismatch'],
+  ['changed buyer', 'tickets', changeField('/purchases/1/buyer'), 'ticket_list_mismatch'],
+  ['short ticket page', 'tickets', changeField('/purchases', () => []), 'entry_count_mismatch'],
+  [
+    'body that is not JSON',
+    'beacons',
+    () => new Response('<html>', { status: 502 }),
+    'invalid_response',
+  ],
+  ['body without end', 'beacons', sendEndlessBody, 'invalid_response'],
+  ['redirect', 'beacons', () => Response.redirect(`${nodeUrl}/v1/beacons/3`), 'transport'],
+])('%s', (_name, route, handler, code) => {
+  const [read, pattern] = [READS[route], new RegExp(`/${route}`)];
+
+  test('fails the read of a client without another endpoint', async () => {
+    const { client } = await connectThroughProxy(pattern, handler);
+    await expect(read(client)).rejects.toMatchObject({ code: 'exhausted', cause: { code } });
+  });
+
+  test('makes the client fail over', async () => {
+    const { client, errorCodes } = await connectThroughProxy(pattern, handler, {
+      endpoints: [nodeUrl],
+    });
+    expect(await read(client)).toEqual(await read(honestClient));
+    expect(errorCodes[0]).toBe(code);
+  });
+});
+
+test('ignores the copy of a record outside its proof', async () => {
+  const { client } = await connectThroughProxy(/accounts/, changeField('/balance'));
+  expect(await READS.accounts(client)).toEqual(await READS.accounts(honestClient));
+});
+
+describe('a replayed answer', async () => {
+  const oldAnswer = await (await fetch(`${nodeUrl}/v1/accounts/50?proof=true`)).text();
+  const replayAnswer = () => new Response(oldAnswer);
+
+  test('is rejected once the client has seen a higher state', async () => {
+    const { client } = await connectThroughProxy(/accounts/, replayAnswer, { allowStale: true });
+    const { height } = await client.getAccount(50);
+    await vi.waitUntil(async () => (await client.getState()).height > height, 30_000);
+    await expect(client.getAccount(50)).rejects.toMatchObject({
+      cause: { code: 'height_below_minimum' },
+    });
+  });
+
+  test('is rejected by its age', async () => {
+    const { client } = await connectThroughProxy(/accounts/, replayAnswer, { maxStateAgeMs: 100 });
+    await sleep(100);
+    await expect(client.getAccount(50)).rejects.toMatchObject({ cause: { code: 'stale_state' } });
+  });
+});
+
+describe('a silent node', () => {
+  const withholdAnswer = () => new Promise<Response>(() => undefined);
+
+  test('fails the read at its timeout', async () => {
+    const { client } = await connectThroughProxy(/beacons/, withholdAnswer, {
+      readTimeoutMs: 2000,
+    });
+    await expect(client.getBeacon(1)).rejects.toMatchObject({ code: 'timeout' });
+  });
+
+  test('fails the read with the reason of an abort', async () => {
+    const controller = new AbortController();
+    const { client } = await connectThroughProxy(/beacons/, () => {
+      controller.abort(new Error('aborted by the test'));
+      return withholdAnswer();
+    });
+    await expect(client.getBeacon(1, controller)).rejects.toThrow('aborted by the test');
+  });
+});
+
+describe('sending', () => {
+  test('resends the same bytes after each lost response, and reports unknown', async () => {
+    const bodies: string[] = [];
+    const controller = new AbortController();
+    const { client } = await connectThroughProxy(/transactions/, async ({ body, forward }) => {
+      await forward();
+      if (bodies.push(body) === 3) controller.abort();
+      throw new Error('the proxy drops the connection');
+    });
+    const result = await client.executeOperation(seller, TRANSFER, controller);
+    expect([result.status, new Set(bodies).size]).toEqual(['unknown', 1]);
+    expect(await honestClient.sendTransaction(result.transaction)).toMatchObject({
+      id: result.id,
+      status: 'applied',
+    });
+  });
+
+  test('reports unknown at the timeout instead of a false expiry', async () => {
+    const { client, errorCodes } = await connectThroughProxy(/receipts/, ({ body }) => {
+      const [{ id }] = (JSON.parse(body) as { queries: [{ id: string }] }).queries;
+      return fetch(`${nodeUrl}/v1/receipts/${id}?expiry=1`);
+    });
+    const transaction = await honestClient.signOperation(seller, TRANSFER);
+    expect((await client.sendTransaction(transaction, { timeoutMs: 3000 })).status).toBe('unknown');
+    expect(errorCodes).toContain('height_mismatch');
+  });
+
+  test.each<[string, RegExp, ProxyHandler]>([
+    ['false_refusal', /transactions/, answerWithError(400, 'insufficient_fee')],
+    [
+      'invalid_path',
+      /receipts/,
+      changeField('/results/0/receipt_proof/receipt/leaf/outcome', () => ({ failed: 'sold_out' })),
+    ],
+    [
+      'still_pending',
+      /transactions|receipts/,
+      () => Response.json({ results: [{ status: 'pending' }] }),
+    ],
+  ])('fails over after %s', async (code, pattern, handler) => {
+    const { client, errorCodes } = await connectThroughProxy(pattern, handler, {
+      endpoints: [nodeUrl],
+    });
+    expect((await client.executeOperation(seller, TRANSFER)).status).toBe('applied');
+    expect(errorCodes).toContain(code);
+  });
+
+  test('does not report a refusal after a node may have accepted the transaction', async () => {
+    let requestCount = 0;
+    const controller = new AbortController();
+    const { client } = await connectThroughProxy(/transactions/, (request) => {
+      if (++requestCount === 1) throw new Error('the proxy drops the connection');
+      if (requestCount === 4) controller.abort();
+      return answerWithError(400, 'insufficient_fee')(request);
+    });
+    expect((await client.executeOperation(seller, TRANSFER, controller)).status).toBe('unknown');
+  });
+});

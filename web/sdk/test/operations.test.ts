@@ -1,0 +1,248 @@
+/** Every operation and read, on a devnet. */
+
+import { readFile, writeFile } from 'node:fs/promises';
+import { join } from 'node:path';
+import { describe, expect, test } from 'vitest';
+import {
+  FormatError,
+  type Operation,
+  parseBondRequest,
+  verifyDrawProof,
+  Wallet,
+} from '../src/index.js';
+import { collectElements, describeDraw, startFixture, TRANSFER } from './support/fixture.js';
+
+const {
+  devnet,
+  client,
+  seller,
+  buyer,
+  connectClient,
+  applyOperation,
+  createRecord,
+  settleDraw,
+  runCli,
+} = await startFixture();
+const { unverified } = client;
+const FEE = client.genesis.parameters.transactionFee;
+
+async function createAccount(amount: bigint) {
+  const wallet = Wallet.generate();
+  const id = await createRecord(seller, {
+    type: 'create_account',
+    publicKey: wallet.publicKey,
+    amount,
+  });
+  wallet.account = id;
+  return { id, wallet, signer: wallet.createSigner() };
+}
+
+describe.concurrent('operations', () => {
+  test('creates an account, transfers coins, and executes a resent transaction once', async () => {
+    const { id, wallet, signer } = await createAccount(1000n);
+    const result = await applyOperation(signer, TRANSFER);
+    expect(await client.sendTransaction(result.transaction)).toEqual(result);
+
+    const account = { publicKey: wallet.publicKey, balance: 1000n - TRANSFER.amount - FEE };
+    expect((await client.getAccount(id)).value).toEqual(account);
+    expect(await client.getReceipt(result.id)).toEqual({
+      height: result.height,
+      value: { type: 'applied', created: { type: 'nothing' } },
+    });
+    expect(await collectElements(unverified.listAccountsByKey(wallet.publicKey))).toEqual([
+      { id, ...account },
+    ]);
+    const entry = await unverified.getTransaction(result.id);
+    expect(entry).toMatchObject({ sender: id, operation: TRANSFER, height: result.height });
+    expect(await collectElements(unverified.listBlockTransactions(result.height))).toContainEqual(
+      entry,
+    );
+    expect(await collectElements(unverified.listAccountHistory(id))).toContainEqual({
+      kind: 'transaction',
+      ...entry,
+    });
+  });
+
+  test('mints, lists, unlists, sells and transfers an item', async () => {
+    const name = '<剣> "a":12345678901234567890,';
+    const item = await createRecord(seller, { type: 'mint_item', name });
+    const getItem = async () => (await client.getItem(item)).value;
+    await applyOperation(seller, { type: 'list_item', item, price: 2n ** 63n });
+    expect(await collectElements(unverified.listListings())).toEqual([
+      { id: item, ...(await getItem()) },
+    ]);
+    await applyOperation(seller, { type: 'cancel_listing', item });
+    const purchase = { type: 'buy_item', item, price: 70n } as const;
+    expect(await client.executeOperation(buyer, purchase)).toMatchObject({
+      status: 'failed',
+      failure: 'item_not_listed',
+    });
+    await applyOperation(seller, { type: 'list_item', item, price: 70n });
+    await applyOperation(buyer, purchase);
+    await applyOperation(buyer, { type: 'transfer_item', item, recipient: 50 });
+
+    expect(await getItem()).toEqual({
+      name,
+      issuer: 0,
+      price: null,
+      owner: { type: 'account', id: 50 },
+    });
+    const items = await collectElements(unverified.listAccountItems(50, { limit: 1 }));
+    expect(items.map(({ id }) => id)).toEqual([50, 150, item]);
+  });
+
+  test('cancels a draw, which then has no winners', async () => {
+    const draw = await createRecord(seller, describeDraw(5));
+    await applyOperation(seller, { type: 'cancel_draw', draw });
+    await expect(client.verifyDraw(draw)).rejects.toMatchObject({ code: 'draw_not_closed' });
+    const draws = await collectElements(unverified.listDraws({ status: 'cancelled' }));
+    expect(draws).toEqual([{ id: draw, ...(await client.getDraw(draw)).value }]);
+  });
+
+  test('verifies a draw online, and from the proof that the CLI exports', async () => {
+    const drawId = await settleDraw(130);
+    const { winners, beacon, seed, draw } = await client.verifyDraw(drawId);
+    expect(draw.status.type).toBe('settled');
+    expect(winners).toMatchObject((await unverified.getWinners(drawId)).winners);
+    expect(winners[0]?.ticket).toBe(Number(winners[0]?.sample.value));
+
+    const proof = await runCli('draw', 'export', String(drawId));
+    expect(await verifyDrawProof(proof, { chainId: devnet.chainId })).toMatchObject({
+      winners,
+      beacon,
+      seed,
+    });
+    expect(await unverified.getPurchases(drawId, 129, 10)).toEqual([{ buyer: 1, ticketCount: 1 }]);
+    expect(await collectElements(unverified.listAccountTickets(1))).toHaveLength(130);
+    const history = await collectElements(unverified.listAccountHistory(1));
+    expect(history.find(({ kind }) => kind === 'prize')).toMatchObject({
+      draw: drawId,
+      prize: draw.terms.prizes[0],
+    });
+  });
+
+  test('bonds a validator, and sends its exit, its withdrawal and evidence', async () => {
+    await runCli(
+      'init',
+      '--key-directory=keys',
+      '--genesis=genesis',
+      '--owner=0',
+      '--address=127.0.0.1:1',
+    );
+    const request = parseBondRequest(
+      await readFile(join(devnet.directory, 'bond-request.json'), 'utf8'),
+    );
+    const validator = await createRecord(seller, { type: 'bond', ...request });
+    expect(await unverified.getValidator(validator)).toMatchObject({
+      owner: 0,
+      identityKey: request.identityKey,
+    });
+    await applyOperation(seller, { type: 'exit', validator });
+    expect(await client.executeOperation(seller, { type: 'withdraw', validator })).toMatchObject({
+      failure: 'bond_locked',
+    });
+
+    const signature = '00'.repeat(64);
+    const evidence: Operation = {
+      type: 'submit_evidence',
+      offender: 0,
+      height: 1n,
+      view: 0,
+      conflict: {
+        type: 'proposals',
+        messages: [
+          ['01'.repeat(32), signature],
+          ['02'.repeat(32), signature],
+        ],
+      },
+    };
+    expect(await client.executeOperation(seller, evidence)).toMatchObject({
+      failure: 'invalid_evidence',
+    });
+  });
+
+  test('reports an expired and a refused transaction beside an applied one', async () => {
+    const { signer: emptySigner } = await createAccount(0n);
+    const results = await client.sendTransactions([
+      await client.signOperation(emptySigner, TRANSFER),
+      seller.signOperation(devnet.chainId, 1, TRANSFER),
+      await client.signOperation(seller, TRANSFER),
+    ]);
+    expect(results).toMatchObject([
+      { status: 'refused', error: { code: 'insufficient_fee' } },
+      { status: 'expired' },
+      { status: 'applied' },
+    ]);
+  });
+
+  test('names the cause of each transaction in a batch that is refused as a whole', async () => {
+    const results = await client.sendTransactions([
+      await client.signOperation(Wallet.importSeed('01'.repeat(32), 0).createSigner(), TRANSFER),
+      seller.signOperation(devnet.chainId, 1_000_000, TRANSFER),
+    ]);
+    expect(results).toMatchObject([
+      { error: { code: 'invalid_signature' } },
+      { error: { code: 'expiry_too_far' } },
+    ]);
+  });
+});
+
+test('proves that a record does not exist', async () => {
+  await expect(client.getItem(1_000_000)).rejects.toMatchObject({
+    name: 'ClientError',
+    code: 'not_found',
+  });
+});
+
+test('describes nodes, blocks, validators and groups', async () => {
+  const { chainId, endpoints } = devnet;
+  expect(await unverified.getStatus({ endpoint: endpoints[3] })).toMatchObject({
+    chainId,
+    indexed: false,
+  });
+  expect((await unverified.getDiagnosis()).participation).toBe('voting');
+  expect((await unverified.getBlock(0)).header).toBeNull();
+  expect((await unverified.getBlock(2)).header?.beacon).toBe((await client.getBeacon(2)).signature);
+  const validators = await collectElements(unverified.listValidators({ limit: 3 }), 4);
+  expect(validators.map(({ validator }) => validator)).toEqual([0, 1, 2, 3]);
+  expect(await collectElements(unverified.listGroups())).toMatchObject(client.genesis.groupKeys);
+  expect((await unverified.getGroup(0)).members).toEqual([0, 1, 2, 3]);
+});
+
+test('reports that no endpoint is indexed', async () => {
+  const other = await connectClient({ endpoints: devnet.endpoints.slice(2) });
+  await expect(other.unverified.listListings().getPage()).rejects.toMatchObject({
+    cause: { code: 'not_indexed' },
+  });
+});
+
+test('rejects another chain ID, and names an invalid argument', async () => {
+  await expect(connectClient({ chainId: '00'.repeat(32) })).rejects.toMatchObject({
+    cause: { code: 'chain_id_mismatch' },
+  });
+  await expect(connectClient({ endpoints: ['localhost:7001'] })).rejects.toThrow(FormatError);
+  await expect(client.getAccount(-1)).rejects.toThrow('id: expected an integer');
+  await expect(client.executeOperation(seller, { ...TRANSFER, amount: -1n })).rejects.toThrow(
+    'operation.amount: expected a bigint',
+  );
+  await expect(
+    client.executeOperation(seller, { type: 'mint_item', name: '\ud800' }),
+  ).rejects.toThrow('operation.name: expected well-formed text');
+});
+
+test('exchanges encrypted wallet files with the CLI', async () => {
+  const password = 'contraseña';
+  await writeFile(join(devnet.directory, 'password'), password);
+  const runWithWallet = (path: string, ...commandArguments: string[]) =>
+    runCli(`--wallet=${path}`, '--password-file=password', '--json', ...commandArguments);
+
+  const output = await runWithWallet('cli.json', 'wallet', 'new');
+  const text = await readFile(join(devnet.directory, 'cli.json'), 'utf8');
+  expect(output).toContain((await Wallet.importFile(text, password)).publicKey);
+
+  const { id, wallet } = await createAccount(100n);
+  await writeFile(join(devnet.directory, 'sdk.json'), await wallet.exportFile(password));
+  await runWithWallet('sdk.json', 'transfer', '0', '10');
+  await applyOperation(seller, TRANSFER);
+  expect((await client.getAccount(id)).value.balance).toBe(90n - FEE);
+});

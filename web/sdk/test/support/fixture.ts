@@ -1,0 +1,98 @@
+/** A devnet for the tests of one file, with a client and signers. */
+
+import { execFile } from 'node:child_process';
+import { readFile } from 'node:fs/promises';
+import { promisify } from 'node:util';
+import { afterAll, assert } from 'vitest';
+import {
+  Client,
+  type ClientOptions,
+  type Operation,
+  type Signer,
+  Wallet,
+} from '../../src/index.js';
+import { BINARY_PATH, startDevnet } from './devnet.js';
+
+export const TRANSFER = { type: 'transfer', recipient: 2, amount: 5n } satisfies Operation;
+
+/** Returns the operation that opens a draw of `ticketCap` tickets with one prize in coins. */
+export function describeDraw(ticketCap: number) {
+  return {
+    type: 'create_draw',
+    name: 'Test draw',
+    ticketPrice: 10n,
+    ticketCap,
+    closeTimeMs: 2n ** 64n - 1n,
+    prizes: [{ type: 'coins', amount: 500n }],
+  } satisfies Operation;
+}
+
+/** Starts a devnet that stops after the tests of the calling file. */
+export async function startFixture(flags?: Parameters<typeof startDevnet>[0]) {
+  const devnet = await startDevnet(flags);
+  afterAll(devnet.stop);
+  const { chainId, endpoints } = devnet;
+  const [nodeUrl = ''] = endpoints;
+  const connectClient = (options: Partial<ClientOptions> = {}) =>
+    Client.connect({ chainId, endpoints, ...options });
+  const loadSigner = async (account: number) =>
+    (await Wallet.importFile(await readFile(devnet.getWalletPath(account), 'utf8'))).createSigner();
+  const client = await connectClient();
+  const [seller, buyer] = [await loadSigner(0), await loadSigner(1)];
+
+  async function applyOperation(signer: Signer, operation: Operation) {
+    const result = await client.executeOperation(signer, operation);
+    assert(result.status === 'applied', `${operation.type} has status ${result.status}`);
+    return result;
+  }
+
+  /** Returns the ID of the record that `operation` creates. */
+  async function createRecord(signer: Signer, operation: Operation) {
+    const { created } = await applyOperation(signer, operation);
+    assert('id' in created);
+    return created.id;
+  }
+
+  /** Returns the ID of a draw that `purchaseCount` purchases have closed, once it has settled. */
+  async function settleDraw(purchaseCount: number) {
+    const draw = await createRecord(seller, describeDraw(purchaseCount));
+    const purchase = { type: 'buy_tickets', draw, ticketCount: 1 } as const;
+    const transactions = await Promise.all(
+      Array.from({ length: purchaseCount }, () => client.signOperation(buyer, purchase)),
+    );
+    assert(
+      (await client.sendTransactions(transactions)).every(({ status }) => status === 'applied'),
+    );
+    await applyOperation(seller, TRANSFER);
+    return draw;
+  }
+
+  /** Runs the CLI in the devnet's directory, and returns its output. */
+  async function runCli(...commandArguments: string[]) {
+    const options = { cwd: devnet.directory, env: { DERVANTA_DEVNET: 'devnet.json' } };
+    return (await promisify(execFile)(BINARY_PATH, commandArguments, options)).stdout;
+  }
+
+  return {
+    devnet,
+    nodeUrl,
+    client,
+    seller,
+    buyer,
+    connectClient,
+    applyOperation,
+    createRecord,
+    settleDraw,
+    runCli,
+  };
+}
+
+/** Returns the first `maxCount` elements of `source`, and ends its iteration. */
+export async function collectElements<T>(
+  source: AsyncIterable<T>,
+  maxCount = Infinity,
+): Promise<T[]> {
+  const elements: T[] = [];
+  for await (const element of source) if (elements.push(element) === maxCount) break;
+  return elements;
+}

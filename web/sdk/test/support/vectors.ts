@@ -1,0 +1,49 @@
+/** The content of `vectors.json`. Values of type `unknown` are in the JSON form of the API. */
+
+import { readFileSync } from 'node:fs';
+import { parseJson } from '../../src/schema/codec.js';
+
+/** A valid input, and the Rust verifier's verdicts on its modified copies. */
+export interface ProofCase {
+  input: Record<string, unknown>;
+  /** The verdict by JSON pointer, after a mutation of the scalar there. */
+  mutations: Record<string, string>;
+  variants: Record<string, { patch: Record<string, unknown>; verdict: string }>;
+}
+
+interface Vectors {
+  hashes: { domain: string; parts: string[]; hash: string }[];
+  merkle_trees: { root: unknown; paths: unknown[] }[];
+  samples: { seed: string; bound: string; values: string[] }[];
+  winners: {
+    randomness: string;
+    draw_id: number;
+    purchases: unknown[];
+    prize_count: number;
+    ticket_list_hash: string;
+    winners: object[];
+  }[];
+  bls_signatures: {
+    name: string;
+    public_key: string;
+    message: string;
+    signature: string;
+    is_valid: boolean;
+  }[];
+  transactions: {
+    chain_id: string;
+    seed: string;
+    public_key: string;
+    cases: { body: unknown; id: string; encoding: string }[];
+  };
+  malformed_operations: object[];
+  outcomes: { outcome: unknown; encoding: string }[];
+  proofs: Record<'account' | 'item' | 'receipt' | 'expiry' | 'draw', ProofCase> & {
+    ledger: unknown;
+  };
+}
+
+export const VECTORS = parseJson(
+  { parse: (json) => json as Vectors },
+  readFileSync(new URL('../vectors.json', import.meta.url), 'utf8'),
+);
