@@ -98,6 +98,22 @@ describe('verifyDrawProof', () => {
     ]);
   });
 
+  test('reads a ticket list that spans several chunks, before the other fields', async () => {
+    const { purchases, ...fields } = proof as { purchases: unknown[] };
+    const pairs = purchases.map((pair) => ' '.repeat(200_000) + JSON.stringify(pair));
+    const paddedText = `{"purchases": [${pairs.join(' ,')} ], ${JSON.stringify(fields).slice(1)}`;
+    expect((await verifyDrawProof(paddedText, { chainId })).tickets.purchaseCount).toBe(3);
+  });
+
+  test.each(['', '[]', '{"purchases": [[1, 2]', '{"purchases": []}'])(
+    'rejects the text %j',
+    async (otherText) => {
+      await expect(verifyDrawProof(otherText, { chainId })).rejects.toMatchObject({
+        code: 'invalid_format',
+      });
+    },
+  );
+
   test('yields to the event loop, so that an abort takes effect', async () => {
     const controller = new AbortController();
     const verification = verifyDrawProof(text, { chainId, signal: controller.signal });

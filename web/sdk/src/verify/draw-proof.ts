@@ -20,12 +20,10 @@ import {
   HASH,
   type Hex,
   parseJson,
-  type Parser,
   U32,
 } from '../schema/codec.js';
 import { type Purchase, WINNERS } from '../schema/ledger.js';
 import { defineLeafProof, DRAW_TABLE } from '../schema/proofs.js';
-import { TICKET_PAGE_SIZE } from '../schema/responses.js';
 import { yieldToEventLoop } from '../timing.js';
 import { getBeaconKeyHeight, verifyBeacon } from './beacon.js';
 import {
@@ -42,9 +40,14 @@ import { checkHeight, verifyRecord } from './proofs.js';
 const DRAW_PROOF_VERSION = 1;
 /** Maximum number of group keys in a proof's genesis and key updates together. */
 const MAX_KEY_COUNT = 2 ** 16;
+/** Maximum number of characters in a proof. */
+const MAX_PROOF_LENGTH = 512 * 1024 * 1024;
+/** Number of characters of the ticket list that are parsed at once: about 10,000 purchases. */
+const CHUNK_LENGTH = 100_000;
 
-const PURCHASE_PAIR = definePair(U32, U32);
-const DRAW_PROOF_FIELDS = defineRecord({
+const PURCHASE_PAIRS = defineList(definePair(U32, U32), CHUNK_LENGTH);
+/** Every field except `purchases`. */
+const DRAW_PROOF = defineRecord({
   version: defineInteger(DRAW_PROOF_VERSION, DRAW_PROOF_VERSION),
   chainId: HASH,
   drawId: U32,
@@ -57,17 +60,7 @@ const DRAW_PROOF_FIELDS = defineRecord({
   beacon: BEACON,
 });
 
-type DrawProof = ReturnType<typeof DRAW_PROOF_FIELDS.parse> & { purchases: unknown[] };
-
-/** Leaves the purchases unchecked, so that they can be converted one page at a time. */
-const DRAW_PROOF: Parser<DrawProof> = {
-  parse(json) {
-    const fields = DRAW_PROOF_FIELDS.parse(json);
-    const { purchases } = json as { purchases: unknown };
-    if (!Array.isArray(purchases)) throw new FormatError('expected a list', ['purchases']);
-    return { ...fields, purchases };
-  },
-};
+type DrawProof = ReturnType<typeof DRAW_PROOF.parse>;
 
 /** The roots of trust of an offline verification. */
 export interface DrawProofOptions extends DrawOptions {
@@ -83,7 +76,8 @@ export async function verifyDrawProof(
 ): Promise<VerifiedDraw> {
   const chainId = checkArgument('chainId', HASH, options.chainId);
   options.onProgress?.({ stage: 'record' });
-  const proof = parseJson(DRAW_PROOF, text);
+  const { fieldsText, pairsText } = splitProof(text);
+  const proof = parseJson(DRAW_PROOF, fieldsText);
   const { drawId, state } = proof;
   checkGenesis(proof.chainId, proof.genesis);
   const keys = await followKeys(proof, options);
@@ -98,7 +92,7 @@ export async function verifyDrawProof(
     keys.getKeys(getBeaconKeyHeight(beaconHeight)),
     proof.beacon,
   );
-  const tickets = await verifyTickets(draw, parsePurchasePages(proof.purchases), options);
+  const tickets = await verifyTickets(draw, parsePurchasePages(pairsText), options);
 
   options.onProgress?.({ stage: 'winners' });
   const result = verifyWinners({ drawId, state, draw, tickets, beacon });
@@ -135,14 +129,32 @@ async function followKeys(
   return keys;
 }
 
-function* parsePurchasePages(pairs: unknown[]): Generator<Purchase[]> {
-  for (let firstIndex = 0; firstIndex < pairs.length; firstIndex += TICKET_PAGE_SIZE) {
-    const page = pairs.slice(firstIndex, firstIndex + TICKET_PAGE_SIZE);
-    yield convertField('purchases', () =>
-      page.map((pair, index) => {
-        const [buyer, ticketCount] = checkArgument(firstIndex + index, PURCHASE_PAIR, pair);
-        return { buyer, ticketCount };
-      }),
-    );
+/**
+ * Separates the elements of `purchases` from the other fields. Parsed at once, a long list would
+ * block the event loop and take an array for each purchase. The certified hash checks the result.
+ */
+function splitProof(text: string): { fieldsText: string; pairsText: string } {
+  if (text.length > MAX_PROOF_LENGTH) {
+    throw new FormatError(`expected at most ${MAX_PROOF_LENGTH} characters`);
+  }
+  const key = /"purchases"\s*:\s*\[/.exec(text);
+  const startIndex = key ? key.index + key[0].length : text.length;
+  // The list ends at once, or where its bracket follows that of a pair.
+  const end = /^\s*\]|\]\s*\]/.exec(text.slice(startIndex));
+  if (!end) throw new FormatError('expected a draw proof with a list of purchases');
+  const endIndex = startIndex + end.index + end[0].length - 1;
+  return {
+    fieldsText: text.slice(0, startIndex) + text.slice(endIndex),
+    pairsText: text.slice(startIndex, endIndex).trim(),
+  };
+}
+
+function* parsePurchasePages(pairsText: string): Generator<Purchase[]> {
+  for (let startIndex = 0; startIndex < pairsText.length;) {
+    const endIndex = pairsText.indexOf(']', startIndex + CHUNK_LENGTH) + 1 || pairsText.length;
+    const chunk = pairsText.slice(startIndex, endIndex).replace(/^\s*,/, '');
+    const pairs = convertField('purchases', () => parseJson(PURCHASE_PAIRS, `[${chunk}]`));
+    yield pairs.map(([buyer, ticketCount]) => ({ buyer, ticketCount }));
+    startIndex = endIndex;
   }
 }

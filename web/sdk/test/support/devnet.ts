@@ -68,11 +68,13 @@ export async function startDevnet(flags: Record<string, string | number> = {}): 
   });
   const exited = once(supervisor, 'exit');
   const terminate = () => supervisor.kill('SIGTERM');
-  process.once('exit', terminate);
+  // A test runner ends its worker with SIGTERM, without running the hooks of a file that failed.
+  const exitProcess = () => process.exit(1);
+  process.once('exit', terminate).once('SIGTERM', exitProcess);
   const stop = async () => {
     terminate();
     await exited;
-    process.off('exit', terminate);
+    process.off('exit', terminate).off('SIGTERM', exitProcess);
     for (const lock of locks) lock.close();
     await rm(directory, { recursive: true });
   };

@@ -1,0 +1,69 @@
+# TypeScript SDK
+
+All times are from a shared 32-core AMD EPYC guest at a load average of 56 to 83, with Node.js 20.20 and headless
+Chromium 156. They vary by up to a factor of two between runs. The draw is `dervanta bench-draw` on a one-node
+devnet of the dev profile: 1,000,000 purchases, 32 MB of JSON in 100 pages, and an 8.9 MB proof.
+
+## The hash chain
+
+The ticket list's hash is a chain, so its million SHA-256 calls cannot run in parallel. A link has 55 to 63 bytes,
+and takes two compressions unless it has 55.
+
+| Option | 1,000,000 links of 56 bytes in Node.js, three runs |
+| --- | --- |
+| `@noble/hashes`, one call on a reused buffer (chosen) | 1.53, 1.50, 1.54 s |
+| `@noble/hashes`, `create().update().digest()` | 3.50, 3.56, 3.76 s |
+| `node:crypto`, `hash()` | 2.65, 2.55, 3.14 s |
+| `crypto.subtle.digest`, extrapolated from 10,000 links | 85, 49, 25 s |
+| `hash-wasm`, alternating with the chosen option in a later run | 0.96, 0.95, 1.18 s against 1.16, 0.76, 1.39 s |
+
+Native and WebAssembly hashing did not beat JavaScript here; by reasoning, the call costs more than the hash of so
+short an input. `hash-wasm` was therefore no reason for another dependency. A hand-written compression function
+was not tried.
+
+## Pages
+
+| Step, alone, for 100 pages | Three runs |
+| --- | --- |
+| Fetch one at a time | 2.26, 2.55, 2.82 s |
+| Fetch four at a time (chosen) | 1.83, 1.61, 1.34 s |
+| `JSON.parse` | 0.24, 0.22, 0.22 s |
+| The same with the scan for large integers | 0.29, 0.28, 0.29 s |
+| The same with validation | 0.55, 0.52, 0.51 s |
+| Hash chain and ticket numbering | 1.91, 1.74, 1.78 s |
+
+The client hashes one page while the next three download. `verifyDraw` took 4.0, 3.3 and 3.2 s in Node.js, and
+3.2, 2.2 and 2.6 s in Chromium. A validator written for ticket pages alone could save at most 0.25 s, so the
+general one stayed.
+
+## Proof files
+
+The first version parsed the whole file at once, which creates an array for each purchase.
+
+| Parsing, in Node.js | `verifyDrawProof` | Longest block of the event loop |
+| --- | --- | --- |
+| Whole file | 3.3, 2.3, 2.9 s | 795, 593, 828 ms |
+| The list in chunks of 100,000 characters (chosen) | 2.2, 2.2, 2.2 s | 123, 103, 66 ms |
+
+In Chromium the chosen version took 1.4, 1.3 and 1.6 s.
+
+## Integers above 2^53
+
+`close_time_ms` is a JSON number that any user can set to 2^64 - 1. `JSON.parse` rounds it, so the draw's leaf would
+hash wrongly, and Node.js 20 gives a reviver no source text. The SDK quotes such values before parsing, and exposes
+the field as a `bigint`. The first version quoted every value of 16 digits, which made valid numbers from 10^15 to
+2^53 fail; a shared vector with an expiry of 2^51 found that.
+
+## Event streams
+
+This section is reasoning. A stream that resumes from whatever ID a node sent lets one false ID, such as
+`999999-2`, make every later connection wait or skip. With only the draw topic, a node that withholds events also
+looks like a quiet chain. The stream therefore always requests beacons, and moves to the next height only on a
+verified one. That costs one pairing equation for each height: 50 to 57 ms in Node.js and 25 to 28 ms in Chromium,
+including the request.
+
+## Keeping two verifiers equal
+
+The Rust test changes each number and string of each proof in turn, and records its verifier's error. The
+TypeScript verifier must give the same error for each of these 210 changes, and for 27 forgeries and edge cases,
+such as a beacon that an unselected group signed.
