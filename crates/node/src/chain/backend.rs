@@ -110,25 +110,7 @@ impl Backend for Chain {
         limit: usize,
         access: Access,
     ) -> ReadResult<TicketPage> {
-        let state = self.read_state();
-        let height = state.tip.height;
-        let build_page = |purchases: &[Purchase]| {
-            let start = purchases.len().min(cursor as usize);
-            let end = purchases.len().min(start.saturating_add(limit));
-            let next_cursor = (end < purchases.len()).then_some(end as u32);
-            TicketPage { height, purchases: purchases[start..end].to_vec(), next_cursor }
-        };
-        let DrawStatus::Settled { closing_height, .. } = self.get_draw(&state, id)?.status else {
-            return Ok(build_page(state.ledger.get_purchases(id).unwrap_or_default()));
-        };
-        let (recent, settlement_height) = (state.recent.clone(), closing_height.get_next());
-        drop(state);
-        let results = self.load_results(&recent, settlement_height, access)?;
-        let mut settled_draws = results.iter().flat_map(|entry| &entry.results.settled_draws);
-        let settled_draw = settled_draws.find(|settled| settled.draw == id).ok_or_else(|| {
-            self.create_absence_error(&self.store.results, "ticket list", settlement_height)
-        })?;
-        Ok(build_page(&settled_draw.purchases))
+        self.load_ticket_page(id, cursor, limit, access)
     }
 
     fn read_winners(&self, id: DrawId) -> ReadResult<WinnersResponse> {
@@ -238,7 +220,7 @@ impl Chain {
         Ok(RecordResponse { height: state.tip.height, record, proof })
     }
 
-    fn get_draw(&self, state: &ChainState, id: DrawId) -> Result<Draw, ApiError> {
+    pub(super) fn get_draw(&self, state: &ChainState, id: DrawId) -> Result<Draw, ApiError> {
         state.ledger.get_draw(id).ok_or_else(|| self.create_not_found_error("draw", id))
     }
 

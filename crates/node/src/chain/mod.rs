@@ -22,6 +22,7 @@ mod recovery;
 mod snapshot;
 mod state;
 mod store;
+mod tickets;
 mod transfer;
 mod verification;
 mod views;
@@ -42,6 +43,7 @@ use self::pending::PendingSet;
 pub use self::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT};
 pub use self::state::{AppliedBlock, ChainState, Tip};
 use self::store::Store;
+use self::tickets::TicketListCache;
 pub use self::transfer::VerifiedSnapshot;
 pub use self::writer::ChainWriter;
 use crate::diagnosis::DiagnosisBoard;
@@ -77,6 +79,7 @@ pub struct Chain {
     /// Holds no transaction that `state` has included or passed the expiry of.
     pending: Mutex<PendingSet>,
     head: Mutex<Head>,
+    ticket_list_cache: TicketListCache,
     diagnosis: DiagnosisBoard,
     submit: SubmitCallback,
     /// Pruning keeps the blocks above this height, which the marketplace index has yet to store.
@@ -96,6 +99,7 @@ pub fn open_chain(
         head: Mutex::new(Head::new(&genesis, &state, start_time_ms)),
         state: RwLock::new(state),
         pending: Mutex::default(),
+        ticket_list_cache: TicketListCache::default(),
         indexed_height: AtomicU64::new(u64::MAX),
         diagnosis: DiagnosisBoard::default(),
         genesis,

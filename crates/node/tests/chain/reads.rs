@@ -190,3 +190,32 @@ async fn serves_winners_with_the_beacon_and_tickets_after_settlement() {
     assert_eq!(last_page.purchases, [Purchase { buyer: AccountId(1), ticket_count: 300 }]);
     assert_eq!(last_page.next_cursor, None);
 }
+
+/// A node caches the block of the last list that takes several pages.
+#[tokio::test]
+async fn serves_alternating_pages_of_two_settled_draws_from_the_disk() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    for index in 0..2 {
+        let terms = DrawTerms {
+            name: format!("draw {index}"),
+            ticket_price: Amount(1),
+            ticket_cap: 3,
+            close_time_ms: u64::MAX,
+            prizes: vec![Prize::Coins(Amount(5))],
+        };
+        let buy_tickets =
+            |ticket_count| Operation::BuyTickets { draw: DrawId(index), ticket_count };
+        let operations = [Operation::CreateDraw(terms.into()), buy_tickets(1), buy_tickets(2)];
+        node.commit_transactions(&operations.map(|entry| fixture.sign_operation(index, 9, entry)));
+    }
+    node.commit_empty_blocks(140);
+    for (index, cursor) in [(0, 0), (0, 1), (1, 0), (0, 1), (1, 1), (1, 0)] {
+        let path = format!("/v1/draws/{index}/tickets?cursor={cursor}&limit=1");
+        let page: TicketPage = node.api.get_json(&path).await;
+        assert_eq!(
+            page.purchases,
+            [Purchase { buyer: AccountId(index), ticket_count: cursor + 1 }]
+        );
+    }
+}

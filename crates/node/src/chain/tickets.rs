@@ -1,0 +1,69 @@
+//! Pages of a draw's ticket list.
+
+use std::sync::Arc;
+
+use dervanta_api::{Access, ReadResult};
+use dervanta_types::api::TicketPage;
+use dervanta_types::{DrawId, DrawStatus, Height, Purchase};
+use parking_lot::Mutex;
+
+use super::Chain;
+use super::recent::{IndexedResults, RecentBlocks};
+
+/// The results that were last loaded for a ticket list of several pages.
+///
+/// A settled list is one record, so without this each page would read and decode all of it.
+#[derive(Default)]
+pub(super) struct TicketListCache(Mutex<Option<Arc<IndexedResults>>>);
+
+impl Chain {
+    pub(super) fn load_ticket_page(
+        &self,
+        id: DrawId,
+        cursor: u32,
+        limit: usize,
+        access: Access,
+    ) -> ReadResult<TicketPage> {
+        let state = self.read_state();
+        let (height, draw) = (state.tip.height, self.get_draw(&state, id)?);
+        let build_page = |purchases: &[Purchase]| {
+            let start = purchases.len().min(cursor as usize);
+            let end = purchases.len().min(start.saturating_add(limit));
+            let next_cursor = (end < purchases.len()).then_some(end as u32);
+            TicketPage { height, purchases: purchases[start..end].to_vec(), next_cursor }
+        };
+        let DrawStatus::Settled { closing_height, .. } = draw.status else {
+            return Ok(build_page(state.ledger.get_purchases(id).unwrap_or_default()));
+        };
+        let (recent, settlement_height) = (state.recent.clone(), closing_height.get_next());
+        drop(state);
+        let results = if draw.purchase_count as usize > limit {
+            self.load_cached_results(&recent, settlement_height, access)?
+        } else {
+            self.load_results(&recent, settlement_height, access)?
+        };
+        let mut settled_draws = results.iter().flat_map(|entry| &entry.results.settled_draws);
+        let settled_draw = settled_draws.find(|settled| settled.draw == id).ok_or_else(|| {
+            self.create_absence_error(&self.store.results, "ticket list", settlement_height)
+        })?;
+        Ok(build_page(&settled_draw.purchases))
+    }
+
+    fn load_cached_results(
+        &self,
+        recent: &RecentBlocks,
+        height: Height,
+        access: Access,
+    ) -> ReadResult<Option<Arc<IndexedResults>>> {
+        let cache = &self.ticket_list_cache.0;
+        if let Some(results) = cache.lock().clone().filter(|entry| entry.results.height == height) {
+            return Ok(Some(results));
+        }
+        let results = self.load_results(recent, height, access)?;
+        if results.is_some() {
+            // The old results are freed after the lock is released.
+            let _old_results = std::mem::replace(&mut *cache.lock(), results.clone());
+        }
+        Ok(results)
+    }
+}
