@@ -30,8 +30,11 @@ const OUTDATED_KEY_CODES = [
 export interface FreshnessOptions {
   /** Maximum age of a state by the local clock. Default: 3 round intervals plus 10 s. */
   maxStateAgeMs?: number;
-  /** Removes the age limit, and asks nodes that are not synced too. Default: `false`. */
-  allowStale?: boolean;
+  /**
+   * Removes the age limit, and asks nodes that are not synced too. A function decides this for
+   * each request. Default: `false`.
+   */
+  allowStale?: boolean | (() => boolean);
 }
 
 /** Query parameters of a read of current state. */
@@ -68,7 +71,9 @@ export class ChainView {
 
   /** Returns the parameters of a read that starts now, so that it cannot go backwards. */
   getReadQuery(): ReadQuery {
-    return { min_height: this.highestHeight, allow_stale: this.#freshness.allowStale ?? false };
+    const { allowStale = false } = this.#freshness;
+    const isStaleAllowed = typeof allowStale === 'function' ? allowStale() : allowStale;
+    return { min_height: this.highestHeight, allow_stale: isStaleAllowed };
   }
 
   /** Returns the verified current state of `node`. */
