@@ -1,0 +1,89 @@
+import type { ComponentType } from 'preact';
+import { LocationProvider, Route, Router } from 'preact-iso/router';
+
+import { ChainNotice } from './components/chain-notice.js';
+import { Footer, Header } from './components/frame.js';
+import { Page } from './components/layout.js';
+import { type Explorer, ExplorerContext } from './context.js';
+import { AccountPage } from './pages/account.js';
+import { BeaconPage } from './pages/beacon.js';
+import { BlockPage } from './pages/block.js';
+import { CreateDrawPage } from './pages/create-draw.js';
+import { DrawPage } from './pages/draw.js';
+import { GroupPage } from './pages/group.js';
+import { HomePage } from './pages/home.js';
+import { ItemPage } from './pages/item.js';
+import { DrawsPage, GroupsPage, ListingsPage } from './pages/lists.js';
+import { SearchPage, SearchResults } from './pages/search.js';
+import { TransactionPage } from './pages/transaction.js';
+import { WalletPage } from './pages/wallet.js';
+import { parseHash, parseIndex } from './text/parse.js';
+import { Activity } from './wallet/activity.js';
+
+/** Returns a route that passes the index in its path to `IndexPage`, or searches for a hash. */
+function defineIndexRoute(IndexPage: ComponentType<{ index: number }>) {
+  return function IndexRoute({ id }: { id: string }) {
+    const index = parseIndex(id);
+    if (index !== undefined) return <IndexPage key={index} index={index} />;
+    return parseHash(id) === undefined ? <NotFoundPage /> : <SearchResults text={id} />;
+  };
+}
+
+function TransactionRoute({ id }: { id: string }) {
+  const hash = parseHash(id);
+  return hash === undefined ? <NotFoundPage /> : <TransactionPage key={hash} id={hash} />;
+}
+
+function NotFoundPage() {
+  return (
+    <Page
+      title="Page not found"
+      subtitle="The address has no page. Use the search field, or start again."
+    >
+      <p>
+        <a class="button" href="/">
+          Go to the home page
+        </a>
+      </p>
+    </Page>
+  );
+}
+
+const ROUTES = [
+  <Route path="/" component={HomePage} />,
+  <Route path="/search" component={SearchPage} />,
+  <Route path="/wallet" component={WalletPage} />,
+  <Route path="/listings" component={ListingsPage} />,
+  <Route path="/groups" component={GroupsPage} />,
+  <Route path="/draws" component={DrawsPage} />,
+  <Route path="/draws/new" component={CreateDrawPage} />,
+  <Route path="/tx/:id" component={TransactionRoute} />,
+  <Route path="/block/:id" component={defineIndexRoute(BlockPage)} />,
+  <Route path="/beacon/:id" component={defineIndexRoute(BeaconPage)} />,
+  <Route path="/address/:id" component={defineIndexRoute(AccountPage)} />,
+  <Route path="/item/:id" component={defineIndexRoute(ItemPage)} />,
+  <Route path="/draw/:id" component={defineIndexRoute(DrawPage)} />,
+  <Route path="/group/:id" component={defineIndexRoute(GroupPage)} />,
+  <Route default component={NotFoundPage} />,
+];
+
+/** Moves the keyboard and a screen reader to the new page, as a page load does. */
+function focusContent(): void {
+  document.getElementById('main')?.focus({ preventScroll: true });
+}
+
+export function App({ explorer }: { explorer: Explorer }) {
+  return (
+    <ExplorerContext.Provider value={explorer}>
+      <LocationProvider>
+        <Header />
+        <ChainNotice />
+        <main id="main" class="container" tabIndex={-1}>
+          <Router onRouteChange={focusContent}>{ROUTES}</Router>
+        </main>
+        {explorer.player && <Activity outbox={explorer.player.outbox} />}
+        <Footer />
+      </LocationProvider>
+    </ExplorerContext.Provider>
+  );
+}

@@ -1,0 +1,162 @@
+import {
+  type Block,
+  type CertifiedState,
+  Client,
+  type DervantaError,
+  type VerifiedBeacon,
+} from '@dervanta/sdk';
+import { computed, type Signal, signal } from '@preact/signals';
+
+import type { Config } from '../config.js';
+import { waitForDelay } from '../timing.js';
+import { isFalseAnswer } from './failure.js';
+import { explainStall, fetchDiagnoses, type Health } from './health.js';
+
+/** Number of heights in the live feed. */
+const FEED_LENGTH = 6;
+const CHECK_INTERVAL_MS = 1000;
+/** A node stops serving current state after this many round intervals without a block. */
+const STALL_ROUND_COUNT = 3;
+const STALL_MARGIN_MS = 2000;
+/** Allowance for the difference between the local clock and the proposers' clocks. */
+const CLOCK_SKEW_MS = 10_000;
+
+/** A final block with its beacon. */
+export interface FeedEntry {
+  beacon: VerifiedBeacon;
+  unverifiedBlock: Block;
+}
+
+/** An answer that failed verification. */
+export interface FalseAnswer {
+  endpoint: string;
+  error: DervantaError;
+}
+
+/** Follows the chain while the page is visible, and publishes what it verifies as signals. */
+export class ChainMonitor {
+  /** The highest verified state. */
+  readonly state = signal<CertifiedState | undefined>(undefined);
+  /** The newest heights, descending. */
+  readonly feed = signal<FeedEntry[]>([]);
+  readonly height = computed(() => this.state.value?.certificate.statement.height);
+  readonly healthType = computed(() => this.health.value.type);
+  /** Changes whenever an account, an item or a draw does. */
+  readonly revision = computed(() => {
+    const ledger = this.state.value?.summary.ledger;
+    return ledger && ledger.accounts.hash + ledger.items.hash + ledger.draws.hash;
+  });
+  #progressTimeMs = -Infinity;
+
+  private constructor(
+    readonly client: Client,
+    private readonly endpoints: string[],
+    readonly health: Signal<Health>,
+    readonly lastFalseAnswer: Signal<FalseAnswer | undefined>,
+  ) {}
+
+  /** Connects to the configured chain, and starts to follow it. */
+  static async connect({ chainId, endpoints, checkpoint }: Config): Promise<ChainMonitor> {
+    const health = signal<Health>({ type: 'running' });
+    const lastFalseAnswer = signal<FalseAnswer | undefined>(undefined);
+    const client = await Client.connect({
+      chainId,
+      endpoints,
+      checkpoint,
+      // An old state is acceptable only while a notice says that it is old.
+      allowStale: () => health.peek().type !== 'running',
+      onEndpointError: (endpoint, error) => {
+        if (isFalseAnswer(error)) lastFalseAnswer.value = { endpoint, error };
+      },
+    });
+    const monitor = new ChainMonitor(client, endpoints, health, lastFalseAnswer);
+    monitor.#followWhileVisible();
+    return monitor;
+  }
+
+  /** Reads and publishes the current state. A failure appears in `health` instead of throwing. */
+  async refreshState(): Promise<void> {
+    const state = await this.client.getState().catch(() => undefined);
+    const height = this.height.peek();
+    if (!state || state.height <= (height ?? -1)) return;
+    // The first state of a paused chain is no evidence of progress.
+    if (height !== undefined || this.healthType.peek() === 'running') {
+      this.#progressTimeMs = performance.now();
+    }
+    this.state.value = state.value;
+    if (this.#isAdvancing()) this.health.value = { type: 'running' };
+  }
+
+  /** A browser opens six connections to a host, so the streams of hidden tabs would block reads. */
+  #followWhileVisible(): void {
+    let controller: AbortController | undefined;
+    const updateTasks = () => {
+      controller?.abort();
+      if (document.hidden) return;
+      controller = new AbortController();
+      void this.#followEvents(controller.signal);
+      void this.#watchHealth(controller.signal);
+    };
+    document.addEventListener('visibilitychange', updateTasks);
+    updateTasks();
+  }
+
+  async #followEvents(signal: AbortSignal): Promise<void> {
+    // The nodes may have pruned the earlier heights, so only the first attempt requests them.
+    let backlogLength = FEED_LENGTH;
+    while (!signal.aborted) {
+      await this.refreshState();
+      const height = this.height.peek();
+      if (height !== undefined) {
+        await this.#readEvents(Math.max(height - backlogLength, 0), signal).catch(() => undefined);
+        backlogLength = 0;
+      }
+      await waitForDelay(CHECK_INTERVAL_MS);
+    }
+  }
+
+  async #readEvents(after: number, signal: AbortSignal): Promise<void> {
+    let beacon: VerifiedBeacon | undefined;
+    for await (const event of this.client.streamEvents({
+      topics: ['beacon', 'block'],
+      after,
+      signal,
+    })) {
+      if (event.type === 'beacon') {
+        beacon = event.beacon;
+        // Consecutive pairing checks must not merge into one long task.
+        await waitForDelay(0);
+      } else if (beacon) {
+        const entries = this.feed.peek().filter((entry) => entry.beacon.height !== event.height);
+        entries.push({ beacon, unverifiedBlock: event.unverifiedBlock });
+        entries.sort((left, right) => right.beacon.height - left.beacon.height);
+        this.feed.value = entries.slice(0, FEED_LENGTH);
+        if (event.height > (this.height.peek() ?? 0)) await this.refreshState();
+      }
+    }
+  }
+
+  async #watchHealth(signal: AbortSignal): Promise<void> {
+    for (;;) {
+      await waitForDelay(CHECK_INTERVAL_MS);
+      if (signal.aborted) return;
+      if (!this.#isAdvancing()) await this.#diagnoseStall();
+    }
+  }
+
+  async #diagnoseStall(): Promise<void> {
+    const diagnoses = await fetchDiagnoses(this.client, this.endpoints);
+    // One slow node can hold up the stream while the others advance.
+    if (diagnoses.some(({ state }) => state === 'running')) await this.refreshState();
+    if (!this.#isAdvancing()) this.health.value = explainStall(diagnoses);
+  }
+
+  #isAdvancing(): boolean {
+    const timestampMs = this.state.peek()?.certificate.statement.timestampMs ?? 0;
+    const stallTimeMs = STALL_ROUND_COUNT * this.client.genesis.parameters.roundIntervalMs;
+    return (
+      performance.now() - this.#progressTimeMs <= stallTimeMs + STALL_MARGIN_MS &&
+      Date.now() - timestampMs <= stallTimeMs + CLOCK_SKEW_MS
+    );
+  }
+}

@@ -1,0 +1,74 @@
+import { effect, untracked } from '@preact/signals';
+import { type Inputs, useEffect, useMemo, useState } from 'preact/hooks';
+
+import { useExplorer } from '../context.js';
+import { classifyFailure } from './failure.js';
+
+type QueryResult<T> =
+  { status: 'loading' } | { status: 'ready'; value: T } | { status: 'failed'; error: unknown };
+
+/** The state of an asynchronous read. */
+export type Query<T> = QueryResult<T> & { retryQuery: () => void };
+
+/**
+ * Calls `load` whenever `inputs` change. A `live` query also reloads after each change of the
+ * ledger, and keeps its value meanwhile. A query that failed for lack of a node repeats when the
+ * chain's health changes.
+ */
+export function useQuery<T>(
+  load: (signal: AbortSignal) => Promise<T>,
+  inputs: Inputs,
+  mode: 'once' | 'live' = 'once',
+): Query<T> {
+  const { monitor } = useExplorer();
+  const [retryCount, setRetryCount] = useState(0);
+  // A result belongs to one token, so a render never pairs new inputs with an old value.
+  const token = useMemo(() => Symbol(), [...(inputs as unknown[]), retryCount]);
+  const [settled, setSettled] = useState<{ token: symbol; result: QueryResult<T> }>();
+
+  useEffect(() => {
+    const controller = new AbortController();
+    let result: QueryResult<T> = { status: 'loading' };
+    let requestCount = 0;
+
+    async function loadResult(): Promise<QueryResult<T>> {
+      try {
+        return { status: 'ready', value: await load(controller.signal) };
+      } catch (error) {
+        const isValueKept = result.status === 'ready' && classifyFailure(error) === 'unavailable';
+        return isValueKept ? result : { status: 'failed', error };
+      }
+    }
+
+    /** Requests during a load merge into one further load, so a busy chain cannot starve it. */
+    async function requestLoad() {
+      if (requestCount++ > 0) return;
+      while (requestCount > 0) {
+        const servedCount = requestCount;
+        result = await loadResult();
+        if (controller.signal.aborted) return;
+        setSettled({ token, result });
+        requestCount -= servedCount;
+      }
+    }
+
+    void requestLoad();
+    let [lastRevision, lastHealthType] = [monitor.revision.peek(), monitor.healthType.peek()];
+    const disposeEffect = effect(() => {
+      const [revision, healthType] = [monitor.revision.value, monitor.healthType.value];
+      const isOutdated = mode === 'live' && revision !== lastRevision;
+      const isUnavailable =
+        result.status === 'failed' && classifyFailure(result.error) === 'unavailable';
+      if (isOutdated || (isUnavailable && healthType !== lastHealthType))
+        void untracked(requestLoad);
+      [lastRevision, lastHealthType] = [revision, healthType];
+    });
+    return () => {
+      controller.abort();
+      disposeEffect();
+    };
+  }, [token]);
+
+  const result: QueryResult<T> = settled?.token === token ? settled.result : { status: 'loading' };
+  return { ...result, retryQuery: () => setRetryCount(retryCount + 1) };
+}

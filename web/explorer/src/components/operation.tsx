@@ -1,0 +1,165 @@
+import type { Failure, Operation, Outcome, TransactionEntry } from '@dervanta/sdk';
+
+import {
+  abbreviateHex,
+  formatCoins,
+  formatCount,
+  formatIdentifier,
+  formatNumber,
+  formatTickets,
+} from '../text/format.js';
+import { Badge } from './status.js';
+import { IndexLink, Name } from './values.js';
+
+/** The failures that a player can meet. The others concern validators, and appear by name. */
+const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
+  insufficient_fee: 'The balance does not cover the fee',
+  insufficient_balance: 'The balance is too low',
+  unknown_account: 'The account does not exist',
+  unknown_item: 'The item does not exist',
+  unknown_draw: 'The draw does not exist',
+  not_item_owner: 'The sender does not own the item',
+  item_not_listed: 'The item is not for sale',
+  price_mismatch: 'The asking price has changed',
+  draw_not_open: 'The draw is not open',
+  sold_out: 'Too few tickets remain',
+  close_time_passed: 'The closing time has passed',
+  not_draw_creator: 'The sender did not create the draw',
+  draw_has_tickets: 'The draw has already sold a ticket',
+};
+
+/** Describes `operation` in one line. */
+export function OperationSummary({ operation }: { operation: Operation }) {
+  switch (operation.type) {
+    case 'create_account':
+      return <>Create an account with {formatCoins(operation.amount)}</>;
+    case 'transfer':
+      return (
+        <>
+          Send {formatCoins(operation.amount)} to{' '}
+          <IndexLink kind="address" index={operation.recipient} />
+        </>
+      );
+    case 'mint_item':
+      return (
+        <>
+          Mint “<Name name={operation.name} />”
+        </>
+      );
+    case 'transfer_item':
+      return (
+        <>
+          Transfer <IndexLink kind="item" index={operation.item} /> to{' '}
+          <IndexLink kind="address" index={operation.recipient} />
+        </>
+      );
+    case 'list_item':
+      return (
+        <>
+          List <IndexLink kind="item" index={operation.item} /> for {formatCoins(operation.price)}
+        </>
+      );
+    case 'cancel_listing':
+      return (
+        <>
+          Cancel the listing of <IndexLink kind="item" index={operation.item} />
+        </>
+      );
+    case 'buy_item':
+      return (
+        <>
+          Buy <IndexLink kind="item" index={operation.item} /> for {formatCoins(operation.price)}
+        </>
+      );
+    case 'create_draw':
+      return (
+        <>
+          Create the draw “<Name name={operation.name} />”
+        </>
+      );
+    case 'buy_tickets':
+      return (
+        <>
+          Buy {formatCount(operation.ticketCount, 'ticket')} in{' '}
+          <IndexLink kind="draw" index={operation.draw} />
+        </>
+      );
+    case 'cancel_draw':
+      return (
+        <>
+          Cancel <IndexLink kind="draw" index={operation.draw} />
+        </>
+      );
+    case 'bond':
+      return <>Bond a validator</>;
+    case 'exit':
+      return <>Request the exit of validator {formatNumber(operation.validator)}</>;
+    case 'withdraw':
+      return <>Withdraw the bond of validator {formatNumber(operation.validator)}</>;
+    case 'submit_evidence':
+      return <>Submit evidence against validator {formatNumber(operation.offender)}</>;
+  }
+}
+
+/** Describes what a transaction created, or why it failed. `operation` adds the ticket count. */
+export function OutcomeDetail({ outcome, operation }: { outcome: Outcome; operation?: Operation }) {
+  if (outcome.type === 'failed') {
+    return (
+      <>
+        {REASON_BY_FAILURE[outcome.failure] ?? formatIdentifier(outcome.failure)}. Only the fee was
+        charged.
+      </>
+    );
+  }
+  const { created } = outcome;
+  switch (created.type) {
+    case 'nothing':
+      return <>The operation took effect.</>;
+    case 'tickets':
+      if (operation?.type !== 'buy_tickets')
+        return <>Issued tickets from number {formatNumber(created.firstTicket)}.</>;
+      return <>Issued {formatTickets(created.firstTicket, operation.ticketCount)}.</>;
+    case 'validator':
+      return <>Created validator {formatNumber(created.id)}.</>;
+    default:
+      return (
+        <>
+          Created{' '}
+          <IndexLink
+            kind={created.type === 'account' ? 'address' : created.type}
+            index={created.id}
+          />
+          .
+        </>
+      );
+  }
+}
+
+export function OutcomeBadge({ outcome }: { outcome: Outcome }) {
+  return outcome.type === 'applied' ? (
+    <Badge tone="info">Applied</Badge>
+  ) : (
+    <Badge tone="danger">Failed</Badge>
+  );
+}
+
+/** One row of a list of transactions. */
+export function TransactionRow({ entry }: { entry: TransactionEntry }) {
+  return (
+    <li>
+      <div>
+        <p>
+          <OperationSummary operation={entry.operation} />
+        </p>
+        <p class="muted small">
+          <a href={`/tx/${entry.id}`}>
+            <code>{abbreviateHex(entry.id)}</code>
+          </a>{' '}
+          from <IndexLink kind="address" index={entry.sender} /> in{' '}
+          <IndexLink kind="block" index={entry.height} />
+        </p>
+      </div>
+      <OutcomeBadge outcome={entry.outcome} />
+    </li>
+  );
+}

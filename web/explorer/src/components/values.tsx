@@ -1,0 +1,90 @@
+import type { Hex, Owner, Prize } from '@dervanta/sdk';
+import { useEffect, useState } from 'preact/hooks';
+
+import { useExplorer } from '../context.js';
+import { formatCoins, formatDuration, formatNumber, formatTimestamp } from '../text/format.js';
+import type { IndexKind } from '../text/parse.js';
+import { sanitizeName } from '../text/sanitize.js';
+import { Icon } from './icon.js';
+
+const CLOCK_INTERVAL_MS = 1000;
+
+/** A name that a user chose. `<bdi>` keeps right-to-left text from reordering its context. */
+export function Name({ name }: { name: string }) {
+  return <bdi class="name">{sanitizeName(name)}</bdi>;
+}
+
+interface IndexLinkProps {
+  kind: IndexKind;
+  index: number;
+  /** Omits the noun, where a label already names it. */
+  isBare?: boolean;
+}
+
+/** A link such as "account 12". It marks the visitor's own account. */
+export function IndexLink({ kind, index, isBare = false }: IndexLinkProps) {
+  const { player } = useExplorer();
+  const isOwn = kind === 'address' && player?.account.value === index;
+  const noun = kind === 'address' ? 'account' : kind;
+  return (
+    <a class="nowrap" href={`/${kind}/${index}`}>
+      {`${isBare ? '' : `${noun} `}${formatNumber(index)}${isOwn ? ' (you)' : ''}`}
+    </a>
+  );
+}
+
+export function OwnerLink({ owner }: { owner: Owner }) {
+  if (owner.type === 'account') return <IndexLink kind="address" index={owner.id} />;
+  return (
+    <>
+      <IndexLink kind="draw" index={owner.id} />, as a prize
+    </>
+  );
+}
+
+export function PrizeLabel({ prize }: { prize: Prize }) {
+  return prize.type === 'coins' ? (
+    <>{formatCoins(prize.amount)}</>
+  ) : (
+    <IndexLink kind="item" index={prize.id} />
+  );
+}
+
+/** A hash, key or signature in full, with a button that copies it. */
+export function HexValue({ hex, label }: { hex: Hex; label: string }) {
+  const [copiedHex, setCopiedHex] = useState<Hex>();
+  const copyHex = () => navigator.clipboard.writeText(hex).then(() => setCopiedHex(hex));
+  return (
+    <span class="hex">
+      <code>{hex}</code>
+      {isSecureContext && (
+        <button
+          class="quiet"
+          aria-label={copiedHex === hex ? 'Copied' : `Copy ${label}`}
+          onClick={() => void copyHex().catch(() => setCopiedHex(undefined))}
+          onBlur={() => setCopiedHex(undefined)}
+        >
+          <Icon name={copiedHex === hex ? 'check' : 'copy'} />
+        </button>
+      )}
+    </span>
+  );
+}
+
+/** The distance to `timestampMs`, such as "in 2 minutes", updated every second. */
+export function RelativeTime({ timestampMs }: { timestampMs: number | bigint }) {
+  const [nowMs, setNowMs] = useState(Date.now());
+  useEffect(() => {
+    const timer = setInterval(() => setNowMs(Date.now()), CLOCK_INTERVAL_MS);
+    return () => clearInterval(timer);
+  }, []);
+  const distanceMs = Number(timestampMs) - nowMs;
+  const duration = formatDuration(Math.abs(distanceMs));
+  const text =
+    Math.abs(distanceMs) < CLOCK_INTERVAL_MS
+      ? 'now'
+      : distanceMs > 0
+        ? `in ${duration}`
+        : `${duration} ago`;
+  return <span title={formatTimestamp(timestampMs)}>{text}</span>;
+}

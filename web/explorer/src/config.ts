@@ -1,0 +1,66 @@
+import { type Checkpoint, type Hex, parseCheckpoint } from '@dervanta/sdk';
+
+const CONFIG_VERSION = 1;
+const MAX_ENDPOINT_COUNT = 256;
+
+/** The content of `/config.json`. `chainId` and `checkpoint` are the only trusted inputs. */
+export interface Config {
+  chainId: Hex;
+  endpoints: string[];
+  faucetUrl: string | undefined;
+  checkpoint: Checkpoint | undefined;
+}
+
+/** Downloads and validates the site's configuration. */
+export async function fetchConfig(): Promise<Config> {
+  const response = await fetch('/config.json', { cache: 'no-cache' });
+  if (!response.ok) throw new Error(`the request for /config.json has status ${response.status}`);
+  const json: unknown = await response.json().catch(() => undefined);
+  return parseConfig(json, location.origin);
+}
+
+/** Validates `json`, and resolves its relative URLs against `origin`. */
+export function parseConfig(json: unknown, origin: string): Config {
+  if (typeof json !== 'object' || json === null) rejectValue('the content', 'a JSON object');
+  const { version, chain_id, endpoints, faucet_url, checkpoint } = json as Record<string, unknown>;
+  if (version !== CONFIG_VERSION) rejectValue('version', String(CONFIG_VERSION));
+  if (typeof chain_id !== 'string' || !/^[0-9a-f]{64}$/i.test(chain_id)) {
+    rejectValue('chain_id', '64 hex digits');
+  }
+  if (!Array.isArray(endpoints) || endpoints.length < 1 || endpoints.length > MAX_ENDPOINT_COUNT) {
+    rejectValue('endpoints', `a list of 1 to ${MAX_ENDPOINT_COUNT} URLs`);
+  }
+  return {
+    chainId: chain_id.toLowerCase(),
+    endpoints: endpoints.map((url, index) => parseUrl(`endpoints[${index}]`, url, origin)),
+    faucetUrl: faucet_url == null ? undefined : parseUrl('faucet_url', faucet_url, origin),
+    checkpoint: checkpoint == null ? undefined : parseCheckpoint(JSON.stringify(checkpoint)),
+  };
+}
+
+/**
+ * Limits requests to the configured origins. The policy in `index.html` cannot name them, and a
+ * browser enforces the intersection of both policies.
+ */
+export function restrictConnections({ endpoints, faucetUrl }: Config): void {
+  const urls = [...endpoints, ...(faucetUrl === undefined ? [] : [faucetUrl])];
+  // A policy has no syntax for an IPv6 address, so only the scheme can permit one.
+  const sources = urls
+    .map((url) => new URL(url))
+    .map((url) => (url.hostname.startsWith('[') ? url.protocol : url.origin));
+  const policy = document.createElement('meta');
+  policy.httpEquiv = 'Content-Security-Policy';
+  policy.content = `connect-src ${[...new Set(sources)].join(' ')}`;
+  document.head.append(policy);
+}
+
+function parseUrl(key: string, value: unknown, origin: string): string {
+  if (typeof value !== 'string' || !/^(https?:\/)?\//.test(value) || !URL.canParse(value, origin)) {
+    rejectValue(key, 'an http:// or https:// URL, or an absolute path');
+  }
+  return new URL(value, origin).href;
+}
+
+function rejectValue(key: string, expected: string): never {
+  throw new Error(`in /config.json, ${key} must be ${expected}`);
+}

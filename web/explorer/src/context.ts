@@ -1,0 +1,22 @@
+import type { Client } from '@dervanta/sdk';
+import { createContext } from 'preact';
+import { useContext } from 'preact/hooks';
+
+import type { ChainMonitor } from './chain/monitor.js';
+import type { Player } from './wallet/player.js';
+
+/** The services that every page shares. */
+export interface Explorer {
+  client: Client;
+  monitor: ChainMonitor;
+  /** Absent without a faucet, which makes the site read-only. */
+  player: Player | undefined;
+}
+
+export const ExplorerContext = createContext<Explorer | undefined>(undefined);
+
+export function useExplorer(): Explorer {
+  const explorer = useContext(ExplorerContext);
+  if (!explorer) throw new Error('the component is outside ExplorerContext');
+  return explorer;
+}

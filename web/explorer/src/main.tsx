@@ -1,0 +1,69 @@
+import './styles/base.css';
+import './styles/layout.css';
+import './styles/components.css';
+import './styles/pages.css';
+
+import { type ComponentChildren, render } from 'preact';
+
+import { App } from './app.js';
+import { classifyFailure } from './chain/failure.js';
+import { ChainMonitor } from './chain/monitor.js';
+import { Page } from './components/layout.js';
+import { FailureNotice } from './components/query-view.js';
+import { LoadingState, Notice } from './components/status.js';
+import { type Config, fetchConfig, restrictConnections } from './config.js';
+import { getErrorMessage } from './text/sanitize.js';
+import { waitForDelay } from './timing.js';
+import { Player } from './wallet/player.js';
+
+const RECONNECT_DELAY_MS = 2000;
+
+const root = document.body.appendChild(document.createElement('div'));
+root.id = 'root';
+
+function renderStartupPage(content: ComponentChildren): void {
+  render(
+    <main class="container">
+      <Page title="Explorer">{content}</Page>
+    </main>,
+    root,
+  );
+}
+
+/** Connects to the chain, and repeats the attempt until one succeeds. */
+async function connectMonitor(config: Config): Promise<ChainMonitor> {
+  for (;;) {
+    try {
+      return await ChainMonitor.connect(config);
+    } catch (error) {
+      renderStartupPage(
+        classifyFailure(error) === 'unavailable' ? (
+          <Notice tone="danger" title="No node answers">
+            <p>Check your connection. The page reconnects by itself.</p>
+          </Notice>
+        ) : (
+          <FailureNotice error={error} onRetry={() => location.reload()} />
+        ),
+      );
+      await waitForDelay(RECONNECT_DELAY_MS);
+    }
+  }
+}
+
+async function startExplorer(): Promise<void> {
+  renderStartupPage(<LoadingState />);
+  const config = await fetchConfig();
+  restrictConnections(config);
+  const monitor = await connectMonitor(config);
+  const player =
+    config.faucetUrl === undefined ? undefined : await Player.restore(monitor, config.faucetUrl);
+  render(<App explorer={{ client: monitor.client, monitor, player }} />, root);
+}
+
+startExplorer().catch((error: unknown) => {
+  renderStartupPage(
+    <Notice tone="danger" title="The explorer cannot start">
+      <p>{getErrorMessage(error)}</p>
+    </Notice>,
+  );
+});

@@ -1,0 +1,179 @@
+import type { DrawProgress, VerifiedDraw } from '@dervanta/sdk';
+import type { ComponentChildren } from 'preact';
+import { useId, useState } from 'preact/hooks';
+
+import { useQuery } from '../chain/use-query.js';
+import { Icon } from '../components/icon.js';
+import { Section } from '../components/layout.js';
+import { FailureNotice } from '../components/query-view.js';
+import { Notice } from '../components/status.js';
+import { IndexLink } from '../components/values.js';
+import { useExplorer } from '../context.js';
+import { formatCount, formatNumber, formatTickets } from '../text/format.js';
+import { getErrorMessage } from '../text/sanitize.js';
+
+/** Recomputes the winners of the settled draw `index`, and shows each step. */
+export function DrawProof({ index }: { index: number }) {
+  const { client, monitor } = useExplorer();
+  const [progress, setProgress] = useState<DrawProgress>({ stage: 'record' });
+  const query = useQuery(
+    async (signal) => {
+      const [startTimeMs, earlierFalseAnswer] = [performance.now(), monitor.lastFalseAnswer.peek()];
+      const result = await client.verifyDraw(index, { signal, onProgress: setProgress });
+      const lastFalseAnswer = monitor.lastFalseAnswer.peek();
+      const falseAnswer = lastFalseAnswer === earlierFalseAnswer ? undefined : lastFalseAnswer;
+      return { result, falseAnswer, durationMs: performance.now() - startTimeMs };
+    },
+    [index],
+  );
+  return (
+    <Section title="Proof of the result" trust={query.status === 'ready' ? 'verified' : undefined}>
+      {query.status === 'loading' && <ProgressBar progress={progress} />}
+      {query.status === 'failed' && (
+        <FailureNotice error={query.error} onRetry={query.retryQuery} />
+      )}
+      {query.status === 'ready' && (
+        <>
+          <div role="status">
+            <Notice tone="success" title="The winners are correct">
+              <p>
+                Your browser recomputed them in {(query.value.durationMs / 1000).toFixed(2)}{' '}
+                seconds.
+              </p>
+            </Notice>
+          </div>
+          {query.value.falseAnswer && (
+            <Notice tone="warning" title="A false answer was discarded">
+              <p>
+                {getErrorMessage(query.value.falseAnswer.error)} It came from{' '}
+                {query.value.falseAnswer.endpoint}.
+              </p>
+            </Notice>
+          )}
+          <Steps {...query.value.result} />
+        </>
+      )}
+    </Section>
+  );
+}
+
+function ProgressBar({ progress }: { progress: DrawProgress }) {
+  const id = useId();
+  const [fraction, label] = describeProgress(progress);
+  return (
+    <div class="stack narrow" aria-busy="true">
+      <label for={id} class="muted">
+        {label}
+      </label>
+      <progress id={id} value={fraction} />
+    </div>
+  );
+}
+
+function describeProgress(progress: DrawProgress): [number, string] {
+  switch (progress.stage) {
+    case 'record':
+      return [0, 'Verifying the draw’s record…'];
+    case 'beacon':
+      return [0.02, 'Verifying the beacon…'];
+    case 'tickets': {
+      const { hashedCount, purchaseCount } = progress;
+      const label = `Hashing purchases: ${formatNumber(hashedCount)} of ${formatNumber(purchaseCount)}`;
+      return [0.04 + (0.94 * hashedCount) / Math.max(purchaseCount, 1), label];
+    }
+    case 'winners':
+      return [0.98, 'Selecting the winners…'];
+  }
+}
+
+function Steps(result: VerifiedDraw) {
+  const { beacon, tickets, seed } = result;
+  return (
+    <ol class="steps">
+      <Step title="Group key" value={beacon.groupPublicKey}>
+        The previous beacon selects <IndexLink kind="group" index={beacon.groupId} /> among{' '}
+        {formatCount(beacon.selection.activeGroupCount, 'active group')}. Its key follows from the
+        keys that this site pins.
+      </Step>
+      <Step title="Beacon signature" value={beacon.signature}>
+        The first after the draw closed is <IndexLink kind="beacon" index={beacon.height} />. Its
+        signature is valid under the group key, and no other signature is.
+      </Step>
+      <Step title="Randomness" value={beacon.randomness}>
+        The SHA-256 hash of that signature.
+      </Step>
+      <Step title="Seed" value={seed}>
+        The hash of the randomness and the draw’s number, so each draw has its own.
+      </Step>
+      <Step title="Ticket list" value={tickets.hash}>
+        The list has {formatCount(tickets.ticketCount, 'ticket')} in{' '}
+        {formatCount(tickets.purchaseCount, 'purchase')}. Its hash equals the one in the certified
+        state, so no ticket is added, changed or missing.
+      </Step>
+      <WinnerStep {...result} />
+    </ol>
+  );
+}
+
+function WinnerStep({ winners }: VerifiedDraw) {
+  const [prizeIndex, setPrizeIndex] = useState(0);
+  const winner = winners[prizeIndex];
+  if (!winner)
+    return (
+      <Step title="Winning ticket">
+        No ticket was sold, so every prize returned to the creator.
+      </Step>
+    );
+  const { sample, ticket, account, purchase } = winner;
+  const selector = winners.length > 1 && (
+    <select
+      aria-label="Prize to explain"
+      value={prizeIndex}
+      onChange={(event) => setPrizeIndex(event.currentTarget.selectedIndex)}
+    >
+      {winners.map((_, index) => (
+        <option key={index} value={index}>
+          Prize {index + 1}
+        </option>
+      ))}
+    </select>
+  );
+  return (
+    <Step
+      title="Winning ticket"
+      action={selector}
+      value={`${sample.word} mod ${sample.bound} = ${sample.value}`}
+    >
+      The seed yields a random number. Its remainder is a position among the{' '}
+      {formatCount(sample.bound, 'ticket')} still in the draw, which holds{' '}
+      <strong>ticket {formatNumber(ticket)}</strong>. The winner is{' '}
+      <IndexLink kind="address" index={account} />, which bought{' '}
+      {formatTickets(purchase.firstTicket, purchase.ticketCount)}.
+    </Step>
+  );
+}
+
+interface StepProps {
+  title: string;
+  value?: string;
+  action?: ComponentChildren;
+  children: ComponentChildren;
+}
+
+function Step({ title, value, action, children }: StepProps) {
+  return (
+    <li>
+      <span class="step-marker success">
+        <Icon name="check" />
+      </span>
+      <div class="stack narrow">
+        <div class="row spread">
+          <h3>{title}</h3>
+          {action}
+        </div>
+        <p class="small">{children}</p>
+        {value !== undefined && <code class="step-value">{value}</code>}
+      </div>
+    </li>
+  );
+}

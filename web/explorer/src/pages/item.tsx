@@ -1,0 +1,104 @@
+import type { Item } from '@dervanta/sdk';
+
+import { useQuery } from '../chain/use-query.js';
+import { Emblem } from '../components/emblem.js';
+import { Field } from '../components/form.js';
+import { Fact, Page, Section } from '../components/layout.js';
+import { QueryView } from '../components/query-view.js';
+import { IndexLink, Name, OwnerLink } from '../components/values.js';
+import { useExplorer } from '../context.js';
+import { formatCoins, formatNumber } from '../text/format.js';
+import { ActionForm, ActionSection, readAmount, readIndex } from '../wallet/action-form.js';
+
+export function ItemPage({ index }: { index: number }) {
+  const { client } = useExplorer();
+  const query = useQuery((signal) => client.getItem(index, { signal }), [index], 'live');
+  const title = `Item ${formatNumber(index)}`;
+  const header = query.status === 'ready' && {
+    heading: <Name name={query.value.value.name} />,
+    subtitle: title,
+    emblem: <Emblem index={index} />,
+  };
+  return (
+    <Page title={title} {...header}>
+      <QueryView query={query}>
+        {({ height, value: item }) => (
+          <div class="columns">
+            <Section title="Ownership" trust="verified">
+              <dl class="facts">
+                <Fact label="Owner">
+                  <OwnerLink owner={item.owner} />
+                </Fact>
+                <Fact label="Price">
+                  {item.price === null ? 'Not for sale' : formatCoins(item.price)}
+                </Fact>
+                <Fact label="Minted by">
+                  <IndexLink kind="address" index={item.issuer} />
+                </Fact>
+                <Fact label="As of">
+                  <IndexLink kind="block" index={height} />
+                </Fact>
+              </dl>
+            </Section>
+            <ItemActions index={index} item={item} />
+          </div>
+        )}
+      </QueryView>
+    </Page>
+  );
+}
+
+function ItemActions({ index, item: { owner, price } }: { index: number; item: Item }) {
+  const account = useExplorer().player?.account.value;
+  if (owner.type === 'account' && owner.id === account)
+    return <OwnerActions item={index} isListed={price !== null} />;
+  if (price === null) return null;
+  return (
+    <ActionSection title="Buy this item">
+      <p class="muted">Anybody can mint an item with any name, so check who minted this one.</p>
+      <ActionForm
+        submitLabel={`Buy for ${formatCoins(price)}`}
+        createOperation={() => ({ type: 'buy_item', item: index, price })}
+      />
+    </ActionSection>
+  );
+}
+
+function OwnerActions({ item, isListed }: { item: number; isListed: boolean }) {
+  return (
+    <div class="stack wide">
+      <Section title="Sell">
+        <ActionForm
+          submitLabel={isListed ? 'Change the price' : 'List for sale'}
+          createOperation={(values) => ({
+            type: 'list_item',
+            item,
+            price: readAmount(values, 'Price in coins'),
+          })}
+        >
+          <Field label="Price in coins" isNumeric />
+        </ActionForm>
+        {isListed && (
+          <ActionForm
+            submitLabel="Cancel the listing"
+            isPrimary={false}
+            createOperation={() => ({ type: 'cancel_listing', item })}
+          />
+        )}
+      </Section>
+      <Section title="Transfer">
+        <ActionForm
+          submitLabel="Transfer the item"
+          isPrimary={false}
+          createOperation={(values) => ({
+            type: 'transfer_item',
+            item,
+            recipient: readIndex(values, 'Recipient account'),
+          })}
+        >
+          <Field label="Recipient account" isNumeric />
+        </ActionForm>
+      </Section>
+    </div>
+  );
+}

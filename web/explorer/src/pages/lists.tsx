@@ -1,0 +1,137 @@
+import type { DrawStatus, Group } from '@dervanta/sdk';
+import { useLocation } from 'preact-iso/router';
+
+import { Page, Section, Tabs } from '../components/layout.js';
+import { PagedView } from '../components/paged-view.js';
+import { TrustBadge } from '../components/status.js';
+import { renderDrawTile, renderItemTile } from '../components/tiles.js';
+import { useExplorer } from '../context.js';
+import { abbreviateHex, formatCount, formatIdentifier, formatNumber } from '../text/format.js';
+import { GROUP_DESCRIPTION, GroupStageBadge } from './group.js';
+
+/** A draw is `closed` for only one block, so that status has no tab. */
+const DRAW_TABS = ['open', 'settled', 'cancelled'] as const;
+
+export function DrawList({
+  status,
+  previewLength,
+}: {
+  status: DrawStatus['type'];
+  previewLength?: number;
+}) {
+  const { client } = useExplorer();
+  return (
+    <PagedView
+      listKey={status}
+      openList={(options) => client.unverified.listDraws({ ...options, status })}
+      renderEntry={renderDrawTile}
+      layout="tiles"
+      emptyText={`No draw is ${status}.`}
+      previewLength={previewLength}
+    />
+  );
+}
+
+export function ListingList({ previewLength }: { previewLength?: number }) {
+  const { client } = useExplorer();
+  return (
+    <PagedView
+      listKey="listings"
+      openList={(options) => client.unverified.listListings(options)}
+      renderEntry={renderItemTile}
+      layout="tiles"
+      emptyText="No item is for sale."
+      previewLength={previewLength}
+    />
+  );
+}
+
+export function DrawsPage() {
+  const { player } = useExplorer();
+  const { query } = useLocation();
+  const status = DRAW_TABS.find((tab) => tab === query.status) ?? 'open';
+  const tabs = DRAW_TABS.map((tab) => ({
+    label: formatIdentifier(tab),
+    href: `/draws?status=${tab}`,
+    isCurrent: tab === status,
+  }));
+  return (
+    <Page
+      title="Draws"
+      subtitle="The first beacon after a draw closes picks its winners."
+      actions={
+        player && (
+          <a class="button primary" href="/draws/new">
+            Create a draw
+          </a>
+        )
+      }
+    >
+      <div class="stack">
+        <div class="row spread">
+          <Tabs label="Status" tabs={tabs} />
+          <TrustBadge trust="reported" />
+        </div>
+        <DrawList status={status} />
+      </div>
+    </Page>
+  );
+}
+
+export function ListingsPage() {
+  const { player } = useExplorer();
+  return (
+    <Page
+      title="Market"
+      subtitle="An item and its price change owners in one transaction."
+      actions={
+        player && (
+          <a class="button primary" href="/wallet">
+            Mint an item
+          </a>
+        )
+      }
+    >
+      <Section title="For sale" trust="reported" isPlain>
+        <ListingList />
+      </Section>
+    </Page>
+  );
+}
+
+export function GroupsPage() {
+  const { client } = useExplorer();
+  return (
+    <Page title="Groups" subtitle={GROUP_DESCRIPTION}>
+      <Section title="All groups" trust="reported" isPlain>
+        <PagedView
+          listKey="groups"
+          openList={(options) => client.unverified.listGroups(options)}
+          renderEntry={renderGroupTile}
+          layout="tiles"
+          emptyText="The node lists no group."
+          isStatic
+        />
+      </Section>
+    </Page>
+  );
+}
+
+function renderGroupTile({ groupId, stage, publicKey, members }: Group) {
+  return (
+    <li key={groupId}>
+      <a class="card tile" href={`/group/${groupId}`}>
+        <div class="stack narrow">
+          <p class="row spread">
+            <strong>Group {formatNumber(groupId)}</strong>
+            <GroupStageBadge stage={stage} />
+          </p>
+          <p class="row spread muted small">
+            <code>{abbreviateHex(publicKey)}</code>
+            {members && formatCount(members.length, 'member')}
+          </p>
+        </div>
+      </a>
+    </li>
+  );
+}

@@ -1,0 +1,60 @@
+/** The interface is in English, so numbers and dates use one locale too. */
+const LOCALE = 'en-US';
+
+const numberFormat = new Intl.NumberFormat(LOCALE);
+const dateFormat = new Intl.DateTimeFormat(LOCALE, { dateStyle: 'medium', timeStyle: 'medium' });
+
+/** Units of `formatDuration` with their length in seconds, descending. */
+const DURATION_UNITS = [
+  ['year', 31_557_600],
+  ['day', 86_400],
+  ['hour', 3_600],
+  ['minute', 60],
+] as const;
+
+/** Formats an integer with thousands separators. */
+export function formatNumber(value: number | bigint): string {
+  return numberFormat.format(value);
+}
+
+/** Formats a count with a regular English noun, such as "1 ticket" or "1,200 tickets". */
+export function formatCount(count: number | bigint, noun: string): string {
+  return `${formatNumber(count)} ${noun}${Number(count) === 1 ? '' : 's'}`;
+}
+
+/** Formats an amount of coins. */
+export function formatCoins(amount: bigint): string {
+  return formatCount(amount, 'coin');
+}
+
+/** Formats a timestamp in the local time zone. A close time can exceed the range of `Date`. */
+export function formatTimestamp(timestampMs: number | bigint): string {
+  const date = new Date(Number(timestampMs));
+  return Number.isNaN(date.getTime()) ? 'Far in the future' : dateFormat.format(date);
+}
+
+/** Formats a duration in its largest whole unit. A negative duration counts as zero. */
+export function formatDuration(durationMs: number): string {
+  const seconds = Math.max(0, durationMs) / 1000;
+  const [unit, unitSeconds] = DURATION_UNITS.find(([, length]) => seconds >= length) ?? [
+    'second',
+    1,
+  ];
+  return formatCount(Math.floor(seconds / unitSeconds), unit);
+}
+
+/** Shortens a hash or a key to its first and last digits. */
+export function abbreviateHex(hex: string): string {
+  return `${hex.slice(0, 6)}…${hex.slice(-4)}`;
+}
+
+/** Converts a `snake_case` identifier to capitalized words. */
+export function formatIdentifier(identifier: string): string {
+  return identifier.charAt(0).toUpperCase() + identifier.slice(1).replaceAll('_', ' ');
+}
+
+/** Formats consecutive tickets, such as "ticket 4" or "tickets 4 to 6". */
+export function formatTickets(firstTicket: number, ticketCount: number): string {
+  if (ticketCount === 1) return `ticket ${formatNumber(firstTicket)}`;
+  return `tickets ${formatNumber(firstTicket)} to ${formatNumber(firstTicket + ticketCount - 1)}`;
+}

@@ -1,0 +1,51 @@
+/** Creates the records that tests look at, through the SDK. */
+
+import { readFile } from 'node:fs/promises';
+
+import { Client, type DrawTerms, type Operation, type SendResult, Wallet } from '@dervanta/sdk';
+
+import type { Devnet } from '../../../sdk/test/support/devnet.js';
+
+const DRAW_DURATION_MS = 3_600_000;
+
+export function connectClient({ chainId, endpoints }: Devnet): Promise<Client> {
+  return Client.connect({ chainId, endpoints });
+}
+
+/** Executes `operations` for `account`, from 0 to 3, and fails unless all are applied. */
+export async function applyOperations(devnet: Devnet, account: number, operations: Operation[]) {
+  const client = await connectClient(devnet);
+  const signer = (
+    await Wallet.importFile(await readFile(devnet.getWalletPath(account), 'utf8'))
+  ).createSigner();
+  const transactions = [];
+  for (const operation of operations)
+    transactions.push(await client.signOperation(signer, operation));
+  return (await client.sendTransactions(transactions)).map(requireApplied);
+}
+
+/** Executes one operation, and returns its result with the index of the record that it created. */
+export async function createRecord(devnet: Devnet, account: number, operation: Operation) {
+  const [result] = await applyOperations(devnet, account, [operation]);
+  if (!result || !('id' in result.created)) throw new Error(`${operation.type} created no record`);
+  return { ...result, index: result.created.id };
+}
+
+/** Returns the operation that creates a draw of one hour, with defaults for the omitted `terms`. */
+export function defineDraw(terms: Partial<DrawTerms>): Operation {
+  return {
+    type: 'create_draw',
+    name: 'Weekend draw',
+    ticketPrice: 10n,
+    ticketCap: 100,
+    closeTimeMs: BigInt(Date.now() + DRAW_DURATION_MS),
+    prizes: [{ type: 'coins', amount: 500n }],
+    ...terms,
+  };
+}
+
+function requireApplied(result: SendResult) {
+  if (result.status !== 'applied')
+    throw new Error(`transaction ${result.id} has status ${result.status}`);
+  return result;
+}

@@ -1,0 +1,114 @@
+import { describe, expect, test } from 'vitest';
+
+import { explainStall } from '../src/chain/health.js';
+import { parseConfig } from '../src/config.js';
+import { formatCoins, formatDuration, formatTimestamp } from '../src/text/format.js';
+import { parseInteger, parseSearchQuery } from '../src/text/parse.js';
+import { sanitizeMessage, sanitizeName } from '../src/text/sanitize.js';
+
+const HASH = '0123456789abcdef'.repeat(4);
+
+describe('parseSearchQuery', () => {
+  test.each([
+    ['1200', undefined],
+    [' #1,200 ', undefined],
+    ['１２００', undefined],
+    ['DRAW # 1 200', 'draw'],
+    ['Account:1200', 'address'],
+    ['height1200', 'block'],
+    ['item/1200', 'item'],
+  ])('reads %j as an index', (text, kind) => {
+    expect(parseSearchQuery(text)).toEqual({ index: 1200, kind });
+  });
+
+  test.each([
+    HASH,
+    `0X${HASH.toUpperCase()}\n`,
+    `#${HASH}`,
+    `tx 0x${HASH}`,
+    HASH.replace(/.{8}/g, '$& '),
+  ])('reads %j as a hash', (text) => {
+    expect(parseSearchQuery(text)).toEqual({ hash: HASH });
+  });
+
+  test.each([
+    '',
+    'draw',
+    '-1',
+    '1.5',
+    '1,5',
+    '1e3',
+    '0x10',
+    '9007199254740992',
+    HASH.slice(1),
+    'constructor 1',
+  ])('rejects %j', (text) => {
+    expect(parseSearchQuery(text)).toBeUndefined();
+  });
+});
+
+describe('sanitizeName', () => {
+  test.each([
+    '\0',
+    '\n',
+    '\x1b',
+    '\x85',
+    '\u061c',
+    '\u200b',
+    '\u200f',
+    '\u202e',
+    '\u2028',
+    '\u2066',
+    '\ufeff',
+  ])('replaces %j', (character) => {
+    expect(sanitizeName(`a${character}b`)).toBe('a\ufffdb');
+  });
+
+  test.each(['Épée <b>', 'חרב', 'می\u200cخواهم', '👩\u200d🚀'])('keeps %j', (name) => {
+    expect(sanitizeName(name)).toBe(name);
+  });
+
+  test.each(['', '  ', '\u3164\u200d', '\u2800'])('labels the blank name %j', (name) => {
+    expect(sanitizeName(name)).toBe('Unnamed');
+  });
+});
+
+test('sanitizeMessage returns one sentence of limited length', () => {
+  expect(sanitizeMessage('no\u202equorum')).toBe('No\ufffdquorum.');
+  expect(sanitizeMessage('a'.repeat(20_000))).toHaveLength(601);
+});
+
+test('the largest amount and the largest close time keep their meaning', () => {
+  const maximum = 2n ** 64n - 1n;
+  expect(formatCoins(maximum)).toBe('18,446,744,073,709,551,615 coins');
+  expect(parseInteger('18,446,744,073,709,551,615')).toBe(maximum);
+  expect(formatTimestamp(maximum)).toBe('Far in the future');
+  expect(formatDuration(Number(maximum))).toBe('584,542,046 years');
+});
+
+describe('parseConfig', () => {
+  const origin = 'https://explorer.example';
+  const config = { version: 1, chain_id: HASH.toUpperCase(), endpoints: ['/node'] };
+
+  test('resolves paths against the origin', () => {
+    expect(parseConfig(config, origin)).toEqual({ chainId: HASH, endpoints: [`${origin}/node`] });
+  });
+
+  test.each([
+    [{ version: 2 }, 'version must be 1'],
+    [{ chain_id: 'ab' }, 'chain_id must be 64 hex digits'],
+    [{ endpoints: [] }, 'endpoints must be a list of 1 to 256 URLs'],
+    [{ endpoints: ['node.example:7001'] }, 'endpoints[0] must be an http'],
+    [{ faucet_url: 'javascript:0' }, 'faucet_url must be an http'],
+  ])('names the invalid key in %j', (fields, message) => {
+    expect(() => parseConfig({ ...config, ...fields }, origin)).toThrow(message);
+  });
+});
+
+test('explainStall reports a pause only from the highest height', () => {
+  const paused = { height: 7, state: 'paused', message: '' } as const;
+  const syncing = { height: 7, state: 'syncing', message: '' } as const;
+  expect(explainStall([]).type).toBe('unreachable');
+  expect(explainStall([syncing, paused]).type).toBe('paused');
+  expect(explainStall([{ ...syncing, height: 8 }, paused]).type).toBe('lagging');
+});

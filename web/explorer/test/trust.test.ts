@@ -1,0 +1,123 @@
+/** What the explorer shows when nodes lie or its configuration differs. */
+
+import { formatCheckpoint } from '@dervanta/sdk';
+import type { Route } from 'playwright-core';
+import { beforeAll, expect, test } from 'vitest';
+
+import { DESKTOP, PHONE, registerSite, Visitor } from './support/browser.js';
+import { applyOperations, connectClient, createRecord, defineDraw } from './support/ledger.js';
+
+const TICKETS_ROUTE = '**/v1/draws/0/tickets?*';
+
+const site = registerSite();
+let transactionId: string;
+
+beforeAll(async () => {
+  transactionId = (await createRecord(site.devnet, 0, defineDraw({ ticketCap: 5 }))).id;
+  await applyOperations(site.devnet, 1, [{ type: 'buy_tickets', draw: 0, ticketCount: 5 }]);
+});
+
+/** Answers with the node's own response, after replacing `pattern` in its body. */
+async function tamperResponse(route: Route, pattern: RegExp, replacement: string): Promise<void> {
+  const response = await route.fetch();
+  await route.fulfill({ response, body: (await response.text()).replace(pattern, replacement) });
+}
+
+const tamperBuyer = (route: Route) => tamperResponse(route, /"buyer":1/g, '"buyer":2');
+
+test.each([DESKTOP, PHONE])(
+  'a changed ticket list fails verification on a $name',
+  async (viewport) => {
+    const visitor = await Visitor.create(site, viewport);
+    await visitor.page.route(TICKETS_ROUTE, tamperBuyer);
+    await visitor.page.goto('/draw/0');
+    await visitor.getSection('Proof of the result').getByRole('progressbar').waitFor();
+    await visitor.expectSection(
+      'Proof of the result',
+      'Verification failed',
+      'ticket list does not hash',
+    );
+    expect(await visitor.getSection('Proof of the result').innerText()).not.toContain('Verified');
+    await visitor.checkPage('draw-tampered');
+
+    await visitor.page.unroute(TICKETS_ROUTE);
+    await visitor.clickButton('Try again');
+    await visitor.expectSection('Proof of the result', 'The winners are correct');
+  },
+);
+
+test('one false ticket list is discarded for that of another node', async () => {
+  const visitor = await Visitor.create(site);
+  // Only the verification asks for exactly the list's length.
+  await visitor.page.route(/\/tickets\?.*limit=1(&|$)/, tamperBuyer, { times: 1 });
+  await visitor.page.goto('/draw/0');
+  await visitor.expectSection(
+    'Proof of the result',
+    'The winners are correct',
+    'A false answer was discarded',
+  );
+});
+
+test.each([
+  ['winner', '/draw/0', '**/v1/draws/0?*', /"account":1/g, '"account":2', 'Merkle path'],
+  ['balance', '/address/3', '**/v1/accounts/3?*', /"balance":"5/g, '"balance":"6', 'Merkle path'],
+  [
+    'beacon',
+    '/beacon/1',
+    '**/v1/beacons/1',
+    /"randomness":"\w{16}/,
+    `"randomness":"${'0'.repeat(16)}`,
+    'invalid randomness',
+  ],
+])('a changed %s fails verification', async (_, path, url, pattern, replacement, reason) => {
+  const visitor = await Visitor.create(site);
+  await visitor.page.route(url, (route) => tamperResponse(route, pattern, replacement));
+  await visitor.page.goto(path);
+  await visitor.expectContent('Verification failed', reason);
+});
+
+test('nodes of another chain are refused', async () => {
+  const visitor = await Visitor.create(site);
+  await visitor.overrideConfig({ chain_id: '0'.repeat(64) });
+  await visitor.page.goto('/');
+  await visitor.expectContent('Verification failed');
+});
+
+test('an invalid configuration names its key', async () => {
+  const visitor = await Visitor.create(site);
+  await visitor.overrideConfig({ endpoints: [] });
+  await visitor.page.goto('/');
+  await visitor.expectContent('The explorer cannot start', 'endpoints must be');
+});
+
+test('a site with a checkpoint, no faucet and no index still verifies records', async () => {
+  const visitor = await Visitor.create(site);
+  visitor.allowsFailedRequests = true;
+  const checkpoint: unknown = JSON.parse(
+    formatCheckpoint(await (await connectClient(site.devnet)).exportCheckpoint()),
+  );
+  await visitor.overrideConfig({
+    endpoints: site.devnet.endpoints.slice(2),
+    faucet_url: undefined,
+    checkpoint,
+  });
+  await visitor.page.goto('/listings');
+  await visitor.expectContent('Not indexed');
+  expect(await visitor.page.getByRole('link', { name: 'Wallet' }).count()).toBe(0);
+  await visitor.page.goto(`/tx/${transactionId}`);
+  await visitor.expectSection('Receipt', 'Verified', 'Created draw 0');
+});
+
+test('the content security policy blocks inline scripts and unlisted nodes', async () => {
+  const visitor = await Visitor.create(site);
+  const [listedEndpoint, unlistedEndpoint = ''] = site.devnet.endpoints;
+  await visitor.overrideConfig({ endpoints: [listedEndpoint] });
+  // A page of its own, since each violation is a console error.
+  const page = await visitor.page.context().newPage();
+  await page.goto('/');
+  await page.getByRole('searchbox').waitFor();
+  await expect(page.addScriptTag({ content: 'document.title = ""' })).rejects.toThrow();
+  await expect(page.evaluate((url) => fetch(`${url}/v1/status`), unlistedEndpoint)).rejects.toThrow(
+    'Failed to fetch',
+  );
+});
