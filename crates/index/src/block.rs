@@ -22,8 +22,8 @@ impl BlockActivity {
         let transactions = transactions.into_iter().filter_map(|Transaction { body, .. }| {
             let id = body.compute_id(&chain_id);
             let outcome = receipts.next_if(|receipt| receipt.transaction_id == id)?.outcome;
-            let TransactionBody { sender, expiry, operation, .. } = body;
-            Some(TransactionEntry { id, height, sender, expiry, operation, outcome })
+            let TransactionBody { sender, expiry, salt, operation } = body;
+            Some(TransactionEntry { id, height, sender, expiry, salt, operation, outcome })
         });
         let settled_draws = results.settled_draws.iter().map(|settled| settled.draw).collect();
         Ok(Self { height, transactions: transactions.collect(), settled_draws })

@@ -143,6 +143,8 @@ pub struct TransactionEntry {
     pub sender: AccountId,
     /// Last height at which it could have executed.
     pub expiry: Height,
+    /// Completes the body, so that a client can recompute `id`.
+    pub salt: u32,
     /// Requested effect.
     pub operation: Operation,
     /// Outcome of its receipt.

@@ -42,7 +42,7 @@ pub fn scan_events(chain: &TestChain, height: Height) -> Vec<Event> {
     for &Receipt { transaction_id: id, outcome } in &results.receipts {
         let has_id = |transaction: &Transaction| transaction.body.compute_id(&CHAIN_ID) == id;
         let index = transactions.iter().position(has_id).unwrap();
-        let TransactionBody { sender, expiry, operation, .. } = transactions[index].body.clone();
+        let TransactionBody { sender, expiry, salt, operation } = transactions[index].body.clone();
         let other_account = match (&operation, outcome) {
             (_, Outcome::Failed(_)) => sender,
             (_, Outcome::Applied(Created::Account(account))) => account,
@@ -56,7 +56,7 @@ pub fn scan_events(chain: &TestChain, height: Height) -> Vec<Event> {
             }
             _ => sender,
         };
-        let entry = TransactionEntry { id, height, sender, expiry, operation, outcome };
+        let entry = TransactionEntry { id, height, sender, expiry, salt, operation, outcome };
         events.push((vec![sender, other_account], AccountHistoryEntry::Transaction(entry)));
     }
     events
