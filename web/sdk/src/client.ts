@@ -4,11 +4,19 @@ import { ChainView, type FreshnessOptions } from './chain-view.js';
 import { ClientError } from './errors.js';
 import { type ChainEvent, EventStream, type StreamOptions, type Topic } from './events.js';
 import { type EndpointOptions, Endpoints, type ReadOptions } from './network/endpoints.js';
-import { type Attempt, fetchBeacon, fetchReceipt, fetchRecord, fetchTicketPages } from './reads.js';
+import {
+  type Attempt,
+  fetchBeacon,
+  fetchHeader,
+  fetchReceipt,
+  fetchRecord,
+  fetchTicketPages,
+  fetchTransactionBody,
+} from './reads.js';
 import { type CertifiedState, type Checkpoint, GENESIS, type Genesis } from './schema/chain.js';
-import { checkArgument, HASH, type Hex, U32, U53 } from './schema/codec.js';
+import { checkArgument, defineInteger, HASH, type Hex, U32, U53 } from './schema/codec.js';
 import type { Account, Draw, Item, Outcome } from './schema/ledger.js';
-import type { Operation } from './schema/operation.js';
+import type { Operation, TransactionBody } from './schema/operation.js';
 import { ACCOUNT_TABLE, DRAW_TABLE, ITEM_TABLE, type Table } from './schema/proofs.js';
 import { type SendOptions, type SendResult, sendTransactions } from './send.js';
 import type { CallOptions } from './timing.js';
@@ -22,6 +30,7 @@ import {
   verifyTickets,
   verifyWinners,
 } from './verify/draw.js';
+import type { VerifiedHeader } from './verify/header.js';
 import { checkGenesis, KeyHistory } from './verify/key-history.js';
 import type { Verified } from './verify/proofs.js';
 
@@ -110,6 +119,24 @@ export class Client {
   async getBeacon(height: number, options: CallOptions = {}): Promise<VerifiedBeacon> {
     checkArgument('height', U53, height);
     return this.#read((attempt) => fetchBeacon(attempt, height), options);
+  }
+
+  /**
+   * Returns the header of `height`. It needs the next block, and fails with `no_certificate` as
+   * the cause if that block's proposer omitted the state signature.
+   */
+  async getHeader(height: number, options: CallOptions = {}): Promise<VerifiedHeader> {
+    checkArgument('height', defineInteger(1, Number.MAX_SAFE_INTEGER - 1), height);
+    return this.#read((attempt) => fetchHeader(attempt, height), options);
+  }
+
+  /**
+   * Returns the body that hashes to `id`, from an indexed node. Only a receipt proves that its
+   * sender signed it.
+   */
+  async getTransactionBody(id: Hex, { signal }: CallOptions = {}): Promise<TransactionBody> {
+    checkArgument('id', HASH, id);
+    return this.#read((attempt) => fetchTransactionBody(attempt, id), { signal, needsIndex: true });
   }
 
   /**

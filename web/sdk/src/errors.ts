@@ -50,6 +50,7 @@ export class VerificationError extends DervantaError<
   | 'invalid_path'
   | 'wrong_leaf'
   | 'wrong_transaction'
+  | 'wrong_block'
   | 'exclusion_not_proven'
   | 'entry_count_mismatch'
   | 'ticket_list_mismatch'
@@ -67,7 +68,14 @@ export class VerificationError extends DervantaError<
  * `transport` and `invalid_response` it may have.
  */
 export class NodeError extends DervantaError<
-  'connect' | 'transport' | 'invalid_response' | 'no_receipt' | 'still_pending' | 'false_refusal'
+  | 'connect'
+  | 'transport'
+  | 'invalid_response'
+  | 'no_receipt'
+  | 'no_certificate'
+  | 'not_indexed'
+  | 'still_pending'
+  | 'false_refusal'
 > {
   override readonly name = 'NodeError';
 }

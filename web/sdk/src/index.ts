@@ -68,6 +68,7 @@ export type { NodeOptions, UnverifiedReader } from './unverified.js';
 export type { GroupSelection, VerifiedBeacon } from './verify/beacon.js';
 export type { DrawOptions, DrawProgress, VerifiedDraw, VerifiedWinner } from './verify/draw.js';
 export { type DrawProofOptions, verifyDrawProof } from './verify/draw-proof.js';
+export type { VerifiedHeader } from './verify/header.js';
 export type { Verified } from './verify/proofs.js';
 export type { NumberedPurchase, TicketList } from './verify/ticket-list.js';
 export { Wallet } from './wallet.js';

@@ -6,6 +6,8 @@ import type { NodeClient } from './network/node-client.js';
 import { BEACON, type CertifiedState } from './schema/chain.js';
 import type { Hex } from './schema/codec.js';
 import type { Draw, Outcome, Purchase } from './schema/ledger.js';
+import { TRANSACTION_ENTRY } from './schema/marketplace.js';
+import type { TransactionBody } from './schema/operation.js';
 import type { Table } from './schema/proofs.js';
 import {
   defineRecordResponse,
@@ -13,7 +15,10 @@ import {
   TICKET_PAGE,
   TICKET_PAGE_SIZE,
 } from './schema/responses.js';
+import { BLOCK } from './schema/views.js';
+import { computeTransactionId } from './transaction.js';
 import type { VerifiedBeacon } from './verify/beacon.js';
+import { type VerifiedHeader, verifyHeader } from './verify/header.js';
 import {
   checkEntryCount,
   checkHeight,
@@ -84,6 +89,39 @@ export async function fetchBeacon(
   const beacon = await node.fetchJson(BEACON, { path: `beacons/${height}` }, signal);
   checkHeight(height, beacon.height);
   return view.acceptBeacon(node, beacon, signal);
+}
+
+/** Returns the verified header of `height`. */
+export async function fetchHeader(attempt: Attempt, height: number): Promise<VerifiedHeader> {
+  const { view, node, signal } = attempt;
+  const fetchUnverifiedHeader = async (blockHeight: number) => {
+    const { header } = await node.fetchJson(BLOCK, { path: `blocks/${blockHeight}` }, signal);
+    return requireField(header, 'header');
+  };
+  const [header, nextHeader, nextBeacon] = await Promise.all([
+    fetchUnverifiedHeader(height),
+    fetchUnverifiedHeader(height + 1),
+    fetchBeacon(attempt, height + 1),
+  ]);
+  return verifyHeader(view.keys.chainId, header, nextHeader, nextBeacon);
+}
+
+/** Returns the body that hashes to the transaction ID `id`. */
+export async function fetchTransactionBody(
+  { view, node, signal }: Attempt,
+  id: Hex,
+): Promise<TransactionBody> {
+  const request = { path: `transactions/${id}`, query: view.getReadQuery() };
+  const { sender, expiry, salt, operation } = await node.fetchJson(
+    TRANSACTION_ENTRY,
+    request,
+    signal,
+  );
+  const body = { sender, expiry, salt, operation };
+  if (computeTransactionId(view.keys.chainId, body) !== id) {
+    throw new VerificationError('wrong_transaction', `the body does not hash to transaction ${id}`);
+  }
+  return body;
 }
 
 /** Returns the proven outcome of the included transaction `id`. */

@@ -4,9 +4,11 @@ import {
   ClientError,
   type DervantaError,
   FormatError,
+  NodeError,
   ResponseError,
   VerificationError,
 } from '../errors.js';
+import { NODE_STATUS } from '../schema/views.js';
 import { Deadline, waitUntil } from '../timing.js';
 import { NodeClient, requireNodeFault } from './node-client.js';
 
@@ -44,6 +46,13 @@ export class Endpoint extends NodeClient {
   avoidedUntilMs = 0;
   retryTimeMs = 0;
   unindexedUntilMs = 0;
+  #isIndexed = false;
+
+  /** Fails unless the node's status claims the indexes. A browser would log a 501 as an error. */
+  async checkIndex(signal: AbortSignal): Promise<void> {
+    this.#isIndexed ||= (await this.fetchJson(NODE_STATUS, { path: 'status' }, signal)).indexed;
+    if (!this.#isIndexed) throw new NodeError('not_indexed', 'the node has no marketplace index');
+  }
 }
 
 /** Settings of one read. */
@@ -117,6 +126,7 @@ export class Endpoints {
       ) {
         const node = await rotation.selectNode(deadline.signal);
         try {
+          if (needsIndex) await node.checkIndex(deadline.signal);
           return await read(node, deadline.signal);
         } catch (thrown) {
           deadline.signal.throwIfAborted();
@@ -126,6 +136,8 @@ export class Endpoints {
             rotation.excludeNode(node);
           } else if (isMissingData(error)) missingCount++;
           else this.recordFailure(node, error);
+          // A false list would cost its whole download again.
+          if (error.code === 'ticket_list_mismatch') rotation.excludeNode(node);
           if (!reported || rankError(error) >= rankError(reported.error))
             reported = { node, error };
         }
@@ -212,7 +224,7 @@ function clampNumber(value: number, minimum: number, maximum: number): number {
 
 /** Returns whether the node says that it lacks the data, as a healthy node also may. */
 function isMissingData({ code }: DervantaError): boolean {
-  return ['no_receipt', 'not_final', 'not_found', 'pruned'].includes(code);
+  return ['no_receipt', 'no_certificate', 'not_final', 'not_found', 'pruned'].includes(code);
 }
 
 /** Ranks errors by how much they tell the caller. A failed read reports the highest. */

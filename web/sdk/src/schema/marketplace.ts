@@ -44,6 +44,7 @@ export interface TransactionEntry {
   height: number;
   sender: number;
   expiry: number;
+  salt: number;
   operation: Operation;
   outcome: Outcome;
 }
@@ -53,6 +54,7 @@ export const TRANSACTION_ENTRY = defineRecord<TransactionEntry>({
   height: U53,
   sender: U32,
   expiry: U53,
+  salt: U32,
   operation: OPERATION,
   outcome: OUTCOME,
 });

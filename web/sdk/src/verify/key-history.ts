@@ -16,6 +16,7 @@ import {
   type KeyUpdate,
   PROTOCOL_VERSION,
   STATE_STATEMENT,
+  type StateStatement,
   STATE_SUMMARY,
 } from '../schema/chain.js';
 import { convertField, encodeValue, type Hex } from '../schema/codec.js';
@@ -201,11 +202,7 @@ export class KeyHistory {
 
   #checkCertificate({ certificate }: CertifiedState, signer: GroupKey): void {
     const { statement, signature } = certificate;
-    const digest = hashParts(
-      'dervanta/state',
-      this.chainId,
-      encodeValue(STATE_STATEMENT, statement),
-    );
+    const digest = hashStateStatement(this.chainId, statement);
     const cacheKey = signer.publicKey + digest + signature;
     if (this.#validCertificates.has(cacheKey)) return;
     if (!isSignatureValid(signer.publicKey, digest, signature)) {
@@ -272,4 +269,9 @@ export function createUntrustedGroupError(groupId: number, height: number): Veri
 function createDisconnectedError({ height }: KeyChange): VerificationError {
   const message = `the key change at height ${height} does not extend the trusted group keys`;
   return new VerificationError('disconnected_change', message);
+}
+
+/** Returns the message of the state certificate with `statement`. */
+export function hashStateStatement(chainId: Hex, statement: StateStatement): Hex {
+  return hashParts('dervanta/state', chainId, encodeValue(STATE_STATEMENT, statement));
 }
