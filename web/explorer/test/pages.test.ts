@@ -128,6 +128,7 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
       [
         'transaction',
         `/tx/${id}`,
+        'Request Verified',
         'Receipt Verified',
         `Created draw ${records.settledDraw.index}`,
         'Launch party',

@@ -37,7 +37,7 @@ async function executeForm(
   await visitor.submitForm(...form);
   await expectText(
     getActivity(visitor),
-    new RegExp(`Final ${summary}.* Verified Receipt in block`),
+    new RegExp(`Final ${summary}.* Receipt in block [\\d,]+ Verified`),
   );
 }
 
@@ -61,8 +61,10 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
     await buyer.clickButton('Get free coins');
     await executeForm(buyer, 'Buy 1 ticket', 'Buy tickets');
     await creator.expectSection('Terms', '1 of 3');
+    await buyer.expectSection('Purchases', '(you) 1 ticket');
     await buyer.checkPage('draw-ticket');
     await executeForm(buyer, 'Buy 2 tickets', 'Buy tickets', { 'Number of tickets': 2 });
+    await buyer.expectSection('Purchases', '(you) 2 tickets');
     await buyer.expectSection('Winners', /100 coins account \d+ \(you\)/);
     await buyer.expectSection('Proof of the result', 'The winners are correct');
     await creator.expectSection('Proof of the result', 'The winners are correct');
@@ -78,7 +80,7 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
     const name = `Sword for a ${viewport.name}`;
     await executeForm(seller, 'Mint', 'Mint', { 'Item name': name });
     await seller.clickButton('Dismiss');
-    await seller.getSection('Items').getByRole('link', { name }).click();
+    await seller.getSection('Items and activity').getByRole('link', { name }).click();
     await executeForm(seller, 'List item \\d+ for 900', 'List for sale', { 'Price in coins': 900 });
     await seller.checkPage('item-owner');
     await executeForm(seller, 'Cancel the listing', 'Cancel the listing');

@@ -68,6 +68,10 @@ describe('sanitizeName', () => {
     expect(sanitizeName(name)).toBe(name);
   });
 
+  test('limits the marks on one letter', () => {
+    expect(sanitizeName(`a${'\u0301'.repeat(60)}b`)).toBe(`a${'\u0301'.repeat(4)}b`);
+  });
+
   test.each(['', '  ', '\u3164\u200d', '\u2800'])('labels the blank name %j', (name) => {
     expect(sanitizeName(name)).toBe('Unnamed');
   });

@@ -76,6 +76,37 @@ test.each([
   await visitor.expectContent('Verification failed', reason);
 });
 
+test('a changed transaction fails verification', async () => {
+  const visitor = await Visitor.create(site);
+  await visitor.page.route('**/v1/transactions/*', (route) =>
+    tamperResponse(route, /"sender":0/, '"sender":2'),
+  );
+  await visitor.page.goto(`/tx/${transactionId}`);
+  await visitor.expectContent('Verification failed', 'does not hash to transaction');
+});
+
+test('a header is verified by the next block, and a changed one fails', async () => {
+  const client = await connectClient(site.devnet);
+  let height = 0;
+  // A proposer may omit its parent's state signature.
+  for await (const { unverifiedBlock } of client.streamEvents({ topics: ['block'], after: 1 })) {
+    height = unverifiedBlock.height - 1;
+    if (unverifiedBlock.header?.parentStateSignature) break;
+  }
+  const visitor = await Visitor.create(site);
+  await visitor.page.goto(`/block/${height}`);
+  await visitor.expectSection(
+    'Header',
+    'Verified',
+    (await client.unverified.getBlock(height)).blockId,
+  );
+  await visitor.page.route(`**/v1/blocks/${height}`, (route) =>
+    tamperResponse(route, /"proposer":\d/, '"proposer":9'),
+  );
+  await visitor.page.reload();
+  await visitor.expectContent('Verification failed', 'is not the certified one');
+});
+
 test('nodes of another chain are refused', async () => {
   const visitor = await Visitor.create(site);
   await visitor.overrideConfig({ chain_id: '0'.repeat(64) });

@@ -7,9 +7,7 @@ type Report = Pick<Diagnosis, 'height' | 'state' | 'message'>;
 
 /** Whether the verified state advances, and otherwise the cause that the nodes report. */
 export type Health =
-  | { type: 'running' }
-  | { type: 'paused' | 'lagging'; diagnosis: Report }
-  | { type: 'unreachable' };
+  { type: 'running' } | { type: 'paused' | 'lagging'; diagnosis: Report } | { type: 'unreachable' };
 
 /** Returns the diagnoses of those in a random sample of `endpoints` that answer. */
 export async function fetchDiagnoses(client: Client, endpoints: string[]): Promise<Diagnosis[]> {

@@ -82,7 +82,7 @@ async function findHashMatches(client: Client, hash: Hex, parentSignal: AbortSig
 }
 
 async function findTransaction(client: Client, id: Hex, signal: AbortSignal): Promise<Match[]> {
-  await client.unverified.getTransaction(id, { signal }).catch(async (error: unknown) => {
+  await client.getTransactionBody(id, { signal }).catch(async (error: unknown) => {
     if (classifyFailure(error) === 'unknown') throw error;
     await client.getReceipt(id, { signal });
   });

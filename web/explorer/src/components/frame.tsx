@@ -40,7 +40,8 @@ export function Header() {
         <SearchForm />
         {player && (
           <a class="button wallet-link" href="/wallet">
-            Wallet{account !== undefined && <Balance account={account} />}
+            <span class="label">Wallet</span>
+            {account !== undefined && <Balance account={account} />}
           </a>
         )}
       </div>
@@ -52,7 +53,7 @@ function Balance({ account }: { account: number }) {
   const { client } = useExplorer();
   const query = useQuery((signal) => client.getAccount(account, { signal }), [account], 'live');
   return query.status === 'ready' ? (
-    <span class="muted small">{formatCoins(query.value.value.balance)}</span>
+    <span class="balance">{formatCoins(query.value.value.balance)}</span>
   ) : null;
 }
 

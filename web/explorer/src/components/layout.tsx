@@ -26,10 +26,12 @@ export function Page({ title, heading, subtitle, emblem, actions, children }: Pa
       <div class="page-header">
         {emblem}
         <div class="stack narrow">
-          <h1>{heading ?? title}</h1>
+          <div class="row spread">
+            <h1>{heading ?? title}</h1>
+            {actions}
+          </div>
           {subtitle && <p class="muted">{subtitle}</p>}
         </div>
-        {actions}
       </div>
       {children}
     </div>

@@ -43,7 +43,10 @@ export function OperationSummary({ operation }: { operation: Operation }) {
     case 'mint_item':
       return (
         <>
-          Mint “<Name name={operation.name} />”
+          Mint{' '}
+          <q>
+            <Name name={operation.name} />
+          </q>
         </>
       );
     case 'transfer_item':
@@ -74,7 +77,10 @@ export function OperationSummary({ operation }: { operation: Operation }) {
     case 'create_draw':
       return (
         <>
-          Create the draw “<Name name={operation.name} />”
+          Create the draw{' '}
+          <q>
+            <Name name={operation.name} />
+          </q>
         </>
       );
     case 'buy_tickets':
@@ -114,7 +120,7 @@ export function OutcomeDetail({ outcome, operation }: { outcome: Outcome; operat
   const { created } = outcome;
   switch (created.type) {
     case 'nothing':
-      return <>The operation took effect.</>;
+      return <>Done.</>;
     case 'tickets':
       if (operation?.type !== 'buy_tickets')
         return <>Issued tickets from number {formatNumber(created.firstTicket)}.</>;

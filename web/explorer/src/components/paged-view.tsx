@@ -10,10 +10,12 @@ import { EmptyState } from './status.js';
 
 const PAGE_SIZE = 24;
 
+export type PageOptions = ListOptions & { limit: number };
+
 interface PagedViewProps<T> {
   /** Identifies the list. Another value loads it again. */
   listKey: string;
-  openList: (options: ListOptions & { limit: number }) => Pick<PagedList<T>, 'getPage'>;
+  openList: (options: PageOptions) => Pick<PagedList<T>, 'getPage'>;
   renderEntry: (entry: T) => ComponentChildren;
   layout: 'tiles' | 'entries';
   emptyText: string;

@@ -43,17 +43,15 @@ export function renderDrawTile({ id, terms, ticketCount, status }: WithId<Draw>)
             <DrawStatusBadge status={status} />
           </p>
           <Name name={terms.name} />
-          <p class="small">
-            {summarizePrizes(terms.prizes)}{' '}
-            <span class="muted">· {formatCoins(terms.ticketPrice)} a ticket</span>
-          </p>
+          <p class="small">Prizes: {summarizePrizes(terms.prizes)}</p>
           <progress value={ticketCount} max={terms.ticketCap} aria-hidden="true" />
           <p class="muted small">
-            {formatNumber(ticketCount)} of {formatNumber(terms.ticketCap)} sold
+            {formatNumber(ticketCount)} of {formatNumber(terms.ticketCap)} sold at{' '}
+            {formatCoins(terms.ticketPrice)}
             {status.type === 'open' && (
               <>
-                {' '}
-                · closes <RelativeTime timestampMs={terms.closeTimeMs} />
+                <br />
+                Closes <RelativeTime timestampMs={terms.closeTimeMs} />
               </>
             )}
           </p>

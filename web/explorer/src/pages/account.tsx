@@ -7,7 +7,7 @@ import { Fact, Page, Section, Tabs } from '../components/layout.js';
 import { TransactionRow } from '../components/operation.js';
 import { PagedView } from '../components/paged-view.js';
 import { QueryView } from '../components/query-view.js';
-import { Badge, TrustBadge } from '../components/status.js';
+import { Badge } from '../components/status.js';
 import { renderItemTile } from '../components/tiles.js';
 import { HexValue, IndexLink, PrizeLabel } from '../components/values.js';
 import { useExplorer } from '../context.js';
@@ -39,8 +39,11 @@ export function AccountView({
     <QueryView query={query}>
       {({ height, value: { balance, publicKey } }) => (
         <>
-          <Section title="Balance" trust="verified" action={action}>
-            <p class="figure">{formatCoins(balance)}</p>
+          <Section title="Balance" trust="verified">
+            <div class="row spread">
+              <p class="figure">{formatCoins(balance)}</p>
+              {action}
+            </div>
             <dl class="facts">
               <Fact label="Public key">
                 <HexValue hex={publicKey} label="public key" />
@@ -69,11 +72,8 @@ function AccountLists({ account }: { account: number }) {
   }));
   const listKey = `${account}/${listName}`;
   return (
-    <section class="card stack" aria-label={formatIdentifier(listName)}>
-      <div class="row spread">
-        <Tabs label="Lists of the account" tabs={tabs} />
-        <TrustBadge trust="reported" />
-      </div>
+    <Section title="Items and activity" trust="reported">
+      <Tabs label="Lists of the account" tabs={tabs} />
       {listName === 'items' && (
         <PagedView
           listKey={listKey}
@@ -101,7 +101,7 @@ function AccountLists({ account }: { account: number }) {
           emptyText="The account has no history."
         />
       )}
-    </section>
+    </Section>
   );
 }
 

@@ -1,14 +1,15 @@
 import type { Block } from '@dervanta/sdk';
 
+import { classifyFailure } from '../chain/failure.js';
 import { useQuery } from '../chain/use-query.js';
 import { Fact, HeightLinks, Page, Section } from '../components/layout.js';
 import { TransactionRow } from '../components/operation.js';
 import { PagedView } from '../components/paged-view.js';
-import { QueryView } from '../components/query-view.js';
+import { FailureNotice, QueryView } from '../components/query-view.js';
 import { EmptyState } from '../components/status.js';
 import { HexValue, IndexLink, RelativeTime } from '../components/values.js';
 import { useExplorer } from '../context.js';
-import { formatCoins, formatNumber, formatTimestamp } from '../text/format.js';
+import { formatCoins, formatCount, formatNumber, formatTimestamp } from '../text/format.js';
 import { useHeightQuery } from './beacon.js';
 
 export function BlockPage({ index: height }: { index: number }) {
@@ -29,9 +30,15 @@ function BlockView({ height }: { height: number }) {
     <QueryView query={query}>
       {(block) => (
         <>
-          <BlockFacts {...block} />
+          <BlockHeader height={height} block={block} />
           <BlockBeacon height={height} />
           <Section title="Transactions" trust="reported">
+            {block.transactionCount > 0 && block.feeRecipient !== null && (
+              <p class="muted">
+                {formatCount(block.transactionCount, 'transaction')}, with the fees paid to{' '}
+                <IndexLink kind="address" index={block.feeRecipient} />.
+              </p>
+            )}
             {block.transactionCount === 0 ? (
               <EmptyState>The block has no transactions.</EmptyState>
             ) : (
@@ -51,30 +58,30 @@ function BlockView({ height }: { height: number }) {
   );
 }
 
-function BlockFacts({
-  blockId,
-  parentId,
-  timestampMs,
-  transactionCount,
-  feeRecipient,
-  header,
-}: Block) {
+/** Shows the node's `block` as reported, until the next block lets the browser verify it. */
+function BlockHeader({ height, block }: { height: number; block: Block }) {
+  const { client, monitor } = useExplorer();
+  const hasNextBlock = (monitor.height.value ?? 0) > height;
+  const query = useQuery(
+    async (signal) => (hasNextBlock ? client.getHeader(height, { signal }) : undefined),
+    [height, hasNextBlock],
+  );
+  if (query.status === 'failed' && classifyFailure(query.error) === 'false_answer') {
+    return <FailureNotice error={query.error} onRetry={query.retryQuery} />;
+  }
+  const verifiedHeader = query.status === 'ready' ? query.value : undefined;
+  const { blockId, parentId, timestampMs } = verifiedHeader ?? block;
+  const proposer = (verifiedHeader ?? block.header)?.proposer;
   return (
-    <Section title="Header" trust="reported">
+    <Section title="Header" trust={verifiedHeader ? 'verified' : 'reported'}>
       <dl class="facts">
         <Fact label="Time">
           {formatTimestamp(timestampMs)}{' '}
-          <span class="muted">
+          <span class="muted nowrap">
             (<RelativeTime timestampMs={timestampMs} />)
           </span>
         </Fact>
-        <Fact label="Transactions">{formatNumber(transactionCount)}</Fact>
-        {header && <Fact label="Proposer">validator {formatNumber(header.proposer)}</Fact>}
-        {feeRecipient !== null && (
-          <Fact label="Fees paid to">
-            <IndexLink kind="address" index={feeRecipient} />
-          </Fact>
-        )}
+        {proposer !== undefined && <Fact label="Proposer">validator {formatNumber(proposer)}</Fact>}
         <Fact label="Block ID">
           <HexValue hex={blockId} label="block ID" />
         </Fact>
@@ -93,7 +100,11 @@ function BlockBeacon({ height }: { height: number }) {
     <Section
       title="Beacon"
       trust={query.status === 'ready' ? 'verified' : undefined}
-      action={<a href={`/beacon/${height}`}>Beacon details</a>}
+      action={
+        <a href={`/beacon/${height}`} aria-label="Details of the beacon">
+          Details
+        </a>
+      }
     >
       <QueryView query={query}>
         {({ randomness, groupId }) => (

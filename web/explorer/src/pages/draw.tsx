@@ -1,10 +1,11 @@
-import type { Draw, Prize, Verified } from '@dervanta/sdk';
+import type { Client, Draw, Prize, Verified } from '@dervanta/sdk';
 
 import { useQuery } from '../chain/use-query.js';
 import { Field, readInteger } from '../components/form.js';
 import { Fact, Page, Section } from '../components/layout.js';
-import { PagedView } from '../components/paged-view.js';
+import { PagedView, type PageOptions } from '../components/paged-view.js';
 import { QueryView } from '../components/query-view.js';
+import { EmptyState } from '../components/status.js';
 import { DrawStatusBadge } from '../components/tiles.js';
 import { IndexLink, Name, PrizeLabel, RelativeTime } from '../components/values.js';
 import { useExplorer } from '../context.js';
@@ -180,40 +181,48 @@ function Explanation() {
   );
 }
 
-function Purchases({ index, draw: { purchaseCount } }: DrawProps) {
+function Purchases({ index, draw }: DrawProps) {
   const { client } = useExplorer();
   return (
     <Section title="Purchases" trust="reported">
-      <PagedView
-        listKey={String(index)}
-        openList={({ limit, signal }) => ({
-          async getPage(cursor) {
-            const firstIndex = parseIndex(cursor ?? '') ?? 0;
-            const purchases =
-              firstIndex < purchaseCount
-                ? await client.unverified.getPurchases(index, firstIndex, limit, { signal })
-                : [];
-            const nextCursor =
-              firstIndex + limit < purchaseCount ? String(firstIndex + limit) : null;
-            return {
-              height: client.highestHeight,
-              firstHeight: null,
-              entries: purchases.slice(0, limit),
-              nextCursor,
-            };
-          },
-        })}
-        renderEntry={({ buyer, ticketCount }) => (
-          <li>
-            <span>
-              <IndexLink kind="address" index={buyer} />
-            </span>
-            <span class="muted">{formatCount(ticketCount, 'ticket')}</span>
-          </li>
-        )}
-        layout="entries"
-        emptyText="Nobody has bought a ticket."
-      />
+      {draw.purchaseCount === 0 ? (
+        <EmptyState>Nobody has bought a ticket.</EmptyState>
+      ) : (
+        <PagedView
+          listKey={String(index)}
+          openList={(options) => ({
+            getPage: (cursor) => fetchPurchasePage(client, index, cursor, options),
+          })}
+          renderEntry={({ buyer, ticketCount }) => (
+            <li>
+              <span>
+                <IndexLink kind="address" index={buyer} />
+              </span>
+              <span class="muted">{formatCount(ticketCount, 'ticket')}</span>
+            </li>
+          )}
+          layout="entries"
+          emptyText="The node lists no purchase."
+        />
+      )}
     </Section>
   );
+}
+
+/** The cursor is the index of the page's first purchase. */
+async function fetchPurchasePage(
+  client: Client,
+  draw: number,
+  cursor: string | null | undefined,
+  { limit, signal }: PageOptions,
+) {
+  const firstIndex = parseIndex(cursor ?? '') ?? 0;
+  const purchases = await client.unverified.getPurchases(draw, firstIndex, limit + 1, { signal });
+  const nextCursor = purchases.length > limit ? String(firstIndex + limit) : null;
+  return {
+    height: client.highestHeight,
+    firstHeight: null,
+    entries: purchases.slice(0, limit),
+    nextCursor,
+  };
 }

@@ -76,7 +76,7 @@ function LiveHeights() {
               <th>Beacon</th>
               <th>Group</th>
               <th class="optional">Time</th>
-              <th>Transactions</th>
+              <th class="optional">Transactions</th>
             </tr>
           </thead>
           <tbody>
@@ -96,7 +96,7 @@ function LiveHeights() {
                 <td class="optional muted">
                   <RelativeTime timestampMs={unverifiedBlock.timestampMs} />
                 </td>
-                <td class="muted">{formatNumber(unverifiedBlock.transactionCount)}</td>
+                <td class="optional muted">{formatNumber(unverifiedBlock.transactionCount)}</td>
               </tr>
             ))}
           </tbody>
@@ -106,7 +106,7 @@ function LiveHeights() {
         <span>
           <TrustBadge trust="verified" /> Beacon and group
         </span>
-        <span>
+        <span class="optional">
           <TrustBadge trust="reported" /> Time and transactions
         </span>
       </p>

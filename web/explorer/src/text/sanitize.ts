@@ -5,6 +5,9 @@
  */
 const UNSAFE_CHARACTER = /(?![\u200c\u200d])[\p{Cc}\p{Cf}\p{Cs}\p{Zl}\p{Zp}]/gu;
 
+/** The combining marks after the fourth on one letter, which would cover adjacent lines. */
+const EXCESS_MARKS = /(?<=\p{M}{4})\p{M}+/gu;
+
 const VISIBLE_CHARACTER = /[^\s\p{Default_Ignorable_Code_Point}\u2800]/u;
 
 /** Maximum number of characters that a page shows of an error message or a diagnosis. */
@@ -12,7 +15,7 @@ const MAX_MESSAGE_LENGTH = 600;
 
 /** Replaces each character that could hide or reorder text with U+FFFD. */
 export function sanitizeText(text: string): string {
-  return text.replace(UNSAFE_CHARACTER, '\ufffd');
+  return text.replace(UNSAFE_CHARACTER, '\ufffd').replace(EXCESS_MARKS, '');
 }
 
 /** Returns the name of an item or a draw for display. The result is never blank. */

@@ -46,26 +46,22 @@ export function Activity({ outbox }: { outbox: Outbox }) {
 function SubmissionDetail({ id, transaction, outcome }: Submission) {
   switch (outcome.status) {
     case 'pending':
-      return <p class="small">Waiting for a final block.</p>;
+      return <p>Waiting for a final block.</p>;
     case 'unknown':
       return (
-        <p class="small">
+        <p>
           The request timed out, and the transaction may still execute. The same signed transaction
           is being sent again, so you cannot pay twice.
         </p>
       );
     case 'expired':
-      return (
-        <p class="small">
-          It is proven that no block included it. It cost nothing, and you can try again.
-        </p>
-      );
+      return <p>It is proven that no block included it. It cost nothing, and you can try again.</p>;
     case 'refused':
-      return <p class="small">The nodes report: {sanitizeMessage(outcome.error.message)}</p>;
+      return <p>The nodes report: {sanitizeMessage(outcome.error.message)}</p>;
     default:
       return (
         <>
-          <p class="small">
+          <p>
             <OutcomeDetail
               outcome={
                 outcome.status === 'applied'
@@ -75,11 +71,9 @@ function SubmissionDetail({ id, transaction, outcome }: Submission) {
               operation={transaction.body.operation}
             />
           </p>
-          <p class="row small">
+          <p>
+            <a href={`/tx/${id}`}>Receipt</a> in <IndexLink kind="block" index={outcome.height} />{' '}
             <TrustBadge trust="verified" />
-            <span>
-              <a href={`/tx/${id}`}>Receipt</a> in <IndexLink kind="block" index={outcome.height} />
-            </span>
           </p>
         </>
       );
