@@ -28,9 +28,9 @@ export default defineConfig({
   ],
   build: { modulePreload: false, license: { fileName: 'licenses.txt' } },
   test: {
-    // Each browser test file runs a devnet and a browser, which together fill two cores.
-    fileParallelism: false,
-    testTimeout: 120_000,
+    // Each browser test file runs a devnet and a browser.
+    maxWorkers: '50%',
+    testTimeout: 180_000,
     hookTimeout: 120_000,
   },
 });

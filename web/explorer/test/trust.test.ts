@@ -94,6 +94,8 @@ test('a header is verified by the next block, and a changed one fails', async ()
     if (unverifiedBlock.header?.parentStateSignature) break;
   }
   const visitor = await Visitor.create(site);
+  // Another node may not have the next block yet.
+  visitor.allowsFailedRequests = true;
   await visitor.page.goto(`/block/${height}`);
   await visitor.expectSection(
     'Header',

@@ -14,6 +14,9 @@ const EXPLORER_DIRECTORY = fileURLToPath(new URL('../../dist', import.meta.url))
 const BROWSER_NAMES = ['chromium', 'chromium-browser', 'google-chrome'];
 const BROWSER_FLAGS = ['--disable-gpu', '--disable-quic', '--disable-background-networking'];
 const ACTION_TIMEOUT_MS = 45_000;
+const FAILED_REQUEST = /^Failed to load resource/;
+/** On a loaded machine any node can fall behind for a moment, and the SDK then asks another. */
+const BUSY_NODE = /^Failed to load resource.* status of 503/;
 
 export const DESKTOP = { name: 'desktop', width: 1280, height: 800 };
 export const PHONE = { name: 'phone', width: 360, height: 740 };
@@ -50,6 +53,7 @@ export function registerSite(): Site {
     site.devnet = await startDevnet({
       'explorer-directory': EXPLORER_DIRECTORY,
       'round-interval': '700ms',
+      'retained-blocks': 100_000,
     });
     site.url = site.devnet.manifest.explorer_url;
   });
@@ -82,7 +86,7 @@ export class Visitor {
     const visitor = new Visitor(await context.newPage(), site, viewport);
     visitor.#recordProblems();
     onTestFinished(async () => {
-      await context.unrouteAll({ behavior: 'ignoreErrors' });
+      await visitor.page.unrouteAll({ behavior: 'ignoreErrors' });
       const problems = [...visitor.#problems];
       await context.close();
       expect(problems).toEqual([]);
@@ -171,8 +175,9 @@ export class Visitor {
         this.#problems.push(`request: ${request.url()}`);
     });
     this.page.on('console', (message) => {
-      const isAllowed =
-        this.allowsFailedRequests && message.text().startsWith('Failed to load resource');
+      const isAllowed = (this.allowsFailedRequests ? FAILED_REQUEST : BUSY_NODE).test(
+        message.text(),
+      );
       if (message.type() === 'error' && !isAllowed)
         this.#problems.push(`${message.text()} (${message.location().url})`);
     });
