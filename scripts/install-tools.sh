@@ -143,7 +143,7 @@ install_web_packages() {
 
 install_chromium() {
   has_command chromium || has_command chromium-browser || has_command google-chrome ||
-    [[ -n ${CHROMIUM_PATH:-} ]] || {
+    [[ -n ${DERVANTA_CHROMIUM:-} ]] || {
     echo "dev: installing Chromium" >&2
     install_packages chromium chromium chromium chromium
   }
