@@ -96,3 +96,34 @@ At the reference load with 1,000 correct nodes, both push designs commit at the 
 | Coded | 4.15 | 245 / 322 | 720 / 815 | 7.75 |
 
 With 6 subscribers the blocks are full. At 1 MB and 1,000 nodes, that limit raises the p99 of the body from 444 to 683 ms and the mean commit from 722 to 746 ms (2 heights), so it stays at 10. Coded push spreads the load evenly, and is the better design for a network that runs near the block limit.
+
+## The tree at 2,000 and 10,000 validators
+
+On 2,000 real processes, 9 of a block's 13 batches were still pulled, and the body took 269 ms after the header. A node subscribes only once it has no pull in flight. A stream's first batches hold the backlog of about 1.5 s, and reach the deepest nodes after the next update has been signed, so those nodes always had a pull in flight.
+
+Simulated with `study bodies --heights 2`, seed 0 and blocks of 1.04 MB. Two heights are a small sample: differences of 30 ms are within what a change of the tree's shape causes.
+
+| Variant | Validators | Body, mean / p99 ms | Commit, mean ms | Received, MB |
+| --- | --- | --- | --- | --- |
+| Before | 2,000 | 314 / 659 | 831 | 1.17 |
+| Subscribe after the first pull, with others in flight | 2,000 | 647 / 1,127 | 1,195 | 1.41 |
+| Shorter intervals before the seal | 2,000 | 272 / 643 | 789 | 1.16 |
+| Open the stream with an empty batch | 2,000 | 238 / 369 | 768 | 1.06 |
+| Empty batch, and subscribe with others in flight | 2,000 | 243 / 432 | 775 | 1.08 |
+| Empty batch and shorter intervals (chosen) | 2,000 | 242 / 401 | 767 | 1.06 |
+| Before | 10,000 | 342 / 679 | 875 | 1.17 |
+| Empty batch | 10,000 | 334 / 504 | 879 | 1.06 |
+| Empty batch and shorter intervals (chosen) | 10,000 | 291 / 436 | 838 | 1.06 |
+
+The first guess, to subscribe earlier, was the worst: the tree then forms while uplinks are full of the backlog, and every batch in flight arrives twice. The empty batch travels while the first transactions are still being forwarded. It does not help full blocks: with `--megabytes 4` and 400 validators the mean block stays at 3.3 MB.
+
+Timeouts for holders, simulated at 2,000 validators with 30% withholding, 3 heights and the empty batch. Seed 0 also has the shorter intervals. The last column has 400 correct validators and blocks of 2 MB.
+
+| Timeout | Commit, seed 0, ms | Commit, seed 1, ms | Correct nodes' body, p99 ms |
+| --- | --- | --- | --- |
+| 500 ms | 1,263 | 922 | 361 |
+| 333 ms | 881 | 897 | 577 |
+| 500 ms, and 125 ms for a holder that has timed out before (chosen) | 931 | 915 | 361 |
+| 333 ms, and 125 ms | 869 | 915 | 622 |
+
+333 ms is close to the longest round trip, so it slows a correct network.

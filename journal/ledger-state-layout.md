@@ -50,3 +50,27 @@ load average between 15 and 21, and equal runs differed by up to 30%.
 - In a profile of the whole example, SHA-256 compression takes 28% and `memmove` 11%.
 - Encoding with `postcard::to_extend` instead of `to_io`, into a buffer that starts at 128 bytes, gave 62 and
   65 ms against 77 and 83 ms in simultaneous runs.
+
+## Execution on shared machines
+
+With 40 processes on 8 cores, commit to execution took 350 to 380 ms, because all execute the same block at once. A profile gave 87 ms of CPU for each block and process: 24 ms in the kernel, mostly for fresh pages of the heap and of the logs, 15 ms of SHA-256, 12 ms of `memmove` and `memcmp`, and no other item above 6 ms.
+
+Each row adds to the one above. The four builds of `measure` ran at the same time, once, with named items.
+
+| Change | Block median |
+| --- | --- |
+| Before | 85 ms |
+| Append short byte runs with a loop, and compare replay IDs as integers | 77 ms |
+| Read 64 pairs of children before hashing any, to overlap cache misses (not kept) | 76 ms |
+| Encode a leaf's records without copying them | 58 ms |
+
+The gain on real processes was smaller. These are single runs of 80 processes on two 8-core machines, at 3,000 tx/s for 45 s.
+
+| Variant | Commit to execution, median | p99 of a receipt |
+| --- | --- | --- |
+| Before | 377 ms | 6,304 ms |
+| After | 348 ms | 6,309 ms |
+| After, and `malloc` never returns memory | 339 ms | 6,290 ms |
+| After, with transparent huge pages | 386 ms | 6,405 ms |
+
+The wrong guess was that cache and TLB misses dominate: neither gathering nor huge pages gained anything. The disk is not the cause either, since 40 concurrent writes of 1 MiB with `fdatasync` took 38 ms in all. Letting non-members of the group execute later would hide about 150 ms on shared machines (reasoning). It was not built, because a validator with a machine of its own gains nothing from it.
