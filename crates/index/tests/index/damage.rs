@@ -130,7 +130,7 @@ fn recovers_from_damaged_manifest() {
     let scenario = Scenario::create();
     let directory = scenario.directory.path().join("index/keyspaces/1");
     let number = fs::read(directory.join("current")).unwrap()[0];
-    for offset in 0..6 {
+    for offset in 0..16 {
         scenario.check_damaged_copy(&directory.join(format!("v{number}")), |path| {
             let mut bytes = fs::read(path).unwrap();
             bytes[offset] ^= 2;
