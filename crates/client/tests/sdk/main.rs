@@ -1,6 +1,7 @@
 //! Tests of the SDK against mock nodes on loopback.
 
 mod draw_proof;
+mod marketplace;
 mod mock;
 mod read;
 mod rotation;

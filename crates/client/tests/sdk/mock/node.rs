@@ -1,5 +1,6 @@
 //! The HTTP routes of a mock node.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::extract::{Path, Query, Request, State};
@@ -8,7 +9,9 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::*;
+use dervanta_types::marketplace::{ListPage, RecordEntry};
 use dervanta_types::*;
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -25,6 +28,8 @@ pub enum Fault {
     Stall,
     Overloaded,
     NotSynced,
+    /// Answers only the genesis, and `not_indexed` otherwise.
+    NotIndexed,
     OversizedResponse,
     /// Signs states with a key that is not a group's.
     ForgedCertificate,
@@ -37,6 +42,8 @@ pub enum Fault {
     /// Answers `/v1/state` with the state at height 1.
     StaleReplay,
     FalseNotFound,
+    /// Lists the accounts that do not have the requested key.
+    FalseIndex,
     /// Drops transactions and proves that height 1 did not retire them.
     FalseExpiry,
     FalseRefusal,
@@ -78,6 +85,7 @@ pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
     let router = Router::new()
         .route("/v1/state", get(get_state))
         .route("/v1/key-updates", get(get_key_updates))
+        .route("/v1/accounts", get(list_accounts))
         .route("/v1/accounts/{index}", get(get_account))
         .route("/v1/items/{index}", get(get_item))
         .route("/v1/draws/{index}", get(get_draw))
@@ -110,6 +118,7 @@ async fn inject_transport_fault(
             ([("retry-after", "0")], create_error(429, ErrorCode::Overloaded)).into_response()
         }
         Fault::NotSynced => create_error(503, ErrorCode::NotSynced).into_response(),
+        Fault::NotIndexed => create_error(501, ErrorCode::NotIndexed).into_response(),
         Fault::OversizedResponse => vec![b' '; 9 << 20].into_response(),
         _ => next.run(request).await,
     }
@@ -242,6 +251,19 @@ async fn get_key_updates(
         _ => {}
     }
     Json(KeyUpdatePage { height, pruned_height, updates, next_after })
+}
+
+async fn list_accounts(
+    State(node): State<Node>,
+    Query(parameters): Query<BTreeMap<String, String>>,
+) -> Json<ListPage<RecordEntry<Account>>> {
+    let key: Ed25519PublicKey = parameters["public_key"].parse().unwrap();
+    let ledger = &node.chain.lock().ledger;
+    let entries = (0..)
+        .map_while(|id| Some(RecordEntry { id, record: ledger.get_account(AccountId(id))? }))
+        .filter(|entry| (entry.record.public_key == key) != (node.fault == Fault::FalseIndex))
+        .collect();
+    Json(ListPage { height: ledger.get_height(), first_height: None, entries, next_cursor: None })
 }
 
 async fn get_account(
