@@ -16,7 +16,8 @@ use crate::replay::Table;
 /// Maximum number of changed records of each table that are read with a proof. The comparison of
 /// table roots covers the others.
 pub const MAX_FINAL_READ_COUNT: usize = 3000;
-const MAX_CONCURRENT_READ_COUNT: usize = 64;
+/// High enough that unreachable nodes, each of which costs a timeout, delay the check little.
+const MAX_CONCURRENT_READ_COUNT: usize = 512;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Clone, Copy)]
