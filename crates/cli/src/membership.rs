@@ -21,7 +21,8 @@ pub enum ValidatorCommand {
         #[command(flatten)]
         wait: WaitOptions,
     },
-    /// Request that a validator leaves the set; keep its node running until exit_height
+    /// Request that a validator leaves the set; keep its node running until its stage is
+    /// exited and it has an unlock_height
     Exit {
         /// ID of a validator that the wallet's account owns
         validator: ValidatorId,

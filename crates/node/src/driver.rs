@@ -103,7 +103,7 @@ impl Driver {
             for event in self.mailbox.wait_for_events(deadline) {
                 let input = match event {
                     Event::Input(input @ Input::LinkChanged { peer, is_connected }) => {
-                        self.monitor.handle_link_change(peer, is_connected);
+                        self.monitor.neighbours.handle_link_change(peer, is_connected);
                         Some(input)
                     }
                     Event::Input(input) => Some(input),
@@ -141,7 +141,7 @@ impl Driver {
             }
             PeerMessage::Consensus(message) => {
                 if let Message::Status(status) = &message {
-                    self.monitor.handle_status(peer, status.height);
+                    self.monitor.neighbours.handle_status(peer, status.height);
                     // A peer that can offer a snapshot above the tip is two or more heights ahead.
                     if status.height > self.replica.get_height().get_next() {
                         pass_to_sync();
@@ -163,7 +163,7 @@ impl Driver {
             }
             Action::SetNeighbours(peers) => {
                 self.peers.set_neighbours(&peers);
-                self.monitor.set_neighbours(&peers);
+                self.monitor.neighbours.set_peers(&peers);
             }
             Action::PrepareLinks(peers) => self.peers.prepare_links(&peers),
             Action::PrepareShareChecks(group) => self.key_setup.prepare_share_checks(group),

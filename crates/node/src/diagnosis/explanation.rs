@@ -65,10 +65,12 @@ fn describe_reason(diagnosis: &DiagnosisResponse) -> String {
         Some(PauseReason::LocalWork) | None => {
             return "This node waits for a disk write or for the execution of a block.".to_owned();
         }
+        Some(PauseReason::Commit) => {
+            return format!("Height {height} has a prepared block, and waits for commit votes.");
+        }
         Some(PauseReason::Proposal) => "a proposal",
         Some(PauseReason::Notarization) => "a notarization",
         Some(PauseReason::Prepare) => "prepare votes",
-        Some(PauseReason::Commit) => "commit votes",
         Some(PauseReason::Skip) => "skip votes",
     };
     format!("Height {height} waits for {subject} in view {view}.")

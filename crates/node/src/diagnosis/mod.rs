@@ -9,6 +9,7 @@ mod explanation;
 mod message;
 mod metrics;
 mod monitor;
+mod neighbours;
 mod query;
 mod responder;
 #[cfg(test)]

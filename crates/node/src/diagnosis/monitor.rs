@@ -1,6 +1,5 @@
-//! Derives the node's state from the replica and its neighbours, and asks collectors on demand.
+//! Publishes the node's diagnosis, and during a pause asks collectors on demand.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +11,7 @@ use dervanta_types::{Height, Parameters, ValidatorId};
 use super::board::Demand;
 use super::event_log::EventLog;
 use super::message::{DiagnosisMessage, Report};
+use super::neighbours::Neighbours;
 use super::query::Query;
 use super::responder::{Responder, WINDOW_DURATION};
 use crate::chain::Chain;
@@ -36,14 +36,12 @@ struct Stall {
 }
 
 pub(crate) struct Monitor {
+    pub neighbours: Neighbours,
     chain: Arc<Chain>,
     peers: Peers,
     query_timeout: Duration,
     query_interval: Duration,
     next_update_time: Duration,
-    /// The final height that each neighbour has reported. Nobody else is believed.
-    neighbour_heights: BTreeMap<ValidatorId, Height>,
-    connected_peers: BTreeSet<ValidatorId>,
     stall: Option<Stall>,
     responder: Responder,
     event_log: EventLog,
@@ -53,36 +51,15 @@ impl Monitor {
     pub fn new(chain: Arc<Chain>, peers: Peers, parameters: &Parameters) -> Self {
         let network_delay = Duration::from_millis(parameters.network_delay_ms);
         Self {
+            neighbours: Neighbours::default(),
             chain,
             peers,
             query_timeout: (4 * network_delay).clamp(WINDOW_DURATION / 2, MAX_QUERY_TIMEOUT),
             query_interval: (10 * network_delay).max(2 * WINDOW_DURATION),
             next_update_time: Duration::ZERO,
-            neighbour_heights: BTreeMap::new(),
-            connected_peers: BTreeSet::new(),
             stall: None,
             responder: Responder::default(),
             event_log: EventLog::default(),
-        }
-    }
-
-    pub fn set_neighbours(&mut self, neighbours: &[ValidatorId]) {
-        let get_height = |peer| self.neighbour_heights.get(peer).copied().unwrap_or_default();
-        self.neighbour_heights = neighbours.iter().map(|peer| (*peer, get_height(peer))).collect();
-    }
-
-    pub fn handle_link_change(&mut self, peer: ValidatorId, is_connected: bool) {
-        if is_connected {
-            self.connected_peers.insert(peer);
-        } else {
-            self.connected_peers.remove(&peer);
-        }
-    }
-
-    /// Records that `peer` has `height` in progress.
-    pub fn handle_status(&mut self, peer: ValidatorId, height: Height) {
-        if let Some(final_height) = self.neighbour_heights.get_mut(&peer) {
-            *final_height = Height(height.0.saturating_sub(1));
         }
     }
 
@@ -114,7 +91,9 @@ impl Monitor {
             view: progress.view,
             signatures: replica.list_held_signatures(),
         }));
-        let mut diagnosis = self.classify_progress(&progress);
+        let snapshot = self.chain.get_diagnosis_board().get_snapshot_progress();
+        let mut diagnosis =
+            self.neighbours.classify_progress(&progress, self.chain.is_synced(), snapshot);
         let needs_query = if diagnosis.state == NodeState::Paused {
             self.investigate_stall(now, replica, &progress, &mut diagnosis)
         } else {
@@ -123,52 +102,6 @@ impl Monitor {
         };
         self.event_log.record_diagnosis(now, &diagnosis);
         self.chain.get_diagnosis_board().publish_diagnosis(diagnosis, needs_query);
-    }
-
-    fn classify_progress(&self, progress: &RoundProgress) -> DiagnosisResponse {
-        let height = Height(progress.height.0 - 1);
-        let mut heights: Vec<_> = (self.neighbour_heights.iter())
-            .filter_map(|(peer, &height)| self.connected_peers.contains(peer).then_some(height))
-            .collect();
-        heights.sort_unstable();
-        // A minority of the neighbours cannot make a paused node look as if it were behind.
-        let median_height = heights.get(heights.len().saturating_sub(1) / 2).copied();
-        let target_height = median_height.filter(|&median| median > height);
-        let snapshot = self.chain.get_diagnosis_board().get_snapshot_progress();
-        let is_current = progress.is_live || self.chain.is_synced();
-        let state = if is_current && !progress.is_stalled {
-            NodeState::Running
-        } else if snapshot.is_some() || target_height.is_some() || !progress.is_stalled {
-            NodeState::Syncing
-        } else if heights.is_empty() && !self.neighbour_heights.is_empty() {
-            NodeState::Disconnected
-        } else {
-            NodeState::Paused
-        };
-        let stage = match snapshot {
-            Some(held) if held.received_chunk_count < held.chunk_count => {
-                SyncStage::SnapshotDownload
-            }
-            Some(_) => SyncStage::SnapshotVerification,
-            None if target_height.is_some() => SyncStage::Blocks,
-            None => SyncStage::Waiting,
-        };
-        let target_height = target_height.max(snapshot.map(|held| held.height));
-        DiagnosisResponse {
-            height,
-            state,
-            block_age_ms: progress.block_age.as_millis() as u64,
-            view: progress.view,
-            participation: progress.participation,
-            neighbour_count: self.neighbour_heights.len() as u32,
-            connected_neighbour_count: heights.len() as u32,
-            sync: (state == NodeState::Syncing).then_some(SyncProgress {
-                stage,
-                target_height,
-                snapshot,
-            }),
-            ..DiagnosisResponse::default()
-        }
     }
 
     /// Adds the reason and the shortfalls to `diagnosis`, and returns whether a query is due.

@@ -1,10 +1,13 @@
 use std::time::Duration;
 
-use dervanta_consensus::{FIRST_GUEST_ID, HeldSignatures, StepRoles};
-use dervanta_types::api::{PauseReason, Tally};
+use dervanta_consensus::{FIRST_GUEST_ID, HeldSignatures, RoundProgress, StepRoles};
+use dervanta_types::api::*;
 use dervanta_types::{GroupId, Height, ValidatorId, View};
 
+use super::board::DiagnosisBoard;
+use super::explanation::add_explanation;
 use super::message::Report;
+use super::neighbours::Neighbours;
 use super::query::Query;
 use super::responder::{MAX_ANSWERS_PER_WINDOW, Responder, WINDOW_DURATION};
 
@@ -84,4 +87,57 @@ fn reports_notarization_shares_of_the_previous_view_for_one_view() {
         responder.get_report().unwrap().signatures.notarization.count_positions()
     });
     assert_eq!(counts, [4, 4, 4, 3]);
+}
+
+/// Returns the diagnosis of a stalled node whose connected neighbours claim `heights` in progress.
+fn classify_stall(heights: &[u64], snapshot: Option<SnapshotProgress>) -> DiagnosisResponse {
+    let mut neighbours = Neighbours::default();
+    neighbours.set_peers(&[0, 1, 2, 3, 4].map(ValidatorId));
+    let strangers = (100..200).map(|id| (id, 1000));
+    for (id, height) in (0..).zip(heights.iter().copied()).chain(strangers) {
+        neighbours.handle_link_change(ValidatorId(id), true);
+        neighbours.handle_status(ValidatorId(id), Height(height));
+    }
+    let progress = RoundProgress {
+        local_id: ValidatorId(5),
+        height: HEIGHT,
+        view: View(0),
+        step: PauseReason::Beacon,
+        is_view_new: false,
+        is_skip_overdue: false,
+        is_live: false,
+        is_stalled: true,
+        block_age: Duration::from_secs(60),
+        participation: Participation::Voting,
+    };
+    add_explanation(neighbours.classify_progress(&progress, false, snapshot))
+}
+
+#[test]
+fn only_a_majority_of_neighbours_turns_a_pause_into_syncing() {
+    assert_eq!(classify_stall(&[], None).state, NodeState::Disconnected);
+    assert_eq!(classify_stall(&[9, 1000, 9, 1000], None).state, NodeState::Paused);
+    let diagnosis = classify_stall(&[0, 51, 51, 1000, 51], None);
+    assert_eq!(diagnosis.state, NodeState::Syncing);
+    assert_eq!(diagnosis.message, "The node is at height 8 of 50, and fetches blocks.");
+}
+
+#[test]
+fn reports_the_download_and_then_the_verification_of_a_snapshot() {
+    let board = DiagnosisBoard::default();
+    let (height, chunk_count, size_bytes) = (Height(40), 2, 1500);
+    let snapshot = SnapshotProgress { height, chunk_count, size_bytes, ..Default::default() };
+    board.set_snapshot_progress(Some(snapshot));
+    let messages = [1000, 500].map(|chunk_bytes| {
+        board.record_snapshot_chunk(chunk_bytes);
+        classify_stall(&[51], board.get_snapshot_progress()).message
+    });
+    let expected = [
+        "downloads the snapshot of height 40: 1 of 2 chunks, 1000 of 1500 bytes",
+        "verifies the snapshot of height 40",
+    ];
+    assert_eq!(
+        messages,
+        expected.map(|text| format!("The node is at height 8 of 50, and {text}."))
+    );
 }

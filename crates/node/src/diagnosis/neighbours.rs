@@ -1,0 +1,87 @@
+//! Tells a paused chain from a node that is behind or cut off, by what its neighbours report.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dervanta_consensus::RoundProgress;
+use dervanta_types::api::*;
+use dervanta_types::{Height, ValidatorId};
+
+#[derive(Default)]
+pub(crate) struct Neighbours {
+    /// The final height that each neighbour has reported. Nobody else is believed.
+    heights: BTreeMap<ValidatorId, Height>,
+    connected_peers: BTreeSet<ValidatorId>,
+}
+
+impl Neighbours {
+    pub fn set_peers(&mut self, neighbours: &[ValidatorId]) {
+        let get_height = |peer| self.heights.get(peer).copied().unwrap_or_default();
+        self.heights = neighbours.iter().map(|peer| (*peer, get_height(peer))).collect();
+    }
+
+    pub fn handle_link_change(&mut self, peer: ValidatorId, is_connected: bool) {
+        if is_connected {
+            self.connected_peers.insert(peer);
+        } else {
+            self.connected_peers.remove(&peer);
+        }
+    }
+
+    /// Records that `peer` has `height` in progress.
+    pub fn handle_status(&mut self, peer: ValidatorId, height: Height) {
+        if let Some(final_height) = self.heights.get_mut(&peer) {
+            *final_height = Height(height.0.saturating_sub(1));
+        }
+    }
+
+    /// Returns a diagnosis without text, reason or shortfalls.
+    pub(super) fn classify_progress(
+        &self,
+        progress: &RoundProgress,
+        is_synced: bool,
+        snapshot: Option<SnapshotProgress>,
+    ) -> DiagnosisResponse {
+        let height = Height(progress.height.0 - 1);
+        let mut heights: Vec<_> = (self.heights.iter())
+            .filter_map(|(peer, &height)| self.connected_peers.contains(peer).then_some(height))
+            .collect();
+        heights.sort_unstable();
+        // A minority of the neighbours cannot make a paused node look as if it were behind.
+        let median_height = heights.get(heights.len().saturating_sub(1) / 2).copied();
+        let target_height = median_height.filter(|&median| median > height);
+        let is_current = progress.is_live || is_synced;
+        let state = if is_current && !progress.is_stalled {
+            NodeState::Running
+        } else if snapshot.is_some() || target_height.is_some() || !progress.is_stalled {
+            NodeState::Syncing
+        } else if heights.is_empty() && !self.heights.is_empty() {
+            NodeState::Disconnected
+        } else {
+            NodeState::Paused
+        };
+        let stage = match snapshot {
+            Some(held) if held.received_chunk_count < held.chunk_count => {
+                SyncStage::SnapshotDownload
+            }
+            Some(_) => SyncStage::SnapshotVerification,
+            None if target_height.is_some() => SyncStage::Blocks,
+            None => SyncStage::Waiting,
+        };
+        let target_height = target_height.max(snapshot.map(|held| held.height));
+        DiagnosisResponse {
+            height,
+            state,
+            block_age_ms: progress.block_age.as_millis() as u64,
+            view: progress.view,
+            participation: progress.participation,
+            neighbour_count: self.heights.len() as u32,
+            connected_neighbour_count: heights.len() as u32,
+            sync: (state == NodeState::Syncing).then_some(SyncProgress {
+                stage,
+                target_height,
+                snapshot,
+            }),
+            ..DiagnosisResponse::default()
+        }
+    }
+}
