@@ -3,6 +3,11 @@
 use dervanta_types::api::*;
 use serde::Serialize;
 
+/// For a node that is behind and receives nothing, which no field of a diagnosis shows.
+pub(super) const STUCK_SYNC_ADVICE: &str = "No block or snapshot has arrived recently. If this \
+    lasts, read the log: a state older than the evidence period needs --checkpoint-file, and \
+    --archive needs an archive node as --seed.";
+
 /// Returns the name that the unit variant `value` has in JSON, for logs and metrics.
 pub(super) fn get_label(value: impl Serialize) -> String {
     let json = serde_json::to_value(value).unwrap_or_default();
@@ -104,7 +109,8 @@ fn describe_participation(diagnosis: &DiagnosisResponse) -> Option<String> {
 
 fn choose_advice(diagnosis: &DiagnosisResponse) -> Option<String> {
     let advice = match (diagnosis.state, diagnosis.reason) {
-        (NodeState::Running | NodeState::Syncing, _) => return None,
+        (NodeState::Running, _) => return None,
+        (NodeState::Syncing, _) => return diagnosis.advice.clone(),
         (NodeState::Disconnected, _) => {
             "Check this machine's network, firewall and DNS, and add a running node with --seed."
         }

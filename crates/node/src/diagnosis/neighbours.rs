@@ -6,6 +6,8 @@ use dervanta_consensus::RoundProgress;
 use dervanta_types::api::*;
 use dervanta_types::{Height, ValidatorId};
 
+use super::explanation::STUCK_SYNC_ADVICE;
+
 #[derive(Default)]
 pub(crate) struct Neighbours {
     /// The final height that each neighbour has reported. Nobody else is believed.
@@ -34,7 +36,7 @@ impl Neighbours {
         }
     }
 
-    /// Returns a diagnosis without text, reason or shortfalls.
+    /// Returns a diagnosis without message, reason or shortfalls.
     pub(super) fn classify_progress(
         &self,
         progress: &RoundProgress,
@@ -68,8 +70,10 @@ impl Neighbours {
             None => SyncStage::Waiting,
         };
         let target_height = target_height.max(snapshot.map(|held| held.height));
+        let is_stuck = stage == SyncStage::Blocks && progress.is_stalled;
         DiagnosisResponse {
             height,
+            advice: is_stuck.then(|| STUCK_SYNC_ADVICE.to_owned()),
             state,
             block_age_ms: progress.block_age.as_millis() as u64,
             view: progress.view,
