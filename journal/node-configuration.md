@@ -27,6 +27,10 @@ Of 23 generated variants of the example, 17 gave the same result. One lacked an 
 
 Heights and IDs were logged through `Display`, which makes them strings in JSON. They are now numbers. Two sources of floods were closed: a line for each block of a long catch-up, and warnings that a peer or client can cause at will.
 
+## A key directory on a second chain
+
+Starting an observer with the key directory of an earlier devnet ended in the panic `height 14 has two commit certificates`. The safety log held the other chain's certificate, and a replica does not verify its own log again. A validator that kept its keys from a test network would have trusted foreign certificates in the same way. The log is created before a genesis exists, so it cannot name its chain from the start. The first start now writes `chain.json` beside it, and a start with another genesis is refused.
+
 ## SIGTERM
 
 There is no handler. Every store is crash-safe, and a shutdown procedure would be a second path that the fault tests do not run. Four stops took 5 to 7 ms. The cost is that the node cannot be PID 1 of a container.

@@ -42,6 +42,7 @@ impl NodeCommand {
 fn check_files(node: &NodeOptions, options: &GlobalOptions) -> Result<()> {
     let genesis = Genesis::open(&node.genesis)?;
     let keys = KeyDirectory::open(&node.key_directory)?;
+    keys.check_chain(genesis.chain_id)?;
     node.checkpoint_file.as_deref().map(read_json_file::<Checkpoint>).transpose()?;
     options.print_result(&json!({
         "chain_id": genesis.chain_id,

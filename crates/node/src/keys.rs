@@ -11,12 +11,15 @@ use std::path::{Path, PathBuf};
 use dervanta_crypto::serde_array;
 use dervanta_membership::Identity;
 use dervanta_storage::{DirectoryLock, SafetyLog, StorageError, write_file_atomically};
+use dervanta_types::ChainId;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 const IDENTITY_FILE_NAME: &str = "identity.key";
 const SAFETY_LOG_FILE_NAME: &str = "safety.log";
+const CHAIN_FILE_NAME: &str = "chain.json";
 const IDENTITY_FILE_VERSION: u32 = 1;
+const CHAIN_FILE_VERSION: u32 = 1;
 
 /// Reason that a key directory cannot be created or opened.
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +32,11 @@ pub enum KeyError {
     /// It omits the parser's message, which could quote the seed.
     #[error("{path} is not an identity file of version {IDENTITY_FILE_VERSION}")]
     Malformed { path: PathBuf },
+    #[error(
+        "{path} does not name chain {chain_id}, so the safety log beside it is of another chain. \
+         Correct the genesis directory, or use a new key directory for this chain"
+    )]
+    OtherChain { path: PathBuf, chain_id: ChainId },
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
@@ -38,6 +46,12 @@ struct IdentityFile {
     version: u32,
     #[serde(with = "serde_array")]
     seed: [u8; 32],
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct ChainFile {
+    version: u32,
+    chain_id: ChainId,
 }
 
 /// Whether an identity may have signed before its key directory is created.
@@ -113,6 +127,31 @@ impl KeyDirectory {
             }
             result => result,
         }
+    }
+
+    /// Returns whether the directory is bound to `chain_id`, and fails if it is bound to another.
+    pub fn check_chain(&self, chain_id: ChainId) -> Result<bool, KeyError> {
+        let path = self.directory.join(CHAIN_FILE_NAME);
+        let expected = ChainFile { version: CHAIN_FILE_VERSION, chain_id };
+        match fs::read(&path) {
+            Ok(bytes) if serde_json::from_slice(&bytes).ok() == Some(expected) => Ok(true),
+            Ok(_) => Err(KeyError::OtherChain { path, chain_id }),
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(false),
+            Err(cause) => Err(KeyError::Io { path, cause }),
+        }
+    }
+
+    /// Binds the directory to `chain_id`, unless it is bound to another chain.
+    ///
+    /// A replica does not verify the certificates in its safety log again, so it would take those
+    /// of another chain for its own.
+    pub fn bind_chain(&self, chain_id: ChainId) -> Result<(), KeyError> {
+        if !self.check_chain(chain_id)? {
+            let file = ChainFile { version: CHAIN_FILE_VERSION, chain_id };
+            let bytes = serde_json::to_vec(&file).expect("the file has a JSON form");
+            write_file_atomically(self.directory.join(CHAIN_FILE_NAME), &bytes, 0o600)?;
+        }
+        Ok(())
     }
 
     /// Returns the validator's secret keys.

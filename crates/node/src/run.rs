@@ -59,8 +59,10 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
     let pool_sizes = options.get_pool_sizes();
     let genesis = Arc::new(Genesis::open(&options.genesis)?);
-    let identity = Arc::new(KeyDirectory::open(&options.key_directory)?.get_identity().clone());
+    let keys = KeyDirectory::open(&options.key_directory)?;
+    let identity = Arc::new(keys.get_identity().clone());
     let (journal, safety) = SafetyJournal::open(&options.key_directory)?;
+    keys.bind_chain(genesis.chain_id)?;
     let mailbox = Arc::new(Mailbox::new());
 
     let admission_pool =

@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use dervanta_node::keys::{KeyDirectory, KeyError};
 use dervanta_storage::{OpenedSafetyLog, SafetyLog};
+use dervanta_types::ChainId;
 use tempfile::tempdir;
 
 #[test]
@@ -44,4 +45,15 @@ fn rejects_unknown_version_and_malformed_seed() {
         fs::write(directory.path().join("identity.key"), text).unwrap();
         assert!(matches!(KeyDirectory::open(directory.path()), Err(KeyError::Malformed { .. })));
     }
+}
+
+#[test]
+fn refuses_a_second_chain() {
+    let directory = tempdir().unwrap();
+    let keys = KeyDirectory::create(directory.path()).unwrap();
+    let (first_chain, second_chain) = (ChainId([1; 32]), ChainId([2; 32]));
+    assert!(!keys.check_chain(second_chain).unwrap());
+    keys.bind_chain(first_chain).unwrap();
+    assert!(matches!(keys.bind_chain(second_chain), Err(KeyError::OtherChain { .. })));
+    assert!(keys.check_chain(first_chain).unwrap());
 }
