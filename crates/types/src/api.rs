@@ -218,7 +218,7 @@ pub struct WinnersResponse {
 
 /// A transaction in its versioned binary encoding, as hex.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[schema(value_type = String, pattern = "^([0-9a-f]{2})*$")]
+#[schema(value_type = String, pattern = "^([0-9a-f]{2})+$")]
 pub struct EncodedTransaction(#[serde(with = "serde_bytes")] pub Vec<u8>);
 
 impl From<&Transaction> for EncodedTransaction {

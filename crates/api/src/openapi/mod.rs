@@ -86,9 +86,9 @@ fn describe_api(limits: &ApiLimits) -> String {
     } = limits;
     format!(
         "A node reports only what is final and durable, and the verified beacon of the next height. \
-         Byte strings are lowercase hex, and amounts are decimal strings. A later release may add \
-         fields to a response. An unknown route gets 404 `not_found`, and an unknown method 405 \
-         `method_not_allowed`.\n\n\
+         Byte strings are lowercase hex, amounts are decimal strings, and integers are written \
+         without a fraction. A later release may add fields to a response. An unknown route gets \
+         404 `not_found`, and an unknown method 405 `method_not_allowed`.\n\n\
          | Limit of this node, over all clients | Value | Beyond it |\n\
          | --- | --- | --- |\n\
          | Open connections | {max_connection_count} | waits |\n\

@@ -148,6 +148,7 @@ impl Scenario {
                 }
             }
         }
+        self.get_json(ARCHIVE_NODE, "/v1/accounts/0/history?cursor=0", 400).await;
         self.get_json(ARCHIVE_NODE, "/v1/draws/2/winners", 404).await;
         self.post_json("/v1/transactions", json!({ "transaction": "00" }), 400).await;
     }

@@ -36,8 +36,10 @@ impl Position {
         self.slot >= FIRST_TRANSACTION_SLOT
     }
 
+    /// Genesis has no entries, so no cursor has height 0.
     pub fn from_cursor(Cursor(value): Cursor) -> Option<Self> {
-        Some(Self { height: Height((value >> u32::BITS).try_into().ok()?), slot: value as u32 })
+        let height = Height((value >> u32::BITS).try_into().ok()?);
+        (height > Height(0)).then_some(Self { height, slot: value as u32 })
     }
 
     pub fn to_cursor(self) -> Cursor {
