@@ -5,13 +5,11 @@
 
 mod backend;
 mod context;
-mod diagnosis;
 mod error;
 mod events;
 mod extract;
 mod index_backend;
 mod limits;
-mod marketplace;
 mod openapi;
 mod routes;
 mod server;

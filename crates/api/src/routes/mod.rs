@@ -4,7 +4,9 @@
 //! forbids every other way to add a route. A handler's doc comment is its text in the document.
 
 mod blocks;
+mod diagnosis;
 mod keys;
+mod marketplace;
 mod state;
 mod status;
 mod transactions;
@@ -26,7 +28,7 @@ use utoipa_axum::router::OpenApiRouter;
 
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
-use crate::{events, marketplace, openapi};
+use crate::{events, openapi};
 
 pub(crate) type ApiRouter = OpenApiRouter<Arc<Context>>;
 pub(crate) type ContextState = State<Arc<Context>>;

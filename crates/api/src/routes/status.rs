@@ -5,8 +5,7 @@ use axum::extract::State;
 use dervanta_types::api::StatusResponse;
 use utoipa_axum::routes;
 
-use super::{ApiRouter, ContextState, JsonResult};
-use crate::diagnosis;
+use super::{ApiRouter, ContextState, JsonResult, diagnosis};
 use crate::openapi::errors::ReadinessErrors;
 
 pub(super) fn build_status_router() -> ApiRouter {

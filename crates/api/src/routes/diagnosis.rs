@@ -7,7 +7,7 @@ use axum::extract::State;
 use dervanta_types::api::DiagnosisResponse;
 use tokio::time::{Instant, sleep};
 
-use crate::routes::ContextState;
+use super::ContextState;
 
 /// Longer than a node's query to the collectors, and shorter than a client's request timeout.
 const QUERY_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,7 +22,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
     tag = "node",
     responses((status = 200, body = DiagnosisResponse))
 )]
-pub(crate) async fn get_diagnosis(State(context): ContextState) -> Json<DiagnosisResponse> {
+pub(super) async fn get_diagnosis(State(context): ContextState) -> Json<DiagnosisResponse> {
     let deadline = Instant::now() + QUERY_WAIT_TIMEOUT;
     loop {
         let diagnosis = context.backend.get_diagnosis();

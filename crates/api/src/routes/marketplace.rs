@@ -14,16 +14,16 @@ use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::{ApiRouter, FreshnessOptions, check_count};
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
 use crate::extract::{PathValue, QueryValue};
 use crate::openapi::errors::{AccountListErrors, HistoryErrors, ListErrors, TransactionErrors};
-use crate::routes::{ApiRouter, FreshnessOptions, check_count};
 use crate::{Access, IndexBackend, IndexResult, PageRequest};
 
 type PageResult<T> = HttpResult<Json<ListPage<T>>>;
 
-pub(crate) fn build_marketplace_router() -> ApiRouter {
+pub(super) fn build_marketplace_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(list_accounts))
         .routes(routes!(list_account_items))
