@@ -14,7 +14,7 @@ import type { CertifiedState } from './schema/chain.js';
 import type { Hex } from './schema/codec.js';
 import type { Created, Failure } from './schema/ledger.js';
 import { type ApiError, type ReceiptResult, RECEIPTS_RESPONSE } from './schema/responses.js';
-import { Deadline, waitUntil } from './timing.js';
+import { checkDuration, Deadline, waitUntil } from './timing.js';
 import { computeTransactionId, encodeTransaction, type Transaction } from './transaction.js';
 import { checkEntryCount, verifyExpiry, verifyReceipt } from './verify/proofs.js';
 
@@ -70,6 +70,7 @@ export async function sendTransactions(
   transactions: readonly Transaction[],
   { timeoutMs = DEFAULT_TIMEOUT_MS, signal }: SendOptions,
 ): Promise<SendResult[]> {
+  checkDuration('timeoutMs', timeoutMs);
   const entries = transactions.map((transaction): Entry & { transaction: Transaction } => ({
     transaction,
     id: computeTransactionId(view.keys.chainId, transaction.body),

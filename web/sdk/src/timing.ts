@@ -1,5 +1,7 @@
 /** Timers that respect an `AbortSignal`, and leave no listener or timer behind. */
 
+import { FormatError } from './errors.js';
+
 /** `setTimeout` fires at once above this delay. */
 const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 
@@ -7,6 +9,12 @@ const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
 export interface CallOptions {
   /** Aborts the call. */
   signal?: AbortSignal;
+}
+
+/** Returns the option `name`, which must be a positive time. `NaN` would disable its limit. */
+export function checkDuration(name: string, durationMs: unknown): number {
+  if (typeof durationMs === 'number' && durationMs > 0) return durationMs;
+  throw new FormatError('expected a positive number of milliseconds', [name]);
 }
 
 /** A signal that aborts with its parent, at a timeout, or when the deadline is released. */

@@ -9,7 +9,7 @@ import {
   VerificationError,
 } from '../errors.js';
 import { NODE_STATUS } from '../schema/views.js';
-import { Deadline, waitUntil } from '../timing.js';
+import { checkDuration, Deadline, waitUntil } from '../timing.js';
 import { NodeClient, requireNodeFault } from './node-client.js';
 
 /** Time for which an endpoint is avoided after a failure. It doubles with each further one. */
@@ -72,12 +72,12 @@ export class Endpoints {
   readonly #onEndpointError: EndpointOptions['onEndpointError'];
 
   constructor(options: EndpointOptions) {
-    this.requestTimeoutMs = options.requestTimeoutMs ?? 5000;
+    this.requestTimeoutMs = checkDuration('requestTimeoutMs', options.requestTimeoutMs ?? 5000);
     const nodes = options.endpoints.map((url) => new Endpoint(url, this.requestTimeoutMs));
     // A repeated URL must not count as a second confirmation.
     this.nodes = [...new Map(nodes.map((node) => [node.endpoint, node])).values()];
     if (nodes.length === 0) throw new FormatError('expected at least one URL', ['endpoints']);
-    this.readTimeoutMs = options.readTimeoutMs ?? 30_000;
+    this.readTimeoutMs = checkDuration('readTimeoutMs', options.readTimeoutMs ?? 30_000);
     this.#onEndpointError = options.onEndpointError;
   }
 
