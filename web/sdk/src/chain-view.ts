@@ -4,7 +4,7 @@ import { VerificationError } from './errors.js';
 import type { NodeClient } from './network/node-client.js';
 import type { Beacon, CertifiedState, KeyUpdate, StateStatement } from './schema/chain.js';
 import { KEY_UPDATE_PAGE, STATE_RESPONSE } from './schema/responses.js';
-import { yieldToEventLoop } from './timing.js';
+import { checkDuration, yieldToEventLoop } from './timing.js';
 import { getBeaconKeyHeight, type VerifiedBeacon, verifyBeacon } from './verify/beacon.js';
 import { countKeys, createExpiredError, type KeyHistory } from './verify/key-history.js';
 
@@ -42,14 +42,19 @@ export type ReadQuery = { min_height: number; allow_stale: boolean };
 
 /** Verifies what nodes send, and fetches from the sender any group keys that this needs. */
 export class ChainView {
-  readonly #freshness: FreshnessOptions;
+  readonly #maxStateAgeMs: number;
+  readonly #allowStale: NonNullable<FreshnessOptions['allowStale']>;
   #highestStatement: StateStatement | undefined;
 
   constructor(
     readonly keys: KeyHistory,
-    freshness: FreshnessOptions,
+    { maxStateAgeMs, allowStale = false }: FreshnessOptions,
   ) {
-    this.#freshness = freshness;
+    this.#maxStateAgeMs = checkDuration(
+      'maxStateAgeMs',
+      maxStateAgeMs ?? this.syncedAgeMs + CLOCK_SKEW_MS,
+    );
+    this.#allowStale = allowStale;
   }
 
   /** Highest height of any verified state. */
@@ -71,7 +76,7 @@ export class ChainView {
 
   /** Returns the parameters of a read that starts now, so that it cannot go backwards. */
   getReadQuery(): ReadQuery {
-    const { allowStale = false } = this.#freshness;
+    const allowStale = this.#allowStale;
     const isStaleAllowed = typeof allowStale === 'function' ? allowStale() : allowStale;
     return { min_height: this.highestHeight, allow_stale: isStaleAllowed };
   }
@@ -108,10 +113,9 @@ export class ChainView {
       const message = `the state has height ${height}, below min_height ${query.min_height}`;
       throw new VerificationError('height_below_minimum', message);
     }
-    const maxAgeMs = this.#freshness.maxStateAgeMs ?? this.syncedAgeMs + CLOCK_SKEW_MS;
     const ageMs = Date.now() - timestampMs;
-    if (ageMs > maxAgeMs && !query.allow_stale) {
-      const message = `the state at height ${height} is ${ageMs} ms old; maxStateAgeMs is ${maxAgeMs}`;
+    if (ageMs > this.#maxStateAgeMs && !query.allow_stale) {
+      const message = `the state at height ${height} is ${ageMs} ms old; maxStateAgeMs is ${this.#maxStateAgeMs}`;
       throw new VerificationError('stale_state', message);
     }
   }

@@ -20,6 +20,19 @@ const [transfer, otherTransfer] = [
   await applyOperation(seller, TRANSFER),
 ];
 
+/** A proposer may omit the state signature that verifies its parent's header. */
+async function findCertifiedHeight(): Promise<number> {
+  for await (const { unverifiedBlock } of honestClient.streamEvents({
+    topics: ['block'],
+    after: 1,
+  })) {
+    if (unverifiedBlock.header?.parentStateSignature) return unverifiedBlock.height - 1;
+  }
+  throw new Error('the stream ended');
+}
+
+const certifiedHeight = await findCertifiedHeight();
+
 // The first healthy endpoint is selected, so every call meets the proxy first.
 beforeEach(() => void vi.spyOn(Math, 'random').mockReturnValue(0));
 
@@ -47,6 +60,8 @@ const READS = {
   items: async (client: Client) => (await client.getItem(0)).value,
   receipts: (client: Client) => client.getReceipt(transfer.id, transfer.transaction.body),
   beacons: (client: Client) => client.getBeacon(3),
+  blocks: (client: Client) => client.getHeader(certifiedHeight),
+  transactions: (client: Client) => client.getTransactionBody(transfer.id),
   tickets: async (client: Client) => (await client.verifyDraw(drawId)).winners,
 };
 
@@ -85,6 +100,8 @@ describe.each<[string, keyof typeof READS, ProxyHandler, string]>([
   ['changed randomness', 'beacons', changeField('/randomness'), 'invalid_beacon'],
   ['changed group', 'beacons', changeField('/group_id'), 'wrong_group'],
   ['beacon of another height', 'beacons', forwardTo('/v1/beacons/2'), 'height_mismatch'],
+  ['changed proposer', 'blocks', changeField('/header/proposer'), 'wrong_block'],
+  ['changed sender', 'transactions', changeField('/sender'), 'wrong_transaction'],
   ['changed buyer', 'tickets', changeField('/purchases/1/buyer'), 'ticket_list_mismatch'],
   ['short ticket page', 'tickets', changeField('/purchases', () => []), 'entry_count_mismatch'],
   [
@@ -110,6 +127,12 @@ describe.each<[string, keyof typeof READS, ProxyHandler, string]>([
     expect(await read(client)).toEqual(await read(honestClient));
     expect(errorCodes[0]).toBe(code);
   });
+});
+
+test('verifies the unchanged header and transaction body', async () => {
+  const { blockId, header } = await honestClient.unverified.getBlock(certifiedHeight);
+  expect(await READS.blocks(honestClient)).toEqual({ ...header, blockId });
+  expect(await READS.transactions(honestClient)).toEqual(transfer.transaction.body);
 });
 
 test('ignores the copy of a record outside its proof', async () => {

@@ -221,6 +221,7 @@ test('rejects another chain ID, and names an invalid argument', async () => {
     cause: { code: 'chain_id_mismatch' },
   });
   await expect(connectClient({ endpoints: ['localhost:7001'] })).rejects.toThrow(FormatError);
+  await expect(connectClient({ maxStateAgeMs: NaN })).rejects.toThrow('maxStateAgeMs: expected');
   await expect(client.getAccount(-1)).rejects.toThrow('id: expected an integer');
   await expect(client.executeOperation(seller, { ...TRANSFER, amount: -1n })).rejects.toThrow(
     'operation.amount: expected a bigint',
