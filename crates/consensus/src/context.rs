@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dervanta_crypto::merkle::MerkleRoot;
+use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_types::{
     BlockId, Certificate, ChainId, GroupId, Height, StateStatement, ValidatorId, compute_quorum,
@@ -131,6 +131,19 @@ pub struct ParentBlock {
     pub receipt_root: MerkleRoot,
 }
 
+impl ParentBlock {
+    /// Returns the parent of the first block of `chain_id`.
+    pub fn from_genesis(chain_id: ChainId, timestamp_ms: u64, state_root: Hash) -> Self {
+        let (height, block_id) = (Height(0), BlockId(chain_id.0));
+        Self {
+            statement: StateStatement { height, block_id, timestamp_ms, state_root },
+            beacon: None,
+            certificate: None,
+            receipt_root: MerkleTree::default().get_root(),
+        }
+    }
+}
+
 /// Everything that the chain's state determines about the height after `parent`.
 #[derive(Clone)]
 pub struct HeightContext {
@@ -151,6 +164,20 @@ pub struct HeightContext {
 }
 
 impl HeightContext {
+    /// Returns the context of height 1 on a chain whose only group is `group`.
+    pub fn from_genesis(genesis: ParentBlock, validators: ValidatorSet, group: Group) -> Self {
+        let (validators, group) = (Arc::new(validators), Arc::new(group));
+        Self {
+            parent: genesis,
+            parent_validators: validators.clone(),
+            parent_group: group.clone(),
+            validators,
+            active_groups: Arc::new([group]),
+            oldest_height: Height(1),
+            last_signed_height: Height(0),
+        }
+    }
+
     /// Returns the height that this context describes.
     pub fn get_height(&self) -> Height {
         self.parent.statement.height.get_next()

@@ -71,9 +71,7 @@ impl Replica {
     pub fn get_progress(&self) -> RoundProgress {
         let (round, timing, now) = (&self.round, &self.env.timing, self.env.clock.get_time());
         let schedule = round.get_slots().map(|slots| slots.schedule);
-        let parent_timestamp_ms = round.context.parent.statement.timestamp_ms;
-        let block_age =
-            Duration::from_millis(self.env.clock.get_unix_ms().saturating_sub(parent_timestamp_ms));
+        let block_age = round.get_parent_age(&self.env);
         // A node that starts during a pause need not wait for a whole stall timeout.
         let is_stall_older = !round.is_live && block_age >= timing.stall_timeout;
         let timeout =

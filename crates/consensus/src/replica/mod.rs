@@ -10,6 +10,7 @@ mod forwarding;
 mod observing;
 mod proposing;
 mod repair;
+mod restart;
 mod round;
 mod signing;
 mod voting;

@@ -104,6 +104,12 @@ impl Round {
         self.selection.as_ref().map(|selection| &selection.slots)
     }
 
+    /// Returns the age of the newest final block by the wall clock.
+    pub fn get_parent_age(&self, env: &Environment) -> Duration {
+        let timestamp_ms = self.context.parent.statement.timestamp_ms;
+        Duration::from_millis(env.clock.get_unix_ms().saturating_sub(timestamp_ms))
+    }
+
     /// Returns the lowest timestamp that a block of this height may have.
     pub fn get_min_timestamp_ms(&self, env: &Environment) -> u64 {
         self.context.parent.statement.timestamp_ms.saturating_add(env.parameters.round_interval_ms)

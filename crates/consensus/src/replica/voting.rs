@@ -1,12 +1,7 @@
 //! Casts, aggregates and collects votes. The rules for casting them are in [`crate::Finality`].
 
-use std::time::Duration;
-
 use dervanta_crypto::BlsSignature;
-use dervanta_types::{
-    Bitmap, BlockId, Certificate, Entry, VALIDATOR_TRANSACTION_NAMESPACE, ValidatorId,
-    ValidatorTransaction, ValidatorTransactionBody, View, Vote, VoteKind,
-};
+use dervanta_types::{Bitmap, BlockId, Certificate, ValidatorId, View, Vote, VoteKind};
 
 use super::Replica;
 use super::dispatch::Verdict;
@@ -25,65 +20,6 @@ fn is_vote_needed(safety: &HeightSafety, vote: &Vote) -> bool {
 }
 
 impl Replica {
-    /// Returns whether the node may sign votes and proposals now.
-    pub(super) fn poll_signing_permission(&mut self) -> bool {
-        let stall_timeout = self.get_stall_timeout();
-        self.is_member()
-            && self.fence.poll_permission(
-                self.round.height,
-                &self.safety,
-                &mut self.env.clock,
-                stall_timeout,
-            )
-    }
-
-    /// Returns how long the node itself must see no progress before it falls back on its log.
-    ///
-    /// Most of that wait is for peers that may be ahead. If most neighbours are at this height, and
-    /// its parent is older than the stall timeout, the stall was under way before the node started.
-    fn get_stall_timeout(&self) -> Duration {
-        let timing = &self.env.timing;
-        let parent_timestamp_ms = self.round.context.parent.statement.timestamp_ms;
-        let parent_age =
-            Duration::from_millis(self.env.clock.get_unix_ms().saturating_sub(parent_timestamp_ms));
-        let is_confirmed = parent_age >= timing.stall_timeout
-            && 2 * self.round.neighbours_at_height.len() > self.env.count_neighbours();
-        if is_confirmed { timing.confirmed_stall_timeout } else { timing.stall_timeout }
-    }
-
-    /// Marks the log if the state holds a signature above it. The state may come from the disk or
-    /// from a snapshot, so the block with that signature need never pass through the replica.
-    pub(super) fn check_log_against_state(&mut self) {
-        let context = &self.round.context;
-        let position = context.parent_validators.get_position(self.env.local_id);
-        let certificate = context.parent.certificate.as_ref();
-        let signed_height = match certificate.zip(position) {
-            Some((held, position)) if held.signers.contains(position) => held.vote.height,
-            _ => context.last_signed_height,
-        };
-        if !self.fence.is_final() && signed_height > self.safety.get_signed_height() {
-            self.mark_log_incomplete();
-        }
-    }
-
-    /// Signs a heartbeat, at most once for each height.
-    pub(super) fn submit_heartbeat(&mut self) {
-        if self.round.has_heartbeat {
-            return;
-        }
-        self.round.has_heartbeat = true;
-        self.persist_record(SafetyRecord::Signed(self.round.height));
-        let body = ValidatorTransactionBody {
-            validator: self.env.local_id,
-            signed_height: self.round.height,
-            operation: self.fence.get_heartbeat(),
-        };
-        let id = body.compute_id(&self.env.chain_id);
-        let signature = self.env.signer.sign_identity(VALIDATOR_TRANSACTION_NAMESPACE, &id.0);
-        let transaction = Box::new(ValidatorTransaction { body, signature });
-        self.forwarder.hold_entry(id, Entry::Validator(transaction));
-    }
-
     pub(super) fn cast_votes(&mut self, eligible_rank: Option<usize>) {
         self.cast_vote(self.get_height_safety().finality.decide_commit());
         let Some(slots) = self.round.get_slots() else { return };
@@ -230,12 +166,6 @@ impl Replica {
         if safety.finality.get_view() != old_view {
             round.start_view(&self.env, &self.safety);
             self.replay_deferred_messages();
-        }
-    }
-
-    pub(super) fn mark_log_incomplete(&mut self) {
-        if !self.safety.is_incomplete() {
-            self.persist_record(SafetyRecord::MarkedIncomplete);
         }
     }
 }

@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use dervanta_consensus::*;
-use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_types::*;
 
@@ -186,23 +185,12 @@ impl Host {
 }
 
 fn create_context(keys: &TestKeys) -> HeightContext {
-    let validators = Arc::new(ValidatorSet::new(list_validators().into(), Box::new(keys.clone())));
+    let validators = ValidatorSet::new(list_validators().into(), Box::new(keys.clone()));
     let members = list_validators()[..4].to_vec();
-    let group = Arc::new(Group { id: GroupId(0), members, keys: Box::new(keys.clone()) });
-    let statement = StateStatement {
-        height: Height(0),
-        block_id: BlockId(CHAIN_ID.0),
-        timestamp_ms: 0,
-        state_root: Hash::ZERO,
-    };
-    let receipt_root = MerkleRoot { leaf_count: 0, hash: Hash::ZERO };
-    HeightContext {
-        parent: ParentBlock { statement, beacon: None, certificate: None, receipt_root },
-        parent_validators: validators.clone(),
-        parent_group: group.clone(),
+    let group = Group { id: GroupId(0), members, keys: Box::new(keys.clone()) };
+    HeightContext::from_genesis(
+        ParentBlock::from_genesis(CHAIN_ID, 0, Hash::ZERO),
         validators,
-        active_groups: Arc::new([group]),
-        oldest_height: Height(1),
-        last_signed_height: Height(0),
-    }
+        group,
+    )
 }

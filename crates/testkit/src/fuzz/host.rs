@@ -1,12 +1,10 @@
 //! The smallest host of a live replica: it answers every action at once, and has no ledger.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_consensus::*;
 use dervanta_crypto::Hash;
-use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 
@@ -153,26 +151,11 @@ fn start_replica(
 }
 
 fn create_genesis_context() -> HeightContext {
-    let validators = Arc::new(ValidatorSet::new(VALIDATORS.into(), Box::new(ForgeableKeys)));
-    let group = Arc::new(Group {
-        id: GroupId(0),
-        members: VALIDATORS.into(),
-        keys: Box::new(ForgeableKeys),
-    });
-    let statement = StateStatement {
-        height: Height(0),
-        block_id: BlockId(CHAIN_ID.0),
-        timestamp_ms: 0,
-        state_root: Hash::ZERO,
-    };
-    let receipt_root = MerkleRoot { leaf_count: 0, hash: Hash::ZERO };
-    HeightContext {
-        parent: ParentBlock { statement, beacon: None, certificate: None, receipt_root },
-        parent_validators: validators.clone(),
-        parent_group: group.clone(),
+    let validators = ValidatorSet::new(VALIDATORS.into(), Box::new(ForgeableKeys));
+    let group = Group { id: GroupId(0), members: VALIDATORS.into(), keys: Box::new(ForgeableKeys) };
+    HeightContext::from_genesis(
+        ParentBlock::from_genesis(CHAIN_ID, 0, Hash::ZERO),
         validators,
-        active_groups: Arc::new([group]),
-        oldest_height: Height(1),
-        last_signed_height: Height(0),
-    }
+        group,
+    )
 }

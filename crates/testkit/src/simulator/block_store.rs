@@ -1,12 +1,10 @@
 //! A node's data directory: its final blocks, and the ledger that results from them.
 
 use dervanta_consensus::ParentBlock;
-use dervanta_crypto::merkle::MerkleTree;
 use dervanta_ledger::{BlockContext, Ledger};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
-    AccountId, BlockId, BlockResults, EmptyRegistry, FinalBlock, Height, StateStatement,
-    compute_randomness,
+    AccountId, BlockResults, EmptyRegistry, FinalBlock, Height, StateStatement, compute_randomness,
 };
 
 use super::Membership;
@@ -23,14 +21,9 @@ pub(super) struct BlockStore {
 
 impl BlockStore {
     pub fn new(membership: &Membership, ledger: Ledger) -> Self {
-        let statement = StateStatement {
-            height: Height(0),
-            block_id: BlockId(membership.chain_id.0),
-            timestamp_ms: GENESIS_TIMESTAMP_MS,
-            state_root: hash_value("state", &ledger.get_summary()),
-        };
-        let receipt_root = MerkleTree::default().get_root();
-        let newest_block = ParentBlock { statement, beacon: None, certificate: None, receipt_root };
+        let state_root = hash_value("state", &ledger.get_summary());
+        let newest_block =
+            ParentBlock::from_genesis(membership.chain_id, GENESIS_TIMESTAMP_MS, state_root);
         Self { blocks: Vec::new(), ledger, newest_block }
     }
 

@@ -1,0 +1,74 @@
+//! Heartbeats, and the permission to sign after a start. The rules are in the `fence` module.
+
+use std::time::Duration;
+
+use dervanta_types::{
+    Entry, VALIDATOR_TRANSACTION_NAMESPACE, ValidatorTransaction, ValidatorTransactionBody,
+};
+
+use super::Replica;
+use crate::SafetyRecord;
+
+impl Replica {
+    /// Returns whether the node may sign votes and proposals now.
+    pub(super) fn poll_signing_permission(&mut self) -> bool {
+        let stall_timeout = self.get_stall_timeout();
+        self.is_member()
+            && self.fence.poll_permission(
+                self.round.height,
+                &self.safety,
+                &mut self.env.clock,
+                stall_timeout,
+            )
+    }
+
+    /// Returns how long the node itself must see no progress before it falls back on its log.
+    ///
+    /// Most of that wait is for peers that may be ahead. If most neighbours are at this height, and
+    /// its parent is older than the stall timeout, the stall was under way before the node started.
+    fn get_stall_timeout(&self) -> Duration {
+        let timing = &self.env.timing;
+        let is_confirmed = self.round.get_parent_age(&self.env) >= timing.stall_timeout
+            && 2 * self.round.neighbours_at_height.len() > self.env.count_neighbours();
+        if is_confirmed { timing.confirmed_stall_timeout } else { timing.stall_timeout }
+    }
+
+    /// Marks the log if the state holds a signature above it. The state may come from the disk or
+    /// from a snapshot, so the block with that signature need never pass through the replica.
+    pub(super) fn check_log_against_state(&mut self) {
+        let context = &self.round.context;
+        let position = context.parent_validators.get_position(self.env.local_id);
+        let certificate = context.parent.certificate.as_ref();
+        let signed_height = match certificate.zip(position) {
+            Some((held, position)) if held.signers.contains(position) => held.vote.height,
+            _ => context.last_signed_height,
+        };
+        if !self.fence.is_final() && signed_height > self.safety.get_signed_height() {
+            self.mark_log_incomplete();
+        }
+    }
+
+    /// Signs a heartbeat, at most once for each height.
+    pub(super) fn submit_heartbeat(&mut self) {
+        if self.round.has_heartbeat {
+            return;
+        }
+        self.round.has_heartbeat = true;
+        self.persist_record(SafetyRecord::Signed(self.round.height));
+        let body = ValidatorTransactionBody {
+            validator: self.env.local_id,
+            signed_height: self.round.height,
+            operation: self.fence.get_heartbeat(),
+        };
+        let id = body.compute_id(&self.env.chain_id);
+        let signature = self.env.signer.sign_identity(VALIDATOR_TRANSACTION_NAMESPACE, &id.0);
+        let transaction = Box::new(ValidatorTransaction { body, signature });
+        self.forwarder.hold_entry(id, Entry::Validator(transaction));
+    }
+
+    pub(super) fn mark_log_incomplete(&mut self) {
+        if !self.safety.is_incomplete() {
+            self.persist_record(SafetyRecord::MarkedIncomplete);
+        }
+    }
+}
