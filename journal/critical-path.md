@@ -38,7 +38,7 @@ of 924 ms. Two gaps make up most of it.
 | Other candidate | Decision |
 | --- | --- |
 | Prepare without waiting for the notarization | It would save about 200 ms, but a proposer that splits the votes would then cost a view of 10 s instead of nothing. Not built. |
-| Cached share keys for the search for invalid shares | With 30% of members sending invalid shares, the notarization's p99 was 2.0 s instead of 0.5 s, and the receipts' p99 was 8.3 s. That is within its target, so keys are still derived on first use. |
+| Cached share keys for the search for invalid shares | With 30% of members sending invalid shares, the notarization's p99 was 2.0 s instead of 0.5 s, and the receipts' p99 was 8.3 s. That is within its target. A collector now derives the keys as soon as it is selected; see [share-collectors.md](share-collectors.md#invalid-shares). |
 | Other counts of aggregators and collectors | Not varied. Prepare and commit take 235 ms each, against 216 ms. |
 
 ## Mistakes in measuring

@@ -164,8 +164,11 @@ impl Forwarder {
 
 /// Heartbeats and evidence are signed anew at each height, for as long as they are needed.
 fn is_renewed_each_height(entry: &Entry) -> bool {
-    matches!(entry, Entry::Validator(transaction)
-        if matches!(transaction.body.operation, ValidatorOperation::Heartbeat { .. } | ValidatorOperation::SubmitEvidence(_)))
+    let Entry::Validator(transaction) = entry else { return false };
+    matches!(
+        transaction.body.operation,
+        ValidatorOperation::Heartbeat { .. } | ValidatorOperation::SubmitEvidence(_)
+    )
 }
 
 /// Returns the peer, if any, through which a message reaches `target`: the target itself, a cell

@@ -32,7 +32,7 @@ fn find_key(entry: &Entry) -> Option<Key> {
 
 /// The entries of one kind.
 #[derive(Default)]
-struct Lane {
+struct KindQueue {
     /// Smallest first, so that padded entries cannot displace correct ones.
     entries: BTreeMap<(usize, TransactionId), Entry>,
     queued_bytes: usize,
@@ -43,7 +43,7 @@ pub(crate) struct KeySetupQueue {
     budget_bytes: usize,
     keys: BTreeSet<Key>,
     /// Indexed by [`Kind`].
-    lanes: [Lane; 3],
+    queues: [KindQueue; 3],
 }
 
 impl KeySetupQueue {
@@ -51,7 +51,7 @@ impl KeySetupQueue {
         Self {
             budget_bytes: budget_bytes as usize,
             keys: BTreeSet::new(),
-            lanes: Default::default(),
+            queues: Default::default(),
         }
     }
 
@@ -71,7 +71,7 @@ impl KeySetupQueue {
         }
         for (key, size_bytes) in sizes {
             self.keys.insert(key);
-            self.lanes[key.1 as usize].selected_bytes += size_bytes;
+            self.queues[key.1 as usize].selected_bytes += size_bytes;
         }
         true
     }
@@ -81,13 +81,13 @@ impl KeySetupQueue {
     pub fn offer_entry(&mut self, id: TransactionId, entry: Entry) -> Option<Entry> {
         let Some(key) = find_key(&entry) else { return Some(entry) };
         if self.keys.insert(key) {
-            let (lane, size_bytes) = (&mut self.lanes[key.1 as usize], get_encoded_size(&entry));
-            lane.entries.insert((size_bytes, id), entry);
-            lane.queued_bytes += size_bytes;
-            while lane.queued_bytes > self.budget_bytes
-                && let Some(((size_bytes, _), _)) = lane.entries.pop_last()
+            let (queue, size_bytes) = (&mut self.queues[key.1 as usize], get_encoded_size(&entry));
+            queue.entries.insert((size_bytes, id), entry);
+            queue.queued_bytes += size_bytes;
+            while queue.queued_bytes > self.budget_bytes
+                && let Some(((size_bytes, _), _)) = queue.entries.pop_last()
             {
-                lane.queued_bytes -= size_bytes;
+                queue.queued_bytes -= size_bytes;
             }
         }
         None
@@ -99,13 +99,13 @@ impl KeySetupQueue {
         let (mut entries, mut update_bytes) = (Vec::new(), 0);
         while update_bytes < self.budget_bytes / MIN_UPDATES_PER_BUDGET {
             let remaining_bytes = self.get_remaining_bytes();
-            let lanes = self.lanes.iter_mut().filter(|lane| {
-                lane.entries.keys().next().is_some_and(|(size, _)| *size <= remaining_bytes)
+            let queues = self.queues.iter_mut().filter(|queue| {
+                queue.entries.keys().next().is_some_and(|(size, _)| *size <= remaining_bytes)
             });
-            let Some(lane) = lanes.min_by_key(|lane| lane.selected_bytes) else { break };
-            let Some(((size_bytes, id), entry)) = lane.entries.pop_first() else { break };
-            lane.queued_bytes -= size_bytes;
-            lane.selected_bytes += size_bytes;
+            let Some(queue) = queues.min_by_key(|queue| queue.selected_bytes) else { break };
+            let Some(((size_bytes, id), entry)) = queue.entries.pop_first() else { break };
+            queue.queued_bytes -= size_bytes;
+            queue.selected_bytes += size_bytes;
             update_bytes += size_bytes;
             entries.push((id, entry, size_bytes));
         }
@@ -113,7 +113,7 @@ impl KeySetupQueue {
     }
 
     fn get_remaining_bytes(&self) -> usize {
-        self.budget_bytes - self.lanes.iter().map(|lane| lane.selected_bytes).sum::<usize>()
+        self.budget_bytes - self.queues.iter().map(|queue| queue.selected_bytes).sum::<usize>()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Turns the paths on which a stream's first, empty batch was pulled into a tree that pushes the rest.
+//! Turns the pull paths of a stream's first, empty batch into a tree that pushes the later ones.
 //!
 //! A pull costs three one-way delays for each hop and a push costs one. The first holder to deliver
 //! is live and near, so the tree avoids faulty nodes and slow links without measuring anything.

@@ -1,4 +1,4 @@
-//! The probabilistic slots of one view: each rank's stream and proposal, and whose turn it is.
+//! The slots of one view: each rank's stream and proposal, and whose turn it is.
 
 use std::time::Duration;
 

@@ -11,10 +11,10 @@ use crate::curve::{decompress_g1, decompress_g2, hash_to_scalar, sum_g2};
 use crate::{BlsPublicKey, BlsSignature, CryptoError};
 
 /// Hash-to-curve domain separation tag of every signed message.
-pub const SIGNATURE_DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+const SIGNATURE_DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 
 /// Hash-to-curve domain separation tag of proofs of possession.
-pub const POSSESSION_DST: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+const POSSESSION_DST: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// A vote key, or a member's share of a group key.
 #[derive(Clone, ZeroizeOnDrop)]

@@ -73,8 +73,7 @@ impl MerkleTree {
         tree
     }
 
-    /// Returns the leaf hashes.
-    pub fn get_leaves(&self) -> &[Hash] {
+    fn get_leaves(&self) -> &[Hash] {
         self.levels.first().map_or(&[], Vec::as_slice)
     }
 

@@ -2,7 +2,7 @@
 
 use dervanta_crypto::dkg::{CombinedDealing, Dealing, DkgError, Parameters};
 
-/// The one seam in the state machine. A simulation of thousands of DKGs replaces it.
+/// The only replaceable part of the state machine, for simulations of thousands of DKGs.
 pub trait DealingArithmetic {
     /// Performs [`Dealing::verify_public`].
     fn verify_dealing(&self, parameters: &Parameters, dealer_index: u16, dealing: &Dealing)

@@ -83,7 +83,7 @@ impl Emulator {
 
     /// Returns when the last of `byte_count` bytes leaves the uplink. A frame waits only for
     /// frames of its own or a higher priority, and delays later reservations of lower ones.
-    pub fn reserve_uplink(&self, priority: Priority, byte_count: usize, now: Instant) -> Instant {
+    fn reserve_uplink(&self, priority: Priority, byte_count: usize, now: Instant) -> Instant {
         let duration = LinkConditions::compute_transmission_time(byte_count);
         let mut busy_until = self.busy_until.lock();
         for time in &mut busy_until[priority as usize..] {

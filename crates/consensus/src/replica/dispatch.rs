@@ -7,7 +7,7 @@ use dervanta_types::{Height, ValidatorId, View};
 use super::Replica;
 use crate::{Artifact, Message, Route, Subject};
 
-/// A handler's judgement of an artifact.
+/// The result of validating an artifact.
 pub(super) enum Verdict {
     /// Valid and new: stored, and due to be relayed.
     Accepted,

@@ -1,7 +1,7 @@
 //! The path of transactions from an entry node, through relays, into the proposer's block.
 //!
-//! Every hop verifies what it passes on. A forged entry therefore convicts the peer that delivered
-//! it, and never gets to compete with valid ones for the proposer's time.
+//! Every hop verifies what it passes on. A forged entry therefore proves that its sender is faulty,
+//! and does not compete with valid ones for the proposer's verification capacity.
 
 use dervanta_types::{Entry, ValidatorId};
 
@@ -50,7 +50,7 @@ impl Replica {
     }
 
     pub(super) fn handle_candidates(&mut self, origin: CandidateOrigin, candidates: Candidates) {
-        // A guest's ID is reused after it disconnects, and a new connection would evade a ban.
+        // A guest can evade a ban by connecting with a new key.
         if candidates.has_forgery && !is_guest(origin.peer) {
             self.env.ban_peer(origin.peer, "forged transaction");
         }

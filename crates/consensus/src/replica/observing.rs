@@ -44,7 +44,7 @@ impl Replica {
     }
 
     /// Fills the free slots. Seeds come first until some source delivers, because the validators
-    /// of an old state may all be gone; after that they are spared.
+    /// of an old state may all be gone; after that only validators are added.
     fn add_sources(&mut self) {
         let env = &mut self.env;
         if env.sources.is_full() {
@@ -74,8 +74,8 @@ impl Replica {
         }
     }
 
-    /// Returns whether `message` is handled. A guest can ask and forward, but is never believed to
-    /// be ahead or to hold something. It leaves no state behind once it has disconnected.
+    /// Returns whether `message` is handled. A guest can ask and forward, but its claims of a
+    /// height or of a batch are ignored. It leaves no state behind once it has disconnected.
     pub(super) fn is_allowed(&self, peer: ValidatorId, message: &Message) -> bool {
         let is_request = || match message {
             Message::Status(status) => status.height <= self.round.height,

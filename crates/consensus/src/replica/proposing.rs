@@ -15,7 +15,7 @@ use crate::{Action, Artifact, Justification, Proposal, SafetyRecord, Stream};
 
 /// With 30% faulty, a proposal misses 0.5% of the columns, which status messages then repair.
 const PROPOSAL_RELAY_COUNT: usize = 6;
-/// An update that misses a column is made good by the next.
+/// Each update repeats the earlier ones, so a column that misses one loses only time.
 const STREAM_RELAY_COUNT: usize = 2;
 /// Updates that a stream may have beyond those of one round interval.
 const MAX_EXTRA_STREAM_UPDATES: u128 = 64;

@@ -85,7 +85,7 @@ impl BlockExecution<'_> {
                 setup.phase = Phase::Report;
             }
             // Discarding a DKG before its last verdict would let the remaining offenders keep their
-            // bonds, and spoil the next one.
+            // bonds, and make the next one fail.
             if setup.phase == Phase::Deal || setup.tally.has_unjudged_complaints() {
                 self.state.key_setups.push(setup);
             } else if setup.tally.check_dealing_count(&setup.plan).is_err() {

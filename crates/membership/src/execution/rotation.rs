@@ -21,7 +21,8 @@ const FORECAST_PERCENT: u64 = 70;
 
 impl BlockExecution<'_> {
     /// Updates the counts of departed and exiting members, and discards the pending groups that are
-    /// unfit, once their complaints are judged. It visits every member of every group, so it runs only after a change.
+    /// unfit, once their complaints are judged. It visits every member of every group, so it
+    /// runs only after a change.
     pub(super) fn recount_departures(&mut self) {
         if !std::mem::take(&mut self.is_recount_due) {
             return;
@@ -69,7 +70,7 @@ impl BlockExecution<'_> {
 
     /// Retires groups, the least fit first, down to the minimum count.
     ///
-    /// The order keeps the promise of the exit rule: while a group is over the departure limit, no
+    /// The order keeps the exit rule's invariant: while a group is over the departure limit, no
     /// group under it retires. The minimum also applies to the logged groups alone, since no other
     /// group can certify their successors.
     pub(super) fn retire_groups(&mut self) {

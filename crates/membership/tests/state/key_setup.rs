@@ -156,11 +156,11 @@ fn slashes_malformed_dealing_bad_share_and_false_complaint() {
 /// The first block of verdicts already makes the group unfit.
 #[test]
 fn judges_every_complaint_before_discarding_unfit_group() {
-    let liar_count = MAX_VERDICTS_PER_BLOCK + 4;
-    let (mut chain, setup) = start_dkg(40, 0..liar_count);
+    let accuser_count = MAX_VERDICTS_PER_BLOCK + 4;
+    let (mut chain, setup) = start_dkg(40, 0..accuser_count);
     let valid_dealing = create_dealing(&setup, 30, &[]);
     chain.execute_transactions(
-        (0..liar_count)
+        (0..accuser_count)
             .map(|dealer| create_deal(&chain, dealer, &create_dealing(&setup, dealer as u16, &[])))
             .collect(),
     );
@@ -172,10 +172,10 @@ fn judges_every_complaint_before_discarding_unfit_group() {
             vec![create_complaint(&setup, member as _, 30, &valid_dealing)],
         )
     };
-    chain.execute_transactions((0..liar_count).map(create_false_report).collect());
+    chain.execute_transactions((0..accuser_count).map(create_false_report).collect());
     chain.advance_to(setup.get_report_deadline().0 + 4);
 
-    let expected: Vec<_> = (0..liar_count).map(|id| (id, Offence::FalseComplaint)).collect();
+    let expected: Vec<_> = (0..accuser_count).map(|id| (id, Offence::FalseComplaint)).collect();
     assert_eq!(chain.list_slashings(), expected);
     assert!(chain.membership.get_group(GROUP_ID).is_none());
 }
