@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use dervanta_consensus::{Artifact, Message, Stream, rank_proposers};
-use dervanta_crypto::Ed25519Signature;
-use dervanta_types::{Batch, Height, ValidatorId, View};
+use dervanta_consensus::Message;
+use dervanta_types::{Batch, Height, ValidatorId};
 
 use crate::support::*;
 
@@ -23,11 +22,8 @@ fn count_request_timeouts(
     for &peer in faulty_peers.iter().chain([&holder]) {
         host.deliver_message(peer, Message::BatchAnnouncement(height, reference));
     }
-    let (view, signature) = (View(0), Ed25519Signature([0; 64]));
-    let signer = rank_proposers(&get_randomness(), view, &list_validators())[0];
     (0..10).find(|&sequence| {
-        let stream = Stream { height, view, signer, sequence, batches: vec![reference], signature };
-        host.deliver_artifact(Artifact::Stream(stream));
+        host.deliver_stream(height, sequence, &[reference]);
         let is_request = |message: &Message| matches!(message, Message::BatchRequest(_));
         host.poll_messages(REQUEST_TIMEOUT, is_request).iter().any(|request| request.0 == holder)
     })

@@ -4,4 +4,5 @@ mod aggregator;
 mod batches;
 mod catch_up;
 mod collector;
+mod proposer;
 mod support;

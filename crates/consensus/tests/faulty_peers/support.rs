@@ -104,6 +104,11 @@ pub fn get_randomness() -> Hash {
     compute_randomness(&CHAIN_ID, Some(&BEACON))
 }
 
+/// Returns the validator that has `rank` in view 0.
+pub fn get_proposer(rank: usize) -> ValidatorId {
+    rank_proposers(&get_randomness(), View(0), &list_validators())[rank]
+}
+
 pub fn get_vote_roles(id: ValidatorId) -> VoteRoles {
     let validators = ValidatorSet::new(list_validators().into(), Box::new(TestKeys::default()));
     VoteRoles::new(&validators, id, &get_randomness())
@@ -147,12 +152,23 @@ impl Host {
         height
     }
 
+    pub fn deliver_input(&mut self, input: Input) {
+        self.replica.handle_input(self.now, input);
+    }
+
     pub fn deliver_message(&mut self, peer: ValidatorId, message: Message) {
-        self.replica.handle_input(self.now, Input::Message(peer, message));
+        self.deliver_input(Input::Message(peer, message));
     }
 
     pub fn deliver_artifact(&mut self, artifact: Artifact) {
         self.deliver_message(ValidatorId(0), Message::Artifact(Route::Leaf, artifact));
+    }
+
+    /// Delivers an update of the stream of rank 0 in view 0.
+    pub fn deliver_stream(&mut self, height: Height, sequence: u32, batches: &[BatchReference]) {
+        let (view, signer, signature) = (View(0), get_proposer(0), Ed25519Signature([0; 64]));
+        let stream = Stream { height, view, signer, sequence, batches: batches.into(), signature };
+        self.deliver_artifact(Artifact::Stream(stream));
     }
 
     pub fn poll_after(&mut self, delay: Duration) -> Vec<Action> {
