@@ -57,8 +57,17 @@ for a hash chain that cannot be computed in parallel. Readers of two long lists 
 Three changes preceded the first measurement, so they have no figure of their own: the list is hashed once
 instead of twice, four pages are in flight, and the timeout grows with the number of pages.
 
-## A limit that was not reached
+## The size of a block's results
 
-A record of block results holds at most 64 MiB, and no rule bounds the purchases that one block settles. By
+A record of block results held at most 64 MiB, and no rule bounds the purchases that one block settles. By
 reasoning, 13 to 33 million purchases, at 5 to 2 bytes each, make that write fail on every node. A run toward
 14.2 million ended at 8.7 million, when the machine's disk was full.
+
+Winners reach the limit much sooner. In a test, 45,000 draws of 256 prizes with one purchase each gave 69 MB of
+results, for 90,000 coins in fees, and the write failed. A restart replays the block, so the chain would stop for good.
+
+| Option | Result (reasoning) |
+| --- | --- |
+| Store no results above the limit | Every node loses that block's receipts and ticket lists |
+| Raise the limit to 1 GiB (chosen) | Nothing is lost. The 500,000 draws that reach it also take 3 GB of state, which the flat fee already permits. |
+| Bound the prizes and purchases of all unsettled draws | The only real bound, but whoever fills it with draws that never close stops all others. It needs a deposit. |

@@ -57,7 +57,8 @@ pub(crate) fn read_record(
     let header = file.read_at(offset, RECORD_HEADER_BYTES)?;
     let sequence = u64::from_le_bytes(std::array::from_fn(|index| header[index]));
     let payload_bytes = u32::from_le_bytes(std::array::from_fn(|index| header[8 + index])) as usize;
-    if payload_bytes > max_payload_bytes {
+    // A damaged length must not cause an allocation beyond the size of the file.
+    if payload_bytes > max_payload_bytes || payload_bytes as u64 > file.read_size_bytes()? {
         return Err(create_error(&format!("has the invalid length {payload_bytes}")));
     }
     let payload = file.read_at(offset + RECORD_HEADER_BYTES as u64, payload_bytes)?;

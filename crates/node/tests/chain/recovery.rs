@@ -240,3 +240,38 @@ async fn does_not_store_a_block_that_does_not_extend_the_state() {
     node.apply_block(&valid_block);
     assert_eq!(node.chain.read_final_block(Height(1)), Some(encode_versioned(&valid_block)));
 }
+
+/// No rule bounds the draws that one block settles. These produce 69 MB of results, for 90,000
+/// coins in fees. Blocks of the maximum size would need 7 heights for the same transactions.
+#[tokio::test]
+async fn stores_and_replays_a_block_that_settles_45_000_draws() {
+    const DRAW_COUNT: u32 = 45_000;
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let terms = DrawTerms {
+        name: String::new(),
+        ticket_price: Amount(0),
+        ticket_cap: u32::MAX,
+        close_time_ms: u64::MAX,
+        prizes: vec![Prize::Coins(Amount(0)); MAX_PRIZE_COUNT],
+    };
+    // Execution checks no signature.
+    let template = fixture.sign_transfer(0, 1, 0);
+    let create_transactions = |salt| {
+        let purchase = Operation::BuyTickets { draw: DrawId(salt), ticket_count: u32::MAX };
+        [Operation::CreateDraw(terms.clone().into()), purchase].map(|operation| Transaction {
+            body: TransactionBody { salt, operation, ..template.body },
+            ..template
+        })
+    };
+    node.commit_transactions(&Vec::from_iter((0..DRAW_COUNT).flat_map(create_transactions)));
+    node.commit_empty_blocks(1);
+    let expected_statement = node.get_statement();
+    node.stop_node().await;
+
+    let node = fixture.start_node().await;
+    assert_eq!(node.get_statement(), expected_statement);
+    node.stop_node().await;
+    let record = HeightLog::open(fixture.get_data_path("results")).unwrap().read(2).unwrap();
+    assert!(record.unwrap().len() > 64 << 20);
+}

@@ -43,7 +43,8 @@ fn supports_the_maximum_height() {
 fn starts_a_segment_at_the_size_limit() {
     let directory = tempdir().unwrap();
     let log = HeightLog::open(directory.path()).unwrap();
-    let large_record = vec![1; MAX_HEIGHT_RECORD_BYTES];
+    const MAX_SEGMENT_BYTES: usize = 64 << 20;
+    let large_record = vec![1; MAX_SEGMENT_BYTES];
     log.append(1, b"first").unwrap();
     log.append(2, &large_record).unwrap();
     log.append(3, b"last").unwrap();
