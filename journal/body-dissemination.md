@@ -127,3 +127,7 @@ Timeouts for holders, simulated at 2,000 validators with 30% withholding, 3 heig
 | 333 ms, and 125 ms | 869 | 915 | 622 |
 
 333 ms is close to the longest round trip, so it slows a correct network.
+
+The count of timeouts is cleared when the holder is the first to answer a request. Reasoning: correct neighbours are sometimes late too, 125 ms is less than many round trips, and a count that only grew would in the end make most pulls go to two holders. A faulty holder gains nothing by it, since it can already answer just before the timeout. The runs above are too short to show either effect.
+
+Every stream opens with the same empty batch. Reasoning: if a rank stops after that, nodes already hold the next rank's, and its tree forms from the pulls of its first transactions.

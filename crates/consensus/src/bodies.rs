@@ -17,7 +17,7 @@ use crate::{Action, Message};
 const ANNOUNCEMENT_FANOUT: usize = 8;
 const MAX_ANNOUNCEMENTS_PER_PEER: usize = 2 * MAX_BATCH_COUNT;
 const MAX_ANNOUNCED_BATCH_COUNT: usize = 64 * MAX_BATCH_COUNT;
-/// A holder that has timed out before gets this fraction of the time before another is asked too.
+/// A holder that has timed out since its last delivery gets this fraction of the usual timeout.
 const SUSPECT_TIMEOUT_DIVISOR: u32 = 4;
 
 enum Validity {
@@ -132,6 +132,7 @@ impl Bodies {
         if let Some(download) = self.downloads.remove(&reference) {
             if download.asked_holders.contains(&peer) {
                 self.push_tree.record_pull(peer);
+                env.batch_timeout_counts.remove(&peer);
             }
             if self.downloads.is_empty() {
                 self.push_tree.adopt_upstream(env, self.height);

@@ -40,7 +40,8 @@ pub(crate) struct Environment {
     next_neighbours: Vec<ValidatorId>,
     connected_peers: BTreeSet<ValidatorId>,
     ban_expiries: BTreeMap<ValidatorId, Duration>,
-    /// Number of batches that each registered peer announced and did not deliver in time.
+    /// Number of batches that each registered peer announced and did not deliver in time, since
+    /// it last was the first to answer a request.
     pub batch_timeout_counts: BTreeMap<ValidatorId, u32>,
     request_budget: RequestBudget,
 }
