@@ -51,11 +51,8 @@ async fn check_receipts(fixture: &Fixture, node: &Node, blocks: &[FinalBlock]) {
     assert!(response.results.iter().all(|result| result.status == TransactionStatus::Applied));
 }
 
-fn list_files(fixture: &Fixture, store_name: &str) -> Vec<PathBuf> {
-    let entries = fs::read_dir(fixture.get_data_path(store_name)).unwrap();
-    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
-    paths.sort();
-    paths
+fn get_snapshot_path(fixture: &Fixture, height: u64) -> PathBuf {
+    fixture.get_data_path(&format!("snapshots/{height:020}.snapshot"))
 }
 
 /// Flips a bit in the first occurrence of `pattern` in the file.
@@ -66,12 +63,13 @@ fn corrupt_file(path: &Path, pattern: &[u8]) {
     fs::write(path, bytes).unwrap();
 }
 
-fn corrupt_snapshot(fixture: &Fixture, index: usize) {
-    corrupt_file(&list_files(fixture, "snapshots")[index], &fixture.genesis.chain_id.0);
+fn corrupt_snapshot(fixture: &Fixture, height: u64) {
+    corrupt_file(&get_snapshot_path(fixture, height), &fixture.genesis.chain_id.0);
 }
 
 fn corrupt_block(fixture: &Fixture, block: &FinalBlock) {
-    corrupt_file(&list_files(fixture, "blocks")[0], &encode_versioned(block));
+    let first_segment_path = fixture.get_data_path(&format!("blocks/{:020}.segment", 1));
+    corrupt_file(&first_segment_path, &encode_versioned(block));
 }
 
 #[tokio::test]
@@ -95,13 +93,14 @@ async fn recovers_from_a_crash_after_each_write() {
 
 #[tokio::test]
 async fn falls_back_to_the_older_snapshot_or_genesis() {
-    for corrupt_indices in [&[1][..], &[1, 0]] {
+    for corrupt_heights in [&[20][..], &[20, 10]] {
         let fixture = Fixture::new();
         let history = write_history(&fixture, 25).await;
-        corrupt_indices.iter().for_each(|&index| corrupt_snapshot(&fixture, index));
+        corrupt_heights.iter().for_each(|&height| corrupt_snapshot(&fixture, height));
         let node = check_recovery(&fixture, &history, 25).await;
         check_receipts(&fixture, &node, &history.blocks).await;
-        assert_eq!(list_files(&fixture, "snapshots").len(), 2 - corrupt_indices.len());
+        let file_count = fs::read_dir(fixture.get_data_path("snapshots")).unwrap().count();
+        assert_eq!(file_count, 2 - corrupt_heights.len());
     }
 }
 
@@ -157,7 +156,7 @@ async fn prunes_only_below_the_older_snapshot() {
     fixture.options.is_archive = false;
     fixture.options.snapshot_interval = 40;
     let history = write_history(&fixture, 81).await;
-    corrupt_snapshot(&fixture, 1);
+    corrupt_snapshot(&fixture, 80);
     let node = check_recovery(&fixture, &history, 81).await;
     assert_eq!(node.api.get_json::<StatusResponse>("/v1/status").await.oldest_height, Height(33));
     assert_eq!(node.api.get_refusal("/v1/blocks/32").await, (410, Pruned));
@@ -168,7 +167,7 @@ async fn prunes_only_below_the_older_snapshot() {
     node.stop_node().await;
 
     // The pruned log does not connect to genesis.
-    corrupt_snapshot(&fixture, 0);
+    corrupt_snapshot(&fixture, 40);
     check_recovery(&fixture, &history, 0).await;
 }
 
@@ -176,11 +175,11 @@ async fn prunes_only_below_the_older_snapshot() {
 async fn writes_identical_snapshots_under_different_commit_certificates() {
     let mut fixture = Fixture::new();
     let mut history = write_history(&fixture, 10).await;
-    let expected_bytes = fs::read(&list_files(&fixture, "snapshots")[0]).unwrap();
+    let expected_bytes = fs::read(get_snapshot_path(&fixture, 10)).unwrap();
     fixture.options.data_directory.set_file_name("second-node");
     history.blocks[9].certificate.signers = (1..4).collect();
     check_recovery(&fixture, &history, 0).await;
-    assert_eq!(fs::read(&list_files(&fixture, "snapshots")[0]).unwrap(), expected_bytes);
+    assert_eq!(fs::read(get_snapshot_path(&fixture, 10)).unwrap(), expected_bytes);
 }
 
 #[tokio::test]
@@ -190,9 +189,7 @@ async fn reports_a_failure_of_the_snapshot_thread() {
     let mut node = fixture.start_node().await;
     node.commit_empty_blocks(9);
     // A directory under the name of the next snapshot makes its final rename fail.
-    let first_path = &list_files(&fixture, "snapshots")[0];
-    let blocked_name = first_path.file_name().unwrap().to_str().unwrap().replace("10", "20");
-    fs::create_dir(first_path.with_file_name(blocked_name)).unwrap();
+    fs::create_dir(get_snapshot_path(&fixture, 20)).unwrap();
     node.writer.apply_block(&node.build_block(&[], get_time_ms())).unwrap();
     let error = loop {
         match node.writer.run_maintenance() {
