@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::endpoints::Endpoints;
+use crate::send::Pacing;
 use crate::{
     ClientConfig, ClientError, NodeClient, NodeError, SendOptions, SendOutcome, Signer,
     VerificationError, VerifiedState, Verifier,
@@ -45,12 +46,14 @@ pub struct Execution {
 
 /// Verified access to one chain through untrusted nodes.
 ///
-/// Clones share connections, endpoint health, verified certificates and the highest height.
+/// Clones share connections, endpoint health, the resend budget, verified certificates and the
+/// highest height.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) config: Arc<ClientConfig>,
     pub(crate) endpoints: Arc<Endpoints>,
     pub(crate) verifier: Arc<Verifier>,
+    pub(crate) pacing: Arc<Mutex<Pacing>>,
     highest_statement: Arc<Mutex<Option<StateStatement>>>,
 }
 
@@ -74,11 +77,13 @@ impl Client {
             None => verifier,
         };
         verifier.check_trust_age(get_unix_time_ms())?;
+        let round_interval_ms = verifier.get_genesis().parameters.round_interval_ms;
         match verifier.get_genesis().version {
             PROTOCOL_VERSION => Ok(Self {
                 config: Arc::new(config),
                 endpoints: Arc::new(endpoints),
                 verifier: Arc::new(verifier),
+                pacing: Arc::new(Pacing::new(Duration::from_millis(round_interval_ms)).into()),
                 highest_statement: Arc::default(),
             }),
             version => Err(ClientError::UnsupportedVersion(version)),
@@ -102,13 +107,13 @@ impl Client {
 
     /// Returns the highest height of any verified state. No later read returns a lower one.
     pub fn get_highest_height(&self) -> Height {
-        self.highest_statement.lock().map_or(Height(0), |statement| statement.height)
+        self.get_highest_statement().map_or(Height(0), |statement| statement.height)
     }
 
     /// Returns the expiry for a new transaction. It reads the state if no recent one is known.
     pub async fn select_expiry(&self) -> Result<Height, ClientError> {
         let max_age = self.get_round_interval().saturating_mul(SYNCED_ROUND_COUNT);
-        let statement = *self.highest_statement.lock();
+        let statement = self.get_highest_statement();
         let height = match statement.filter(|statement| compute_age(statement) <= max_age) {
             Some(statement) => statement.height,
             None => self.get_state().await?.height,
@@ -138,6 +143,10 @@ impl Client {
         let outcome = self.send_transaction(&transaction, options).await;
         let id = transaction.body.compute_id(&self.config.chain_id);
         Ok(Execution { id, transaction, outcome })
+    }
+
+    pub(crate) fn get_highest_statement(&self) -> Option<StateStatement> {
+        *self.highest_statement.lock()
     }
 
     pub(crate) fn get_round_interval(&self) -> Duration {

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::preferred::PreferredEndpoints;
 use crate::{ClientConfig, ClientError, NodeClient, NodeError};
 
 /// Time for which an endpoint is avoided after a failure. It doubles with each further one.
@@ -24,6 +25,9 @@ const MAX_READ_ATTEMPT_COUNT: usize = 32;
 /// Maximum number of nodes that must repeat an unverifiable answer. Eight random nodes are all
 /// faulty with probability `0.3^8`, below `10^-4`.
 const MAX_CONFIRMATION_COUNT: usize = 8;
+/// Number of preferred endpoints among which an attempt looks for one that is not avoided. It
+/// bounds the factor by which the load of the others rises when most are avoided.
+const PREFERRED_SAMPLE_COUNT: usize = 3;
 
 #[derive(Clone, Copy)]
 struct Health {
@@ -38,6 +42,7 @@ struct Health {
 pub(crate) struct Endpoints {
     nodes: Vec<NodeClient>,
     health: Mutex<Vec<Health>>,
+    preferred: Mutex<PreferredEndpoints>,
     read_timeout: Duration,
 }
 
@@ -57,7 +62,12 @@ impl Endpoints {
         let health =
             Health { failure_count: 0, avoided_until: now, retry_time: now, lacks_index: false };
         let health = Mutex::new(vec![health; nodes.len()]);
-        Ok(Self { nodes, health, read_timeout: config.read_timeout })
+        let preferred = Mutex::new(PreferredEndpoints::new(nodes.len()));
+        Ok(Self { nodes, health, preferred, read_timeout: config.read_timeout })
+    }
+
+    pub fn count_nodes(&self) -> usize {
+        self.nodes.len()
     }
 
     pub fn get_node(&self, endpoint_index: usize) -> &NodeClient {
@@ -70,19 +80,28 @@ impl Endpoints {
         (self.nodes.len() * 3 / 10 + 1).clamp(2, MAX_CONFIRMATION_COUNT).min(self.nodes.len())
     }
 
-    pub fn record_success(&self, endpoint_index: usize) {
+    /// Records that the node proved the inclusion of a transaction that no other node received.
+    pub fn record_delivery(&self, endpoint_index: usize) {
         self.health.lock()[endpoint_index].failure_count = 0;
+        self.preferred.lock().insert_endpoint(endpoint_index, &mut rand::rng());
     }
 
     pub fn record_failure(&self, endpoint_index: usize, error: &NodeError) {
         let endpoint = self.nodes[endpoint_index].get_endpoint();
         // The debug format escapes the text that the node supplied.
         tracing::debug!(endpoint, ?error, "failing over");
+        if let NodeError::Api { retry_after: Some(retry_after), .. } = error {
+            self.health.lock()[endpoint_index].retry_time =
+                Instant::now() + MAX_RETRY_AFTER.min(*retry_after);
+        }
+        self.preferred.lock().remove_endpoint(endpoint_index);
+        self.avoid_endpoint(endpoint_index);
+    }
+
+    /// Avoids the node for a time. Unlike after a failure, a preferred node stays preferred.
+    pub fn avoid_endpoint(&self, endpoint_index: usize) {
         let now = Instant::now();
         let health = &mut self.health.lock()[endpoint_index];
-        if let NodeError::Api { retry_after: Some(retry_after), .. } = error {
-            health.retry_time = now + MAX_RETRY_AFTER.min(*retry_after);
-        }
         // Concurrent requests that fail together count as one failure.
         if health.avoided_until <= now {
             health.avoided_until =
@@ -95,7 +114,7 @@ impl Endpoints {
     pub fn start_rotation(&self, first_endpoint_index: Option<usize>) -> Rotation<'_> {
         Rotation {
             endpoints: self,
-            preferred_index: first_endpoint_index.map(|index| index % self.nodes.len()),
+            first_index: first_endpoint_index.map(|index| index % self.nodes.len()),
             is_tried: vec![false; self.nodes.len()],
             is_excluded: vec![false; self.nodes.len()],
             attempt_count: 0,
@@ -141,7 +160,8 @@ impl Endpoints {
         let mut missing_count = 0;
         let attempts = async {
             while rotation.has_read_attempts() && missing_count < MAX_CONFIRMATION_COUNT {
-                let endpoint_index = rotation.select_endpoint().await;
+                let (endpoint_index, start_time) = rotation.schedule_attempt(&[]);
+                wait_until(start_time).await;
                 request_count += 1;
                 let error = match read(&self.nodes[endpoint_index]).await {
                     Ok(value) => return Some(value),
@@ -176,7 +196,7 @@ impl Endpoints {
 /// The order and pace in which one operation tries endpoints.
 pub(crate) struct Rotation<'a> {
     endpoints: &'a Endpoints,
-    preferred_index: Option<usize>,
+    first_index: Option<usize>,
     is_tried: Vec<bool>,
     is_excluded: Vec<bool>,
     attempt_count: u32,
@@ -184,19 +204,25 @@ pub(crate) struct Rotation<'a> {
 }
 
 impl Rotation<'_> {
-    /// Waits out the backoff, and returns the index of the next endpoint.
+    /// Returns the index of the next endpoint, and the time at which the backoff and its
+    /// `Retry-After` allow a request. `busy_indices` must leave an endpoint, and are not selected.
     ///
-    /// Every endpoint is tried once before any is repeated, those with recent failures last. Ties
-    /// are random, so that the load of a failed range of nodes does not move to one neighbor.
-    pub async fn select_endpoint(&mut self) -> usize {
-        wait_until(self.next_attempt_time).await;
+    /// Every endpoint is tried once before any is repeated: preferred ones first, and those with
+    /// recent failures last. Ties are random, so that the load of a failed range of nodes does not
+    /// move to one neighbor.
+    pub fn schedule_attempt(&mut self, busy_indices: &[usize]) -> (usize, Instant) {
+        busy_indices.iter().for_each(|&index| self.is_tried[index] = true);
+        if !self.is_tried.contains(&false) {
+            self.is_tried.clone_from(&self.is_excluded);
+            busy_indices.iter().for_each(|&index| self.is_tried[index] = true);
+        }
         let (endpoint_index, retry_time) = self.sample_endpoint();
-        wait_until(retry_time).await;
+        let start_time = Instant::now().max(self.next_attempt_time).max(retry_time);
         self.is_tried[endpoint_index] = true;
-        self.next_attempt_time = Instant::now()
+        self.next_attempt_time = start_time
             + compute_backoff(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL, self.attempt_count);
         self.attempt_count = self.attempt_count.saturating_add(1);
-        endpoint_index
+        (endpoint_index, start_time)
     }
 
     fn has_read_attempts(&self) -> bool {
@@ -215,12 +241,18 @@ impl Rotation<'_> {
     }
 
     fn sample_endpoint(&mut self) -> (usize, Instant) {
-        if !self.is_tried.contains(&false) {
-            self.is_tried.clone_from(&self.is_excluded);
-        }
         let now = Instant::now();
         let health = self.endpoints.health.lock();
         let is_healthy = |index: &usize| health[*index].avoided_until <= now;
+        let sample_preferred = || {
+            let preferred = self.endpoints.preferred.lock();
+            let mut indices = preferred.sample_endpoints(PREFERRED_SAMPLE_COUNT, &mut rand::rng());
+            indices.retain(|&index| !self.is_tried[index]);
+            indices.iter().copied().find(is_healthy).or(indices.first().copied())
+        };
+        if let Some(index) = self.first_index.take().filter(is_healthy).or_else(sample_preferred) {
+            return (index, health[index].retry_time);
+        }
         let untried = (0..health.len()).filter(|&index| !self.is_tried[index]);
         // An endpoint that keeps failing is probed by first attempts only. After a missed block all
         // are avoided, and the failure count alone separates the faulty ones.
@@ -228,8 +260,7 @@ impl Rotation<'_> {
             |index: &usize| if self.attempt_count == 0 { 0 } else { health[*index].failure_count };
         let min_failure_count = untried.clone().map(|index| get_failure_count(&index)).min();
         let untried = untried.filter(|index| Some(get_failure_count(index)) == min_failure_count);
-        let endpoint_index = (self.preferred_index.take().filter(is_healthy))
-            .or_else(|| untried.clone().filter(is_healthy).choose(&mut rand::rng()))
+        let endpoint_index = (untried.clone().filter(is_healthy).choose(&mut rand::rng()))
             .or_else(|| untried.choose(&mut rand::rng()))
             .expect("is_tried is reset when it holds no untried endpoint");
         (endpoint_index, health[endpoint_index].retry_time)
@@ -237,7 +268,7 @@ impl Rotation<'_> {
 }
 
 /// Waits until `time`. Unlike a timer, it returns at once if that has passed.
-async fn wait_until(time: Instant) {
+pub(crate) async fn wait_until(time: Instant) {
     if time > Instant::now() {
         sleep_until(time).await;
     }

@@ -79,7 +79,15 @@ pub enum NodeError {
     /// The node has no receipt for the transaction.
     #[error("the node has no receipt for transaction {0}")]
     NoReceipt(TransactionId),
-    /// The node left transactions without an outcome for the whole failover timeout.
+    /// The node answered a submission, but cannot forward transactions until it has caught up.
+    #[error("the node has height {height}, but height {verified_height} is final")]
+    Lagging {
+        /// Height that the node stated.
+        height: Height,
+        /// Highest verified height before the request.
+        verified_height: Height,
+    },
+    /// The node's answer to a submission, or its receipts, are overdue.
     #[error("{0} transactions are still pending")]
     StillPending(usize),
     /// The node refused a transaction that a final block then included.

@@ -18,7 +18,6 @@
 //! # }
 //! ```
 
-mod admission;
 mod client;
 mod config;
 mod draw;
@@ -28,6 +27,7 @@ mod http;
 mod keys;
 mod marketplace;
 mod node;
+mod preferred;
 mod read;
 mod send;
 mod signer;

@@ -90,7 +90,6 @@ impl<'a> Sender<'a> {
         let first_index = self.records.append_records(new_records);
 
         let (client, records) = (self.client.clone(), self.records.clone());
-        let first_endpoint_index = Some(rand::random_range(0..manifest.nodes.len()));
         self.batches.spawn(async move {
             let transactions: Vec<_> = (bodies.into_iter())
                 .map(|(body, seed)| body.sign(&chain_id, &SigningKey::from_seed(&seed)))
@@ -99,7 +98,7 @@ impl<'a> Sender<'a> {
             let record_outcome = |index: usize, outcome| {
                 records.set_outcome(first_index + index, outcome, scheduled_times[index].elapsed());
             };
-            let options = SendOptions { timeout: SEND_TIMEOUT, first_endpoint_index };
+            let options = SendOptions { timeout: SEND_TIMEOUT, first_endpoint_index: None };
             client.send_transactions(&transactions, options, record_outcome).await;
         });
     }

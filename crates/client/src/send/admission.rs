@@ -1,5 +1,6 @@
 //! Submission to one node, and the classification of its answer.
 
+use dervanta_types::Height;
 use dervanta_types::api::*;
 use futures::future::join_all;
 
@@ -7,9 +8,20 @@ use crate::VerificationError::MissingField;
 use crate::read::check_entry_count;
 use crate::{NodeClient, NodeError};
 
+/// Number of blocks by which a node may trail the verified height and still forward transactions.
+const MAX_LAG_BLOCK_COUNT: u64 = 1;
+
+/// One node's answer to a batch.
+pub(super) struct Submission {
+    /// The height that the node stated, if it gave a result for each transaction.
+    pub height: Option<Height>,
+    /// One admission for each transaction, in order.
+    pub admissions: Vec<Admission>,
+}
+
 /// One node's answer to the submission of one transaction.
 #[derive(Clone)]
-pub(crate) enum Admission {
+pub(super) enum Admission {
     /// The node took the transaction or knows of it.
     Accepted,
     /// The node calls the transaction invalid.
@@ -57,33 +69,56 @@ impl Admission {
     }
 }
 
-/// Returns the admission of each of `transactions`, in order.
-pub(crate) async fn submit_batch(
+/// Submits `transactions` to `node`, which fails if it is far below `verified_height`.
+pub(super) async fn submit_batch(
     node: &NodeClient,
     transactions: Vec<EncodedTransaction>,
-) -> Vec<Admission> {
+    verified_height: Height,
+) -> Submission {
     let request = SubmitRequest { transactions };
-    match send_submission(node, &request).await {
-        Ok(admissions) => admissions,
+    match send_submission(node, &request, verified_height).await {
         // A node that refuses a whole batch names only the first transaction's cause.
-        Err(refusal @ Admission::Refused(_)) => {
+        Submission { height: None, mut admissions }
+            if matches!(admissions[0], Admission::Refused(_)) =>
+        {
             let others = request.transactions.into_iter().skip(1).map(|transaction| async move {
                 let request = SubmitRequest { transactions: vec![transaction] };
-                send_submission(node, &request).await.unwrap_or_else(|admission| vec![admission])
+                send_submission(node, &request, verified_height).await
             });
-            std::iter::once(refusal).chain(join_all(others).await.into_iter().flatten()).collect()
+            let others = join_all(others).await;
+            let height = others.iter().filter_map(|other| other.height).max();
+            admissions.truncate(1);
+            admissions.extend(others.into_iter().flat_map(|other| other.admissions));
+            Submission { height, admissions }
         }
-        Err(admission) => vec![admission; request.transactions.len()],
+        submission => submission,
     }
 }
 
-/// Returns one admission for each transaction, or one for the request as a whole.
+/// Sends one request. An error of the request as a whole is the admission of every transaction.
 async fn send_submission(
     node: &NodeClient,
     request: &SubmitRequest,
-) -> Result<Vec<Admission>, Admission> {
-    let results = node.submit_transactions(request).await.map_err(Admission::from_error)?.results;
-    check_entry_count(request.transactions.len(), results.len())
-        .map_err(|error| Admission::Failed(error.into()))?;
-    Ok(results.into_iter().map(Admission::from_result).collect())
+    verified_height: Height,
+) -> Submission {
+    let transaction_count = request.transactions.len();
+    let response = node.submit_transactions(request).await.and_then(|response| {
+        check_entry_count(transaction_count, response.results.len())?;
+        match response.height {
+            height if height.0.saturating_add(MAX_LAG_BLOCK_COUNT) < verified_height.0 => {
+                Err(NodeError::Lagging { height, verified_height })
+            }
+            _ => Ok(response),
+        }
+    });
+    match response {
+        Ok(SubmitResponse { height, results }) => {
+            let admissions = results.into_iter().map(Admission::from_result).collect();
+            Submission { height: Some(height), admissions }
+        }
+        Err(error) => {
+            let admissions = vec![Admission::from_error(error); transaction_count];
+            Submission { height: None, admissions }
+        }
+    }
 }

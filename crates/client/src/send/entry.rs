@@ -1,0 +1,84 @@
+//! What is known about one transaction, and the outcomes that follow from it.
+
+use dervanta_types::api::*;
+use dervanta_types::*;
+
+use super::SendOutcome;
+use super::admission::Admission;
+use crate::VerificationError::{self, MissingField};
+use crate::{VerifiedState, Verifier};
+
+pub(super) struct Entry<'a> {
+    /// Index of the transaction in the caller's slice.
+    pub index: usize,
+    pub id: TransactionId,
+    pub transaction: &'a Transaction,
+    pub is_resolved: bool,
+    /// Number of submissions, except those that certainly left the transaction with no node. It
+    /// includes those that are unanswered or cancelled.
+    pub holder_count: usize,
+    /// Distinct endpoints that refused the transaction while no other could hold it.
+    pub refusing_endpoints: Vec<usize>,
+    refusal: Option<ApiError>,
+}
+
+impl<'a> Entry<'a> {
+    pub fn new(index: usize, transaction: &'a Transaction, chain_id: &ChainId) -> Self {
+        Self {
+            index,
+            id: transaction.body.compute_id(chain_id),
+            transaction,
+            is_resolved: false,
+            holder_count: 0,
+            refusing_endpoints: Vec::new(),
+            refusal: None,
+        }
+    }
+
+    pub fn create_query(&self) -> ReceiptQuery {
+        ReceiptQuery { id: self.id, expiry: Some(self.transaction.body.expiry) }
+    }
+
+    /// Records the answer to a submission that `holder_count` includes.
+    pub fn record_admission(&mut self, endpoint_index: usize, admission: &Admission) {
+        self.holder_count -= usize::from(!admission.is_possibly_accepted());
+        if let Admission::Refused(error) = admission
+            && self.holder_count == 0
+            && !self.refusing_endpoints.contains(&endpoint_index)
+        {
+            self.refusing_endpoints.push(endpoint_index);
+            self.refusal = Some(error.clone());
+        }
+    }
+
+    /// Returns the refusal if `confirmation_count` nodes gave one and none can hold the transaction.
+    pub fn get_confirmed_refusal(&self, confirmation_count: usize) -> Option<SendOutcome> {
+        let is_confirmed =
+            self.holder_count == 0 && self.refusing_endpoints.len() >= confirmation_count;
+        self.refusal.as_ref().filter(|_| is_confirmed).cloned().map(SendOutcome::Refused)
+    }
+
+    /// Returns the outcome that `result` proves, or `None` if it claims none.
+    pub fn verify_result(
+        &self,
+        verifier: &Verifier,
+        state: Option<&VerifiedState>,
+        result: &ReceiptResult,
+    ) -> Result<Option<SendOutcome>, VerificationError> {
+        use TransactionStatus::*;
+        let state = state.ok_or(MissingField("state"));
+        match result.status {
+            Applied | Failed => {
+                let proof = result.receipt_proof.as_ref().ok_or(MissingField("receipt_proof"))?;
+                let (height, outcome) = verifier.verify_receipt(state?, &self.id, proof)?;
+                Ok(Some(SendOutcome::Final { height, outcome }))
+            }
+            Expired => {
+                let proof = result.expiry_proof.as_ref().ok_or(MissingField("expiry_proof"))?;
+                verifier.verify_expiry(state?, &self.id, self.transaction.body.expiry, proof)?;
+                Ok(Some(SendOutcome::Expired))
+            }
+            Pending | Unknown | Refused => Ok(None),
+        }
+    }
+}
