@@ -4,6 +4,7 @@ mod draw_proof;
 mod marketplace;
 mod mock;
 mod read;
+mod resend;
 mod rotation;
 mod send;
 mod throughput;

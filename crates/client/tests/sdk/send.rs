@@ -42,7 +42,8 @@ fn get_refusal_code(outcome: &SendOutcome) -> Option<ErrorCode> {
 }
 
 async fn check_failover(fault: Fault) {
-    let chain = start_chain(200);
+    // The hedge delay equals the request timeout, so a slow honest node causes no resend.
+    let chain = start_chain_with_delay(200, 1000);
     let mut config = create_config(&chain, &[fault, Honest]).await;
     let (faulty_endpoint, exchanges) =
         (config.endpoints[0].clone(), Arc::new(Mutex::new(Vec::new())));

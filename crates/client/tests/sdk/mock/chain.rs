@@ -17,6 +17,7 @@ use tokio::sync::watch;
 pub const ACCOUNT_COUNT: u8 = 20;
 pub const INITIAL_BALANCE: u64 = 1_000_000_000;
 pub const GROUP_COUNT: u8 = 4;
+const NETWORK_DELAY_MS: u64 = 200;
 
 pub type SharedChain = Arc<Mutex<MockChain>>;
 
@@ -66,6 +67,11 @@ pub fn create_chain(round_interval_ms: u64) -> SharedChain {
 
 /// Returns a chain at height 0.
 pub fn create_empty_chain(round_interval_ms: u64) -> MockChain {
+    create_chain_with_delay(round_interval_ms, NETWORK_DELAY_MS)
+}
+
+/// Returns a chain at height 0 with `network_delay_ms`.
+pub fn create_chain_with_delay(round_interval_ms: u64, network_delay_ms: u64) -> MockChain {
     let mut builder = LedgerBuilder::new();
     for index in 0..ACCOUNT_COUNT {
         let public_key = SigningKey::from_seed(&[index; 32]).get_public_key();
@@ -75,7 +81,7 @@ pub fn create_empty_chain(round_interval_ms: u64) -> MockChain {
     let group_keys = list_group_keys(0, GROUP_COUNT.into());
     let genesis = GenesisHeader {
         version: PROTOCOL_VERSION,
-        parameters: Parameters { round_interval_ms, network_delay_ms: 200, ..Default::default() },
+        parameters: Parameters { round_interval_ms, network_delay_ms, ..Default::default() },
         timestamp_ms: 0,
         genesis_dealer_count: 1,
         state: StateSummary {
@@ -105,7 +111,13 @@ pub fn create_empty_chain(round_interval_ms: u64) -> MockChain {
 
 /// Returns a chain that includes its pending transactions once in each round interval.
 pub fn start_chain(round_interval_ms: u64) -> SharedChain {
-    let chain = create_chain(round_interval_ms);
+    start_chain_with_delay(round_interval_ms, NETWORK_DELAY_MS)
+}
+
+/// Performs [`start_chain`] with `network_delay_ms`.
+pub fn start_chain_with_delay(round_interval_ms: u64, network_delay_ms: u64) -> SharedChain {
+    let chain = Arc::new(Mutex::new(create_chain_with_delay(round_interval_ms, network_delay_ms)));
+    chain.lock().produce_block(&[]);
     let weak_chain = Arc::downgrade(&chain);
     std::thread::spawn(move || {
         loop {

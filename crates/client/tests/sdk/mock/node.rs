@@ -27,6 +27,8 @@ pub enum Fault {
     // The following faults leave `/v1/genesis` intact.
     Stall,
     Overloaded,
+    /// As `Overloaded`, with a `Retry-After` of 1 s.
+    RetryLater,
     NotSynced,
     /// Answers only the genesis, and `not_indexed` otherwise.
     NotIndexed,
@@ -51,6 +53,10 @@ pub enum Fault {
     DropPending,
     /// Drops transactions and calls them unknown.
     DropUnknown,
+    /// As `DropPending`, and states height 0 in answers to submissions.
+    Lagging,
+    /// Forwards transactions, and never answers a request for receipts.
+    WithheldReceipts,
     /// Replaces an added key in each key update.
     ForgedKey,
     /// As `ForgedKey`, and makes the update's state commit to the result.
@@ -116,6 +122,12 @@ async fn inject_transport_fault(
         Fault::Stall => std::future::pending().await,
         Fault::Overloaded => {
             ([("retry-after", "0")], create_error(429, ErrorCode::Overloaded)).into_response()
+        }
+        Fault::RetryLater => {
+            ([("retry-after", "1")], create_error(429, ErrorCode::Overloaded)).into_response()
+        }
+        Fault::WithheldReceipts if request.uri().path() == "/v1/receipts" => {
+            std::future::pending().await
         }
         Fault::NotSynced => create_error(503, ErrorCode::NotSynced).into_response(),
         Fault::NotIndexed => create_error(501, ErrorCode::NotIndexed).into_response(),
@@ -199,7 +211,10 @@ impl Node {
             let error = Some(create_error(400, code).1.0);
             return SubmitResult { id: Some(id), status: TransactionStatus::Refused, error };
         }
-        if !matches!(self.fault, Fault::FalseExpiry | Fault::DropPending | Fault::DropUnknown) {
+        if !matches!(
+            self.fault,
+            Fault::FalseExpiry | Fault::DropPending | Fault::DropUnknown | Fault::Lagging
+        ) {
             chain.pending.insert(id, transaction);
         }
         SubmitResult { id: Some(id), status: TransactionStatus::Pending, error: None }
@@ -338,7 +353,9 @@ async fn submit_transactions(
     if results.iter().all(|result| result.error.is_some()) {
         return Err((StatusCode::BAD_REQUEST, Json(results[0].error.clone().unwrap())));
     }
-    Ok(Json(SubmitResponse { height: node.chain.lock().get_height(), results }))
+    let height =
+        if node.fault == Fault::Lagging { Height(0) } else { node.chain.lock().get_height() };
+    Ok(Json(SubmitResponse { height, results }))
 }
 
 async fn get_receipts(
