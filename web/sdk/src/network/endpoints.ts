@@ -27,6 +27,8 @@ const MAX_READ_ATTEMPT_COUNT = 32;
 const MAX_CONFIRMATION_COUNT = 8;
 /** Time after which a node that denied having the indexes is asked again. */
 const INDEX_RECHECK_INTERVAL_MS = 300_000;
+/** The failures that a node would repeat, so a read asks it only once. */
+const PERMANENT_CODES = ['invalid_request', 'ticket_list_mismatch'];
 
 /** Settings of failover. */
 export interface EndpointOptions {
@@ -136,8 +138,7 @@ export class Endpoints {
             rotation.excludeNode(node);
           } else if (isMissingData(error)) missingCount++;
           else this.recordFailure(node, error);
-          // A false list would cost its whole download again.
-          if (error.code === 'ticket_list_mismatch') rotation.excludeNode(node);
+          if (PERMANENT_CODES.includes(error.code)) rotation.excludeNode(node);
           if (!reported || rankError(error) >= rankError(reported.error))
             reported = { node, error };
         }

@@ -11,6 +11,9 @@ import type { VerifiedBeacon } from './beacon.js';
 import { checkHeight } from './proofs.js';
 import { type NumberedPurchase, TicketList } from './ticket-list.js';
 
+/** Purchases that one task hashes, so that a slow device still handles input and renders. */
+const TASK_PURCHASE_COUNT = 2500;
+
 /** The winner of the prize with the same index, with the step of the shuffle that selected it. */
 export interface VerifiedWinner extends Winner {
   /** Prize `i` goes to the ticket at position `i + sample.value` of the partly shuffled tickets. */
@@ -58,7 +61,7 @@ export function getBeaconHeight(drawId: number, { status }: Draw): number {
   throw new VerificationError('draw_not_closed', message);
 }
 
-/** Checks that `pages` hold the complete ticket list of `draw`. It yields after each page. */
+/** Checks that `pages` hold the complete ticket list of `draw`. */
 export async function verifyTickets(
   draw: Draw,
   pages: AsyncIterable<Purchase[]> | Iterable<Purchase[]>,
@@ -68,9 +71,12 @@ export async function verifyTickets(
   const tickets = new TicketList();
   onProgress?.({ stage: 'tickets', hashedCount: 0, purchaseCount });
   for await (const page of pages) {
-    tickets.appendPurchases(page);
+    for (let index = 0; index < page.length; index += TASK_PURCHASE_COUNT) {
+      await yieldToEventLoop(signal);
+      tickets.appendPurchases(page.slice(index, index + TASK_PURCHASE_COUNT));
+    }
     onProgress?.({ stage: 'tickets', hashedCount: tickets.purchaseCount, purchaseCount });
-    await yieldToEventLoop(signal);
+    signal?.throwIfAborted();
   }
   if (tickets.hash !== draw.ticketListHash) {
     const message = 'the ticket list does not hash to the certified ticket_list_hash';
