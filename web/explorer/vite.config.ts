@@ -28,8 +28,8 @@ export default defineConfig({
   ],
   build: { modulePreload: false, license: { fileName: 'licenses.txt' } },
   test: {
-    // Each browser test file runs a devnet and a browser.
-    maxWorkers: '50%',
+    // Each browser test file runs a devnet and a browser, and spends half of its time waiting.
+    maxWorkers: 2,
     testTimeout: 180_000,
     hookTimeout: 120_000,
   },

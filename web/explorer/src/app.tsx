@@ -1,5 +1,5 @@
 import type { ComponentType } from 'preact';
-import { LocationProvider, Route, Router } from 'preact-iso/router';
+import { LocationProvider, Route, Router, useLocation } from 'preact-iso/router';
 
 import { ChainNotice } from './components/chain-notice.js';
 import { Footer, Header } from './components/frame.js';
@@ -72,6 +72,17 @@ function focusContent(): void {
   document.getElementById('main')?.focus({ preventScroll: true });
 }
 
+function CurrentPage() {
+  const { path } = useLocation();
+  // The router throws on a malformed percent escape.
+  try {
+    decodeURIComponent(path);
+  } catch {
+    return <NotFoundPage />;
+  }
+  return <Router onRouteChange={focusContent}>{ROUTES}</Router>;
+}
+
 export function App({ explorer }: { explorer: Explorer }) {
   return (
     <ExplorerContext.Provider value={explorer}>
@@ -79,7 +90,7 @@ export function App({ explorer }: { explorer: Explorer }) {
         <Header />
         <ChainNotice />
         <main id="main" class="container" tabIndex={-1}>
-          <Router onRouteChange={focusContent}>{ROUTES}</Router>
+          <CurrentPage />
         </main>
         {explorer.player && <Activity outbox={explorer.player.outbox} />}
         <Footer />

@@ -9,7 +9,7 @@ import type { Player } from './wallet/player.js';
 export interface Explorer {
   client: Client;
   monitor: ChainMonitor;
-  /** Absent without a faucet, which makes the site read-only. */
+  /** Absent without a faucet or usable storage, which makes the site read-only. */
   player: Player | undefined;
 }
 

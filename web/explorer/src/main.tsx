@@ -56,7 +56,9 @@ async function startExplorer(): Promise<void> {
   restrictConnections(config);
   const monitor = await connectMonitor(config);
   const player =
-    config.faucetUrl === undefined ? undefined : await Player.restore(monitor, config.faucetUrl);
+    config.faucetUrl === undefined
+      ? undefined
+      : await Player.restore(monitor, config.faucetUrl).catch(() => undefined);
   render(<App explorer={{ client: monitor.client, monitor, player }} />, root);
 }
 

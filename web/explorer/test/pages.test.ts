@@ -266,6 +266,17 @@ test('pagination visits each listing once, and the back button returns', async (
   await expect.poll(readLinks, { timeout: 30_000 }).toEqual(firstLinks);
 });
 
+test.each([
+  ['/item/%E0', 'Page not found'],
+  ['/draw/99999999999', 'Invalid request'],
+  ['/listings?cursor=zz', 'Invalid request'],
+])('the malformed address %s gets a message', async (path, text) => {
+  const visitor = await Visitor.create(site);
+  visitor.allowsFailedRequests = true;
+  await visitor.page.goto(path);
+  await visitor.expectContent(text);
+});
+
 test('a future block appears once it is final', async () => {
   const visitor = await Visitor.create(site);
   visitor.allowsFailedRequests = true;

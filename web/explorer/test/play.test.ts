@@ -117,7 +117,7 @@ test('a creator cancels a draw, and the faucet tops up the same account', async 
 });
 
 test('a timeout and a reload resend the same bytes, which execute once', async () => {
-  const player = await createPlayer();
+  const player = await createPlayer(PHONE);
   player.allowsFailedRequests = true;
   const bodies = new Set<string | null>();
   player.page.on('request', (request) => {
@@ -136,6 +136,18 @@ test('a timeout and a reload resend the same bytes, which execute once', async (
   expect(bodies.size).toBe(1);
   const client = await connectClient(site.devnet);
   expect((await client.getAccount(player.account)).value.balance).toBe(98_999n);
+});
+
+test('an unreadable wallet makes the explorer read-only, and is kept', async () => {
+  const visitor = await Visitor.create(site);
+  const key = `dervanta/wallet/${site.devnet.chainId}`;
+  await visitor.page.goto('/wallet');
+  await visitor.page.evaluate((name) => localStorage.setItem(name, '{"version": 2}'), key);
+  await visitor.page.reload();
+  await visitor.expectContent('read-only');
+  expect(await visitor.page.evaluate((name) => localStorage.getItem(name), key)).toBe(
+    '{"version": 2}',
+  );
 });
 
 test('an account that the faucet names must have the key of the visitor', async () => {

@@ -6,21 +6,18 @@ import { parseInteger } from '../text/parse.js';
 import { getErrorMessage } from '../text/sanitize.js';
 import { Icon } from './icon.js';
 
-/** A field has an invalid value. The message names the field and the expected values. */
-export class FieldError extends Error {}
-
 /** Returns the trimmed text of the field with `label`. */
 export function readText(values: FormData, label: string): string {
   const value = values.get(label);
   return typeof value === 'string' ? value.trim() : '';
 }
 
-/** Returns the integer in the field with `label`, or throws a `FieldError`. */
+/** Returns the integer in the field with `label`, or throws an error that names the field. */
 export function readInteger(values: FormData, label: string, min: bigint, max: bigint): bigint {
   const value = parseInteger(readText(values, label));
-  if (value === undefined) throw new FieldError(`${label} must be a whole number.`);
-  if (value < min) throw new FieldError(`${label} must be at least ${formatNumber(min)}.`);
-  if (value > max) throw new FieldError(`${label} must be at most ${formatNumber(max)}.`);
+  if (value === undefined) throw new Error(`${label} must be a whole number.`);
+  if (value < min) throw new Error(`${label} must be at least ${formatNumber(min)}.`);
+  if (value > max) throw new Error(`${label} must be at most ${formatNumber(max)}.`);
   return value;
 }
 

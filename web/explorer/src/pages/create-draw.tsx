@@ -1,7 +1,7 @@
 import { type Created, MAX_PRIZE_COUNT, type Operation, type Prize } from '@dervanta/sdk';
 import { useLocation } from 'preact-iso/router';
 
-import { Field, FieldError, readInteger, readText } from '../components/form.js';
+import { Field, readInteger, readText } from '../components/form.js';
 import { Page } from '../components/layout.js';
 import { EmptyState } from '../components/status.js';
 import { useExplorer } from '../context.js';
@@ -92,6 +92,6 @@ function readPrizes(values: FormData): Prize[] {
   for (let index = 0; index < coinPrizeCount; index++) {
     prizes.push({ type: 'coins', amount: readAmount(values, 'Coins per prize') });
   }
-  if (prizes.length === 0) throw new FieldError('A draw needs a coin prize or an item prize.');
+  if (prizes.length === 0) throw new Error('A draw needs a coin prize or an item prize.');
   return prizes;
 }

@@ -14,7 +14,8 @@ import {
 } from '../wallet/action-form.js';
 import { AccountView } from './account.js';
 
-export const READ_ONLY_TEXT = 'This site has no faucet, so it is read-only.';
+export const READ_ONLY_TEXT =
+  'The explorer is read-only: the site has no faucet, or the browser’s storage is unusable.';
 
 export function WalletPage() {
   const { client, player } = useExplorer();

@@ -1,7 +1,7 @@
 import { type Created, MAX_NAME_BYTES, type Operation } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 
-import { FieldError, Form, readInteger, readText } from '../components/form.js';
+import { Form, readInteger, readText } from '../components/form.js';
 import { Section } from '../components/layout.js';
 import { useExplorer } from '../context.js';
 import type { Player } from './player.js';
@@ -23,9 +23,9 @@ export function readIndex(values: FormData, label: string): number {
 export function readName(values: FormData, label: string): string {
   const name = readText(values, label);
   const byteCount = new TextEncoder().encode(name).length;
-  if (byteCount === 0) throw new FieldError(`${label} must not be empty.`);
+  if (byteCount === 0) throw new Error(`${label} must not be empty.`);
   if (byteCount > MAX_NAME_BYTES) {
-    throw new FieldError(`${label} has ${byteCount} bytes; the maximum is ${MAX_NAME_BYTES}.`);
+    throw new Error(`${label} has ${byteCount} bytes; the maximum is ${MAX_NAME_BYTES}.`);
   }
   return name;
 }

@@ -25,7 +25,10 @@ export class Player {
     this.outbox = new Outbox(monitor.client, () => monitor.refreshState());
   }
 
-  /** Restores the visitor's wallet for this chain, and follows its creation in another tab. */
+  /**
+   * Restores the visitor's wallet for this chain, and follows its creation in another tab. It
+   * fails if the storage is blocked, or holds an unreadable wallet, which is never overwritten.
+   */
   static async restore(monitor: ChainMonitor, faucetUrl: string): Promise<Player> {
     const player = new Player(monitor, faucetUrl);
     await player.#loadWallet();
@@ -61,7 +64,7 @@ export class Player {
 
   async #loadWallet(): Promise<Wallet | undefined> {
     const file = localStorage.getItem(this.#storageKey);
-    const wallet = file === null ? undefined : await Wallet.importFile(file).catch(() => undefined);
+    const wallet = file === null ? undefined : await Wallet.importFile(file);
     this.#signer.value = wallet?.account == null ? undefined : wallet.createSigner();
     return wallet;
   }

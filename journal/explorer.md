@@ -1,0 +1,58 @@
+# The explorer
+
+Figures are from headless Chromium 156 and dev-profile nodes on a shared 32-core AMD EPYC guest, at load averages of
+24 to 49.
+
+## A million purchases without a worker
+
+The page must stay responsive while it hashes the ticket list. The draw is `bench-draw` on a one-node devnet with
+500 ms rounds. A long task takes over 50 ms; the counts cover the whole visit, with start-up and the live feed. The
+two versions ran alternately, three times each. "Slowed" is Chromium's CPU throttling by 4.
+
+| Purchases hashed in one task | Time, 9 runs | Long tasks | Slowed: time, 3 runs | Slowed: long tasks |
+| --- | --- | --- | --- | --- |
+| 10,000, a whole page | 2.2 to 4.1 s | 2 to 9 | 14.1 to 20.6 s | 96 to 142 |
+| 2,500 (chosen) | 2.9 to 3.6 s | 2 to 4 | 20.3 to 23.1 s | 63 to 66 |
+
+The longest task took 111 to 317 ms, and 431 to 694 ms slowed. The smaller tasks halve the long ones on a slow device,
+and cost it about a quarter more time. By reasoning, those that remain are the feed's two pairing checks in each
+round, which 5 s rounds make ten times rarer.
+
+A Web Worker was not built. By reasoning it would remove the hashing from the main thread but not the pairings, and it
+would need its own trusted keys and an exception in the Trusted Types policy.
+
+## Old state
+
+A paused chain must stay readable, but a node must not pass off an old state as current.
+
+| Option | Assessment, by reasoning |
+| --- | --- |
+| Never allow stale reads | Every page fails during a pause. |
+| Always allow them | The first read can come from a lagging or lying node, marked as verified and with no notice. |
+| Allow them while a notice is shown (chosen) | `allowStale` is a function, so a read in progress succeeds once the notice appears. |
+
+The notice follows the verified state, and a diagnosis only words it. A false diagnosis can therefore neither raise nor
+hide one. With the browser's clock 2 minutes ahead, pages loaded under the notice that mentions the clock.
+
+## What can be verified
+
+In the first version a block's header and a transaction's operation were only reported.
+
+- The index omitted the salt, so a client could not recompute a transaction's ID. It now stores it.
+- The next header carries the state signature that names a block, and the next beacon names the signer's key. That
+  verifies a header of any age with two pairing checks.
+
+Live queries reload when the certified roots of the three tables change. A block's transaction count would save one
+pairing check in each round, but a node could then freeze a page by reporting 0.
+
+## Failures
+
+| Found by | Failure | Fix |
+| --- | --- | --- |
+| The console check | Lists tried unindexed nodes, and Chromium logs each 501 as an error. | The SDK reads `indexed` from a node's status first. |
+| A screenshot | "Nobody has bought a ticket" stood beside "1 of 3 sold": a live query had kept its first `purchaseCount`. | The list no longer depends on that count. |
+| Screenshots | At 360 pixels the balance displaced the logo, table columns touched, and quotes broke away from names. | Layout changes. The overflow and axe checks had passed. |
+| Typing addresses | A bad cursor was still being retried after 7 s, and `/item/%E0` stopped the start-up. | A node that calls a request invalid is asked once; the path is checked before routing. |
+
+On 8 nodes at 300 transactions a second, the home page followed the chain without a notice while six groups retired,
+and a draw from before the turnover still verified.
