@@ -17,6 +17,8 @@ const NODE_COUNT = 4;
 const PORT_COUNT = 3 * NODE_COUNT + 1;
 /** Below the ephemeral range, from which an outgoing connection could take a node's port. */
 const PORT_RANGE = process.env.DERVANTA_TEST_BASE_PORTS ?? '10000-16384';
+/** The one port of the default range that the Fetch standard forbids. */
+const BLOCKED_PORT = 10_080;
 const STARTUP_POLL_INTERVAL_MS = 50;
 
 /** Path of the `dervanta` binary. A relative one starts at `web/`. */
@@ -114,6 +116,7 @@ async function waitForManifest(supervisor: ChildProcess, directory: string) {
 async function reservePorts(): Promise<{ firstPort: number; locks: Socket[] }> {
   const [startPort = 0, endPort = 0] = PORT_RANGE.split('-').map(Number);
   for (let firstPort = startPort; firstPort + PORT_COUNT <= endPort; firstPort += PORT_COUNT) {
+    if (firstPort <= BLOCKED_PORT && BLOCKED_PORT < firstPort + PORT_COUNT) continue;
     const locks: Socket[] = [];
     try {
       for (let port = firstPort; port < firstPort + PORT_COUNT; port++) {
