@@ -28,7 +28,7 @@ export default defineConfig({
   ],
   build: { modulePreload: false, license: { fileName: 'licenses.txt' } },
   test: {
-    // Each browser test file runs a devnet and a browser, and spends half of its time waiting.
+    // Each browser test file runs a devnet and a browser, and often waits for a block.
     maxWorkers: 2,
     testTimeout: 180_000,
     hookTimeout: 120_000,
