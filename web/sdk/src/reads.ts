@@ -29,6 +29,8 @@ import {
 
 /** Number of ticket pages in flight. Browsers open six HTTP/1.1 connections to a host. */
 const TICKET_REQUEST_COUNT = 4;
+/** Time for which a read of a receipt waits for a state certificate. */
+const CERTIFICATE_WAIT_MS = 1000;
 
 /** One attempt of a read. */
 export interface Attempt {
@@ -130,8 +132,14 @@ export async function fetchReceipt(
   id: Hex,
   expiry: number | undefined,
 ): Promise<Verified<Outcome>> {
-  const request = { path: 'receipts', body: { queries: [{ id, expiry }] } };
-  const response = await node.fetchJson(RECEIPTS_RESPONSE, request, signal);
+  const fetchResponse = (waitMs: number) => {
+    const body = { queries: [{ id, expiry }], wait_ms: waitMs };
+    return node.fetchJson(RECEIPTS_RESPONSE, { path: 'receipts', body, waitMs }, signal);
+  };
+  let response = await fetchResponse(0);
+  // After each block, even an old receipt is `pending` until that block's state certificate arrives.
+  if (response.results[0]?.status === 'pending')
+    response = await fetchResponse(CERTIFICATE_WAIT_MS);
   const proof = response.results[0]?.receiptProof;
   if (!proof) throw new NodeError('no_receipt', `the node has no receipt for transaction ${id}`);
   const state = requireField(response.state, 'state');
