@@ -67,10 +67,17 @@ const READS = {
 
 const sendEndlessBody = () =>
   new Response(new ReadableStream({ pull: (stream) => stream.enqueue(new Uint8Array(65_536)) }));
-const sendOtherReceipt = () =>
-  fetch(
-    `${nodeUrl}/v1/receipts/${otherTransfer.id}?expiry=${otherTransfer.transaction.body.expiry}`,
-  );
+/** Without `wait_ms`, a node that awaits its newest state certificate sends no proof to falsify. */
+function fetchProvenReceipt({ id, transaction }: typeof transfer): Promise<Response> {
+  return fetch(`${nodeUrl}/v1/receipts/${id}?expiry=${transaction.body.expiry}&wait_ms=4000`);
+}
+
+const sendOtherReceipt = () => fetchProvenReceipt(otherTransfer);
+const changeOutcome = changeField('/results/0/receipt_proof/receipt/leaf/outcome', () => ({
+  failed: 'sold_out',
+}));
+const sendChangedReceipt: ProxyHandler = (request) =>
+  changeOutcome({ ...request, forward: () => fetchProvenReceipt(transfer) });
 
 describe.each<[string, keyof typeof READS, ProxyHandler, string]>([
   ['changed balance', 'accounts', changeField('/proof/record/leaf/2/balance'), 'invalid_path'],
@@ -90,12 +97,7 @@ describe.each<[string, keyof typeof READS, ProxyHandler, string]>([
   ['missing proof', 'accounts', forwardTo('/v1/accounts/50'), 'invalid_response'],
   ['denied account', 'accounts', answerWithError(404, 'not_found'), 'missing_field'],
   ['changed owner', 'items', changeField('/proof/record/leaf/0/owner/account'), 'invalid_path'],
-  [
-    'changed receipt',
-    'receipts',
-    changeField('/results/0/receipt_proof/receipt/leaf/outcome', () => ({ failed: 'sold_out' })),
-    'invalid_path',
-  ],
+  ['changed receipt', 'receipts', sendChangedReceipt, 'invalid_path'],
   ['receipt of another transaction', 'receipts', sendOtherReceipt, 'wrong_transaction'],
   ['changed randomness', 'beacons', changeField('/randomness'), 'invalid_beacon'],
   ['changed group', 'beacons', changeField('/group_id'), 'wrong_group'],

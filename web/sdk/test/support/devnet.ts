@@ -84,6 +84,10 @@ export async function startDevnet(flags: Record<string, string | number> = {}): 
     await stop();
     throw error;
   });
+  // The devnet reports each node that exits, which explains the failures that follow.
+  supervisor.stderr.on('data', (chunk: Buffer) => {
+    if (chunk.includes('exited with')) process.stderr.write(chunk);
+  });
   return {
     directory,
     manifest,
