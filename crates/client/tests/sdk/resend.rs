@@ -48,7 +48,7 @@ impl Fixture {
             NETWORK_DELAY.as_millis() as u64,
         );
         chain.clock_lag = block_age;
-        (0..3).for_each(|_| _ = chain.produce_block(&[]));
+        (0..3).for_each(|_| chain.produce_block(&[]));
         let chain = Arc::new(Mutex::new(chain));
         let exchanges = Arc::new(Mutex::new(Vec::new()));
         let recorded = exchanges.clone();
