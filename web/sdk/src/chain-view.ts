@@ -57,6 +57,11 @@ export class ChainView {
     this.#allowStale = allowStale;
   }
 
+  /** The statement of the highest verified state. */
+  get highestStatement(): Readonly<StateStatement> | undefined {
+    return this.#highestStatement;
+  }
+
   /** Highest height of any verified state. */
   get highestHeight(): number {
     return this.#highestStatement?.height ?? 0;

@@ -18,7 +18,8 @@ import { checkArgument, defineInteger, HASH, type Hex, U32, U53 } from './schema
 import type { Account, Draw, Item, Outcome } from './schema/ledger.js';
 import type { Operation, TransactionBody } from './schema/operation.js';
 import { ACCOUNT_TABLE, DRAW_TABLE, ITEM_TABLE, type Table } from './schema/proofs.js';
-import { type SendOptions, type SendResult, sendTransactions } from './send.js';
+import { Pacing } from './send/pacing.js';
+import { type SendOptions, type SendResult, sendTransactions } from './send/send.js';
 import type { CallOptions } from './timing.js';
 import type { Signer, Transaction } from './transaction.js';
 import { UnverifiedReader } from './unverified.js';
@@ -52,11 +53,13 @@ export class Client {
   readonly unverified: UnverifiedReader;
   readonly #view: ChainView;
   readonly #endpoints: Endpoints;
+  readonly #pacing: Pacing;
 
   private constructor(view: ChainView, endpoints: Endpoints) {
     this.unverified = new UnverifiedReader(view, endpoints);
     this.#view = view;
     this.#endpoints = endpoints;
+    this.#pacing = new Pacing(view.keys.genesis.parameters);
   }
 
   /** Downloads the genesis header that hashes to `options.chainId`. */
@@ -195,7 +198,8 @@ export class Client {
     transactions: readonly Transaction[],
     options: SendOptions = {},
   ): Promise<SendResult[]> {
-    return sendTransactions(this.#view, this.#endpoints, transactions, options);
+    const context = { view: this.#view, endpoints: this.#endpoints, pacing: this.#pacing };
+    return sendTransactions(context, transactions, options);
   }
 
   /** Sends `transaction` until it has an outcome. Sending it again is always safe. */

@@ -74,6 +74,7 @@ export class NodeError extends DervantaError<
   | 'no_receipt'
   | 'no_certificate'
   | 'not_indexed'
+  | 'lagging'
   | 'still_pending'
   | 'false_refusal'
 > {

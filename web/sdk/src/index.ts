@@ -56,7 +56,8 @@ export type {
 } from './schema/operation.js';
 export type { ApiError } from './schema/responses.js';
 export type { Block, Dkg, Group, NodeStatus, Validator } from './schema/views.js';
-export type { SendOptions, SendOutcome, SendResult } from './send.js';
+export type { SendOutcome } from './send/entry.js';
+export type { SendOptions, SendResult } from './send/send.js';
 export type { CallOptions } from './timing.js';
 export {
   computeTransactionId,

@@ -219,14 +219,22 @@ describe('sending', () => {
     [
       'still_pending',
       /transactions|receipts/,
-      () => Response.json({ results: [{ status: 'pending' }] }),
+      () => Response.json({ height: 1_000_000, results: [{ status: 'pending' }] }),
     ],
+    ['lagging', /transactions/, changeField('/height', () => 0)],
   ])('fails over after %s', async (code, pattern, handler) => {
     const { client, errorCodes } = await connectThroughProxy(pattern, handler, {
       endpoints: [nodeUrl],
     });
     expect((await client.executeOperation(seller, TRANSFER)).status).toBe('applied');
     expect(errorCodes).toContain(code);
+  });
+
+  test('fetches a withheld receipt from another node', async () => {
+    const withholdAnswer = () => new Promise<Response>(() => undefined);
+    const options = { endpoints: [nodeUrl], requestTimeoutMs: 3_600_000 };
+    const { client } = await connectThroughProxy(/receipts/, withholdAnswer, options);
+    expect((await client.executeOperation(seller, TRANSFER)).status).toBe('applied');
   });
 
   test('does not report a refusal after a node may have accepted the transaction', async () => {

@@ -15,6 +15,17 @@ const REFUSAL_CODES = [
   'insufficient_fee',
 ];
 
+/** Number of blocks by which a node may trail the verified height and still forward transactions. */
+const MAX_LAG_BLOCK_COUNT = 1;
+
+/** One node's answer to a batch. */
+export interface Submission {
+  /** The height that the node stated, if it gave a result for each transaction. */
+  height?: number | undefined;
+  /** One admission for each transaction, in order. */
+  admissions: Admission[];
+}
+
 /** One node's answer to the submission of one transaction. `failed` is no verdict on it. */
 export type Admission =
   | { type: 'accepted' }
@@ -31,31 +42,39 @@ export function isPossiblyAccepted(admission: Admission): boolean {
   );
 }
 
-/** Returns the admission of each of `transactions`, in order. */
+/** Submits `transactions` to `node`, which fails if it is far below `verifiedHeight`. */
 export async function submitBatch(
   node: NodeClient,
   transactions: Hex[],
+  verifiedHeight: number,
   signal: AbortSignal,
-): Promise<Admission[]> {
+): Promise<Submission> {
   try {
     const request = { path: 'transactions', body: { transactions } };
-    const { results } = await node.fetchJson(SUBMIT_RESPONSE, request, signal);
+    const { height, results } = await node.fetchJson(SUBMIT_RESPONSE, request, signal);
     checkEntryCount(transactions.length, results.length);
-    return results.map(({ status, error }) =>
+    if (height + MAX_LAG_BLOCK_COUNT < verifiedHeight) {
+      const message = `the node has height ${height}, but height ${verifiedHeight} is final`;
+      throw new NodeError('lagging', message);
+    }
+    const admissions = results.map(({ status, error }): Admission =>
       status === 'refused'
         ? classifyError(new ResponseError(200, requireField(error, 'error')))
         : { type: 'accepted' },
     );
+    return { height, admissions };
   } catch (error) {
     signal.throwIfAborted();
     const admission = classifyError(requireNodeFault(error));
-    if (admission.type !== 'refused') return transactions.map(() => admission);
+    if (admission.type !== 'refused') return { admissions: transactions.map(() => admission) };
     // A node that refuses a whole batch names only the first transaction's cause.
-    const admissions: Admission[] = [admission];
+    const submission: Submission = { admissions: [admission] };
     for (const other of transactions.slice(1)) {
-      admissions.push(...(await submitBatch(node, [other], signal)));
+      const { height, admissions } = await submitBatch(node, [other], verifiedHeight, signal);
+      submission.height = height ?? submission.height;
+      submission.admissions.push(...admissions);
     }
-    return admissions;
+    return submission;
   }
 }
 

@@ -11,6 +11,7 @@ import {
 import { NODE_STATUS } from '../schema/views.js';
 import { checkDuration, Deadline, waitUntil } from '../timing.js';
 import { NodeClient, requireNodeFault } from './node-client.js';
+import { PreferredNodes, sampleIndex } from './preferred-nodes.js';
 
 /** Time for which an endpoint is avoided after a failure. It doubles with each further one. */
 const MIN_AVOIDANCE_MS = 5000;
@@ -25,6 +26,11 @@ const MIN_READ_ATTEMPT_COUNT = 6;
 const MAX_READ_ATTEMPT_COUNT = 32;
 /** Eight random nodes are all faulty with probability `0.3^8`, below `10^-4`. */
 const MAX_CONFIRMATION_COUNT = 8;
+/**
+ * Number of preferred nodes among which an attempt looks for one that is not avoided. It bounds the
+ * factor by which the load of the others rises when most are avoided.
+ */
+const PREFERRED_SAMPLE_COUNT = 3;
 /** Time after which a node that denied having the indexes is asked again. */
 const INDEX_RECHECK_INTERVAL_MS = 300_000;
 /** The failures that a node would repeat, so a read asks it only once. */
@@ -38,7 +44,7 @@ export interface EndpointOptions {
   requestTimeoutMs?: number;
   /** Time for each read, over all endpoints. Default: 30 s. */
   readTimeoutMs?: number;
-  /** Called for each failure or false answer of an endpoint, before the failover. */
+  /** Called for each failure, delay or false answer of an endpoint, before the failover. */
   onEndpointError?: (endpoint: string, error: DervantaError) => void;
 }
 
@@ -69,6 +75,7 @@ export interface ReadOptions {
 /** The configured nodes. */
 export class Endpoints {
   readonly nodes: readonly Endpoint[];
+  readonly preferredNodes: PreferredNodes<Endpoint>;
   readonly requestTimeoutMs: number;
   readonly readTimeoutMs: number;
   readonly #onEndpointError: EndpointOptions['onEndpointError'];
@@ -79,6 +86,7 @@ export class Endpoints {
     // A repeated URL must not count as a second confirmation.
     this.nodes = [...new Map(nodes.map((node) => [node.endpoint, node])).values()];
     if (nodes.length === 0) throw new FormatError('expected at least one URL', ['endpoints']);
+    this.preferredNodes = new PreferredNodes(this.nodes.length);
     this.readTimeoutMs = checkDuration('readTimeoutMs', options.readTimeoutMs ?? 30_000);
     this.#onEndpointError = options.onEndpointError;
   }
@@ -93,11 +101,23 @@ export class Endpoints {
     return Math.min(count, this.nodes.length);
   }
 
+  /** Records that `node` proved the inclusion of a transaction that no other node received. */
+  recordDelivery(node: Endpoint): void {
+    node.failureCount = 0;
+    this.preferredNodes.addNode(node);
+  }
+
   recordFailure(node: Endpoint, error: DervantaError): void {
-    const nowMs = performance.now();
     if (error instanceof ResponseError) {
-      node.retryTimeMs = nowMs + Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS);
+      node.retryTimeMs = performance.now() + Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS);
     }
+    this.preferredNodes.removeNode(node);
+    this.avoidNode(node, error);
+  }
+
+  /** Avoids `node` for a time. Unlike after a failure, a preferred node stays preferred. */
+  avoidNode(node: Endpoint, error: DervantaError): void {
+    const nowMs = performance.now();
     // Concurrent requests that fail together count as one failure.
     if (node.avoidedUntilMs <= nowMs) {
       node.avoidedUntilMs =
@@ -116,7 +136,9 @@ export class Endpoints {
       MIN_READ_ATTEMPT_COUNT,
       MAX_READ_ATTEMPT_COUNT,
     );
-    const rotation = new Rotation(needsIndex ? this.#selectIndexCandidates() : this.nodes);
+    const rotation = needsIndex
+      ? new Rotation(this.#selectIndexCandidates())
+      : new Rotation(this.nodes, this.preferredNodes);
     const deadline = new Deadline(timeoutMs, signal);
     let reported: { node: Endpoint; error: DervantaError } | undefined;
     let missingCount = 0;
@@ -164,7 +186,10 @@ export class Rotation {
   #untriedNodes: readonly Endpoint[] = [];
   #nextAttemptTimeMs = 0;
 
-  constructor(nodes: readonly Endpoint[]) {
+  constructor(
+    nodes: readonly Endpoint[],
+    private readonly preferredNodes?: PreferredNodes<Endpoint>,
+  ) {
     this.#nodes = nodes;
   }
 
@@ -179,15 +204,43 @@ export class Rotation {
     this.#nextAttemptTimeMs = 0;
   }
 
-  /**
-   * Waits out the backoff, and returns the next node.
-   *
-   * Every node is tried once before any is repeated, those with recent failures last. Ties are
-   * random, so that the load of a failed range of nodes does not move to one neighbor.
-   */
+  /** Returns the next node once {@link scheduleAttempt} allows a request to it. */
   async selectNode(signal?: AbortSignal): Promise<Endpoint> {
-    await waitUntil(this.#nextAttemptTimeMs, signal);
-    const untriedNodes = this.#untriedNodes.length > 0 ? this.#untriedNodes : this.#nodes;
+    const { node, startTimeMs } = this.scheduleAttempt([]);
+    await waitUntil(startTimeMs, signal);
+    return node;
+  }
+
+  /**
+   * Returns the next node, and the time at which the backoff and its `Retry-After` allow a request.
+   * `busyNodes` must leave a node, and are not selected.
+   *
+   * Every node is tried once before any is repeated: preferred ones first, and those with recent
+   * failures last. Ties are random, so that the load of a failed range of nodes does not move to one
+   * neighbor.
+   */
+  scheduleAttempt(busyNodes: readonly Endpoint[]): { node: Endpoint; startTimeMs: number } {
+    const isIdle = (node: Endpoint) => !busyNodes.includes(node);
+    const untriedNodes = (
+      this.#untriedNodes.some(isIdle) ? this.#untriedNodes : this.#nodes
+    ).filter(isIdle);
+    const node = this.#sampleNode(untriedNodes);
+    const startTimeMs = Math.max(performance.now(), this.#nextAttemptTimeMs, node.retryTimeMs);
+    this.#untriedNodes = untriedNodes.filter((other) => other !== node);
+    this.#nextAttemptTimeMs =
+      startTimeMs +
+      Math.min(MIN_RETRY_INTERVAL_MS * 2 ** this.attemptCount++, MAX_RETRY_INTERVAL_MS);
+    return { node, startTimeMs };
+  }
+
+  #sampleNode(untriedNodes: readonly Endpoint[]): Endpoint {
+    const isHealthy = (node: Endpoint) => node.avoidedUntilMs <= performance.now();
+    const samples = this.preferredNodes?.sampleNodes(PREFERRED_SAMPLE_COUNT) ?? [];
+    const [preferredNode] = preferNodes(
+      samples.filter((node) => untriedNodes.includes(node)),
+      isHealthy,
+    );
+    if (preferredNode) return preferredNode;
     // A node that keeps failing is probed by first attempts only. After a missed block all are
     // avoided, and the failure count alone separates the faulty ones.
     const minFailureCount = Math.min(...untriedNodes.map((node) => node.failureCount));
@@ -195,15 +248,10 @@ export class Rotation {
       untriedNodes.filter(
         (node) => this.attemptCount === 0 || node.failureCount === minFailureCount,
       ),
-      (node) => node.avoidedUntilMs <= performance.now(),
+      isHealthy,
     );
-    const node = candidates[Math.floor(Math.random() * candidates.length)];
+    const node = candidates[sampleIndex(candidates.length)];
     if (!node) throw new RangeError('the rotation has no node');
-    await waitUntil(node.retryTimeMs, signal);
-    this.#untriedNodes = untriedNodes.filter((other) => other !== node);
-    this.#nextAttemptTimeMs =
-      performance.now() +
-      Math.min(MIN_RETRY_INTERVAL_MS * 2 ** this.attemptCount++, MAX_RETRY_INTERVAL_MS);
     return node;
   }
 }

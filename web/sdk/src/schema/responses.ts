@@ -60,6 +60,7 @@ const TRANSACTION_STATUS = defineEnum([
 ]);
 
 export const SUBMIT_RESPONSE = defineRecord({
+  height: U53,
   results: defineList(
     defineRecord({ status: TRANSACTION_STATUS, error: defineOptional(API_ERROR) }),
     MAX_RESULT_COUNT,
@@ -75,6 +76,7 @@ const RECEIPT_RESULT = defineRecord({
 export type ReceiptResult = ReturnType<typeof RECEIPT_RESULT.parse>;
 
 export const RECEIPTS_RESPONSE = defineRecord({
+  height: U53,
   state: defineOptional(CERTIFIED_STATE),
   results: defineList(RECEIPT_RESULT, MAX_RESULT_COUNT),
 });

@@ -1,0 +1,81 @@
+/** What is known about one transaction, and the outcomes that follow from it. */
+
+import { requireField } from '../errors.js';
+import { type Admission, isPossiblyAccepted } from '../network/admission.js';
+import type { Endpoint } from '../network/endpoints.js';
+import type { CertifiedState } from '../schema/chain.js';
+import type { Hex } from '../schema/codec.js';
+import type { Created, Failure } from '../schema/ledger.js';
+import type { ApiError, ReceiptResult } from '../schema/responses.js';
+import { computeTransactionId, encodeTransaction, type Transaction } from '../transaction.js';
+import { verifyExpiry, verifyReceipt } from '../verify/proofs.js';
+
+/**
+ * What became of a transaction.
+ *
+ * - `applied`, `failed`: proven to be in the final block of `height`.
+ * - `expired`: proven never to be included. It is safe to sign again.
+ * - `refused`: enough nodes refused it, and none may have accepted it.
+ * - `unknown`: it may still execute. Send the same transaction again, and do not sign again.
+ */
+export type SendOutcome =
+  | { status: 'applied'; height: number; created: Created }
+  | { status: 'failed'; height: number; failure: Failure }
+  | { status: 'expired' }
+  | { status: 'refused'; error: ApiError }
+  | { status: 'unknown' };
+
+export class Entry {
+  readonly id: Hex;
+  readonly expiry: number;
+  readonly bytes: Hex;
+  outcome: SendOutcome;
+  /**
+   * Number of submissions, except those that certainly left the transaction with no node. It
+   * includes those that are unanswered or cancelled.
+   */
+  holderCount = 0;
+  /** The nodes that refused the transaction while no other could hold it. */
+  readonly refusingNodes = new Set<Endpoint>();
+
+  constructor(
+    chainId: Hex,
+    readonly transaction: Transaction,
+  ) {
+    this.id = computeTransactionId(chainId, transaction.body);
+    this.expiry = transaction.body.expiry;
+    this.bytes = encodeTransaction(transaction);
+    // Genesis holds no transactions, and has no history entry to prove that.
+    this.outcome = { status: this.expiry === 0 ? 'expired' : 'unknown' };
+  }
+
+  get isResolved(): boolean {
+    return this.outcome.status !== 'unknown';
+  }
+
+  /** Records the answer to a submission that `holderCount` includes. */
+  recordAdmission(node: Endpoint, admission: Admission, confirmationCount: number): void {
+    if (!isPossiblyAccepted(admission)) this.holderCount--;
+    if (admission.type !== 'refused' || this.holderCount > 0) return;
+    if (this.refusingNodes.add(node).size >= confirmationCount) {
+      this.outcome = { status: 'refused', error: admission.error };
+    }
+  }
+
+  /** Records the outcome that `result` proves under the verified `state`, if it claims one. */
+  recordResult(state: CertifiedState | null, result: ReceiptResult): void {
+    const getLedger = () => requireField(state, 'state').summary.ledger;
+    if (result.status === 'expired') {
+      const proof = requireField(result.expiryProof, 'expiry_proof');
+      verifyExpiry(getLedger(), this.id, this.expiry, proof);
+      this.outcome = { status: 'expired' };
+    } else if (result.status === 'applied' || result.status === 'failed') {
+      const proof = requireField(result.receiptProof, 'receipt_proof');
+      const { height, value } = verifyReceipt(getLedger(), this.id, proof);
+      this.outcome =
+        value.type === 'applied'
+          ? { status: 'applied', height, created: value.created }
+          : { status: 'failed', height, failure: value.failure };
+    }
+  }
+}

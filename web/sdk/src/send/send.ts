@@ -1,0 +1,45 @@
+/**
+ * Submission of transactions, and the wait for their proven outcomes.
+ *
+ * Each attempt submits the same bytes to one node and long-polls that node. A transaction ID
+ * executes at most once, so further attempts are always safe.
+ */
+
+import type { Hex } from '../schema/codec.js';
+import { checkDuration } from '../timing.js';
+import type { Transaction } from '../transaction.js';
+import type { SendContext } from './attempt.js';
+import { Chunk } from './chunk.js';
+import { Entry, type SendOutcome } from './entry.js';
+
+/** Maximum number of transactions in one request. At 4 KiB each, their hex takes 1 MiB. */
+const MAX_CHUNK_LENGTH = 128;
+const DEFAULT_TIMEOUT_MS = 60_000;
+
+/** A transaction with its ID and its outcome. */
+export type SendResult = { id: Hex; transaction: Transaction } & SendOutcome;
+
+/** Settings of one send. */
+export interface SendOptions {
+  /** Time after which the status is `unknown`. Default: 60 s. */
+  timeoutMs?: number;
+  /** Ends the wait like the timeout. It does not throw, since the transaction may still execute. */
+  signal?: AbortSignal;
+}
+
+/** Sends `transactions` until each has an outcome, and returns the results in the same order. */
+export async function sendTransactions(
+  context: SendContext,
+  transactions: readonly Transaction[],
+  { timeoutMs = DEFAULT_TIMEOUT_MS, signal }: SendOptions,
+): Promise<SendResult[]> {
+  checkDuration('timeoutMs', timeoutMs);
+  const entries = transactions.map((value) => new Entry(context.view.keys.chainId, value));
+  const sends: Promise<void>[] = [];
+  for (let index = 0; index < entries.length; index += MAX_CHUNK_LENGTH) {
+    const chunk = new Chunk(context, entries.slice(index, index + MAX_CHUNK_LENGTH));
+    sends.push(chunk.resolveEntries(timeoutMs, signal));
+  }
+  await Promise.all(sends);
+  return entries.map(({ id, transaction, outcome }) => ({ id, transaction, ...outcome }));
+}
