@@ -4,7 +4,7 @@
 
 Up to 30% of nodes lie, stall or are dead. Receipts, expiries and records have proofs, but three answers do
 not: "refused", "pending" and "not found". A wrong `Refused` is costly, because the user signs again and
-pays twice. The options below were compared by reasoning; only the last section is measured.
+pays twice. The options below were compared by reasoning; only the section with measurements is measured.
 
 ## Refusals
 
@@ -24,8 +24,8 @@ others would name wrong causes, so they are submitted again one by one.
 ## Pending
 
 A node can drop a transaction and call it pending. Sending to several nodes at once would hide that delay,
-but multiplies admission work for every transaction. The client uses one node, and moves on after one round
-interval and four network delays ([measurements](byzantine-node.md)). The next node is a random one of
+but multiplies admission work for every transaction. The client starts with one node, and
+[resends](resending.md) when that is late. Unless it prefers one, the next node is a random one of
 those with the fewest recent failures: with `index + 1`, the load of a failed range of
 nodes would all reach one neighbor, after a walk through the whole range.
 

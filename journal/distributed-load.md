@@ -68,8 +68,8 @@ million took 2.2 s.
 
 - **A silent endpoint costs 5 s, and a refusing one 10 ms.** One client cannot learn the health of
   10,000 endpoints. At 750 tx/s the p99 was 5.4 s with 30% refusing, 9.8 s with 15% refusing and 15%
-  silent, and 18.3 s with 30% silent. Killed processes refuse, but dead machines are silent. A shorter
-  connect timeout or a hedged submission would help; neither was tried.
+  silent, and 18.3 s with 30% silent. Killed processes refuse, but dead machines are silent. [Hedging and
+  preferred endpoints](resending.md) have since removed this cost.
 - **Late receipts after a large backlog on four nodes.** After a 60 s pause at 3,000 tx/s, the p99
   from a block to its receipt was 108 s, at a load average above 120. At 750 tx/s it was 2.8 s. The
   guess is that 210,000 pending transactions saturate four starved APIs; it was not confirmed.

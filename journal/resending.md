@@ -1,0 +1,71 @@
+# When a client sends a transaction to further nodes
+
+## Problem
+
+The client used one node at a time, and left it after an error or after 7 s. A silent node cost a 5 s
+timeout, a node that was catching up cost 7 s, and a withheld receipt cost 12 s. With 10,000 endpoints the
+client met a new faulty one in 30% of its attempts, so these costs added up. A resend is safe, but each
+holder verifies and forwards the transaction, so resends must not multiply the load of a slow chain.
+
+## Options
+
+The rejected options were compared by reasoning and not built.
+
+| Option | Assessment |
+| --- | --- |
+| Always submit to several nodes | Multiplies the admission and forwarding work of a healthy chain. |
+| A shorter request timeout | Cancels answers that are only slow, and each timeout rules out `Refused`. |
+| Resend at a fixed time after the predicted seal | Resends everything whenever finality is slower than predicted. |
+| Resend when a transaction that was sent later is final | Needs no clock, but a client with one transaction never sees that. |
+| Hedge a submission after one network delay | Chosen. The delay grows with the mean submission time. |
+| Leave a node whose stated height is 2 below the verified one | Chosen. A lag of 1 is normal just after a block. |
+| Resend once the due block is known to be final | Chosen. A pause gives no such evidence. |
+| Prefer up to 256 nodes that delivered receipts | Chosen. Only a sole holder counts, since a node that drops transactions can prove what another forwarded. An empty block evicts none, or each faulty proposer would empty the set. |
+
+## Measurements
+
+40 validators with `--wan` and 5 s rounds, development profile, on a shared 32-core AMD EPYC guest at a load
+average of 22 to 126. Each node had 250 URLs, which gave 10,000 endpoints. Seven shards of `testnet load`, at
+100 tx/s each, ran seven clients on the same chain at once, so a row compares them on the same blocks. A
+temporary switch disabled rules. "No rule" has only the concurrent attempts and the new pending timeout.
+
+Each cell is the p99 in seconds of one phase of one run; 30% of the nodes are faulty. The healthy row omits the
+last three rounds, which wait through the next fault.
+
+| Phase | Length | Before | No rule | Only hedge | Only lag | Only due block | Only preference | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Healthy | 35 s | 6.1 | 6.1 | 6.0 | 6.0 | 6.0 | 6.1 | 6.1 |
+| Silent (SIGSTOP) | 50 s | 16.2 | 15.9 | 7.0 | 15.7 | 15.9 | 10.7 | 6.5 |
+| Killed | 35 s | 6.9 | 6.9 | 6.8 | 6.9 | 6.9 | 7.0 | 6.9 |
+| Restarted | 35 s | 6.5 | 6.4 | 6.5 | 6.4 | 6.4 | 6.5 | 6.5 |
+| Cut off from their peers, at first | 15 s | 29.8 | 25.7 | 25.5 | 13.1 | 14.0 | 13.0 | 10.9 |
+| Cut off, and so lagging | 45 s | 21.7 | 14.1 | 22.1 | 6.3 | 12.5 | 6.3 | 6.3 |
+| `drop-transactions` | 80 s | 28.1 | 27.5 | 28.4 | 27.6 | 26.7 | 21.0 | 21.0 |
+| `random` | 60 s | 14.3 | 13.8 | 13.6 | 14.2 | 12.2 | 11.3 | 11.4 |
+| `false-api,invalid-votes` | 60 s | 22.2 | 17.3 | 13.1 | 16.0 | 15.0 | 10.2 | 9.9 |
+
+- In the last row, the p99 from a block's timestamp to its receipt fell from 14.5 s to 2.9 s.
+- `drop-transactions` drew three empty blocks in a row, so no client could have been below about 21 s.
+- Restarted nodes caught up too quickly on this small chain to delay anything. The cut-off nodes stand in for them.
+- A hedge does not apply to a lagging node, so the 8 s between "No rule" and "Only hedge" in that row is
+  presumably chance: the p99 moves by a whole timeout when 1% of the batches need one more attempt.
+- The monitor distrusts liars by index, so it reported the false answers of their other URLs as violations.
+  Every violation named such a URL.
+
+A pause of 40 s at 3,000 tx/s, on 16 validators with 10,000 URLs, one run of each client:
+
+| Client | p99 of the sends in the pause | Full blocks in the drain | Forwarded bytes for each node and block after the heal | Peak open files |
+| --- | --- | --- | --- | --- |
+| Before | 46.3 s | 2 | 1.53 MB | 2,242 |
+| After | 47.3 s | 2 | 0.91 MB | 2,966 |
+
+The block size limits the drain in both. Before the pause, forwarding took 72 kB for each node and block with
+either client.
+
+## Limits
+
+- With 40 nodes behind the URLs, these runs do not show how 256 entry nodes among 10,000 bear the load.
+- A node that lies only after it is preferred delays the batches of about one round, and so does each new
+  node that the client tries in its place.
+- The budget belongs to one client. Many independent clients are limited only by the widths and the doubling
+  timeout: by reasoning, 5 submissions of a transaction in a 40 s pause, against 6 before.
