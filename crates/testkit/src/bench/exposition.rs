@@ -55,6 +55,11 @@ impl Histogram {
         }
     }
 
+    /// Returns whether `quantile` is above the highest finite bound.
+    pub fn is_above_range(&self, quantile: f64) -> bool {
+        matches!(self.0[..], [.., (_, finite_count), (_, count)] if finite_count < quantile * count)
+    }
+
     /// Interpolates linearly within a bucket, as Prometheus does. Returns `None` without
     /// observations, and the highest finite bound for a quantile above it.
     pub fn estimate_quantile(&self, quantile: f64) -> Option<f64> {

@@ -61,6 +61,9 @@ pub struct Stage {
     pub origin: StageOrigin,
     /// `None` without observations.
     pub measured_ms: Option<StagePercentiles>,
+    /// Whether the p99 is above the highest bucket of the nodes' histograms. `measured_ms` then has
+    /// that bucket's bound for each such percentile, which is only a lower bound.
+    pub is_above_range: bool,
     /// What the delays of `--wan` allow.
     pub roofline_ms: StagePercentiles,
 }
@@ -75,7 +78,16 @@ impl Stage {
         let measured = measure_percentile(50).zip(measure_percentile(99));
         let measured_ms = measured.map(|(p50, p99)| StagePercentiles { p50, p99 });
         let roofline_ms = StagePercentiles { p50: roofline_ms, p99: roofline_ms };
-        Self { name, origin, measured_ms, roofline_ms }
+        Self { name, origin, measured_ms, is_above_range: false, roofline_ms }
+    }
+
+    /// Returns the measured p50 and p99 as text, with `>` before a lower bound.
+    pub(crate) fn format_measurement(&self) -> Option<[String; 2]> {
+        let StagePercentiles { p50, p99 } = self.measured_ms?;
+        Some([p50, p99].map(|time_ms| {
+            let prefix = if self.is_above_range && time_ms == p99 { ">" } else { "" };
+            format!("{prefix}{time_ms}")
+        }))
     }
 }
 
@@ -153,10 +165,11 @@ impl CriticalPath {
             .map(|(name, roofline_ms)| (name, StageOrigin::Timestamp, roofline_ms))
             .chain([("winners_known", StageOrigin::Commit, SIGNATURE_MS)]);
         let stages = definitions.zip(totals).map(|((name, origin, roofline_ms), total)| {
-            Stage::new(name, origin, roofline_ms, |percent| {
+            let stage = Stage::new(name, origin, roofline_ms, |percent| {
                 let seconds = total.estimate_quantile(percent as f64 / 100.0)?;
                 Some((seconds * 1000.0).round() as u64)
-            })
+            });
+            Stage { is_above_range: total.is_above_range(0.99), ..stage }
         });
         Self(stages.collect())
     }
@@ -234,8 +247,8 @@ impl LeadBuckets {
 impl fmt::Display for CriticalPath {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "Stage (ms)          from          p50     p99   roofline with --wan")?;
-        for Stage { name, origin, measured_ms, roofline_ms } in &self.0 {
-            let Some(StagePercentiles { p50, p99 }) = measured_ms else { continue };
+        for stage @ Stage { name, origin, roofline_ms, .. } in &self.0 {
+            let Some([p50, p99]) = stage.format_measurement() else { continue };
             let origin = format!("{origin:?}").to_lowercase();
             write!(formatter, "{name:<20}{origin:<10}{p50:>7}{p99:>8}{:>11}", roofline_ms.p50)?;
             if roofline_ms.p99 != roofline_ms.p50 {

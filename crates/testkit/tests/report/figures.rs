@@ -144,3 +144,18 @@ fn marks_phases_in_every_plot() {
         assert!(run.read_output("report.md").contains(&format!("({name}.svg)")));
     }
 }
+
+/// A block that waits through a pause can be older than the highest bucket of the histograms.
+#[test]
+fn marks_stage_percentile_above_highest_bucket_as_lower_bound() {
+    let mut run = TestRun::new();
+    let cumulative_counts = [[100, 198, 200], [100, 190, 200], [0, 50, 200]];
+    for (phase, counts) in run.hosts[0].phases.iter_mut().zip(cumulative_counts) {
+        let totals = json!({"bounds_seconds": [1.0, 2.0], "counts": [counts]});
+        phase.stages = serde_json::from_value(totals).unwrap();
+    }
+    let report = run.merge_records().unwrap();
+    assert_eq!(list_values(&report, "/stages/2/is_above_range"), json!([false, true, true]));
+    let text = run.read_output("report.md").replace(' ', "");
+    assert!(text.contains("|1000/2000|1000/>2000|>2000/>2000|"), "{text}");
+}

@@ -136,13 +136,13 @@ fn format_blocks(report: &TestnetReport) -> String {
 }
 
 fn format_stages(report: &TestnetReport) -> String {
-    let format_stage = |StagePercentiles { p50, p99 }| format!("{p50} / {p99}");
     let rows = report.total.stages.0.iter().enumerate().map(|(index, stage)| {
-        let Stage { name, origin, roofline_ms, .. } = *stage;
+        let Stage { name, origin, roofline_ms: StagePercentiles { p50, p99 }, .. } = *stage;
         let origin = format!("{origin:?}").to_lowercase();
-        let mut cells = format_cells![name, origin, format_stage(roofline_ms)];
+        let mut cells = format_cells![name, origin, format!("{p50} / {p99}")];
         cells.extend(report.phases.iter().map(|phase| {
-            format_option(phase.period.stages.0[index].measured_ms.map(format_stage))
+            let measurement = phase.period.stages.0[index].format_measurement();
+            format_option(measurement.map(|times| times.join(" / ")))
         }));
         cells
     });
