@@ -24,6 +24,11 @@ impl<S: Copy + Display> HeightValues<S> {
         Self(HashMap::new())
     }
 
+    /// Returns whether `field` of `height` has a report.
+    pub fn has_value(&self, height: Height, field: Field) -> bool {
+        self.0.contains_key(&(height, field))
+    }
+
     /// Returns the kind and the description of a conflict between `value` and the first report.
     pub fn insert_value(
         &mut self,

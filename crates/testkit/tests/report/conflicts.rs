@@ -85,3 +85,14 @@ fn includes_violations_of_each_load_machine() {
         run.loads[1].violation_count = 1;
     });
 }
+
+/// The first report of a value is the reference, and is itself compared with nothing.
+#[test]
+fn counts_only_values_that_were_compared() {
+    for (load_count, host_count, expected) in [(1, 0, 0), (2, 0, 9 * 4), (1, 3, 3 * 9 * 2)] {
+        let mut run = TestRun::new();
+        run.loads.truncate(load_count);
+        run.hosts.truncate(host_count);
+        assert_eq!(run.merge_records().unwrap()["compared_value_count"], expected);
+    }
+}

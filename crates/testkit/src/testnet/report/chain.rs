@@ -28,7 +28,7 @@ impl fmt::Display for Machine {
 /// The result of comparing every record with every other.
 pub(super) struct ChainCheck {
     values: HeightValues<Machine>,
-    /// Number of beacons, block IDs, timestamps and state roots in the records.
+    /// Number of beacons, block IDs, timestamps and state roots that had an earlier report.
     pub compared_value_count: u64,
     /// The conflicts between machines, and the violations that each load machine found.
     pub violation_count: u64,
@@ -76,7 +76,7 @@ impl ChainCheck {
         field: Field,
         value: impl fmt::Display,
     ) {
-        self.compared_value_count += 1;
+        self.compared_value_count += u64::from(self.values.has_value(height, field));
         if let Some((kind, description)) = self.values.insert_value(machine, height, field, value) {
             self.violation_count += 1;
             self.describe_violation(machine, Violation { kind, description });

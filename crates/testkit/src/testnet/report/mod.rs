@@ -79,7 +79,8 @@ pub struct TestnetReport {
     pub violation_details: Vec<Violation>,
     /// Number of raw and verified answers that the load machines checked.
     pub checked_answer_count: u64,
-    /// Number of beacons, block IDs, timestamps and state roots that the merge compared.
+    /// Number of beacons, block IDs, timestamps and state roots that were compared with an earlier
+    /// report of the same height.
     pub compared_value_count: u64,
     /// All phases together.
     pub total: PeriodReport,
