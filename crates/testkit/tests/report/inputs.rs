@@ -66,6 +66,14 @@ fn names_missing_machines_and_partial_records() {
 }
 
 #[test]
+fn names_running_nodes_without_metrics() {
+    let mut run = TestRun::new();
+    run.hosts[2..].iter_mut().for_each(|host| host.phases[1].nodes.clear());
+    let expected = "the node figures of phase partition omit 2 nodes without metrics, on hosts 2-3";
+    assert_eq!(run.merge_records().unwrap()["gaps"], json!([expected]));
+}
+
+#[test]
 fn reports_hosts_without_any_load_record() {
     assert_refusal("--plan is required", |run| run.loads.clear());
     let mut run = TestRun::new();

@@ -1,7 +1,7 @@
 //! Names the records that are missing or partial.
 
 use super::inputs::Records;
-use crate::testnet::{LoadRecord, LoadStep};
+use crate::testnet::{HostRecord, LoadRecord, LoadStep};
 
 /// A load that starts later than this after the start time is late.
 const MAX_START_DELAY_MS: u64 = 1000;
@@ -40,7 +40,30 @@ pub(super) fn list_gaps(records: &Records, host_count: usize) -> Vec<String> {
     for host in hosts.values() {
         gaps.extend(host.errors.iter().map(|error| format!("host {}: {error}", host.host_index)));
     }
+    gaps.extend(list_node_gaps(records));
     gaps
+}
+
+/// A node that exits or serves no metrics in a phase has no figures, and may be the busiest.
+fn list_node_gaps(records: &Records) -> impl Iterator<Item = String> {
+    let phases = records.plan.phases.iter().zip(records.list_periods_ms()).enumerate();
+    phases.filter_map(|(phase_index, (phase, period_ms))| {
+        let count_omitted_nodes = |host: &HostRecord| {
+            let last_sample = (host.samples.iter())
+                .rfind(|sample| period_ms.contains(&records.convert_offset(sample.offset_ms)))?;
+            let measured_count = host.phases.get(phase_index)?.nodes.len();
+            last_sample.running_count.checked_sub(measured_count).filter(|&count| count > 0)
+        };
+        let (host_indices, counts): (Vec<_>, Vec<_>) = (records.hosts.values())
+            .filter_map(|host| Some((host.host_index, count_omitted_nodes(host)?)))
+            .unzip();
+        let omitted_count = counts.into_iter().reduce(usize::saturating_add)?;
+        Some(format!(
+            "the node figures of phase {} omit {omitted_count} nodes without metrics, on hosts {}",
+            phase.name,
+            format_ranges(&host_indices)
+        ))
+    })
 }
 
 fn list_load_gaps(load: &LoadRecord, start_ms: u64) -> Vec<String> {
