@@ -25,7 +25,7 @@ pub enum DrawCommand {
         /// The draw closes when it has sold this many tickets
         #[arg(long)]
         ticket_cap: u32,
-        /// The draw closes after this time at the latest, such as 10m or 2days
+        /// Sales end after this time at the latest, such as 10m or 2days
         #[arg(long, value_parser = humantime::parse_duration)]
         duration: Duration,
         /// A prize, as coins:AMOUNT or item:INDEX; repeat it in prize order

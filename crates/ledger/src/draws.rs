@@ -4,17 +4,32 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use dervanta_crypto::Hash;
 use dervanta_types::{
-    AccountId, Draw, DrawChange, DrawId, DrawStatus, DrawTerms, Failure, Height, Prize, Purchase,
-    SettledDraw, select_winners,
+    AccountId, CLOSING_BUDGET, Draw, DrawChange, DrawId, DrawStatus, DrawTerms, Failure, Height,
+    Prize, Purchase, SettledDraw, select_winners,
 };
 
+use crate::closing::{ClosingQueue, compute_settlement_cost};
 use crate::table::Table;
+
+/// A sold-out draw is due in any block, so its queue is in order of ID.
+const SOLD_OUT_DUE_TIME_MS: u64 = 0;
 
 pub(crate) type TicketLists = BTreeMap<DrawId, Vec<Purchase>>;
 
 /// Returns whether `draw` still holds its prizes, its revenue and its ticket list.
 pub(crate) fn is_unsettled(draw: &Draw) -> bool {
     matches!(draw.status, DrawStatus::Open | DrawStatus::Closed { .. })
+}
+
+/// Returns whether `draw` is open, has tickets left, and has a close time that no earlier block
+/// has reached.
+///
+/// A draw that waits for the closing budget keeps its record, since marking each such draw would
+/// be unbounded work.
+pub(crate) fn is_active(draw: &Draw, parent_timestamp_ms: u64) -> bool {
+    draw.status == DrawStatus::Open
+        && draw.terms.close_time_ms > parent_timestamp_ms
+        && draw.count_remaining_tickets() > 0
 }
 
 /// Returns the total of the coin prizes of `terms`.
@@ -37,8 +52,11 @@ pub(crate) struct Draws {
     table: Table<Vec<Draw>>,
     /// One list for each open or closed draw.
     ticket_lists: TicketLists,
-    /// The open draws, by `close_time_ms`.
-    close_queue: BTreeSet<(u64, DrawId)>,
+    /// The open draws with tickets left, by `close_time_ms`.
+    close_time_queue: ClosingQueue,
+    /// The open draws that are sold out. Its separate budget keeps new draws, which can sell out
+    /// at once, from delaying the other queue indefinitely.
+    sold_out_queue: ClosingQueue,
     /// The closed draws, which the next block settles.
     settlement_queue: BTreeSet<DrawId>,
     /// The changes of status in the current block.
@@ -48,17 +66,28 @@ pub(crate) struct Draws {
 impl Draws {
     /// Builds the indices. `ticket_lists` may omit empty lists.
     pub fn new(records: Vec<Draw>, mut ticket_lists: TicketLists) -> Self {
-        let (mut close_queue, mut settlement_queue) = (BTreeSet::new(), BTreeSet::new());
+        let [mut close_time_queue, mut sold_out_queue]: [ClosingQueue; 2] = Default::default();
+        let mut settlement_queue = BTreeSet::new();
         for (draw, id) in records.iter().zip((0..).map(DrawId)) {
             match draw.status {
-                DrawStatus::Open => close_queue.insert((draw.terms.close_time_ms, id)),
-                DrawStatus::Closed { .. } => settlement_queue.insert(id),
+                DrawStatus::Open if draw.count_remaining_tickets() == 0 => {
+                    sold_out_queue.insert_draw(SOLD_OUT_DUE_TIME_MS, id);
+                }
+                DrawStatus::Open => close_time_queue.insert_draw(draw.terms.close_time_ms, id),
+                DrawStatus::Closed { .. } => _ = settlement_queue.insert(id),
                 DrawStatus::Settled { .. } | DrawStatus::Cancelled => continue,
-            };
+            }
             ticket_lists.entry(id).or_default();
         }
         let (table, status_changes) = (Table::new(records), Vec::new());
-        Self { table, ticket_lists, close_queue, settlement_queue, status_changes }
+        Self {
+            table,
+            ticket_lists,
+            close_time_queue,
+            sold_out_queue,
+            settlement_queue,
+            status_changes,
+        }
     }
 
     pub fn get_table(&self) -> &Table<Vec<Draw>> {
@@ -73,6 +102,17 @@ impl Draws {
         &self.settlement_queue
     }
 
+    /// Returns whether the last block exhausted the budget of sold-out draws. Only then can one
+    /// still be open.
+    pub fn is_sold_out_budget_exhausted(&self) -> bool {
+        let total_cost: u64 = (self.settlement_queue.iter())
+            .map(|id| &self.table.get_store()[id.to_index()])
+            .filter(|draw| draw.count_remaining_tickets() == 0)
+            .map(|draw| compute_settlement_cost(draw.terms.prizes.len(), draw.purchase_count))
+            .sum();
+        total_cost >= CLOSING_BUDGET
+    }
+
     pub fn get_draw(&self, id: DrawId) -> Result<&Draw, Failure> {
         self.table.get_store().get(id.to_index()).ok_or(Failure::UnknownDraw)
     }
@@ -81,7 +121,7 @@ impl Draws {
     pub fn open_draw(&mut self, creator: AccountId, terms: DrawTerms) {
         let id = DrawId(self.table.get_record_count());
         self.ticket_lists.insert(id, Vec::new());
-        self.close_queue.insert((terms.close_time_ms, id));
+        self.close_time_queue.insert_draw(terms.close_time_ms, id);
         self.status_changes.push(DrawChange { draw: id, status: DrawStatus::Open });
         self.table.push_record(Draw {
             creator,
@@ -93,28 +133,41 @@ impl Draws {
         });
     }
 
-    /// Appends `purchase` to an open draw with enough tickets left, and closes it if none remains.
+    /// Appends `purchase` to an active draw with enough tickets left. If that sells the draw out, it
+    /// closes at once or waits for the budget.
     pub fn add_purchase(&mut self, id: DrawId, purchase: Purchase, height: Height) {
         self.ticket_lists.entry(id).or_default().push(purchase);
         let draw = self.edit_draw(id);
         draw.ticket_count += purchase.ticket_count;
         draw.purchase_count += 1;
         draw.ticket_list_hash = purchase.extend_list_hash(&draw.ticket_list_hash);
-        if draw.ticket_count == draw.terms.ticket_cap {
+        if draw.count_remaining_tickets() == 0 {
+            self.remove_close_time(id);
+            self.sold_out_queue.insert_draw(SOLD_OUT_DUE_TIME_MS, id);
+            self.close_sold_out_draws(height);
+        }
+    }
+
+    /// Cancels an active draw that has sold no ticket, and returns its record.
+    pub fn cancel_draw(&mut self, id: DrawId) -> &Draw {
+        self.ticket_lists.remove(&id);
+        self.remove_close_time(id);
+        self.set_status(id, DrawStatus::Cancelled)
+    }
+
+    /// Closes sold-out draws while their budget lasts.
+    pub fn close_sold_out_draws(&mut self, height: Height) {
+        while let Some(id) =
+            self.sold_out_queue.pop_due_draw(SOLD_OUT_DUE_TIME_MS, self.table.get_store())
+        {
             self.close_draw(id, height);
         }
     }
 
-    /// Cancels an open draw that has sold no ticket, and returns its record.
-    pub fn cancel_draw(&mut self, id: DrawId) -> &Draw {
-        self.ticket_lists.remove(&id);
-        self.end_sales(id, DrawStatus::Cancelled)
-    }
-
-    /// Closes the open draws with `close_time_ms <= timestamp_ms`.
+    /// Closes draws with tickets left and `close_time_ms <= timestamp_ms` while their budget lasts.
     pub fn close_due_draws(&mut self, timestamp_ms: u64, height: Height) {
-        while let Some(&(close_time_ms, id)) = self.close_queue.first()
-            && close_time_ms <= timestamp_ms
+        while let Some(id) =
+            self.close_time_queue.pop_due_draw(timestamp_ms, self.table.get_store())
         {
             self.close_draw(id, height);
         }
@@ -139,18 +192,19 @@ impl Draws {
     }
 
     pub fn commit_changes(&mut self) {
+        self.close_time_queue.reset_budget();
+        self.sold_out_queue.reset_budget();
         self.table.commit_changes();
     }
 
     fn close_draw(&mut self, id: DrawId, closing_height: Height) {
         self.settlement_queue.insert(id);
-        self.end_sales(id, DrawStatus::Closed { closing_height });
+        self.set_status(id, DrawStatus::Closed { closing_height });
     }
 
-    fn end_sales(&mut self, id: DrawId, status: DrawStatus) -> &Draw {
+    fn remove_close_time(&mut self, id: DrawId) {
         let close_time_ms = self.table.get_store()[id.to_index()].terms.close_time_ms;
-        self.close_queue.remove(&(close_time_ms, id));
-        self.set_status(id, status)
+        self.close_time_queue.remove_draw(close_time_ms, id);
     }
 
     fn set_status(&mut self, id: DrawId, status: DrawStatus) -> &Draw {
@@ -162,5 +216,41 @@ impl Draws {
 
     fn edit_draw(&mut self, id: DrawId) -> &mut Draw {
         &mut self.table.edit_record(id.to_index())[id.to_index()]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_types::{Amount, MAX_PURCHASE_COUNT};
+
+    use super::*;
+
+    /// The ticket lists omit the earlier purchases, which closing does not read.
+    #[test]
+    fn closes_one_draw_of_the_maximum_purchase_count_in_each_block() {
+        let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(0))]);
+        let (ticket_price, ticket_cap, close_time_ms) = (Amount(0), u32::MAX, u64::MAX);
+        let draw = Draw {
+            creator: AccountId(0),
+            terms: DrawTerms { name, ticket_price, ticket_cap, close_time_ms, prizes },
+            ticket_count: MAX_PURCHASE_COUNT - 1,
+            purchase_count: MAX_PURCHASE_COUNT - 1,
+            ticket_list_hash: Hash::ZERO,
+            status: DrawStatus::Open,
+        };
+        assert!(is_active(&draw, 0));
+        let mut draws = Draws::new(vec![draw; 2], TicketLists::new());
+        for id in [DrawId(0), DrawId(1)] {
+            draws.add_purchase(id, Purchase { buyer: AccountId(0), ticket_count: 1 }, Height(1));
+            assert!(!is_active(draws.get_draw(id).unwrap(), 0));
+        }
+        let build_change = |id, height| DrawChange {
+            draw: DrawId(id),
+            status: DrawStatus::Closed { closing_height: Height(height) },
+        };
+        assert_eq!(draws.take_status_changes(), [build_change(0, 1)]);
+        draws.commit_changes();
+        draws.close_sold_out_draws(Height(2));
+        assert_eq!(draws.take_status_changes(), [build_change(1, 2)]);
     }
 }

@@ -22,6 +22,8 @@ pub struct BlockContext {
     pub height: Height,
     /// Timestamp of the block.
     pub timestamp_ms: u64,
+    /// Timestamp of the previous block, or of genesis. It is at most `timestamp_ms`.
+    pub parent_timestamp_ms: u64,
     /// Randomness of this height. It decides the draws that the previous block closed.
     pub randomness: Hash,
     /// Account that receives the fees.
@@ -61,6 +63,7 @@ impl Ledger {
         assert_eq!(height, self.get_height().get_next(), "context.height is not the next height");
 
         let settled_draws = self.settle_draws(&context.randomness);
+        self.draws.close_sold_out_draws(height);
         let mut receipts = Vec::new();
         let mut total_fees = 0_u64;
         for transaction in transactions {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use dervanta_crypto::Hash;
 use dervanta_types::{
     AccountId, Draw, DrawId, DrawStatus, FormError, Height, Item, ItemId, MAX_EXPIRY_DISTANCE,
-    MAX_NAME_BYTES, Operation, Owner, Prize, Purchase, TransactionId,
+    MAX_NAME_BYTES, MAX_PURCHASE_COUNT, Operation, Owner, Prize, Purchase, TransactionId,
 };
 
 use crate::Ledger;
@@ -28,7 +28,7 @@ pub enum StateError {
     EscrowMismatch { item: ItemId, draw: DrawId },
     #[error("draw {draw} has invalid terms: {cause}")]
     InvalidTerms { draw: DrawId, cause: FormError },
-    #[error("status of draw {draw} is inconsistent with its ticket_count or with height {height}")]
+    #[error("status of draw {draw} is inconsistent with its counts or with height {height}")]
     InvalidStatus { draw: DrawId, height: Height },
     #[error("ticket list of draw {draw} does not match the draw's record")]
     TicketListMismatch { draw: DrawId },
@@ -53,8 +53,9 @@ impl Ledger {
                 escrows.insert((id, draw));
             }
         }
+        let may_await_budget = self.draws.is_sold_out_budget_exhausted();
         for (draw, id) in self.draws.get_table().get_store().iter().zip((0..).map(DrawId)) {
-            self.check_draw(id, draw)?;
+            self.check_draw(id, draw, may_await_budget)?;
             for prize in draw.terms.prizes.iter().filter(|_| is_unsettled(draw)) {
                 if let Prize::Item(item) = *prize
                     && !escrows.remove(&(item, id))
@@ -90,14 +91,19 @@ impl Ledger {
         }
     }
 
-    fn check_draw(&self, id: DrawId, draw: &Draw) -> Result<(), StateError> {
+    fn check_draw(
+        &self,
+        id: DrawId,
+        draw: &Draw,
+        may_await_budget: bool,
+    ) -> Result<(), StateError> {
         self.check_account("creator", draw.creator)?;
         let creation = Operation::CreateDraw(Box::new(draw.terms.clone()));
         creation.check_form().map_err(|cause| StateError::InvalidTerms { draw: id, cause })?;
 
         let height = self.get_height();
         let is_status_valid = match &draw.status {
-            DrawStatus::Open => draw.ticket_count < draw.terms.ticket_cap,
+            DrawStatus::Open => draw.count_remaining_tickets() > 0 || may_await_budget,
             DrawStatus::Closed { closing_height } => *closing_height == height,
             DrawStatus::Settled { closing_height, winners } => {
                 let winner_count = draw.terms.prizes.len().min(draw.ticket_count as usize);
@@ -105,7 +111,9 @@ impl Ledger {
             }
             DrawStatus::Cancelled => draw.ticket_count == 0,
         };
-        let is_valid = is_status_valid && draw.ticket_count <= draw.terms.ticket_cap;
+        let is_valid = is_status_valid
+            && draw.ticket_count <= draw.terms.ticket_cap
+            && draw.purchase_count <= MAX_PURCHASE_COUNT;
         is_valid.then_some(()).ok_or(StateError::InvalidStatus { draw: id, height })
     }
 

@@ -6,6 +6,7 @@
 mod accounts;
 mod bonds;
 mod builder;
+mod closing;
 mod draws;
 mod execution;
 mod history;
@@ -14,6 +15,7 @@ mod items;
 mod ledger;
 mod operations;
 mod replay_set;
+mod results_size;
 mod snapshot;
 mod table;
 
@@ -21,4 +23,5 @@ pub use builder::LedgerBuilder;
 pub use execution::{BlockContext, ExecutedBlock};
 pub use invariants::StateError;
 pub use ledger::Ledger;
+pub use results_size::compute_max_results_bytes;
 pub use snapshot::SnapshotError;

@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_crypto::ed25519::is_weak_key;
 use dervanta_types::{
-    Account, AccountId, Amount, Created, DrawId, DrawStatus, DrawTerms, Failure, Height, Item,
-    ItemId, Operation, Owner, Prize, Purchase, ValidatorRegistry,
+    Account, AccountId, Amount, Created, DrawId, DrawTerms, Failure, Item, ItemId, Operation,
+    Owner, Prize, Purchase, ValidatorRegistry,
 };
 
-use crate::draws::{compute_ticket_cost, sum_coin_prizes};
+use crate::draws::{compute_ticket_cost, is_active, sum_coin_prizes};
 use crate::execution::release_escrow;
 use crate::{BlockContext, Ledger};
 
@@ -56,9 +56,11 @@ impl Ledger {
                 self.create_draw(sender, terms, context.timestamp_ms)
             }
             Operation::BuyTickets { draw, ticket_count } => {
-                self.buy_tickets(draw, Purchase { buyer: sender, ticket_count }, context.height)
+                self.buy_tickets(draw, Purchase { buyer: sender, ticket_count }, context)
             }
-            Operation::CancelDraw { draw } => self.cancel_draw(sender, draw),
+            Operation::CancelDraw { draw } => {
+                self.cancel_draw(sender, draw, context.parent_timestamp_ms)
+            }
             Operation::Bond(ref request) => self.bond_validator(sender, request, registry),
             Operation::Exit { validator } => {
                 registry.request_exit(sender, validator).map(|()| Created::Nothing)
@@ -137,28 +139,33 @@ impl Ledger {
         &mut self,
         id: DrawId,
         purchase: Purchase,
-        height: Height,
+        context: &BlockContext,
     ) -> Result<Created, Failure> {
         let draw = self.draws.get_draw(id)?;
         let first_ticket = draw.ticket_count;
-        let remaining_count = draw.terms.ticket_cap - draw.ticket_count;
-        if draw.status != DrawStatus::Open && remaining_count > 0 {
+        let remaining_count = draw.count_remaining_tickets();
+        if !is_active(draw, context.parent_timestamp_ms) && remaining_count > 0 {
             return Err(Failure::DrawNotOpen);
         }
         if purchase.ticket_count > remaining_count {
             return Err(Failure::SoldOut);
         }
         self.debit_cost(purchase.buyer, compute_ticket_cost(&draw.terms, purchase.ticket_count))?;
-        self.draws.add_purchase(id, purchase, height);
+        self.draws.add_purchase(id, purchase, context.height);
         Ok(Created::Tickets { first_ticket })
     }
 
-    fn cancel_draw(&mut self, sender: AccountId, id: DrawId) -> Result<Created, Failure> {
+    fn cancel_draw(
+        &mut self,
+        sender: AccountId,
+        id: DrawId,
+        parent_timestamp_ms: u64,
+    ) -> Result<Created, Failure> {
         let draw = self.draws.get_draw(id)?;
         if draw.creator != sender {
             return Err(Failure::NotDrawCreator);
         }
-        if draw.status != DrawStatus::Open {
+        if !is_active(draw, parent_timestamp_ms) {
             return Err(Failure::DrawNotOpen);
         }
         if draw.ticket_count > 0 {

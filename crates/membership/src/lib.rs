@@ -41,8 +41,8 @@ pub use key_log::KeyLog;
 pub use key_setup::KeySetup;
 pub use membership::Membership;
 pub use parameters::{
-    MAX_DEALER_COUNT, MAX_GROUP_COUNT, MAX_GROUP_SIZE, MAX_REGISTRY_COUNT, MAX_VALIDATOR_COUNT,
-    MIN_VALIDATOR_COUNT, RangeError, validate_parameters,
+    MAX_BLOCK_BYTES, MAX_DEALER_COUNT, MAX_GROUP_COUNT, MAX_GROUP_SIZE, MAX_REGISTRY_COUNT,
+    MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT, RangeError, validate_parameters,
 };
 pub use state::StateError;
 pub use validator::{Registration, RegistrationError, Validator, is_valid_address};

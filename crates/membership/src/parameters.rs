@@ -41,8 +41,9 @@ pub(crate) fn check_range(
     if range.contains(&value) { Ok(()) } else { Err(RangeError { field, value, range }) }
 }
 
-/// A block with its header and certificate must fit the transport's largest message, 8 MiB.
-const MAX_BLOCK_BYTES: u64 = 7 * 1024 * 1024;
+/// Maximum of `max_block_bytes`. A block with its header and certificate must fit the transport's
+/// largest message, 8 MiB.
+pub const MAX_BLOCK_BYTES: u64 = 7 * 1024 * 1024;
 
 /// Checks that each field of `parameters` is within its range.
 pub fn validate_parameters(parameters: &Parameters) -> Result<(), RangeError> {

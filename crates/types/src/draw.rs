@@ -7,6 +7,14 @@ use utoipa::ToSchema;
 use crate::encoding::{deserialize_bounded_list, hash_value};
 use crate::{AccountId, Amount, DrawId, Height, ItemId, MAX_TRANSACTION_BYTES};
 
+/// Maximum length of a ticket list. A draw that reaches it is sold out.
+pub const MAX_PURCHASE_COUNT: u32 = 10_000_000;
+/// Settlement cost of a prize, and of a draw itself. A purchase costs 1.
+pub const PRIZE_SETTLEMENT_COST: u64 = 16;
+/// Total settlement cost at which a block stops closing draws. Sold-out draws have one such
+/// budget, and draws that reach their close time have another.
+pub const CLOSING_BUDGET: u64 = 1 << 22;
+
 /// A prize takes at least 2 bytes. Any list that fits a transaction decodes, so that the form check
 /// can name its length.
 const MAX_DECODED_PRIZE_COUNT: usize = MAX_TRANSACTION_BYTES / 2;
@@ -28,9 +36,9 @@ pub struct DrawTerms {
     pub name: String,
     /// Price of one ticket.
     pub ticket_price: Amount,
-    /// The draw closes in the block that sells this many tickets.
+    /// Sales end with the purchase that reaches this number of tickets.
     pub ticket_cap: u32,
-    /// The draw closes in the first block with at least this timestamp.
+    /// Sales end after the first block with at least this timestamp.
     pub close_time_ms: u64,
     /// Prizes in the order in which they are drawn. A ticket wins at most one.
     #[serde(deserialize_with = "deserialize_bounded_list::<MAX_DECODED_PRIZE_COUNT, _, _>")]
@@ -67,7 +75,7 @@ pub struct Winner {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DrawStatus {
-    /// Tickets are on sale.
+    /// Tickets are on sale, or sales have ended and the draw waits for a block's closing budget.
     Open,
     /// The ticket list is fixed, and the beacon of the next height decides the winners.
     Closed {
@@ -100,6 +108,16 @@ pub struct Draw {
     pub ticket_list_hash: Hash,
     /// Current stage.
     pub status: DrawStatus,
+}
+
+impl Draw {
+    /// Returns the number of unsold tickets, or 0 if the ticket list has its maximum length.
+    pub fn count_remaining_tickets(&self) -> u32 {
+        if self.purchase_count >= MAX_PURCHASE_COUNT {
+            return 0;
+        }
+        self.terms.ticket_cap.saturating_sub(self.ticket_count)
+    }
 }
 
 /// Returns the winners of `prize_count` prizes, uniformly and without replacement over tickets.

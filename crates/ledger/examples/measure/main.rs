@@ -2,8 +2,9 @@
 //! in a block.
 //!
 //! Usage: `measure [MIN_EXPIRY_DISTANCE] [IDLE_DRAW_COUNT]`, with defaults 60 and 0. Idle draws
-//! stay open and sell no ticket.
+//! stay open and sell no ticket. `measure limits` measures the most expensive blocks instead.
 
+mod limits;
 mod sizes;
 mod workload;
 
@@ -22,6 +23,10 @@ const WARMUP_BLOCK_COUNT: usize = 61;
 const MEASURED_BLOCK_COUNT: usize = 60;
 
 fn main() -> Result<(), Box<dyn Error>> {
+    if std::env::args().nth(1).as_deref() == Some("limits") {
+        limits::measure_limits();
+        return Ok(());
+    }
     let min_expiry_distance = std::env::args().nth(1).map_or(Ok(60), |text| text.parse())?;
     let idle_draw_count = std::env::args().nth(2).map_or(Ok(0), |text| text.parse())?;
     let mut workload = Workload::new(min_expiry_distance);
@@ -72,6 +77,7 @@ fn execute_next_block(ledger: &mut Ledger, transactions: &[Transaction]) -> Exec
         chain_id: ChainId([0; 32]),
         height,
         timestamp_ms: height.0 * ROUND_INTERVAL_MS,
+        parent_timestamp_ms: (height.0 - 1) * ROUND_INTERVAL_MS,
         randomness: hash_bytes(&[&height.0.to_le_bytes()]),
         fee_recipient: AccountId(0),
         transaction_fee: Amount(1),

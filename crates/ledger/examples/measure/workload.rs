@@ -9,8 +9,8 @@ use dervanta_types::{
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const ACCOUNT_COUNT: u32 = 2_000_000;
-const ITEM_COUNT: u32 = 5_000_000;
+pub const ACCOUNT_COUNT: u32 = 2_000_000;
+pub const ITEM_COUNT: u32 = 5_000_000;
 pub const TRANSACTIONS_PER_BLOCK: usize = 15_000;
 pub const ROUND_INTERVAL_MS: u64 = 5_000;
 const NEW_DRAWS_PER_BLOCK: u32 = 10;

@@ -88,6 +88,7 @@ impl Fixture {
             chain_id: CHAIN_ID,
             height,
             timestamp_ms: height.0 * ROUND_INTERVAL_MS,
+            parent_timestamp_ms: (height.0 - 1) * ROUND_INTERVAL_MS,
             randomness: derive_randomness(height),
             fee_recipient: AccountId(FEE_RECIPIENT),
             transaction_fee: Amount(FEE),

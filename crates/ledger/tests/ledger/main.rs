@@ -1,5 +1,6 @@
 //! Tests of the ledger through its public API.
 
+mod closing;
 mod draws;
 mod fixture;
 mod operations;

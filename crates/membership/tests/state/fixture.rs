@@ -200,6 +200,7 @@ impl TestChain {
             chain_id,
             height,
             timestamp_ms: height.0,
+            parent_timestamp_ms: height.0 - 1,
             randomness,
             fee_recipient: OWNER,
             transaction_fee: Amount(0),

@@ -148,6 +148,7 @@ impl ChainState {
             chain_id: self.chain_id,
             height,
             timestamp_ms,
+            parent_timestamp_ms: self.tip.timestamp_ms,
             randomness: beacon_response.randomness,
             fee_recipient: block_response.fee_recipient.expect("the proposer is registered"),
             transaction_fee: parameters.transaction_fee,

@@ -5,7 +5,11 @@ use std::path::Path;
 use std::{fs, io};
 
 use dervanta_crypto::hash_bytes;
-use dervanta_storage::{DirectoryLock, HeightLog, SnapshotStore, write_file_atomically};
+use dervanta_ledger::compute_max_results_bytes;
+use dervanta_membership::MAX_BLOCK_BYTES;
+use dervanta_storage::{
+    DirectoryLock, HeightLog, MAX_HEIGHT_RECORD_BYTES, SnapshotStore, write_file_atomically,
+};
 use dervanta_types::encoding::{decode_versioned, encode_versioned};
 use dervanta_types::{BlockResults, ChainId, FinalBlock, Height};
 use parking_lot::Mutex;
@@ -16,6 +20,9 @@ use super::ChainError;
 const MARKER_FILE_NAME: &str = "chain-id";
 /// Maximum number of damaged heights that await repair. Others are found again by later reads.
 const MAX_DAMAGED_HEIGHT_COUNT: usize = 4096;
+
+// Every node would stop at results that it cannot write, and again after a restart.
+const _: () = assert!(compute_max_results_bytes(MAX_BLOCK_BYTES) <= MAX_HEIGHT_RECORD_BYTES as u64);
 
 pub(super) struct Store {
     /// One [`FinalBlock`] for each height, fsynced before it is executed.

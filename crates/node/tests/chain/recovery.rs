@@ -9,7 +9,7 @@ use dervanta_node::chain::ChainError;
 use dervanta_storage::{HeightLog, SnapshotStore, StorageError};
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::*;
-use dervanta_types::encoding::encode_versioned;
+use dervanta_types::encoding::{decode_versioned, encode_versioned};
 use dervanta_types::*;
 
 use crate::support::*;
@@ -238,10 +238,10 @@ async fn does_not_store_a_block_that_does_not_extend_the_state() {
     assert_eq!(node.chain.read_final_block(Height(1)), Some(encode_versioned(&valid_block)));
 }
 
-/// No rule bounds the draws that one block settles. These produce 69 MB of results, for 90,000
-/// coins in fees. Blocks of the maximum size would need 7 heights for the same transactions.
+/// Without the closing budget, one block would settle these draws with 69 MB of results. Blocks of
+/// the maximum size would need 7 heights for the same transactions.
 #[tokio::test]
-async fn stores_and_replays_a_block_that_settles_45_000_draws() {
+async fn settles_45_000_draws_in_bounded_records_across_a_restart() {
     const DRAW_COUNT: u32 = 45_000;
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
@@ -266,9 +266,17 @@ async fn stores_and_replays_a_block_that_settles_45_000_draws() {
     let expected_statement = node.get_statement();
     node.stop_node().await;
 
-    let node = fixture.start_node().await;
+    let mut node = fixture.start_node().await;
     assert_eq!(node.get_statement(), expected_statement);
+    node.commit_empty_blocks(44);
     node.stop_node().await;
-    let record = HeightLog::open(fixture.get_data_path("results")).unwrap().read(2).unwrap();
-    assert!(record.unwrap().len() > 64 << 20);
+    let log = HeightLog::open(fixture.get_data_path("results")).unwrap();
+    let mut settled_ids = Vec::new();
+    for height in 2..=46 {
+        let record = log.read(height).unwrap().unwrap();
+        assert!(record.len() < 8 << 20, "height {height} has {} bytes", record.len());
+        let results: BlockResults = decode_versioned(&record).unwrap();
+        settled_ids.extend(results.settled_draws.iter().map(|settled| settled.draw.0));
+    }
+    assert!(settled_ids.into_iter().eq(0..DRAW_COUNT));
 }

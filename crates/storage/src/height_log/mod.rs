@@ -18,9 +18,8 @@ use crate::file_system::{DataFile, HeightDirectory};
 use crate::record::validate_payload_size;
 use crate::write_guard::WriteGuard;
 
-/// Maximum size of one record in a [`HeightLog`]. No rule bounds the results of a block, and every
-/// node stops at a record that it cannot write. Results of this size take several GiB of memory.
-pub const MAX_HEIGHT_RECORD_BYTES: usize = 1 << 30;
+/// Maximum size of one record in a [`HeightLog`].
+pub const MAX_HEIGHT_RECORD_BYTES: usize = 512 << 20;
 
 /// A durable map from a contiguous range of heights to records.
 ///

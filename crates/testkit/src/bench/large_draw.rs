@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use dervanta_client::{Client, ClientConfig, SendOptions, SendOutcome, Signer};
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{AccountId, Amount, Created, DrawId, DrawTerms, Operation, Outcome, Prize};
+use dervanta_types::{
+    AccountId, Amount, Created, DrawId, DrawTerms, MAX_PURCHASE_COUNT, Operation, Outcome, Prize,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use serde::Serialize;
@@ -73,6 +75,10 @@ pub async fn create_large_draw(options: LargeDrawOptions) -> Result<LargeDrawRep
     ensure!(
         purchase_count <= ticket_count,
         "--purchases is {purchase_count}; expected at most --tickets, {ticket_count}"
+    );
+    ensure!(
+        purchase_count <= MAX_PURCHASE_COUNT,
+        "--purchases is {purchase_count}; expected at most {MAX_PURCHASE_COUNT}"
     );
     let manifest = DevnetManifest::read(&options.devnet)?;
     ensure!(manifest.account_count > 0, "{} has account_count 0", options.devnet.display());

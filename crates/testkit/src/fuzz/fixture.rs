@@ -111,6 +111,7 @@ pub(super) fn execute_next_block(
         chain_id,
         height,
         timestamp_ms: height.0,
+        parent_timestamp_ms: height.0 - 1,
         randomness: Hash::ZERO,
         fee_recipient: AccountId(1),
         transaction_fee: Amount(1),

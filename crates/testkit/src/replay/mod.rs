@@ -4,6 +4,7 @@
 //! either implementation appears as a difference between the two.
 
 mod block_source;
+mod closing;
 mod model;
 mod operations;
 mod table;

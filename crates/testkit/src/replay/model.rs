@@ -37,6 +37,8 @@ pub struct Model {
     pub bonds: BondTotals,
     /// The ticket list of each draw that is open or closed.
     pub(super) ticket_lists: BTreeMap<DrawId, Vec<Purchase>>,
+    /// The settlement cost of the sold-out draws that the last block closed.
+    pub(super) sold_out_cost: u64,
     receipts: HashMap<TransactionId, (Height, Outcome)>,
     /// The timestamp of each height from 0.
     timestamps_ms: Vec<u64>,
@@ -53,6 +55,7 @@ impl Model {
             draws: Table::new(Vec::new()),
             bonds: header.state.ledger.bonds,
             ticket_lists: BTreeMap::new(),
+            sold_out_cost: 0,
             receipts: HashMap::new(),
             timestamps_ms: vec![header.timestamp_ms],
             chain_id: header.compute_chain_id(),
@@ -107,6 +110,7 @@ impl Model {
         let height = self.get_height();
 
         self.settle_closed_draws(&input.randomness);
+        self.close_waiting_sold_out_draws();
         let mut executions = Vec::new();
         let mut total_fee = 0;
         for body in transactions {
@@ -149,17 +153,6 @@ impl Model {
             self.credit_account(creator, u64::from(ticket_count) * terms.ticket_price.0);
             self.draws.edit_record(id.to_index()).status =
                 DrawStatus::Settled { closing_height, winners };
-        }
-    }
-
-    fn close_due_draws(&mut self, timestamp_ms: u64) {
-        let closing_height = self.get_height();
-        for id in self.ticket_lists.keys() {
-            let draw = &self.draws.get_records()[id.to_index()];
-            if draw.status == DrawStatus::Open && draw.terms.close_time_ms <= timestamp_ms {
-                self.draws.edit_record(id.to_index()).status =
-                    DrawStatus::Closed { closing_height };
-            }
         }
     }
 

@@ -7,6 +7,7 @@ use dervanta_crypto::ed25519::is_weak_key;
 use dervanta_types::Failure::*;
 use dervanta_types::*;
 
+use super::closing::is_sold_out;
 use super::model::{Model, sum_coin_prizes};
 
 impl Model {
@@ -124,10 +125,10 @@ impl Model {
 
     fn buy_tickets(&mut self, id: DrawId, purchase: Purchase) -> Result<Created, Failure> {
         let draw = self.draws.get_record(id.to_index()).ok_or(UnknownDraw)?;
-        let (first_ticket, closing_height) = (draw.ticket_count, self.get_height());
+        let first_ticket = draw.ticket_count;
         let remaining_count = draw.terms.ticket_cap - draw.ticket_count;
-        require(remaining_count > 0, SoldOut)?;
-        require(draw.status == DrawStatus::Open, DrawNotOpen)?;
+        require(!is_sold_out(draw), SoldOut)?;
+        require(self.is_on_sale(draw), DrawNotOpen)?;
         require(purchase.ticket_count <= remaining_count, SoldOut)?;
         let cost = u128::from(draw.terms.ticket_price.0) * u128::from(purchase.ticket_count);
         self.debit_account(purchase.buyer, cost)?;
@@ -137,8 +138,8 @@ impl Model {
         draw.ticket_count += purchase.ticket_count;
         draw.purchase_count += 1;
         draw.ticket_list_hash = purchase.extend_list_hash(&draw.ticket_list_hash);
-        if purchase.ticket_count == remaining_count {
-            draw.status = DrawStatus::Closed { closing_height };
+        if is_sold_out(draw) {
+            self.close_sold_out_draw(id);
         }
         Ok(Created::Tickets { first_ticket })
     }
@@ -146,7 +147,7 @@ impl Model {
     fn cancel_draw(&mut self, sender: AccountId, id: DrawId) -> Result<(), Failure> {
         let draw = self.draws.get_record(id.to_index()).ok_or(UnknownDraw)?;
         require(draw.creator == sender, NotDrawCreator)?;
-        require(draw.status == DrawStatus::Open, DrawNotOpen)?;
+        require(self.is_on_sale(draw), DrawNotOpen)?;
         require(draw.ticket_count == 0, DrawHasTickets)?;
         for prize in draw.terms.prizes.clone() {
             self.pay_prize(&prize, sender);

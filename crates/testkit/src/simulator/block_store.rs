@@ -42,6 +42,7 @@ impl BlockStore {
             chain_id: membership.chain_id,
             height: header.height,
             timestamp_ms: header.timestamp_ms,
+            parent_timestamp_ms: self.newest_block.statement.timestamp_ms,
             randomness: compute_randomness(&membership.chain_id, Some(&header.beacon)),
             fee_recipient: AccountId(header.proposer.0 % super::workload::ACCOUNT_COUNT),
             transaction_fee: membership.parameters.transaction_fee,

@@ -69,6 +69,7 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
             chain_id,
             height,
             timestamp_ms: 0,
+            parent_timestamp_ms: 0,
             randomness,
             fee_recipient: owner,
             transaction_fee,

@@ -59,6 +59,7 @@ impl TestChain {
             transaction_fee: self.header.parameters.transaction_fee,
             height,
             timestamp_ms,
+            parent_timestamp_ms: self.model.get_timestamp_ms(self.model.get_height()).unwrap(),
             randomness,
             fee_recipient,
         };

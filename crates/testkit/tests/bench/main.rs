@@ -4,6 +4,7 @@ mod block_source;
 mod block_verifier;
 mod bonds;
 mod checker;
+mod closing;
 mod differential;
 mod exchange_log;
 mod fixture;

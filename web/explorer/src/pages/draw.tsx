@@ -140,6 +140,10 @@ function NamedItem({ prize }: { prize: Extract<Prize, { type: 'item' }> }) {
 function DrawActions({ index, draw: { terms, creator, ticketCount } }: DrawProps) {
   const account = useExplorer().player?.account.value;
   const remainingCount = terms.ticketCap - ticketCount;
+  // A sold-out draw stays open while it waits for a block's closing budget.
+  if (remainingCount === 0) {
+    return null;
+  }
   return (
     <ActionSection title="Buy tickets">
       <ActionForm

@@ -68,9 +68,9 @@ export interface DrawTerms {
   /** Display name, which any user can choose. */
   name: string;
   ticketPrice: bigint;
-  /** The draw closes in the block that sells this many tickets. */
+  /** Sales end with the purchase that reaches this number of tickets. */
   ticketCap: number;
-  /** The draw closes in the first block with at least this timestamp. It can exceed 2^53. */
+  /** Sales end after the first block with at least this timestamp. It can exceed 2^53. */
   closeTimeMs: bigint;
   /** Prizes in the order in which they are drawn. A ticket wins at most one. */
   prizes: Prize[];

@@ -231,10 +231,12 @@ impl MockChain {
         let BeaconResponse { height, randomness, .. } = *self.beacons.last().unwrap();
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap() - self.clock_lag;
         let timestamp_ms = self.fixed_timestamp_ms.unwrap_or(time.as_millis() as u64);
+        let parent_statement = self.states.last().map(|state| &state.certificate.statement);
         let context = BlockContext {
             chain_id: self.chain_id,
             height,
             timestamp_ms,
+            parent_timestamp_ms: parent_statement.map_or(0, |statement| statement.timestamp_ms),
             randomness,
             fee_recipient: AccountId(0),
             transaction_fee: Amount(1),

@@ -1,0 +1,120 @@
+//! The most expensive blocks that accounts can cause.
+
+use dervanta_crypto::Ed25519Signature;
+use dervanta_ledger::Ledger;
+use dervanta_types::encoding::get_encoded_size;
+use dervanta_types::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::workload::{ACCOUNT_COUNT, ITEM_COUNT, ROUND_INTERVAL_MS, build_genesis};
+use crate::{execute_next_block, print_duration};
+
+/// Number of the smallest transactions in a block of 4 MiB.
+const FULL_BLOCK_LENGTH: u32 = 60_000;
+const COIN_PRIZES: [Prize; MAX_PRIZE_COUNT] = [Prize::Coins(Amount(1)); MAX_PRIZE_COUNT];
+
+/// Runs each scenario from genesis. Blocks that only prepare a scenario exceed the block size.
+pub fn measure_limits() {
+    let genesis = build_genesis();
+    measure_winners(&mut genesis.clone());
+    measure_purchases(&mut genesis.clone());
+    measure_retirement(&mut genesis.clone());
+    measure_cancellations(&mut genesis.clone());
+}
+
+/// Exhausts both budgets with draws whose prizes go to uniformly chosen accounts.
+fn measure_winners(ledger: &mut Ledger) {
+    const DRAW_COUNT: u32 = 2_200;
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let ticket_count = MAX_PRIZE_COUNT as u32;
+    let creations = (0..DRAW_COUNT).map(|id| build_draw(ticket_count + id % 2, 2, &COIN_PRIZES));
+    execute_operations(ledger, 1, creations);
+    let purchases = (0..DRAW_COUNT * ticket_count)
+        .map(|index| (rng.random_range(0..ACCOUNT_COUNT), build_purchase(index / ticket_count)));
+    execute_operations(ledger, 2, purchases);
+    measure_block(ledger, "both budgets of winners", &[]);
+}
+
+fn measure_purchases(ledger: &mut Ledger) {
+    execute_operations(ledger, 1, [build_draw(u32::MAX, 1_000, &COIN_PRIZES)]);
+    for expiry in 2..102 {
+        let buyers = 0..MAX_PURCHASE_COUNT / 100;
+        execute_operations(ledger, expiry, buyers.map(|buyer| (buyer, build_purchase(0))));
+    }
+    measure_block(ledger, "a draw of the maximum purchase count", &[]);
+}
+
+/// Fills a whole validity window with transactions of one expiry.
+fn measure_retirement(ledger: &mut Ledger) {
+    let expiry = MAX_EXPIRY_DISTANCE + 1;
+    let build_transfers = |amount| {
+        let transfer = Operation::Transfer { recipient: AccountId(0), amount: Amount(amount) };
+        build_transactions(expiry, (0..FULL_BLOCK_LENGTH).map(|_| (0, transfer.clone())))
+    };
+    for amount in 2..expiry {
+        execute_next_block(ledger, &build_transfers(amount));
+    }
+    measure_block(ledger, "the block before one expiry of a full window", &build_transfers(0));
+    measure_block(ledger, "one expiry of a full window", &build_transfers(1));
+}
+
+/// Cancels a full block of draws, which hold every item and otherwise coins.
+fn measure_cancellations(ledger: &mut Ledger) {
+    let transfers = (1..ITEM_COUNT).map(|item| {
+        let transfer = Operation::TransferItem { item: ItemId(item), recipient: AccountId(0) };
+        (item % ACCOUNT_COUNT, transfer)
+    });
+    execute_operations(ledger, 1, transfers);
+    let creations = (0..FULL_BLOCK_LENGTH).map(|id| {
+        let items = (id..ITEM_COUNT).step_by(FULL_BLOCK_LENGTH as usize).map(ItemId);
+        let prizes = items.map(Prize::Item).chain(COIN_PRIZES).take(MAX_PRIZE_COUNT);
+        build_draw(1, 1_000, &Vec::from_iter(prizes))
+    });
+    execute_operations(ledger, 2, creations);
+    let cancellations =
+        (0..FULL_BLOCK_LENGTH).map(|id| (0, Operation::CancelDraw { draw: DrawId(id) }));
+    measure_block(ledger, "a full block of cancellations", &build_transactions(3, cancellations));
+}
+
+fn measure_block(ledger: &mut Ledger, label: &str, transactions: &[Transaction]) {
+    let results = print_duration(label, || execute_next_block(ledger, transactions)).results;
+    let (settled_count, change_count) = (results.settled_draws.len(), results.draw_changes.len());
+    let size_bytes = get_encoded_size(&results);
+    println!("  {settled_count} settled draws, {change_count} status changes, {size_bytes} bytes");
+}
+
+fn build_draw(ticket_cap: u32, close_height: u64, prizes: &[Prize]) -> (u32, Operation) {
+    let (name, ticket_price, prizes) = (String::new(), Amount(0), prizes.to_vec());
+    let close_time_ms = close_height * ROUND_INTERVAL_MS;
+    let terms = DrawTerms { name, ticket_price, ticket_cap, close_time_ms, prizes };
+    (0, Operation::CreateDraw(terms.into()))
+}
+
+fn build_purchase(draw: u32) -> Operation {
+    Operation::BuyTickets { draw: DrawId(draw), ticket_count: 1 }
+}
+
+fn execute_operations(
+    ledger: &mut Ledger,
+    expiry: u64,
+    operations: impl IntoIterator<Item = (u32, Operation)>,
+) {
+    execute_next_block(ledger, &build_transactions(expiry, operations));
+}
+
+fn build_transactions(
+    expiry: u64,
+    operations: impl IntoIterator<Item = (u32, Operation)>,
+) -> Vec<Transaction> {
+    let build_transaction = |((sender, operation), salt)| Transaction {
+        body: TransactionBody {
+            sender: AccountId(sender),
+            expiry: Height(expiry),
+            salt,
+            operation,
+        },
+        signature: Ed25519Signature([0; 64]),
+    };
+    operations.into_iter().zip(0..).map(build_transaction).collect()
+}

@@ -1,0 +1,138 @@
+//! The closing budgets, and the draws that wait for them.
+
+use dervanta_ledger::{Ledger, LedgerBuilder};
+use dervanta_types::*;
+
+use crate::fixture::*;
+
+/// Number of draws with `MAX_PRIZE_COUNT` prizes and at most one purchase that exhaust a budget.
+const DRAWS_PER_BUDGET: u32 = 1_020;
+const LARGE_PRIZES: [Prize; MAX_PRIZE_COUNT] = [Prize::Coins(Amount(1)); MAX_PRIZE_COUNT];
+const SMALL_PRIZES: [Prize; 1] = [Prize::Coins(Amount(100))];
+const DISTANT_HEIGHT: u64 = 1_000;
+
+fn create_funded_fixture() -> Fixture {
+    let mut builder = LedgerBuilder::new();
+    let account = Account { public_key: get_public_key(), balance: Amount(1 << 40) };
+    (0..ACCOUNT_COUNT).for_each(|_| builder.add_account(account));
+    Fixture { ledger: builder.build().unwrap() }
+}
+
+/// Returns the creation of `draw_count` large draws that sell no ticket.
+fn build_timed_draws(draw_count: u32, close_height: u64) -> Vec<(u32, Operation)> {
+    vec![(0, build_draw(1, 5, close_height, &LARGE_PRIZES)); draw_count as usize]
+}
+
+/// Returns the creation of the large draws `ids`, each followed by the purchase of its one ticket.
+fn build_sold_out_draws(ids: std::ops::Range<u32>) -> Vec<(u32, Operation)> {
+    let creation = (0, build_draw(1, 1, DISTANT_HEIGHT, &LARGE_PRIZES));
+    ids.flat_map(|id| [creation.clone(), (1, build_ticket_purchase(id, 1))]).collect()
+}
+
+fn list_closed_draws(fixture: &Fixture) -> Vec<u32> {
+    fixture.ledger.iter_closed_draws().map(|id| id.0).collect()
+}
+
+#[test]
+fn closes_10_000_small_draws_of_each_kind_in_one_block() {
+    let mut fixture = create_funded_fixture();
+    let prizes = [Prize::Coins(Amount(1)); 10];
+    let build_sale = |id| {
+        let ticket_cap = 3 + id % 2;
+        let purchases = (1..=3).map(move |buyer| (buyer, build_ticket_purchase(id, 1)));
+        ((0, build_draw(1, ticket_cap, 2, &prizes)), purchases)
+    };
+    let (creations, purchases): (Vec<_>, Vec<_>) = (0..20_000).map(build_sale).unzip();
+    fixture.execute_operations(&creations);
+    fixture.execute_operations(&Vec::from_iter(purchases.into_iter().flatten()));
+    assert_eq!(list_closed_draws(&fixture), Vec::from_iter(0..20_000));
+}
+
+#[test]
+fn closes_due_draws_by_close_time_and_id_within_the_budget() {
+    let mut fixture = create_funded_fixture();
+    fixture.execute_operations(&[build_timed_draws(1, 3), build_timed_draws(2_100, 2)].concat());
+    fixture.execute_block(&[]);
+    assert_eq!(list_closed_draws(&fixture), Vec::from_iter(1..=1_021));
+    let settled_draws = fixture.execute_block(&[]).results.settled_draws;
+    assert!(settled_draws.iter().map(|settled| settled.draw.0).eq(1..=1_021));
+    assert_eq!(list_closed_draws(&fixture), Vec::from_iter(1_022..=2_042));
+    fixture.execute_block(&[]);
+    assert_eq!(list_closed_draws(&fixture), Vec::from_iter([0].into_iter().chain(2_043..=2_100)));
+}
+
+#[test]
+fn waiting_draw_sells_nothing_and_uses_the_beacon_after_its_closing_block() {
+    let mut fixture = create_funded_fixture();
+    let total_coins = fixture.ledger.compute_total_coins();
+    let (empty_id, id) = (2 * DRAWS_PER_BUDGET + 2, 2 * DRAWS_PER_BUDGET + 3);
+    let mut creations = build_timed_draws(id, 2);
+    creations.push((2, build_draw(1, 1_000_000, 2, &SMALL_PRIZES)));
+    fixture.execute_operations(&creations);
+    fixture.execute_operations(&[(3, build_ticket_purchase(id, 999_999))]);
+
+    let outcomes = fixture.execute_operations(&[
+        (4, build_ticket_purchase(id, 1)),
+        (0, Operation::CancelDraw { draw: DrawId(empty_id) }),
+        (5, build_draw(1, 1, DISTANT_HEIGHT, &SMALL_PRIZES)),
+    ]);
+    let not_open = Outcome::Failed(Failure::DrawNotOpen);
+    assert_eq!(outcomes, [not_open, not_open, Outcome::Applied(Created::Draw(DrawId(id + 1)))]);
+    assert_eq!(fixture.get_status(id), DrawStatus::Open);
+    assert_eq!(fixture.ledger.compute_total_coins(), total_coins);
+
+    assert_eq!(fixture.execute_operations(&[(4, build_ticket_purchase(id, 1))]), [not_open]);
+    assert_eq!(fixture.get_status(id), DrawStatus::Closed { closing_height: Height(4) });
+    fixture.execute_block(&[]);
+    let purchases = [Purchase { buyer: AccountId(3), ticket_count: 999_999 }];
+    let winners = select_winners(&derive_randomness(Height(5)), DrawId(id), &purchases, 1);
+    assert_eq!(fixture.get_status(id), DrawStatus::Settled { closing_height: Height(4), winners });
+    assert_eq!(fixture.ledger.compute_total_coins(), total_coins);
+}
+
+#[test]
+fn sold_out_draws_wait_in_order_of_id_and_precede_later_ones() {
+    let mut fixture = create_funded_fixture();
+    let mut operations = build_sold_out_draws(0..1_100);
+    operations.push((2, build_ticket_purchase(1_099, 1)));
+    let outcomes = fixture.execute_operations(&operations);
+    assert_eq!(outcomes.last(), Some(&Outcome::Failed(Failure::SoldOut)));
+    assert_eq!(list_closed_draws(&fixture), Vec::from_iter(0..DRAWS_PER_BUDGET));
+    assert_eq!(fixture.get_status(1_099), DrawStatus::Open);
+
+    fixture.execute_operations(&build_sold_out_draws(1_100..2_200));
+    assert_eq!(list_closed_draws(&fixture), Vec::from_iter(DRAWS_PER_BUDGET..2 * DRAWS_PER_BUDGET));
+}
+
+#[test]
+fn exhausted_budget_does_not_delay_the_other_kind_of_draw() {
+    let mut fixture = create_funded_fixture();
+    fixture.execute_operations(&[(0, build_draw(1, 5, 2, &SMALL_PRIZES))]);
+    fixture.execute_operations(&build_sold_out_draws(1..1_100));
+    assert_eq!(fixture.get_status(0), DrawStatus::Closed { closing_height: Height(2) });
+
+    let mut fixture = create_funded_fixture();
+    fixture.execute_operations(&build_timed_draws(2_100, 2));
+    fixture.execute_block(&[]);
+    fixture.execute_operations(&build_sold_out_draws(2_100..2_101));
+    assert_eq!(fixture.get_status(2_100), DrawStatus::Closed { closing_height: Height(3) });
+    assert_eq!(fixture.get_status(2_099), DrawStatus::Open);
+}
+
+#[test]
+fn snapshot_restores_both_queues() {
+    let mut fixture = create_funded_fixture();
+    fixture.execute_operations(&build_timed_draws(1_100, 2));
+    fixture.execute_operations(&build_sold_out_draws(1_100..2_200));
+    assert_eq!([1_099, 2_199].map(|id| fixture.get_status(id)), [const { DrawStatus::Open }; 2]);
+
+    let snapshot = encode_snapshot(&fixture.ledger);
+    let mut restored = Fixture { ledger: Ledger::read_snapshot(snapshot.as_slice()).unwrap() };
+    let purchase = [build_transaction(1, 9, 0, build_ticket_purchase(1_099, 1))];
+    for _ in 0..2 {
+        assert_eq!(restored.execute_block(&purchase), fixture.execute_block(&purchase));
+        assert_eq!(restored.ledger.get_summary(), fixture.ledger.get_summary());
+    }
+    assert!(matches!(restored.get_status(2_199), DrawStatus::Settled { .. }));
+    restored.ledger.check_invariants().unwrap();
+}
