@@ -59,7 +59,7 @@ instead of twice, four pages are in flight, and the timeout grows with the numbe
 
 ## The size of a block's results
 
-A record of block results held at most 64 MiB, and no rule bounds the purchases that one block settles. By
+A record of block results held at most 64 MiB, and no rule bounded the purchases that one block settles. By
 reasoning, 13 to 33 million purchases, at 5 to 2 bytes each, make that write fail on every node. A run toward
 14.2 million ended at 8.7 million, when the machine's disk was full.
 
@@ -69,5 +69,7 @@ results, for 90,000 coins in fees, and the write failed. A restart replays the b
 | Option | Result (reasoning) |
 | --- | --- |
 | Store no results above the limit | Every node loses that block's receipts and ticket lists |
-| Raise the limit to 1 GiB (chosen) | Nothing is lost. The 500,000 draws that reach it also take 3 GB of state, which the flat fee already permits. |
+| Raise the limit to 1 GiB (chosen at first) | Nothing is lost. The 500,000 draws that reach it also take 3 GB of state, which the flat fee already permits. |
 | Bound the prizes and purchases of all unsettled draws | The only real bound, but whoever fills it with draws that never close stops all others. It needs a deposit. |
+
+[Closing budgets](settlement-budget.md) have since removed the cause, and the limit is 512 MiB.
