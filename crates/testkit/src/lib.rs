@@ -1,12 +1,14 @@
-//! Devnet, load generator, history checker and simulator.
+//! Devnet, testnet, load generator, history checker, fault runner and simulators.
 
 pub mod bench;
 pub mod churn;
 pub mod demo;
 pub mod devnet;
 pub mod faults;
+mod files;
 pub mod fuzz;
 pub mod history;
 pub mod replay;
 pub mod simulator;
 pub mod testnet;
+mod views;

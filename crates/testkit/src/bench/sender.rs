@@ -15,7 +15,7 @@ use super::{RecordLog, Request, Session};
 use crate::history::TransactionRecord;
 
 /// Distance from the known height to the expiry. A node that lags by the remainder still accepts it.
-const EXPIRY_DISTANCE: u64 = MAX_EXPIRY_DISTANCE - 10;
+pub(crate) const EXPIRY_DISTANCE: u64 = MAX_EXPIRY_DISTANCE - 10;
 /// Longer than any run: [`Sender::drain_batches`] decides when a batch is abandoned.
 const SEND_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 

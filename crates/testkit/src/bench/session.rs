@@ -16,10 +16,10 @@ use super::load::SharedWorkload;
 use super::sender::Sender;
 use super::{Keyring, RecordLog, Schedule, Shard, Workload};
 use crate::devnet::DevnetManifest;
+use crate::devnet::creation::open_genesis;
 use crate::devnet::process::raise_open_file_limit;
 use crate::history::{History, MAX_FINAL_READ_COUNT};
 use crate::replay::BlockSource;
-use crate::testnet::open_genesis;
 
 /// One generator's replay of a chain, and what it has sent. Dropping it aborts the replay.
 pub(crate) struct Session {

@@ -7,7 +7,7 @@ use dervanta_types::Height;
 use serde::{Deserialize, Serialize};
 
 use super::exposition::Histogram;
-use super::report::find_percentile;
+use super::statistics::find_percentile;
 use crate::history::{ReceiptTiming, Summarize, TransactionSummary};
 
 /// Mean one-way delay between two nodes under `--wan`. Every roofline assumes that profile.

@@ -3,11 +3,12 @@
 use std::path::{self, Path, PathBuf};
 use std::{env, thread};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 
 use super::configuration::Configuration;
 use super::layout::Layout;
 use super::ports::Service;
+use crate::files::format_path;
 
 /// The first nodes, up to this number, keep every block.
 pub(crate) const ARCHIVE_NODE_COUNT: usize = 2;
@@ -74,11 +75,4 @@ pub(crate) fn resolve_byzantine_executable(path: Option<&Path>) -> Result<PathBu
         Some(path) => Ok(path::absolute(path)?),
         None => Ok(env::current_exe()?.with_file_name(BYZANTINE_FILE_NAME)),
     }
-}
-
-/// Returns the absolute form of `path`, which must be UTF-8 because the manifest is JSON.
-pub(crate) fn format_path(path: &Path) -> Result<String> {
-    let absolute_path = path::absolute(path)?;
-    let text = absolute_path.to_str().with_context(|| format!("path {path:?} is not UTF-8"))?;
-    Ok(text.to_owned())
 }

@@ -12,8 +12,8 @@ use dervanta_types::{Amount, Parameters};
 use serde::{Deserialize, Serialize};
 
 use super::ChainFlags;
-use super::manifest::{check_version, read_json_file};
 use super::ports::{PORTS_PER_NODE, Service};
+use crate::files::{check_version, read_json_file};
 
 const CONFIGURATION_VERSION: u32 = 1;
 /// With this many accounts and an owner account for each node, the coin supply fits in 64 bits.

@@ -1,8 +1,8 @@
 //! Creation of a devnet directory: keys, the genesis ceremony, the ledger and wallets.
 
+use std::fs::{self, File};
 use std::path::Path;
-use std::time::{Instant, SystemTime};
-use std::{fs, io};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use dervanta_client::Wallet;
@@ -14,13 +14,14 @@ use dervanta_membership::ceremony::{Ceremony, CeremonyOutput};
 use dervanta_membership::local_ceremony::{Progress, run_local_ceremony};
 use dervanta_node::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Account, AccountId, Amount, Item, Owner};
 use rayon::prelude::*;
 
 use super::configuration::Configuration;
 use super::layout::Layout;
-use super::manifest::write_json_file;
 use super::ports::Service;
+use crate::files::{ignore_missing, write_json_file};
 
 const ACCOUNT_BALANCE: Amount = Amount(500_000_000_000);
 /// Genesis items come from a catalogue of this many names, as a game's do.
@@ -37,8 +38,7 @@ pub fn derive_account_seed(account_seed: &Hash, account: AccountId) -> [u8; 32] 
 
 /// Creates a chain of random identities that starts now; see [`create_chain`].
 pub(crate) fn create_devnet(layout: &Layout, configuration: &Configuration) -> Result<()> {
-    let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
-    create_chain(layout, configuration, timestamp_ms, |index| {
+    create_chain(layout, configuration, get_unix_time_ms(), |index| {
         Ok(KeyDirectory::create(&layout.get_key_directory(index))?.get_identity().clone())
     })
 }
@@ -77,14 +77,6 @@ pub(crate) fn create_chain(
     ignore_missing(&pending_path, fs::remove_file(&pending_path))
 }
 
-/// Returns `result`, that of removing `path`, except that a missing `path` is a success.
-pub(crate) fn ignore_missing(path: &Path, result: io::Result<()>) -> Result<()> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result.with_context(|| format!("cannot remove {}", path.display())),
-    }
-}
-
 fn run_ceremony(
     configuration: &Configuration,
     create_identity: impl Fn(usize) -> Result<Identity> + Sync,
@@ -119,8 +111,23 @@ fn print_progress(Progress { completed_step_count, total_step_count }: Progress)
     }
 }
 
+/// Opens the genesis of a devnet or testnet directory, and rebuilds its ledger file if it is absent.
+pub(crate) fn open_genesis(genesis_directory: &Path) -> Result<Genesis> {
+    let genesis = Genesis::open(genesis_directory)?;
+    // Of several commands that share the directory, one rebuilds the ledger and the others wait.
+    let lock_file = File::open(genesis_directory)?;
+    lock_file.lock().with_context(|| format!("cannot lock {}", genesis_directory.display()))?;
+    if !genesis.get_ledger_path().exists() {
+        let layout = Layout(genesis_directory.with_file_name(""));
+        let configuration = Configuration::read(&layout.get_configuration_path())?;
+        genesis.restore_ledger(&build_ledger(&configuration)?)?;
+    }
+    lock_file.unlock()?;
+    Ok(genesis)
+}
+
 /// Builds the genesis ledger, which `configuration` determines.
-pub(crate) fn build_ledger(configuration: &Configuration) -> Result<Ledger> {
+fn build_ledger(configuration: &Configuration) -> Result<Ledger> {
     let Configuration { node_count, account_count, item_count, account_seed, .. } = configuration;
     eprintln!("Genesis ledger: {account_count} accounts, {item_count} items");
     let public_keys: Vec<_> = (0..account_count + node_count)

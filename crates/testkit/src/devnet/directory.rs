@@ -7,10 +7,11 @@ use dervanta_storage::DirectoryLock;
 
 use super::command::{CommandBuilder, MAX_DEVNET_THREAD_COUNT, compute_thread_count};
 use super::configuration::Configuration;
-use super::creation::{create_devnet, ignore_missing};
+use super::creation::create_devnet;
 use super::layout::Layout;
 use super::ports::check_ports_available;
 use super::{DevnetManifest, DevnetOptions, NodeManifest};
+use crate::files::ignore_missing;
 
 /// A complete devnet directory that no other devnet can use.
 #[derive(Debug)]

@@ -13,12 +13,11 @@ use nix::sys::signal::Signal;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use super::command::format_path;
 use super::directory::DevnetDirectory;
-use super::manifest::write_json_file;
 use super::ports::Service;
-use super::process::{Process, ProcessSet, raise_open_file_limit, read_log_tail};
+use super::process::{Process, ProcessSet, raise_open_file_limit};
 use super::{DevnetManifest, DevnetOptions};
+use crate::files::{format_path, read_log_tail, write_json_file};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);

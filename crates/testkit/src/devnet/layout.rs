@@ -4,6 +4,10 @@ use std::path::PathBuf;
 
 use dervanta_types::AccountId;
 
+/// The files in its key directory through which `dervanta-byzantine` is controlled and observed.
+pub(crate) const BEHAVIOURS_FILE_NAME: &str = "behaviours";
+pub(crate) const BEHAVIOUR_COUNTS_FILE_NAME: &str = "behaviour-counts.json";
+
 /// A devnet directory, by its absolute path.
 #[derive(Debug, Clone)]
 pub(crate) struct Layout(pub PathBuf);

@@ -1,23 +1,21 @@
 //! `devnet.json`, which tells other programs how to reach and restart the nodes.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use dervanta_client::Signer;
 use dervanta_crypto::Hash;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_node::describe_peer;
 use dervanta_node::genesis::Genesis;
-use dervanta_storage::write_file_atomically;
 use dervanta_types::{AccountId, ChainId};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::configuration::Configuration;
 use super::derive_account_seed;
 use super::layout::Layout;
 use super::ports::Service;
+use crate::files::{check_version, read_json_file};
 
 const MANIFEST_VERSION: u32 = 1;
 
@@ -123,23 +121,4 @@ impl DevnetManifest {
 
 fn get_manifest_version() -> u32 {
     MANIFEST_VERSION
-}
-
-pub(crate) fn check_version(path: &Path, version: u32, expected_version: u32) -> Result<()> {
-    let path = path.display();
-    ensure!(
-        version == expected_version,
-        "{path} has version {version}; expected {expected_version}"
-    );
-    Ok(())
-}
-
-pub(crate) fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))
-}
-
-/// Replaces the file atomically. It is private, because some of these files hold the account seed.
-pub(crate) fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
-    Ok(write_file_atomically(path, &serde_json::to_vec_pretty(value)?, 0o600)?)
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{Read, Seek, SeekFrom};
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -14,7 +13,6 @@ use nix::unistd::Pid;
 
 /// Linux refuses a higher limit by default, even if the hard limit is infinite.
 const MAX_OPEN_FILE_LIMIT: u64 = 1 << 20;
-const MAX_LOG_TAIL_BYTES: u64 = 2000;
 /// Time between SIGTERM and SIGKILL.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -142,15 +140,4 @@ pub(crate) fn raise_open_file_limit() {
     if let Err(error) = result {
         eprintln!("warning: cannot raise the limit on open files: {error}");
     }
-}
-
-/// Returns the end of the log at `path`, or an empty string if it cannot be read.
-pub(crate) fn read_log_tail(path: &Path) -> String {
-    let mut bytes = Vec::new();
-    let _ = File::open(path).and_then(|mut file| {
-        let offset = file.metadata()?.len().saturating_sub(MAX_LOG_TAIL_BYTES);
-        file.seek(SeekFrom::Start(offset))?;
-        file.take(MAX_LOG_TAIL_BYTES).read_to_end(&mut bytes)
-    });
-    String::from_utf8_lossy(&bytes).trim().to_owned()
 }

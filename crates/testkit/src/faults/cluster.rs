@@ -10,9 +10,10 @@ use dervanta_types::api::StatusResponse;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
-use super::node_log::{Event, parse_events, read_log};
+use super::node_log::{Event, parse_events};
 use super::step::Nodes;
 use crate::devnet::{Devnet, NodeManifest};
+use crate::files::read_log;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A poll may query every node, so the interval grows to keep the request rate bounded.
@@ -46,9 +47,9 @@ impl Cluster {
     /// No node of `devnet` is running yet.
     pub fn new(devnet: Devnet, liars: Nodes) -> Self {
         let urls = devnet.get_manifest().list_api_urls();
-        let first_client = NodeClient::new(&urls[0]);
+
         Self {
-            clients: urls.iter().map(|url| first_client.with_endpoint(url)).collect(),
+            clients: NodeClient::create_clients(&urls),
             states: vec![ProcessState::Absent; urls.len()],
             start_offsets: vec![0; urls.len()],
             peak_memory_kib: None,

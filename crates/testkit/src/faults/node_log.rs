@@ -1,11 +1,5 @@
 //! The events in a node's log, which show what no API does: votes, bans, starts and penalties.
 
-use std::fs::File;
-use std::io::{Read, Seek, SeekFrom};
-use std::path::Path;
-
-use anyhow::{Context, Result};
-
 pub(super) const LOST_LOG_MESSAGE: &str = "the safety log is lost";
 pub(super) const INCOMPLETE_LOG_MESSAGE: &str = "the safety log is incomplete";
 pub(super) const SNAPSHOT_MESSAGE: &str = "installed a snapshot";
@@ -31,16 +25,6 @@ pub(super) enum Event {
     Slashed(usize),
     /// A thread panicked; the string is the whole line.
     Panicked(String),
-}
-
-/// Returns the log at `path` from byte `offset`, without a last line that is still being written.
-pub(crate) fn read_log(path: &Path, offset: u64) -> Result<String> {
-    let mut bytes = Vec::new();
-    (File::open(path))
-        .and_then(|mut file| file.seek(SeekFrom::Start(offset)).and(file.read_to_end(&mut bytes)))
-        .with_context(|| format!("cannot read {}", path.display()))?;
-    bytes.truncate(bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1));
-    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 pub(super) fn parse_events(log: &str) -> Vec<Event> {

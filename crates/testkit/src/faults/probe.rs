@@ -4,14 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use dervanta_client::{Client, ClientConfig, SendOptions, SendOutcome, Signer};
-use dervanta_crypto::ed25519::SigningKey;
-use dervanta_types::{AccountId, Amount, Height, MAX_EXPIRY_DISTANCE, Operation, Outcome};
-use dervanta_types::{Checkpoint, Transaction};
+use dervanta_types::{AccountId, Amount, Checkpoint, Height, Operation, Outcome, Transaction};
 
-use crate::devnet::{DevnetManifest, derive_account_seed};
-
-/// A node that lags by the remainder still accepts the expiry.
-const EXPIRY_DISTANCE: u64 = MAX_EXPIRY_DISTANCE - 10;
+use crate::bench::EXPIRY_DISTANCE;
+use crate::devnet::DevnetManifest;
 
 pub(super) struct Probe {
     pub client: Client,
@@ -33,9 +29,7 @@ impl Probe {
             ..ClientConfig::new(manifest.list_api_urls(), manifest.chain_id)
         };
         let client = Client::connect(config).await.context("cannot connect to the devnet")?;
-        let account = AccountId(manifest.account_count - 1);
-        let key = SigningKey::from_seed(&derive_account_seed(&manifest.account_seed, account));
-        Ok(Self { client, signer: Signer::new(account, key) })
+        Ok(Self { client, signer: manifest.create_signer(AccountId(manifest.account_count - 1)) })
     }
 
     /// Signs without reading the state, which a paused chain does not serve.

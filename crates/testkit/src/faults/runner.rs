@@ -19,6 +19,7 @@ use super::stores::Store;
 use super::turnover::Turnover;
 use crate::bench::BenchControl;
 use crate::devnet::NodeManifest;
+use crate::devnet::layout::BEHAVIOURS_FILE_NAME;
 
 /// The promised resume time after a heal, for rounds of up to [`REFERENCE_ROUND_INTERVAL`].
 const REPAIR_LIMIT: Duration = Duration::from_secs(30);
@@ -147,7 +148,7 @@ impl Runner {
     async fn set_behaviours(&mut self, behaviours: &str) -> Result<()> {
         let offsets = self.list_offsets(&self.cluster.liars, Cluster::get_log_length);
         for &index in &self.cluster.liars {
-            let path = self.cluster.get_node(index).key_directory.join("behaviours");
+            let path = self.cluster.get_node(index).key_directory.join(BEHAVIOURS_FILE_NAME);
             write_file_atomically(path, behaviours.as_bytes(), 0o600)?;
         }
         self.expect_message(&offsets, BEHAVIOURS_MESSAGE).await

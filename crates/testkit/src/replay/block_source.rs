@@ -14,9 +14,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
 use super::BlockInput;
+use crate::devnet::ARCHIVE_NODE_COUNT;
 
-/// Nodes below this index are archives, which hold every block.
-const ARCHIVE_NODE_COUNT: usize = 2;
 /// Time between requests for a block that no node has returned yet.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Time after which a request for a block body is abandoned.

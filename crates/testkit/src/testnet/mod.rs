@@ -2,7 +2,8 @@
 //!
 //! [`prepare_testnet`] writes a small directory, which the operator copies to each host.
 //! [`run_host`] runs the nodes of one host, and [`check_status`] compares all nodes.
-//! `docs/testnet.md` describes the commands.
+//! [`run_load`] and [`run_churn`] follow the same [`Plan`] as the hosts, and [`write_report`] merges
+//! the records of all three. `docs/testnet.md` and `docs/scale-testing.md` describe the commands.
 
 mod churn;
 mod host;
@@ -22,7 +23,6 @@ pub use self::host::{
 };
 pub use self::load::{GeneratorSample, LoadOptions, LoadRecord, LoadStep, LoadSummary, run_load};
 pub use self::plan::{Action, ChurnKind, Conditions, Phase, Plan, PlannedRequest};
-pub(crate) use self::prepare::open_genesis;
 pub use self::prepare::{PrepareOptions, prepare_testnet};
 pub use self::report::{ReportOptions, TestnetReport, write_report};
 pub use self::status::{StatusOptions, TestnetStatus, check_status};

@@ -1,8 +1,8 @@
 //! The shared directory of a testnet, and what its seed determines.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::fs::{self};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use dervanta_crypto::hash_parts;
@@ -11,10 +11,10 @@ use dervanta_node::genesis::Genesis;
 use dervanta_storage::DirectoryLock;
 
 use crate::devnet::configuration::Configuration;
-use crate::devnet::creation::{build_ledger, create_chain, ignore_missing};
+use crate::devnet::creation::{create_chain, open_genesis};
 use crate::devnet::layout::Layout;
-use crate::devnet::manifest::write_json_file;
 use crate::devnet::{ChainFlags, DevnetManifest};
+use crate::files::{ignore_missing, write_json_file};
 
 /// 2025-01-01T00:00:00Z. A constant keeps the chain ID a function of the flags.
 const GENESIS_TIMESTAMP_MS: u64 = 1_735_689_600_000;
@@ -127,19 +127,4 @@ pub fn prepare_testnet(options: &PrepareOptions) -> Result<DevnetManifest> {
 pub(super) fn derive_identity_seed(configuration: &Configuration, index: usize) -> [u8; 32] {
     let index_bytes = (index as u32).to_be_bytes();
     hash_parts("dervanta/testnet-identity", &[&configuration.account_seed.0, &index_bytes]).0
-}
-
-/// Opens the genesis of a devnet or testnet directory, and rebuilds its ledger file if it is absent.
-pub(crate) fn open_genesis(genesis_directory: &Path) -> Result<Genesis> {
-    let genesis = Genesis::open(genesis_directory)?;
-    // Of several commands that share the directory, one rebuilds the ledger and the others wait.
-    let lock_file = File::open(genesis_directory)?;
-    lock_file.lock().with_context(|| format!("cannot lock {}", genesis_directory.display()))?;
-    if !genesis.get_ledger_path().exists() {
-        let layout = Layout(genesis_directory.with_file_name(""));
-        let configuration = Configuration::read(&layout.get_configuration_path())?;
-        genesis.restore_ledger(&build_ledger(&configuration)?)?;
-    }
-    lock_file.unlock()?;
-    Ok(genesis)
 }

@@ -1,13 +1,11 @@
-//! The wall clock of a planned run, and the output that each of its commands writes.
+//! The wall clock of a planned run.
 
+use std::fmt;
 use std::io::{self, Write};
-use std::path::Path;
 use std::time::Duration;
-use std::{fmt, fs};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use dervanta_types::clock::get_unix_time_ms;
-use serde::Serialize;
 
 /// Time between the samples of a time series, and between progress lines.
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
@@ -28,6 +26,16 @@ impl Timeline {
         get_unix_time_ms().checked_signed_diff(start_ms).unwrap_or(i64::MIN)
     }
 
+    /// Fails if `end_ms`, the offset at which a command ends, has passed.
+    pub fn check_remaining_time(self, end_ms: i64) -> Result<()> {
+        ensure!(
+            self.get_offset_ms() < end_ms,
+            "the plan has already ended for --start-time {}",
+            self.start_time
+        );
+        Ok(())
+    }
+
     pub async fn sleep_until(self, offset_ms: i64) {
         while let Ok(remaining_ms @ 1..) = offset_ms.saturating_sub(self.get_offset_ms()).try_into()
         {
@@ -38,19 +46,6 @@ impl Timeline {
 
 pub(super) fn convert_to_offset_ms(duration: Duration) -> i64 {
     duration.as_millis().try_into().unwrap_or(i64::MAX)
-}
-
-/// Replaces the file at `path` atomically with compact JSON.
-pub(super) fn write_compact_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    replace_file(path, &serde_json::to_vec(value)?)
-}
-
-/// Replaces the file at `path` atomically. There is no fsync, which would delay the plan's next
-/// action for as long as the nodes keep the disk busy.
-pub(super) fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
-    let temporary_path = path.with_added_extension("tmp");
-    (fs::write(&temporary_path, bytes).and_then(|()| fs::rename(&temporary_path, path)))
-        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Prints a line to stderr. Unlike `eprintln!` it does not end the run if that disk is full.

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use dervanta_client::NodeClient;
 use dervanta_types::api::ReadOptions;
 use dervanta_types::*;
 
@@ -13,6 +12,7 @@ use crate::faults::cluster::Cluster;
 use crate::faults::node_log::Event;
 use crate::faults::runner::Runner;
 use crate::history::History;
+use crate::views::fetch_views;
 
 /// A wait fails if no further validator satisfies its condition within the evidence period plus
 /// this many epochs and DKGs.
@@ -54,7 +54,8 @@ impl Runner {
         let min_height = self.read_height().await?.get_next();
         let index = self.turnover.get_new_nodes().start;
         let check = async |cluster: &Cluster| {
-            let (height, views) = read_views(cluster.get_client(index)).await?;
+            let (height, views) =
+                fetch_views(cluster.get_client(index), 0, ReadOptions::default()).await?;
             ensure!(height >= min_height, "block {min_height} is not final on node {index}");
             Ok((height, views))
         };
@@ -132,19 +133,5 @@ impl Runner {
 
     fn get_history(&self) -> Result<Arc<History>> {
         self.bench_control.history.get().cloned().context("the load has not started")
-    }
-}
-
-/// Returns the height of the last page, and the entries of all pages.
-async fn read_views<V: MembershipView>(node: &NodeClient) -> Result<(Height, Vec<V>)> {
-    let (mut views, mut cursor) = (Vec::new(), 0);
-    loop {
-        let page =
-            node.get_view_page::<V>(cursor, MAX_VIEW_PAGE_SIZE, ReadOptions::default()).await?;
-        views.extend(page.entries);
-        match page.next_cursor {
-            Some(next_cursor) => cursor = next_cursor,
-            None => return Ok((page.height, views)),
-        }
     }
 }

@@ -9,8 +9,8 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::process::Command;
 
-use crate::devnet::command::format_path;
 use crate::faults::cluster::Cluster;
+use crate::files::format_path;
 
 /// Coins beyond the bond in an owner's account.
 const FEE_RESERVE: u64 = 1_000_000;

@@ -8,7 +8,7 @@ mod record;
 use std::path::{self, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use dervanta_client::{Client, ClientConfig, SendOptions, SendOutcome, Signer};
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_membership::Identity;
@@ -21,12 +21,13 @@ use tokio::sync::OnceCell;
 use self::observer::Observer;
 pub use self::record::{ChurnOutcome, ChurnRecord, ChurnRequest, MembershipSample};
 use super::prepare::derive_identity_seed;
-use super::timeline::{SAMPLE_INTERVAL, Timeline, convert_to_offset_ms, write_compact_json};
+use super::timeline::{SAMPLE_INTERVAL, Timeline, convert_to_offset_ms};
 use super::{ChurnKind, Plan, PlannedRequest};
 use crate::devnet::configuration::Configuration;
 use crate::devnet::layout::Layout;
 use crate::devnet::ports::Service;
 use crate::devnet::{derive_account_seed, run_until_signal};
+use crate::files::write_compact_json;
 
 const MAX_ENDPOINT_COUNT: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -60,11 +61,7 @@ pub async fn run_churn(options: ChurnOptions) -> Result<()> {
     let requests = plan.list_feasible_requests(&configuration)?;
     let timeline = Timeline { start_time: options.start_time };
     let end_ms = convert_to_offset_ms(plan.get_duration() + SAMPLE_INTERVAL);
-    ensure!(
-        timeline.get_offset_ms() < end_ms,
-        "the plan has already ended for --start-time {}",
-        options.start_time
-    );
+    timeline.check_remaining_time(end_ms)?;
     let churn = Churn {
         endpoints: select_endpoints(&plan, &configuration),
         record: Mutex::new(ChurnRecord {

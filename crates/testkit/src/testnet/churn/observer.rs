@@ -6,15 +6,15 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use dervanta_client::NodeClient;
 use dervanta_types::api::ReadOptions;
-use dervanta_types::{
-    DkgView, GroupStage, GroupView, Height, MAX_VIEW_PAGE_SIZE, MembershipView, ValidatorView,
-};
+use dervanta_types::{DkgView, GroupStage, GroupView, Height, MembershipView, ValidatorView};
 use futures::{StreamExt, stream};
 
 use super::{Churn, ChurnOutcome, MembershipSample};
+use crate::files::write_compact_json;
 use crate::testnet::ChurnKind;
 use crate::testnet::status::fetch_statuses;
-use crate::testnet::timeline::{SAMPLE_INTERVAL, print_progress, write_compact_json};
+use crate::testnet::timeline::{SAMPLE_INTERVAL, print_progress};
+use crate::views::fetch_views;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 32;
@@ -76,10 +76,11 @@ impl<'a> Observer<'a> {
             .context("no endpoint responds")?;
         let offset_ms = timeline.get_offset_ms();
         let node = NodeClient::new(&endpoints[endpoint_index]).with_timeout(REQUEST_TIMEOUT);
-        let dkgs = fetch_views::<DkgView>(&node, self.genesis_group_count).await?;
-        let groups = fetch_views::<GroupView>(&node, self.genesis_group_count).await?;
+        let first_id = self.genesis_group_count;
+        let (_, dkgs) = fetch_views::<DkgView>(&node, first_id, READ_OPTIONS).await?;
+        let (_, groups) = fetch_views::<GroupView>(&node, first_id, READ_OPTIONS).await?;
         for id in dkgs.iter().map(DkgView::get_id).chain(groups.iter().map(GroupView::get_id)) {
-            let count = id.saturating_sub(self.genesis_group_count) as usize + 1;
+            let count = id.saturating_sub(first_id) as usize + 1;
             self.started_dkg_count = self.started_dkg_count.max(count);
         }
         let request_count = record.lock().requests.len();
@@ -123,15 +124,4 @@ impl<'a> Observer<'a> {
         entry.last_vote_height = has_voted.then_some(status.last_seen_height);
         Some(())
     }
-}
-
-/// Returns every entry from the ID `first_id`.
-async fn fetch_views<V: MembershipView>(node: &NodeClient, first_id: u32) -> Result<Vec<V>> {
-    let (mut views, mut next_cursor) = (Vec::new(), Some(first_id));
-    while let Some(cursor) = next_cursor {
-        let page = node.get_view_page(cursor, MAX_VIEW_PAGE_SIZE, READ_OPTIONS).await?;
-        views.extend(page.entries);
-        next_cursor = page.next_cursor;
-    }
-    Ok(views)
 }

@@ -25,14 +25,16 @@ pub use self::record::{
 };
 use self::supervisor::Supervisor;
 use super::Plan;
-use super::prepare::{derive_identity_seed, open_genesis};
+use super::prepare::derive_identity_seed;
 use super::status::fetch_statuses;
 use super::timeline::Timeline;
 use crate::devnet::command::{CommandBuilder, compute_thread_count};
 use crate::devnet::configuration::Configuration;
+use crate::devnet::creation::open_genesis;
 use crate::devnet::layout::Layout;
-use crate::devnet::process::{Process, ProcessSet, raise_open_file_limit, read_log_tail};
+use crate::devnet::process::{Process, ProcessSet, raise_open_file_limit};
 use crate::devnet::run_until_signal;
+use crate::files::read_log_tail;
 
 /// Number of nodes that are asked whether the chain has started. With 30% of the nodes down, none
 /// of them responds with probability `0.3^32`.

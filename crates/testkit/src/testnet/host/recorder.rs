@@ -19,12 +19,11 @@ use super::log_counts::{LogCounts, truncate_text};
 use super::machine::{self, BYTES_PER_MIB};
 use super::record::*;
 use crate::bench::{NodeSample, ResourceSnapshot};
-use crate::devnet::manifest::read_json_file;
+use crate::devnet::layout::BEHAVIOUR_COUNTS_FILE_NAME;
 use crate::devnet::ports::Service;
-use crate::devnet::process::read_log_tail;
-use crate::faults::node_log::read_log;
+use crate::files::{read_json_file, read_log, read_log_tail, write_compact_json};
 use crate::testnet::Plan;
-use crate::testnet::timeline::{Timeline, print_progress, write_compact_json};
+use crate::testnet::timeline::{Timeline, print_progress};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time that a node gets to notice that its behaviours have ended.
@@ -34,7 +33,6 @@ const MAX_LISTED_FAILURE_COUNT: usize = 20;
 const MAX_FAILURE_LENGTH: usize = 400;
 /// A panic's message is followed by a note on backtraces.
 const EXIT_LOG_LINE_COUNT: usize = 3;
-const BEHAVIOUR_COUNTS_FILE_NAME: &str = "behaviour-counts.json";
 
 /// A running process.
 struct Node {

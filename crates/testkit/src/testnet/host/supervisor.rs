@@ -15,19 +15,16 @@ use super::Host;
 use super::record::StartCause;
 use super::recorder::Recorder;
 use crate::devnet::command::resolve_byzantine_executable;
-use crate::devnet::creation::ignore_missing;
+use crate::devnet::layout::BEHAVIOURS_FILE_NAME;
 use crate::devnet::process::ProcessSet;
 use crate::devnet::run_until_signal;
-use crate::testnet::timeline::{
-    SAMPLE_INTERVAL, Timeline, convert_to_offset_ms, print_progress, replace_file,
-    write_compact_json,
-};
+use crate::files::{ignore_missing, replace_file, write_compact_json};
+use crate::testnet::timeline::{SAMPLE_INTERVAL, Timeline, convert_to_offset_ms, print_progress};
 use crate::testnet::{Action, ChurnKind, Conditions, Plan};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// Time that a spare has to catch up before its bond.
 const SPARE_LEAD_TIME: Duration = Duration::from_secs(90);
-const BEHAVIOURS_FILE_NAME: &str = "behaviours";
 
 /// An event of the timeline. Simultaneous steps run in the order of the variants.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,12 +65,7 @@ impl<'a> Supervisor<'a> {
         timeline: Timeline,
         output_path: &'a Path,
     ) -> Result<Self> {
-        let duration_ms = convert_to_offset_ms(plan.get_duration());
-        ensure!(
-            timeline.get_offset_ms() < duration_ms,
-            "the plan has already ended for --start-time {}",
-            timeline.start_time
-        );
+        timeline.check_remaining_time(convert_to_offset_ms(plan.get_duration()))?;
         let byzantine_executable =
             resolve_byzantine_executable(host.options.byzantine_executable.as_deref())?;
         for phase in &plan.phases {

@@ -87,11 +87,7 @@ pub async fn run_load(options: LoadOptions) -> Result<LoadSummary> {
     let shard = Shard::new(options.load_index, options.load_count)?;
     let timeline = Timeline { start_time: options.start_time };
     let end_ms = convert_to_offset_ms(plan.get_duration());
-    ensure!(
-        timeline.get_offset_ms() < end_ms,
-        "the plan has already ended for --start-time {}",
-        options.start_time
-    );
+    timeline.check_remaining_time(end_ms)?;
     let rate = shard.compute_share(plan.rate);
     check_load_size(&plan, rate)?;
 

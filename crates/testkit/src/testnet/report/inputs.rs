@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use walkdir::WalkDir;
 
-use crate::devnet::manifest::check_version;
+use crate::files::check_version;
 use crate::testnet::{ChurnRecord, HostRecord, LoadRecord, Plan};
 
 const MAX_DIRECTORY_DEPTH: usize = 16;
