@@ -37,7 +37,8 @@ async fn main() -> Result<()> {
     let Arguments { behaviours, executable_directory, rate, seconds, partition, mut chain } =
         Arguments::parse();
     chain.nodes.get_or_insert(10);
-    let [honest, faulty] = ["dervanta", "dervanta-byzantine"].map(|n| executable_directory.join(n));
+    let [honest, faulty] =
+        ["dervanta", "dervanta-byzantine"].map(|name| executable_directory.join(name));
     let mut network = FaultyDevnet::start(chain, &honest, &faulty).await?;
     network.set_behaviours(&behaviours)?;
 

@@ -60,7 +60,7 @@ impl FaultyBackend {
         if replays.len() < MAX_REPLAY_COUNT {
             replays.entry(key).or_insert_with(|| Box::new(response.clone()));
         }
-        let old_response = replays.get(&key).and_then(|held| held.downcast_ref::<T>());
+        let old_response = replays.get(&key).and_then(|replay| replay.downcast_ref::<T>());
         if let Some(old_response) = old_response.filter(|_| self.sample_event(REPLAY_PERCENT)) {
             return Ok(old_response.clone());
         }

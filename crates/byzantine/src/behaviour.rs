@@ -52,7 +52,8 @@ impl Behaviour {
 pub fn parse_behaviours(text: &str) -> Result<BTreeSet<Behaviour>> {
     let parse_name = |name| {
         Behaviour::from_str(name, false).map_err(|_| {
-            let names: Vec<_> = Behaviour::value_variants().iter().map(|b| b.get_name()).collect();
+            let names: Vec<_> =
+                Behaviour::value_variants().iter().map(|variant| variant.get_name()).collect();
             anyhow!("behaviour {name:?} is unknown; expected none or one of {}", names.join(", "))
         })
     };

@@ -120,7 +120,8 @@ impl FaultyMember<'_> {
         let (plan, key) = (setup.get_plan(), &self.identity.decryption_key);
         let member_index = plan.find_member_index(local_id)?;
         let (dealer_index, dealing) = setup.get_dealings().find(|(index, _)| {
-            *index != member_index && true_complaints.iter().all(|held| held.dealer_index != *index)
+            *index != member_index
+                && true_complaints.iter().all(|complaint| complaint.dealer_index != *index)
         })?;
         Complaint::create(plan.get_dkg_parameters(), dealer_index, dealing, member_index, key).ok()
     }

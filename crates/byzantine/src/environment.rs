@@ -105,8 +105,8 @@ impl Environment {
     /// Returns whether `message` holds a stream update or a proposal that this node signed.
     pub fn is_own_offer(&self, message: &Message) -> bool {
         match message {
-            Message::Artifact(_, Artifact::Stream(held)) => held.signer == self.local_id,
-            Message::Artifact(_, Artifact::Proposal(held)) => held.signer == self.local_id,
+            Message::Artifact(_, Artifact::Stream(stream)) => stream.signer == self.local_id,
+            Message::Artifact(_, Artifact::Proposal(proposal)) => proposal.signer == self.local_id,
             _ => false,
         }
     }

@@ -73,8 +73,10 @@ impl Proposer {
             _ => return vec![envelope],
         };
         let (height, view, batches) = match artifact {
-            Artifact::Stream(held) => (held.height, held.view, &held.batches),
-            Artifact::Proposal(held) => (held.header.height, held.view, &held.header.batches),
+            Artifact::Stream(stream) => (stream.height, stream.view, &stream.batches),
+            Artifact::Proposal(proposal) => {
+                (proposal.header.height, proposal.view, &proposal.header.batches)
+            }
             _ => return vec![envelope],
         };
         self.start_view(env, height, view);

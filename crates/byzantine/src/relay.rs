@@ -22,7 +22,8 @@ pub fn trigger_drop(env: &Environment) -> bool {
 pub fn filter_input(env: &Environment, mut input: Input) -> Option<Input> {
     if let Input::Message(_, Message::Forward { entries, .. }) = &mut input {
         entries.retain(|entry| {
-            !matches!(entry, Entry::Validator(held) if held.body.operation.is_key_setup())
+            let Entry::Validator(transaction) = entry else { return true };
+            !transaction.body.operation.is_key_setup()
                 || !env.control.trigger_action(Behaviour::DkgCensor)
         });
     }

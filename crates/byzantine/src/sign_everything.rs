@@ -79,7 +79,8 @@ impl UnconditionalSigner {
         }
         self.observe_view(env, env.get_round().context.get_height(), view);
         let (now, delay) = (env.now.monotonic, env.network_delay);
-        self.views.retain(|_, held| now < held.last_message_time + RETENTION_DELAY_COUNT * delay);
+        self.views
+            .retain(|_, observed| now < observed.last_message_time + RETENTION_DELAY_COUNT * delay);
         for (&(height, view), observed) in &mut self.views {
             if observed.next_send_time <= now
                 && let Some(round) = env.rounds.get(&height).cloned()
@@ -108,11 +109,11 @@ impl UnconditionalSigner {
 
     fn observe_block(&mut self, env: &Environment, side_index: Option<usize>, message: &Message) {
         let (height, view, block_id) = match message {
-            Message::Artifact(_, Artifact::Proposal(held)) => {
-                (held.header.height, held.view, held.header.compute_id())
+            Message::Artifact(_, Artifact::Proposal(proposal)) => {
+                (proposal.header.height, proposal.view, proposal.header.compute_id())
             }
-            Message::Artifact(_, Artifact::Notarization(held)) => {
-                (held.height, held.view, held.block_id)
+            Message::Artifact(_, Artifact::Notarization(notarization)) => {
+                (notarization.height, notarization.view, notarization.block_id)
             }
             _ => return,
         };

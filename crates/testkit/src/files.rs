@@ -35,7 +35,7 @@ pub(crate) fn write_compact_json(path: &Path, value: &impl Serialize) -> Result<
     replace_file(path, &serde_json::to_vec(value)?)
 }
 
-/// Replaces the file at `path` atomically. There is no fsync, which would delay the plan's next
+/// Replaces the file at `path` atomically. There is no fsync, which would delay a plan's next
 /// action for as long as the nodes keep the disk busy.
 pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> Result<()> {
     let temporary_path = path.with_added_extension("tmp");

@@ -72,8 +72,8 @@ impl Simulation {
     pub fn new(seed: u64, behaviours: &[Behaviour]) -> Self {
         let identities: Vec<_> =
             (0..VALIDATOR_COUNT).map(|index| Identity::from_seed(&[index; 32])).collect();
-        let registrations = (identities.iter().zip(0..)).map(|(held, index)| {
-            held.create_registration(format!("node{index}:1"), AccountId(index))
+        let registrations = (identities.iter().zip(0..)).map(|(identity, index)| {
+            identity.create_registration(format!("node{index}:1"), AccountId(index))
         });
         let parameters = Parameters {
             group_count: GENESIS_GROUP_COUNT,
@@ -84,7 +84,8 @@ impl Simulation {
         };
         let ceremony = Ceremony::new(parameters, registrations.collect(), 1).unwrap();
         let membership = run_local_ceremony(ceremony, &identities, |_| {}).unwrap().membership;
-        let start_node = |held| Node::start(Arc::new(held), MemoryStore::default(), &membership);
+        let start_node =
+            |identity| Node::start(Arc::new(identity), MemoryStore::default(), &membership);
         Self {
             nodes: identities.into_iter().map(start_node).collect(),
             membership,
@@ -133,7 +134,7 @@ impl Simulation {
             for group in groups.filter(|group| group.polynomial_hash.is_none()) {
                 let polynomial = node.store.read_polynomial(group);
                 assert_eq!(
-                    polynomial.map(|held| held[0]),
+                    polynomial.map(|commitments| commitments[0]),
                     Some(group.public_key),
                     "validator {id}"
                 );
@@ -204,7 +205,9 @@ impl Simulation {
         let member =
             FaultyMember { chain_id: CHAIN_ID, identity: &identity, membership: &membership };
         (transactions.into_iter())
-            .filter_map(|held| member.filter_transaction(held, |name| self.trigger_action(name)))
+            .filter_map(|transaction| {
+                member.filter_transaction(transaction, |name| self.trigger_action(name))
+            })
             .collect()
     }
 

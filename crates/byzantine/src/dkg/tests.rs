@@ -45,21 +45,26 @@ fn find_stage(simulation: &Simulation) -> Stage {
 }
 
 fn replace_genesis_groups(simulation: &mut Simulation) {
-    simulation.run_until(|held| held.membership.get_active_groups()[0].id >= FIRST_GROUP_ID);
+    simulation.run_until(|state| state.membership.get_active_groups()[0].id >= FIRST_GROUP_ID);
     simulation.run_heights(4);
     simulation.check_stores();
 }
 
 /// Takes the victim offline one height into `first_stage`, until `resume_stage` has begun.
-fn inject_outage(held: &mut Simulation, outage: Outage, first_stage: Stage, resume_stage: Stage) {
-    held.run_until(|held| find_stage(held) >= first_stage);
-    held.run_heights(1);
-    held.set_online(VICTIM_ID, false);
-    held.run_heights(1);
-    held.run_until(|held| find_stage(held) >= resume_stage);
+fn inject_outage(
+    simulation: &mut Simulation,
+    outage: Outage,
+    first_stage: Stage,
+    resume_stage: Stage,
+) {
+    simulation.run_until(|state| find_stage(state) >= first_stage);
+    simulation.run_heights(1);
+    simulation.set_online(VICTIM_ID, false);
+    simulation.run_heights(1);
+    simulation.run_until(|state| find_stage(state) >= resume_stage);
     match outage {
-        Outage::Partition => held.set_online(VICTIM_ID, true),
-        _ => held.restart_node(VICTIM_ID, outage == Outage::Restart),
+        Outage::Partition => simulation.set_online(VICTIM_ID, true),
+        _ => simulation.restart_node(VICTIM_ID, outage == Outage::Restart),
     }
 }
 
@@ -85,7 +90,8 @@ fn replaces_genesis_groups_under_each_behaviour_and_slashes_provable_ones() {
         let mut simulation = Simulation::new(1, &[behaviour]);
         replace_genesis_groups(&mut simulation);
         assert!(simulation.acted_behaviours.contains(&behaviour), "{behaviour:?}");
-        let expected = expected_offence.map_or(Vec::new(), |held| vec![held; FAULTY_IDS.len()]);
+        let expected =
+            expected_offence.map_or(Vec::new(), |offence| vec![offence; FAULTY_IDS.len()]);
         assert_eq!(list_offences(&simulation), expected, "{behaviour:?}");
     }
 }
@@ -143,7 +149,7 @@ fn late_complaint_removes_group_with_bad_shares_for_absent_member() {
 fn repeats_run_from_seed() {
     let [first_hash, second_hash] = [(); 2].map(|()| {
         let mut simulation = Simulation::new(3, &[Behaviour::Random]);
-        simulation.run_until(|held| find_stage(held) >= Stage::Qualified);
+        simulation.run_until(|state| find_stage(state) >= Stage::Qualified);
         simulation.membership.compute_hash()
     });
     assert_eq!(first_hash, second_hash);

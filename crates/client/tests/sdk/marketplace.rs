@@ -1,3 +1,5 @@
+//! Reads from the nodes that have an index.
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 

@@ -1,3 +1,5 @@
+//! Verified reads against faulty nodes.
+
 use std::time::Duration;
 
 use dervanta_client::VerificationError as Error;

@@ -100,7 +100,8 @@ async fn accepts_a_key_only_while_its_group_is_active() {
 fn accepts_several_changes_in_one_update_only_from_a_group_that_outlasts_them() {
     let chain = create_rotated_chain();
     let chain = chain.lock();
-    let changes: Vec<_> = chain.updates[..3].iter().flat_map(|held| held.changes.clone()).collect();
+    let changes: Vec<_> =
+        chain.updates[..3].iter().flat_map(|update| update.changes.clone()).collect();
     for (group_index, is_valid) in [(1, false), (2, true), (3, true), (4, false)] {
         let state = chain.sign_state(chain.updates[2].state, GroupId(group_index));
         let mut history = KeyHistory::from_genesis(&chain.genesis);

@@ -1,3 +1,5 @@
+//! The outcomes of sends, and failover from each fault.
+
 use std::sync::Arc;
 use std::time::Duration;
 

@@ -1,3 +1,5 @@
+//! The checks of `Verifier`, without a node.
+
 use dervanta_client::{VerificationError as Error, Verifier};
 use dervanta_crypto::Hash;
 use dervanta_types::api::BeaconResponse;

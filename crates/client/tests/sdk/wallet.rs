@@ -1,3 +1,5 @@
+//! Wallet files and salts.
+
 use std::collections::HashSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

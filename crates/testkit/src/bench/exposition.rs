@@ -66,7 +66,8 @@ impl Histogram {
         let rank = quantile * self.0.last().filter(|&&(_, count)| count > 0.0)?.1;
         let index = self.0.iter().position(|&(_, count)| count >= rank)?;
         let (upper_bound, upper_count) = self.0[index];
-        let (lower_bound, lower_count) = index.checked_sub(1).map_or((0.0, 0.0), |i| self.0[i]);
+        let (lower_bound, lower_count) =
+            index.checked_sub(1).map_or((0.0, 0.0), |previous| self.0[previous]);
         let width = if upper_bound.is_finite() { upper_bound - lower_bound } else { 0.0 };
         Some(lower_bound + width * (rank - lower_count) / (upper_count - lower_count))
     }

@@ -205,9 +205,10 @@ impl CriticalPath {
         let forwarding = Stage::new("forwarding", StageOrigin::Send, FORWARDING_MS, |percent| {
             leads.find_required_lead_ms(percent)
         });
-        let mut waiting = Stage::new("block_timestamp", StageOrigin::Send, FORWARDING_MS, |p| {
-            find_time(&waits_ms, p)
-        });
+        let mut waiting =
+            Stage::new("block_timestamp", StageOrigin::Send, FORWARDING_MS, |percent| {
+                find_time(&waits_ms, percent)
+            });
         waiting.roofline_ms.p50 += round_interval_ms / 2;
         waiting.roofline_ms.p99 += round_interval_ms * 99 / 100;
         let roofline_ms = EXECUTION_MS + SIGNATURE_MS;

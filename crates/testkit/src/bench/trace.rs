@@ -48,7 +48,8 @@ pub struct TraceEntry {
 /// Returns the entries of `trace` in order of send time. An entry without `at_ms` is scheduled by
 /// its index and `rate`, which must be positive.
 pub fn parse_trace(trace: &[u8], rate: u32) -> Result<Vec<TraceEntry>, TraceError> {
-    let lines = trace.strip_prefix("\u{feff}".as_bytes()).unwrap_or(trace).split(|&b| b == b'\n');
+    let lines =
+        trace.strip_prefix("\u{feff}".as_bytes()).unwrap_or(trace).split(|&byte| byte == b'\n');
     let mut entries = Vec::new();
     for (line_number, line) in (1..).zip(lines).filter(|(_, line)| !line.trim_ascii().is_empty()) {
         let TraceLine { version, at_ms, sender, operation } = serde_json::from_slice(line)

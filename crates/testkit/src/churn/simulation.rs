@@ -75,7 +75,7 @@ struct Simulation<'a> {
 
 impl Simulation<'_> {
     fn run_height(&mut self, height: Height) -> Result<()> {
-        let (bond_requests, exit_ids) = self.draw_requests(height);
+        let (bond_requests, exit_ids) = self.sample_requests(height);
         self.send_key_setup_transactions(height);
         let transactions = self.fill_block();
         let context = BlockContext {
@@ -111,7 +111,7 @@ impl Simulation<'_> {
     }
 
     /// Gives each second of the round the same chance of a request.
-    fn draw_requests(&mut self, height: Height) -> (Vec<BondRequest>, Vec<ValidatorId>) {
+    fn sample_requests(&mut self, height: Height) -> (Vec<BondRequest>, Vec<ValidatorId>) {
         let ChurnConfig { requests_per_hour, exit_percent, parameters, .. } = self.config;
         let trial_count = parameters.round_interval_ms.div_ceil(1000);
         let probability = (u64::from(*requests_per_hour) * parameters.round_interval_ms) as f64

@@ -28,7 +28,7 @@ const ACCOUNT_BALANCE: Amount = Amount(500_000_000_000);
 const ITEM_NAME_COUNT: u32 = 1000;
 /// The first accounts, up to this number, get wallet files.
 const WALLET_COUNT: u32 = 4;
-/// A ceremony with fewer steps is over too soon for progress messages to be useful.
+/// A ceremony with fewer steps ends too soon for progress messages to be useful.
 const MIN_REPORTED_STEP_COUNT: usize = 1000;
 
 /// Returns the Ed25519 seed of the genesis account `account`.

@@ -20,11 +20,11 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const POLL_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 /// A node that does not answer within this time after a signal counts as stopped.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum ProcessState {
-    /// Not started yet, or stopped for good. The final checks ignore it.
+    /// Not started yet, or stopped permanently. The final checks ignore it.
     Absent,
     Down,
     Running,
@@ -71,7 +71,7 @@ impl Cluster {
         (0..self.states.len()).filter(|index| !self.liars.contains(index)).collect()
     }
 
-    /// Returns the correct nodes that have started and are not stopped for good.
+    /// Returns the correct nodes that have started and are not stopped permanently.
     pub fn list_present_nodes(&self) -> Nodes {
         let mut nodes = self.list_correct_nodes();
         nodes.retain(|&index| self.states[index] != ProcessState::Absent);
@@ -105,10 +105,10 @@ impl Cluster {
             self.devnet.kill_node(index);
             self.states[index] = ProcessState::Down;
         }
-        self.check_silence(nodes).await
+        self.wait_until_unresponsive(nodes).await
     }
 
-    /// Kills `nodes` for good.
+    /// Kills `nodes` permanently.
     pub async fn remove_nodes(&mut self, nodes: &[usize]) -> Result<()> {
         self.kill_nodes(nodes).await?;
         nodes.iter().for_each(|&index| self.states[index] = ProcessState::Absent);
@@ -120,7 +120,7 @@ impl Cluster {
             self.devnet.pause_node(index)?;
             self.states[index] = ProcessState::Paused;
         }
-        self.check_silence(nodes).await
+        self.wait_until_unresponsive(nodes).await
     }
 
     pub fn continue_nodes(&mut self, nodes: &[usize]) -> Result<()> {
@@ -223,9 +223,9 @@ impl Cluster {
     }
 
     /// Waits until no node of `nodes` answers, since the delivery of a signal is asynchronous.
-    async fn check_silence(&mut self, nodes: &[usize]) -> Result<()> {
+    async fn wait_until_unresponsive(&mut self, nodes: &[usize]) -> Result<()> {
         let is_answering = async |client: &NodeClient| {
-            matches!(tokio::time::timeout(SILENCE_TIMEOUT, client.get_status()).await, Ok(Ok(_)))
+            matches!(tokio::time::timeout(RESPONSE_TIMEOUT, client.get_status()).await, Ok(Ok(_)))
         };
         let check = async |cluster: &Self| {
             for (index, is_answering) in cluster.query_nodes(nodes, is_answering).await {
@@ -233,6 +233,6 @@ impl Cluster {
             }
             Ok(())
         };
-        self.wait_until(10 * SILENCE_TIMEOUT, check).await
+        self.wait_until(10 * RESPONSE_TIMEOUT, check).await
     }
 }

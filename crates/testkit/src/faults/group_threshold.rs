@@ -8,7 +8,7 @@ use super::cluster::Cluster;
 use super::runner::Runner;
 use super::step::{Nodes, ResumeLimit};
 
-/// An attempt is void if the group signs the next beacon before the signals arrive.
+/// An attempt is discarded if the group signs the next beacon before the signals arrive.
 const MAX_ATTEMPT_COUNT: usize = 10;
 
 /// A group that cannot sign, and the height for which the beacon selected it.
@@ -55,7 +55,7 @@ impl Runner {
             let beacon = self.cluster.wait_until(2 * self.timing.step_timeout, read_beacon).await?;
             let group = self.genesis.get_membership().select_group(&beacon.randomness);
             let (id, threshold) = (group.id, group.get_threshold());
-            // Members with high indices go first, which spares the archive nodes.
+            // Members with high indices are paused first, so the archive nodes keep running.
             let mut members: Nodes = group.members.iter().map(|id| id.to_index()).collect();
             members.sort_unstable();
             let paused_nodes = members.split_off(threshold - 1);

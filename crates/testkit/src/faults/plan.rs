@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use super::step::Nodes;
 use crate::devnet::ARCHIVE_NODE_COUNT;
 
-/// Returns the number of faulty nodes that the promises allow: 30%, rounded down.
+/// Returns the number of faulty nodes that the guarantees allow: 30%, rounded down.
 pub(super) fn count_tolerated_nodes(node_count: usize) -> usize {
     node_count * 3 / 10
 }
@@ -30,8 +30,9 @@ impl Plan {
         let (mut minority, mut majority) = (Nodes::new(), Nodes::new());
         for candidate in candidates {
             let keeps_threshold = |(members, threshold): &(Nodes, usize)| {
-                let is_left = |member: &&usize| **member != candidate && !minority.contains(member);
-                members.iter().filter(is_left).count() >= *threshold
+                let is_remaining =
+                    |member: &&usize| **member != candidate && !minority.contains(member);
+                members.iter().filter(is_remaining).count() >= *threshold
             };
             let is_faulty = minority.len() < count_tolerated_nodes(node_count)
                 && groups.iter().all(keeps_threshold);

@@ -211,8 +211,9 @@ impl Run<'_> {
 async fn compare_states(runner: &mut Runner) -> Result<()> {
     let read_states = async |cluster: &Cluster| {
         let statuses = cluster.read_statuses(&cluster.list_present_nodes()).await?;
-        let is_level = statuses.windows(2).all(|pair| pair[0].1.height == pair[1].1.height);
-        ensure!(is_level, "the nodes are at different heights");
+        let are_heights_equal =
+            statuses.windows(2).all(|pair| pair[0].1.height == pair[1].1.height);
+        ensure!(are_heights_equal, "the nodes are at different heights");
         Ok(statuses)
     };
     let statuses = runner.cluster.wait_until(runner.timing.step_timeout, read_states).await?;

@@ -21,7 +21,7 @@ use crate::bench::BenchControl;
 use crate::devnet::NodeManifest;
 use crate::devnet::layout::BEHAVIOURS_FILE_NAME;
 
-/// The promised resume time after a heal, for rounds of up to [`REFERENCE_ROUND_INTERVAL`].
+/// The limit on the resume time after a heal, for rounds of up to [`REFERENCE_ROUND_INTERVAL`].
 const REPAIR_LIMIT: Duration = Duration::from_secs(30);
 const REFERENCE_ROUND_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -77,7 +77,7 @@ pub(super) struct Runner {
     pub known_height: Height,
     /// Highest height that may become final during the current pause.
     pub paused_height: Option<Height>,
-    /// Start of the last step that gave nodes or links back.
+    /// Start of the last step that restored nodes or links.
     pub repair_time: Instant,
     pub failed_transaction: Option<FailedTransaction>,
     pub bench_control: BenchControl,

@@ -311,7 +311,7 @@ fn run_liars(plan: &Plan, behaviours: &str) -> Vec<Step> {
 }
 
 /// The liars are on neither side, so they reach both. The sides must stay at one height: they start
-/// level, and an odd node is down, since a larger side and the liars could be a quorum.
+/// at equal heights, and an odd node is down, since a larger side and the liars could be a quorum.
 fn partition_with_liars(plan: &Plan, _: &str) -> Vec<Step> {
     let (mut left, right) = split_nodes(plan.list_majority());
     let odd_nodes = left.split_off(right.len());

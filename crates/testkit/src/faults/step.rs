@@ -1,4 +1,4 @@
-//! The vocabulary of schedules.
+//! The steps from which schedules are built.
 
 use super::stores::Store;
 use super::turnover::TurnoverStep;

@@ -169,12 +169,10 @@ impl Checker {
             }
             VoteKind::Commit(block_id) => {
                 let prepare = Vote { kind: VoteKind::Prepare(block_id), ..vote };
-                check_synced(
-                    node,
-                    height,
-                    "the prepare certificate",
-                    |record| matches!(record, SafetyRecord::Certificate(held) if held.vote == prepare),
-                )
+                check_synced(node, height, "the prepare certificate", |record| match record {
+                    SafetyRecord::Certificate(certificate) => certificate.vote == prepare,
+                    _ => false,
+                })
             }
             VoteKind::Skip => Ok(()),
         }

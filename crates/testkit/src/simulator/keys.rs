@@ -167,8 +167,8 @@ mod tests {
         let keys = MemberKeys { secret: secret.clone(), member_index: None };
         // Each pair is the claimed member and the actual signer.
         let is_recovered = |pairs: &[(u16, u16)]| {
-            let sign = |&(claimed, signer)| (claimed, secret.compute_share(signer, &MESSAGE));
-            let shares: Vec<_> = pairs.iter().map(sign).collect();
+            let sign_share = |&(claimed, signer)| (claimed, secret.compute_share(signer, &MESSAGE));
+            let shares: Vec<_> = pairs.iter().map(sign_share).collect();
             keys.verify_signature(&MESSAGE, &keys.recover_signature(&shares).unwrap())
         };
         assert!(is_recovered(&[(0, 0), (1, 1), (2, 2)]));

@@ -55,7 +55,7 @@ impl MessageClass {
 
     /// Returns the class of `message`. A share or vote has the class of what it adds up to.
     pub fn from_message(message: &Message) -> Self {
-        let from_kind = |kind| match kind {
+        let classify_vote = |kind| match kind {
             VoteKind::Prepare(_) => Self::Prepare,
             VoteKind::Commit(_) => Self::Commit,
             VoteKind::Skip => Self::Skip,
@@ -67,12 +67,12 @@ impl MessageClass {
                 Artifact::Stream(_) => Self::Stream,
                 Artifact::Proposal(_) => Self::Proposal,
                 Artifact::Notarization(_) => Self::Notarization,
-                Artifact::Certificate(certificate) => from_kind(certificate.vote.kind),
+                Artifact::Certificate(certificate) => classify_vote(certificate.vote.kind),
             },
             Message::Share(Subject::Beacon(_), _) => Self::Beacon,
             Message::Share(Subject::State(_), _) => Self::StateCertificate,
             Message::Share(Subject::Notarization(..), _) => Self::Notarization,
-            Message::Vote(vote, _) | Message::RowAggregate { vote, .. } => from_kind(vote.kind),
+            Message::Vote(vote, _) | Message::RowAggregate { vote, .. } => classify_vote(vote.kind),
             Message::Header(_)
             | Message::HeaderRequest(_)
             | Message::BatchAnnouncement(..)
@@ -132,11 +132,15 @@ impl Network {
 
     /// Returns how many copies of a message arrive.
     pub fn sample_copy_count(&mut self, envelope: &Envelope<'_>, random: &mut Random) -> usize {
-        let mut occurs = |probability| probability > 0.0 && random.random_bool(probability);
+        let mut sample_event = |probability| probability > 0.0 && random.random_bool(probability);
         let is_delivered = self.filter.as_mut().is_none_or(|filter| filter(envelope))
             && self.is_reachable(envelope.sender, envelope.recipient)
-            && !occurs(self.quality.loss_probability);
-        if is_delivered { 1 + usize::from(occurs(self.quality.duplication_probability)) } else { 0 }
+            && !sample_event(self.quality.loss_probability);
+        if is_delivered {
+            1 + usize::from(sample_event(self.quality.duplication_probability))
+        } else {
+            0
+        }
     }
 }
 

@@ -193,7 +193,7 @@ impl Schedule {
         vec![Fault::RestoreDataDirectory(index, Height(height.0 - lost_count)), Fault::Start(index)]
     }
 
-    /// A validator counts as faulty while its log is incomplete, and for good once it is stale.
+    /// A validator counts as faulty while its log is incomplete, and permanently once it is stale.
     fn may_lose_safety_log(&self, index: NodeIndex) -> bool {
         let Simulation { nodes, checker, .. } = &self.simulation;
         let is_incomplete = |node: &&Node| node.safety_log.load_state().is_incomplete();

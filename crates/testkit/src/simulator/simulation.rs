@@ -219,7 +219,11 @@ impl Simulation {
             let is_recovered = |index: &mut NodeIndex| {
                 let node = &simulation.nodes[*index];
                 let height = node.block_store.get_height();
-                let is_final = |id| simulation.get_receipt_height(id).is_some_and(|h| h <= height);
+                let is_final = |id| {
+                    simulation
+                        .get_receipt_height(id)
+                        .is_some_and(|receipt_height| receipt_height <= height)
+                };
                 node.process.as_ref().is_none_or(|process| {
                     height > old_height
                         && process.replica.is_voting()

@@ -198,10 +198,10 @@ fn checks_node_until_it_is_distrusted() {
 fn flags_conflicting_blocks_and_states() {
     let other_id = BlockId([1; 32]);
     assert_violations(&[ConflictingBlock], |history| {
-        history.record_status(|s| s.block_id = other_id)
+        history.record_status(|status| status.block_id = other_id)
     });
     assert_violations(&[ConflictingBlock], |history| {
-        history.record_block(|b| b.parent_id = other_id)
+        history.record_block(|block| block.parent_id = other_id)
     });
     assert_violations(&[ConflictingBlock], |history| {
         history.replay_block(&Header { parent_id: other_id, ..history.create_second_header() });
@@ -253,7 +253,9 @@ fn flags_stale_and_regressing_reads() {
         history.record_balance(1, 988);
         history.record_balance(0, 1000);
     });
-    assert_violations(&[MissingBlock], |history| history.record_status(|s| s.height = Height(2)));
+    assert_violations(&[MissingBlock], |history| {
+        history.record_status(|status| status.height = Height(2))
+    });
 }
 
 #[test]

@@ -72,7 +72,9 @@ fn fresh_proposal_cannot_replace_a_prepared_block() -> TestResult {
     run_until_logged(&mut simulation, observer..observer + 1, is_later_prepare)?;
     let certified_ids: BTreeSet<_> = (simulation.get_safety_records(observer).iter())
         .filter_map(|record| match record {
-            SafetyRecord::Certificate(held) if held.vote.height == height => Some(held.vote.kind),
+            SafetyRecord::Certificate(certificate) if certificate.vote.height == height => {
+                Some(certificate.vote.kind)
+            }
             _ => None,
         })
         .collect();

@@ -84,12 +84,12 @@ fn genesis_validator_that_starts_late_joins_the_quorum() -> TestResult {
         state.get_replica(0).unwrap().is_voting()
     })?;
     let fence_height = simulation.get_replica(0).unwrap().get_height();
-    let signed_height = |record: &SafetyRecord| match record {
+    let get_signed_height = |record: &SafetyRecord| match record {
         SafetyRecord::Vote(vote) => Some(vote.height),
         SafetyRecord::Proposal(height, _) => Some(*height),
         _ => None,
     };
-    let mut heights = simulation.get_safety_records(0).iter().filter_map(signed_height);
+    let mut heights = simulation.get_safety_records(0).iter().filter_map(get_signed_height);
     assert!(heights.all(|height| height == Height(1) || height > fence_height));
 
     simulation.apply_fault(Fault::Crash(1));

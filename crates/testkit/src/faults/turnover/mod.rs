@@ -38,7 +38,7 @@ pub(super) enum TurnoverStep {
     ExitGenesisValidators,
     /// Every new validator has signed a commit certificate.
     ExpectNewVotes,
-    /// Kills the genesis validators for good.
+    /// Kills the genesis validators permanently.
     StopGenesisNodes,
     /// Waits out the evidence period, and withdraws each genesis bond in full.
     WithdrawBonds,

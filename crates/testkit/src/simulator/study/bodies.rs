@@ -93,7 +93,7 @@ pub fn measure_bodies(
             / height_count,
         body_time: Summary::new(body_times),
         commit_time: Summary::new(commit_times),
-        received_bytes: traffic.clone().map(|held| held.byte_count).sum::<u64>() / sample_count,
-        message_count: traffic.map(|held| held.message_count).sum::<u64>() / sample_count,
+        received_bytes: traffic.clone().map(|totals| totals.byte_count).sum::<u64>() / sample_count,
+        message_count: traffic.map(|totals| totals.message_count).sum::<u64>() / sample_count,
     })
 }

@@ -87,12 +87,12 @@ impl Recorder {
         let subject = match artifact {
             Artifact::Beacon(height, _) => Subject::Beacon(*height),
             Artifact::State(height, _) => Subject::State(*height),
-            Artifact::Notarization(held) => {
+            Artifact::Notarization(notarization) => {
                 self.notarized_blocks
-                    .entry((held.height, held.view))
+                    .entry((notarization.height, notarization.view))
                     .or_default()
-                    .insert(held.block_id);
-                Subject::Notarization(held.height, held.view, held.block_id)
+                    .insert(notarization.block_id);
+                Subject::Notarization(notarization.height, notarization.view, notarization.block_id)
             }
             Artifact::Proposal(proposal) => {
                 self.proposal_times.entry((index, proposal.header.compute_id())).or_insert(time);

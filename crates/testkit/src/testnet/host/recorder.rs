@@ -45,7 +45,7 @@ struct Node {
     status: Option<StatusResponse>,
     /// Its metrics at the start of the phase. A new process has a sample without values.
     first_sample: NodeSample,
-    /// Its newest metrics, which stand in for those of a scrape that times out.
+    /// Its newest metrics, which replace those of a scrape that times out.
     last_sample: NodeSample,
 }
 

@@ -22,7 +22,10 @@ pub(super) fn list_gaps(records: &Records, host_count: usize) -> Vec<String> {
     name_machines("hosts whose record ends before the plan", partial_hosts);
     let load_count = loads.values().next().map_or(0, |load| load.shard.get_count());
     let missing_loads = (0..load_count).filter(|index| !loads.contains_key(index));
-    name_machines("load machines without a record", missing_loads.map(|i| i as usize).collect());
+    name_machines(
+        "load machines without a record",
+        missing_loads.map(|index| index as usize).collect(),
+    );
 
     if loads.is_empty() {
         gaps.push("there is no load record".to_owned());

@@ -91,7 +91,8 @@ impl Records {
         match record {
             Record::Load(load) => {
                 let (index, count) = (load.shard.get_index(), load.shard.get_count());
-                let expected = self.loads.values().next().map_or(count, |o| o.shard.get_count());
+                let expected =
+                    self.loads.values().next().map_or(count, |other| other.shard.get_count());
                 ensure!(count == expected, "its load count is {count}; expected {expected}");
                 if self.loads.get(&index).is_none_or(|old| old.get_time_ms() < load.get_time_ms()) {
                     self.loads.insert(index, load);
