@@ -64,6 +64,16 @@ million took 2.2 s.
   the whole run would have skipped every answer of a restarted node, so the monitor checks them until
   their first lie.
 
+## Figures that looked better than the data
+
+Reading the code found these, and tests on synthetic records reproduce them.
+
+| Defect | Options | Chosen |
+|---|---|---|
+| A stage percentile above the highest bucket appeared as that bucket's 21.8 s. | More buckets enlarge every host's record, and a longer pause exceeds them too. `null` already means no observation. | The value stays, marked as a lower bound. |
+| A node that served no metrics in a phase was absent from the maxima, without notice. | A new field would change the host's record. | The report compares the phase's nodes with the host's last sample, and lists a gap. |
+| The first report of each value counted as compared. | | Only later reports count. |
+
 ## Open findings
 
 - **A silent endpoint costs 5 s, and a refusing one 10 ms.** One client cannot learn the health of
