@@ -5,7 +5,7 @@
 
 use std::{
     mem::take,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll},
 };
 
@@ -132,8 +132,9 @@ impl Connection {
             return Ok(());
         }
         let is_initiator = !self.remote.is_initiator;
+        let probe_factor = state.is_persistent.then(|| self.shared.probe_factor.load(Relaxed));
         let deadline =
-            self.liveness.handle_time(timeouts, state.is_persistent, is_initiator, state.now)?;
+            self.liveness.handle_time(timeouts, probe_factor, is_initiator, state.now)?;
         state.add_deadline(deadline);
         if !state.is_persistent && state.check_deadline(self.last_used_at + timeouts.idle) {
             self.start_closing(state.now);

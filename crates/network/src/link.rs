@@ -3,7 +3,7 @@
 use std::{
     mem::take,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{Context, Poll},
     time::Duration,
 };
@@ -22,6 +22,7 @@ use crate::{
 };
 
 const MIN_DIAL_BACKOFF: Duration = Duration::from_millis(100);
+/// The limit for a dial that a message waits for. The probe factor multiplies it for any other.
 const MAX_DIAL_BACKOFF: Duration = Duration::from_secs(2);
 /// An unneeded link lives this long, so that its backoff and rate limit span reconnections.
 const LINGER_DURATION: Duration = Duration::from_secs(5);
@@ -40,6 +41,8 @@ pub(crate) struct Link {
     dial_backoff: Duration,
     dial_failure_count: usize,
     next_dial_at: Instant,
+    /// The same for a dial that a message or a request waits for.
+    next_urgent_dial_at: Instant,
     /// When the link was first seen with nothing to do.
     unneeded_since: Option<Instant>,
     rate_limiter: RateLimiter,
@@ -60,6 +63,7 @@ impl Link {
             dial_backoff: MIN_DIAL_BACKOFF,
             dial_failure_count: 0,
             next_dial_at: now,
+            next_urgent_dial_at: now,
             unneeded_since: None,
             rate_limiter: RateLimiter::new(rate, now),
             timer: Box::pin(sleep_until(now)),
@@ -109,7 +113,7 @@ impl Link {
         // The peer has not received the confirmation of an incomplete dial, so it has not used it.
         self.dial = None;
         self.dial_backoff = MIN_DIAL_BACKOFF;
-        self.next_dial_at = now + MIN_DIAL_BACKOFF;
+        self.schedule_dial(now, MIN_DIAL_BACKOFF);
 
         let connection = Connection::new(Arc::clone(&self.shared), session, now);
         if self.active.as_ref().is_some_and(|active| self.is_preferred(active, remote, now)) {
@@ -172,12 +176,19 @@ impl Link {
         }
     }
 
+    fn schedule_dial(&mut self, now: Instant, backoff: Duration) {
+        self.next_dial_at = now + backoff;
+        self.next_urgent_dial_at = now + backoff.min(MAX_DIAL_BACKOFF);
+    }
+
     fn poll_dial(&mut self, context: &mut Context<'_>, state: &mut PollState<'_>) {
         if self.active.is_none() && self.dial.is_none() {
             let inbox = self.inbox.lock();
+            let is_urgent = inbox.is_requested || inbox.queue.get_message_count() > 0;
+            let dial_time = if is_urgent { self.next_urgent_dial_at } else { self.next_dial_at };
             if inbox.needs_connection()
                 && inbox.banned_until.is_none()
-                && state.check_deadline(self.next_dial_at)
+                && state.check_deadline(dial_time)
             {
                 let (shared, peer) = (Arc::clone(&self.shared), self.peer);
                 let failure_count = self.dial_failure_count;
@@ -189,8 +200,9 @@ impl Link {
         let Poll::Ready(result) = dial.as_mut().poll(context) else { return };
         self.dial = None;
         // Jitter separates the dials of the many peers that lose a node at the same time.
-        self.next_dial_at = state.now + self.dial_backoff.mul_f64(rand::random_range(0.75..1.0));
-        self.dial_backoff = MAX_DIAL_BACKOFF.min(self.dial_backoff * 2);
+        self.schedule_dial(state.now, self.dial_backoff.mul_f64(rand::random_range(0.75..1.0)));
+        let max_backoff = MAX_DIAL_BACKOFF * self.shared.probe_factor.load(Relaxed);
+        self.dial_backoff = max_backoff.min(self.dial_backoff * 2);
         match result {
             Ok(session) => self.add_connection(session, state.now),
             Err(error) => {

@@ -7,6 +7,17 @@ use tokio::time::Instant;
 
 use crate::{Timeouts, error::ConnectionError};
 
+/// Number of persistent peers that are probed at the shortest intervals.
+const FULL_RATE_PEER_COUNT: usize = 32;
+const MAX_PROBE_FACTOR: usize = 8;
+
+/// Returns the factor on the intervals of pings and redials to `persistent_count` peers.
+///
+/// A node with 198 neighbours would otherwise send more probes than messages.
+pub(crate) fn compute_probe_factor(persistent_count: usize) -> u32 {
+    persistent_count.div_ceil(FULL_RATE_PEER_COUNT).clamp(1, MAX_PROBE_FACTOR) as u32
+}
+
 pub(crate) struct Liveness {
     last_received_at: Instant,
     /// The first send since `last_received_at`.
@@ -30,20 +41,20 @@ impl Liveness {
         self.first_sent_at.get_or_insert(now);
     }
 
-    /// Schedules a ping or reports its timeout, and returns the next deadline.
+    /// Schedules a ping or reports its timeout, and returns the next deadline. `probe_factor` is
+    /// `None` unless the connection is persistent.
     pub fn handle_time(
         &mut self,
         timeouts: &Timeouts,
-        is_persistent: bool,
+        probe_factor: Option<u32>,
         is_initiator: bool,
         now: Instant,
     ) -> Result<Option<Instant>, ConnectionError> {
         if self.pinged_at.is_none() {
-            let start =
-                if is_persistent { Some(self.last_received_at) } else { self.first_sent_at };
+            let start = probe_factor.map_or(self.first_sent_at, |_| Some(self.last_received_at));
+            let keepalive = timeouts.keepalive * probe_factor.unwrap_or(1);
             // The initiator pings earlier, so that one exchange restarts the timers of both ends.
-            let interval =
-                if is_initiator { timeouts.keepalive * 7 / 8 } else { timeouts.keepalive };
+            let interval = if is_initiator { keepalive * 7 / 8 } else { keepalive };
             let ping_time = start.map(|start| start + interval);
             if ping_time.is_none_or(|time| time > now) {
                 return Ok(ping_time);

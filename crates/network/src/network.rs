@@ -1,6 +1,9 @@
 //! The public handle.
 
-use std::{collections::HashSet, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet, io, net::SocketAddr, sync::Arc, sync::atomic::Ordering::Relaxed,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -8,7 +11,7 @@ use tokio::{task::AbortHandle, time::Instant};
 
 use crate::{
     Config, Handler, Peer, PeerId, Priority, Statistics, Timeouts, listener::accept_connections,
-    shared::Shared, socket::bind_listener,
+    liveness::compute_probe_factor, shared::Shared, socket::bind_listener,
 };
 
 /// Longer bans are shortened to this, so that their end is a representable time.
@@ -85,6 +88,7 @@ impl Network {
     pub fn set_persistent_peers(&self, peers: Vec<PeerId>) {
         let mut persistent_peers = self.persistent_peers.lock();
         let peers = HashSet::from_iter(peers);
+        self.shared.probe_factor.store(compute_probe_factor(peers.len()), Relaxed);
         for &peer in persistent_peers.union(&peers) {
             self.shared.update_link(peer, |inbox| inbox.is_persistent = peers.contains(&peer));
         }

@@ -6,7 +6,7 @@
 use std::{
     collections::{HashMap, HashSet},
     net::IpAddr,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU32},
     task::Waker,
 };
 
@@ -90,6 +90,8 @@ type Links = HashMap<PeerId, Arc<Mutex<Inbox>>>;
 pub(crate) struct Shared {
     pub identity: Identity,
     pub timeouts: Timeouts,
+    /// See [`compute_probe_factor`](crate::liveness::compute_probe_factor).
+    pub probe_factor: AtomicU32,
     pub handler: Arc<dyn Handler>,
     pub emulator: Option<Emulator>,
     pub counters: Counters,
@@ -119,6 +121,7 @@ impl Shared {
         let shared = Self {
             identity: Identity::new(config.secret_key, config.network_id),
             timeouts,
+            probe_factor: AtomicU32::new(1),
             handler,
             emulator: Emulator::new(config.conditions),
             counters: Counters::default(),

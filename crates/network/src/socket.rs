@@ -9,6 +9,9 @@ const LISTEN_BACKLOG: u32 = 8192;
 /// Limits the unsent bytes in the kernel, where a higher priority cannot overtake them.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 64 << 10;
+/// Detects a dead machine by the messages that it does not acknowledge, between rare pings.
+#[cfg(target_os = "linux")]
+const ACKNOWLEDGEMENT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 
 /// Outbound sockets also set `SO_REUSEADDR`, so that their ephemeral ports do not prevent another
 /// node on the host from listening.
@@ -38,8 +41,12 @@ pub(crate) async fn connect_socket(host_and_port: &str) -> io::Result<TcpStream>
 }
 
 pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
-    // The option only improves latency, and some sandboxed kernels do not implement it.
+    // These options only improve latency, and some sandboxed kernels do not implement them.
     #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+    {
+        let socket = socket2::SockRef::from(stream);
+        let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+        let _ = socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT));
+    }
     stream.set_nodelay(true)
 }
