@@ -18,6 +18,7 @@ struct Tally {
     signatures: BTreeMap<usize, BlsSignature>,
     unverified_votes: BTreeMap<usize, BlsSignature>,
     verification_deadline: Duration,
+    first_report_deadline: Duration,
     verified_columns: Bitmap,
     verified_sum: Option<BlsSignature>,
     /// Whether a collector would accept `verified_sum`. Valid votes under keys that cancel each
@@ -27,6 +28,19 @@ struct Tally {
 }
 
 impl Tally {
+    /// A quorum needs two thirds of the average row, so a sum of less than half of a row rarely
+    /// completes one. Each report costs a pairing here, and a message at every collector.
+    fn is_verification_due(&self, env: &mut Environment) -> bool {
+        if self.unverified_votes.is_empty() {
+            return false;
+        }
+        let voter_count = self.signatures.len();
+        let is_large = 2 * voter_count > env.count_row_members();
+        voter_count >= env.count_reachable_row_members()
+            || (env.clock.has_reached(self.verification_deadline)
+                && (is_large || env.clock.has_reached(self.first_report_deadline)))
+    }
+
     /// Adds the unverified votes to the sum, with one pairing check unless one is invalid.
     fn verify_votes(&mut self, env: &mut Environment, validators: &ValidatorSet, vote: &Vote) {
         let keys = validators.get_keys();
@@ -91,6 +105,9 @@ impl Aggregator {
             return;
         }
         let tally = self.tallies.entry(vote).or_default();
+        if tally.signatures.is_empty() {
+            tally.first_report_deadline = env.clock.get_time() + env.timing.first_report_timeout;
+        }
         if tally.unverified_votes.is_empty() {
             tally.verification_deadline = env.clock.get_time() + env.timing.aggregation_interval;
         }
@@ -117,9 +134,7 @@ impl Aggregator {
             if !is_plausible(vote, tally.signatures.len()) {
                 continue;
             }
-            let has_grown = !tally.unverified_votes.is_empty()
-                && (tally.signatures.len() >= env.count_reachable_row_members()
-                    || env.clock.has_reached(tally.verification_deadline));
+            let has_grown = tally.is_verification_due(env);
             if has_grown {
                 tally.verify_votes(env, validators, vote);
             }

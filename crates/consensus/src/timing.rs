@@ -30,6 +30,8 @@ pub(crate) struct Timing {
     pub forward_interval: Duration,
     /// Time for which an aggregator gathers votes into one pairing check.
     pub aggregation_interval: Duration,
+    /// Time after a row's first vote for which an aggregator waits for half of the row.
+    pub first_report_timeout: Duration,
 }
 
 impl Timing {
@@ -47,7 +49,8 @@ impl Timing {
             push_timeout: network_delay / 2,
             status_interval: network_delay / 2,
             forward_interval: network_delay / 12,
-            aggregation_interval: network_delay / 16,
+            aggregation_interval: network_delay / 12,
+            first_report_timeout: network_delay / 2,
         }
     }
 
