@@ -21,6 +21,11 @@ const MIN_UPDATES_PER_BLOCK: usize = 8;
 const MAX_UNVERIFIED_ENTRIES_PER_PEER: usize = 16 * 1024;
 const MAX_UNVERIFIED_ENTRIES: usize = 64 * 1024;
 
+/// Returns the most that one update of a stream adds.
+pub(crate) fn compute_update_bytes(max_block_bytes: usize) -> usize {
+    (max_block_bytes / MIN_UPDATES_PER_BLOCK).max(MAX_BATCH_BYTES)
+}
+
 /// The block that the local validator is building in one view.
 pub(crate) struct Builder {
     pub batches: Vec<BatchReference>,
@@ -139,7 +144,7 @@ impl Builder {
     pub fn publish_batches(&mut self, env: &mut Environment, bodies: &mut Bodies) {
         self.queue_key_setup_entries();
         let published_bytes: usize = self.batches.iter().map(|held| held.size_bytes as usize).sum();
-        let update_bytes = (self.max_block_bytes / MIN_UPDATES_PER_BLOCK).max(MAX_BATCH_BYTES);
+        let update_bytes = compute_update_bytes(self.max_block_bytes);
         let mut budget_bytes = update_bytes.min(self.max_block_bytes - published_bytes);
         while self.batches.len() < MAX_BATCH_COUNT {
             let (ids, batch) = self.take_batch(budget_bytes.min(MAX_BATCH_BYTES));

@@ -1,7 +1,8 @@
 //! The entry node: holds submitted transactions and forwards them to the live proposer.
 //!
 //! There are no acknowledgements. A transaction that does not appear in the proposer's stream is
-//! sent again on another path, and all are sent again to each new proposer.
+//! sent again on another path, and all are sent again to each new proposer, as fast as a
+//! [`ForwardWindow`] permits.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -14,7 +15,8 @@ use dervanta_types::{
 
 use crate::bodies::Bodies;
 use crate::environment::Environment;
-use crate::{Grid, Message, ValidatorSet};
+use crate::forward_window::{ForwardWindow, ROUNDING_SCALE};
+use crate::{Grid, Message, Stream, ValidatorSet};
 
 /// Two relays suffice on the grid; the third takes a detour around faulty ones.
 pub(crate) const MAX_RELAY_COUNT: u8 = 3;
@@ -24,6 +26,9 @@ struct HeldEntry {
     entry: Entry,
     /// Keeps the order of submission across proposers.
     sequence: u64,
+    hold_time: Duration,
+    /// Heights that have ended since the entry was held, or since a stream was last saturated.
+    spare_height_count: u32,
     attempt_count: u8,
     is_streamed: bool,
 }
@@ -42,6 +47,11 @@ pub(crate) struct Forwarder {
     entries: BTreeMap<TransactionId, HeldEntry>,
     next_sequence: u64,
     target: Option<Target>,
+    window: ForwardWindow,
+    /// Whether a stream of this height has been saturated.
+    has_seen_saturation: bool,
+    /// Accounts' transactions from before the target's stream, oldest first, until `window` opens.
+    withheld_ids: VecDeque<TransactionId>,
     unsent_ids: VecDeque<TransactionId>,
     /// IDs with the time at which they are sent again, ascending by time.
     sent_ids: VecDeque<(Duration, Vec<TransactionId>)>,
@@ -50,7 +60,7 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
-    pub fn hold_entry(&mut self, id: TransactionId, entry: Entry) {
+    pub fn hold_entry(&mut self, id: TransactionId, entry: Entry, now: Duration) {
         if self.entries.contains_key(&id) {
             return;
         }
@@ -62,8 +72,17 @@ impl Forwarder {
             (Some(_), 0) => self.unsent_ids.push_front(id),
             (Some(_), _) => self.unsent_ids.push_back(id),
         }
-        self.entries
-            .insert(id, HeldEntry { entry, sequence, attempt_count: 0, is_streamed: false });
+        self.entries.insert(
+            id,
+            HeldEntry {
+                entry,
+                sequence,
+                hold_time: now,
+                spare_height_count: 0,
+                attempt_count: 0,
+                is_streamed: false,
+            },
+        );
     }
 
     pub fn remove_entries(&mut self, ids: &[TransactionId]) {
@@ -75,25 +94,31 @@ impl Forwarder {
     /// Drops the entries that are final, and those that cannot execute at `height` or later.
     pub fn start_height(&mut self, height: Height, included_ids: &[TransactionId]) {
         self.remove_entries(included_ids);
+        let was_saturated = std::mem::take(&mut self.has_seen_saturation);
         self.entries.retain(|_, held| {
+            held.spare_height_count = if was_saturated { 0 } else { held.spare_height_count + 1 };
             !is_renewed_each_height(&held.entry) && held.entry.get_expiry() >= height
         });
-        self.set_target(None);
+        self.target = None;
     }
 
-    /// Sends what is due to `target`, whose stream holds `streamed_batches`.
+    /// Sends what is due to `target`, whose latest update is `stream`.
     pub fn forward_entries(
         &mut self,
         env: &mut Environment,
         validators: &ValidatorSet,
         target: Target,
-        streamed_batches: &[BatchReference],
+        stream: &Stream,
         bodies: &Bodies,
     ) {
         if self.target != Some(target) {
-            self.set_target(Some(target));
+            self.set_target(env, target);
         }
-        for reference in streamed_batches {
+        self.window.observe_stream(stream, env.parameters.max_block_bytes as usize);
+        self.has_seen_saturation |= self.window.is_saturated();
+        let released_count = self.withheld_ids.len() - self.window.count_withheld_entries();
+        self.unsent_ids.extend(self.withheld_ids.drain(..released_count));
+        for reference in &stream.batches {
             if let Some(ids) = bodies.get_valid_ids(reference)
                 && self.scanned_batches.insert(*reference)
             {
@@ -102,8 +127,9 @@ impl Forwarder {
                 }
             }
         }
-        while let Some((_, ids)) =
-            self.sent_ids.pop_front_if(|(deadline, _)| env.clock.has_reached(*deadline))
+        while !self.window.is_saturated()
+            && let Some((_, ids)) =
+                self.sent_ids.pop_front_if(|(deadline, _)| env.clock.has_reached(*deadline))
         {
             self.unsent_ids.extend(ids);
         }
@@ -112,20 +138,32 @@ impl Forwarder {
         }
     }
 
-    fn set_target(&mut self, target: Option<Target>) {
-        self.target = target;
-        self.unsent_ids.clear();
+    fn set_target(&mut self, env: &mut Environment, target: Target) {
+        self.target = Some(target);
         self.sent_ids.clear();
         self.scanned_batches.clear();
-        if target.is_some() {
-            let mut order = Vec::with_capacity(self.entries.len());
-            for (&id, held) in &mut self.entries {
-                (held.attempt_count, held.is_streamed) = (0, false);
-                order.push((held.sequence, id));
-            }
-            order.sort_unstable();
-            self.unsent_ids.extend(order.into_iter().map(|(_, id)| id));
+        let mut order = Vec::with_capacity(self.entries.len());
+        for (&id, held) in &mut self.entries {
+            (held.attempt_count, held.is_streamed) = (0, false);
+            order.push((held.sequence, id));
         }
+        order.sort_unstable();
+        let (validator_order, account_order) =
+            order.split_at(order.partition_point(|&(sequence, _)| sequence == 0));
+        self.unsent_ids = validator_order.iter().map(|&(_, id)| id).collect();
+        self.withheld_ids = account_order.iter().map(|&(_, id)| id).collect();
+        self.window = self.withheld_ids.front().map_or_else(ForwardWindow::default, |oldest_id| {
+            // Blocks with spare capacity show that the backlog is smaller than its age suggests.
+            // Without this factor, an entry's chance would shrink with every block that it misses.
+            let oldest = &self.entries[oldest_id];
+            let factor = 2_u32.saturating_pow(oldest.spare_height_count);
+            ForwardWindow::new(
+                self.withheld_ids.len(),
+                env.clock.get_time() - oldest.hold_time,
+                env.timing.round_interval.saturating_mul(factor),
+                env.sampler.sample_below(ROUNDING_SCALE),
+            )
+        });
     }
 
     fn send_entries(

@@ -19,6 +19,7 @@ mod deferred;
 mod environment;
 mod fence;
 mod finality;
+mod forward_window;
 mod forwarder;
 mod grid;
 mod interface;

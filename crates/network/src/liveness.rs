@@ -68,3 +68,20 @@ impl Liveness {
         Ok(Some(deadline))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stretches_keepalive_with_persistent_peer_count() {
+        let (timeouts, now) = (Timeouts::default(), Instant::now());
+        let get_ping_time = |persistent_count| {
+            let probe_factor = Some(compute_probe_factor(persistent_count));
+            Liveness::new(now).handle_time(&timeouts, probe_factor, false, now).unwrap()
+        };
+        for (persistent_count, factor) in [(0, 1), (32, 1), (33, 2), (198, 7), (10_000, 8)] {
+            assert_eq!(get_ping_time(persistent_count), Some(now + factor * timeouts.keepalive));
+        }
+    }
+}

@@ -19,12 +19,14 @@ impl Replica {
         let Some(rank) = self.find_live_rank() else { return };
         let Some(slots) = self.round.get_slots() else { return };
         let slot = &slots.ranks[rank];
-        if slot.proposals.is_empty() {
+        if slot.proposals.is_empty()
+            && let Some(stream) = &slot.stream
+        {
             self.forwarder.forward_entries(
                 &mut self.env,
                 &self.round.context.validators,
                 Target { height: self.round.height, view: slots.view, proposer: slot.proposer },
-                slot.get_batches(),
+                stream,
                 &self.round.bodies,
             );
         }

@@ -100,7 +100,9 @@ impl Replica {
             }
             Input::OverlayChanged(overlay) => self.set_overlay(overlay),
             Input::Submitted(entries) => {
-                entries.into_iter().for_each(|(id, entry)| self.forwarder.hold_entry(id, entry));
+                for (id, entry) in entries {
+                    self.forwarder.hold_entry(id, entry, now.monotonic);
+                }
             }
             Input::Withdrawn(ids) => self.forwarder.remove_entries(&ids),
             Input::HeartbeatRequested => self.submit_heartbeat(),

@@ -63,7 +63,7 @@ impl Replica {
         let id = body.compute_id(&self.env.chain_id);
         let signature = self.env.signer.sign_identity(VALIDATOR_TRANSACTION_NAMESPACE, &id.0);
         let transaction = Box::new(ValidatorTransaction { body, signature });
-        self.forwarder.hold_entry(id, Entry::Validator(transaction));
+        self.forwarder.hold_entry(id, Entry::Validator(transaction), self.env.clock.get_time());
     }
 
     pub(super) fn mark_log_incomplete(&mut self) {

@@ -7,8 +7,10 @@ use dervanta_types::{BlockId, Height, ValidatorId, View, VoteKind};
 
 use crate::support::*;
 
-/// Longer than an aggregator waits for more votes.
-const AGGREGATION_DELAY: Duration = Duration::from_millis(100);
+/// Longer than an aggregator waits for half of its row.
+const AGGREGATION_DELAY: Duration = Duration::from_millis(300);
+/// Longer than it then waits for more votes.
+const SHORT_DELAY: Duration = Duration::from_millis(100);
 
 /// Returns an aggregator outside the first two columns, with the others in its row.
 fn start_aggregator() -> (Host, Vec<ValidatorId>) {
@@ -19,25 +21,49 @@ fn start_aggregator() -> (Host, Vec<ValidatorId>) {
 
 /// Delivers valid votes, and returns the number of signers in the aggregate that follows, if any.
 fn aggregate_votes(host: &mut Host, voters: &[ValidatorId], kind: VoteKind) -> Option<usize> {
+    aggregate_votes_for(host, voters, kind, AGGREGATION_DELAY)
+}
+
+fn aggregate_votes_for(
+    host: &mut Host,
+    voters: &[ValidatorId],
+    kind: VoteKind,
+    delay: Duration,
+) -> Option<usize> {
     for &voter in voters {
         let signature = encode_signature(get_vote_key(voter.to_index()));
         host.deliver_message(voter, Message::Vote(create_vote(kind), signature));
     }
     let is_aggregate = |message: &Message| matches!(message, Message::RowAggregate { .. });
-    match host.poll_messages(AGGREGATION_DELAY, is_aggregate).pop()? {
+    match host.poll_messages(delay, is_aggregate).pop()? {
         (_, Message::RowAggregate { columns, .. }) => Some(columns.count_positions()),
         _ => None,
     }
+}
+
+/// Delivers a notarization, and returns the vote for its block.
+fn notarize_block(host: &mut Host) -> VoteKind {
+    let (height, view, block_id) = (Height(1), View(0), BlockId([1; 32]));
+    let notarization = Notarization { height, view, block_id, signature: BEACON };
+    host.deliver_artifact(Artifact::Notarization(notarization));
+    VoteKind::Prepare(block_id)
+}
+
+#[test]
+fn aggregator_waits_for_half_of_its_row_before_its_first_report() {
+    let (mut host, row_peers) = start_aggregator();
+    let (kind, half) = (notarize_block(&mut host), ROW_LENGTH as usize / 2);
+    assert_eq!(aggregate_votes_for(&mut host, &row_peers[..half], kind, SHORT_DELAY), None);
+    assert_eq!(host.get_pairing_count(), 0);
+    let signer_count = aggregate_votes_for(&mut host, &row_peers[half..=half], kind, SHORT_DELAY);
+    assert_eq!(signer_count, Some(half + 1));
 }
 
 /// A collector would ban the sender of the identity.
 #[test]
 fn aggregator_withholds_a_sum_of_votes_whose_keys_cancel() {
     let (mut host, row_peers) = start_aggregator();
-    let (height, view, block_id) = (Height(1), View(0), BlockId([1; 32]));
-    let notarization = Notarization { height, view, block_id, signature: BEACON };
-    host.deliver_artifact(Artifact::Notarization(notarization));
-    let kind = VoteKind::Prepare(block_id);
+    let kind = notarize_block(&mut host);
     assert_eq!(aggregate_votes(&mut host, &row_peers[..1], kind), Some(1));
     assert_eq!(aggregate_votes(&mut host, &row_peers[1..2], kind), None);
     assert_eq!(aggregate_votes(&mut host, &row_peers[2..3], kind), Some(3));
