@@ -11,6 +11,8 @@ use crate::node::RemoteRecord;
 use crate::{Client, ClientError, NodeClient, NodeError, Verified, VerifiedBeacon, VerifiedState};
 
 const SETTLEMENT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Time for which a read of a receipt waits for a state certificate.
+const CERTIFICATE_WAIT_MS: u64 = 1000;
 
 /// The verified leaf that holds an index, or `None` if a certified count excludes it.
 type LeafLookup<R> = Verified<Option<ProvenRecord<R>>>;
@@ -96,10 +98,9 @@ impl Client {
         id: TransactionId,
         expiry: Option<Height>,
     ) -> Result<Verified<Outcome>, ClientError> {
-        let request = &ReceiptsRequest { queries: vec![ReceiptQuery { id, expiry }], wait_ms: 0 };
         self.endpoints
             .read_with_failover(|node| async move {
-                let response = node.get_receipts(request).await?;
+                let response = fetch_receipt(node, ReceiptQuery { id, expiry }).await?;
                 let proof = (response.results.first())
                     .and_then(|result| result.receipt_proof.as_ref())
                     .ok_or(NodeError::NoReceipt(id))?;
@@ -190,6 +191,22 @@ impl Client {
         let options = self.get_read_options();
         self.accept_current_state(node, &node.get_state(options).await?.state, options).await
     }
+}
+
+/// After each block, even an old receipt is `pending` until that block's state certificate arrives.
+/// Only that status justifies a wait, so the read of an unknown transaction fails at once.
+async fn fetch_receipt(
+    node: &NodeClient,
+    query: ReceiptQuery,
+) -> Result<ReceiptsResponse, NodeError> {
+    let request = ReceiptsRequest { queries: vec![query], wait_ms: 0 };
+    let response = node.get_receipts(&request).await?;
+    if response.results.first().is_some_and(|result| result.status == TransactionStatus::Pending) {
+        return node
+            .get_receipts(&ReceiptsRequest { wait_ms: CERTIFICATE_WAIT_MS, ..request })
+            .await;
+    }
+    Ok(response)
 }
 
 pub(crate) fn check_entry_count(expected: usize, actual: usize) -> Result<(), VerificationError> {

@@ -159,3 +159,11 @@ async fn executes_operation_and_finds_its_failure_receipt() {
     assert_eq!(execution.outcome, SendOutcome::Final { height, outcome });
     assert!(client.get_highest_height() >= height);
 }
+
+#[tokio::test]
+async fn waits_for_state_certificate_of_final_receipt() {
+    let client = connect_client(&start_chain(100), &[LateCertificate]).await;
+    let execution = client.execute_operation(&create_signer(1), TRANSFER).await.unwrap();
+    let Verified { height, value: outcome } = client.get_receipt(execution.id, None).await.unwrap();
+    assert_eq!(execution.outcome, SendOutcome::Final { height, outcome });
+}

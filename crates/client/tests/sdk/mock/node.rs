@@ -57,6 +57,8 @@ pub enum Fault {
     Lagging,
     /// Forwards transactions, and never answers a request for receipts.
     WithheldReceipts,
+    /// Lacks its newest state certificate, and so every proof, unless a request for receipts waits.
+    LateCertificate,
     /// Replaces an added key in each key update.
     ForgedKey,
     /// As `ForgedKey`, and makes the update's state commit to the result.
@@ -365,7 +367,13 @@ async fn get_receipts(
     let deadline = tokio::time::Instant::now() + Duration::from_millis(request.wait_ms);
     let mut block_events = node.chain.lock().block_events.subscribe();
     loop {
-        let response = node.read_receipts(&request.queries);
+        let mut response = node.read_receipts(&request.queries);
+        if node.fault == Fault::LateCertificate && request.wait_ms == 0 {
+            response.state = None;
+            for result in &mut response.results {
+                (result.status, result.receipt_proof) = (TransactionStatus::Pending, None);
+            }
+        }
         if response.results.iter().any(|result| result.status != TransactionStatus::Pending)
             || tokio::time::timeout_at(deadline, block_events.changed()).await.is_err()
         {
