@@ -29,7 +29,8 @@ impl Site {
         Self { address, _devnet: devnet }
     }
 
-    /// Returns the status and the body. An HTTP library would normalize the path in `target`.
+    /// Returns the status and the body, and asserts that the response forbids framing. An HTTP
+    /// library would normalize the path in `target`.
     fn send_request(&self, target: &str, body: &str) -> (u16, String) {
         let mut stream = TcpStream::connect(&self.address).unwrap();
         let request = format!("{target} HTTP/1.0\r\nContent-Length: {}\r\n\r\n{body}", body.len());
@@ -37,6 +38,7 @@ impl Site {
         let mut response = String::new();
         stream.read_to_string(&mut response).unwrap();
         let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        assert!(head.contains("content-security-policy: frame-ancestors 'none'"), "{head}");
         (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
     }
 

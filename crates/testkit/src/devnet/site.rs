@@ -113,5 +113,8 @@ async fn add_common_headers(mut response: Response) -> Response {
     // The next devnet on this port has another chain ID, and may have another build.
     headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    // The explorer holds a wallet, and a page's own policy cannot forbid that another frames it.
+    let policy = HeaderValue::from_static("frame-ancestors 'none'");
+    headers.insert(header::CONTENT_SECURITY_POLICY, policy);
     response
 }
