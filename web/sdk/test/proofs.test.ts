@@ -105,6 +105,19 @@ describe('verifyDrawProof', () => {
     expect((await verifyDrawProof(paddedText, { chainId })).tickets.purchaseCount).toBe(3);
   });
 
+  describe.each(['[[9, 9]]', '[]', '[0]'])('with the false purchases %s', (falseList) => {
+    const { purchases, ...fields } = proof as { purchases: unknown[] };
+    const trueField = `"purchases": ${JSON.stringify(purchases)}`;
+
+    test.each([
+      ['a repeated key', trueField],
+      ['an unknown field', `"extra": {${trueField}}`],
+    ])('rejects the true ones in %s', async (_name, prefix) => {
+      const falseText = `{${prefix}, "purchases": ${falseList}, ${JSON.stringify(fields).slice(1)}`;
+      await expect(verifyDrawProof(falseText, { chainId })).rejects.toThrow(/^purchases\b/);
+    });
+  });
+
   test.each(['', '[]', '{"purchases": [[1, 2]', '{"purchases": []}'])(
     'rejects the text %j',
     async (otherText) => {

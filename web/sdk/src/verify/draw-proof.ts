@@ -46,7 +46,7 @@ const MAX_PROOF_LENGTH = 512 * 1024 * 1024;
 const CHUNK_LENGTH = 100_000;
 
 const PURCHASE_PAIRS = defineList(definePair(U32, U32), CHUNK_LENGTH);
-/** Every field except `purchases`. */
+/** The proof after `splitProof` has emptied `purchases`. */
 const DRAW_PROOF = defineRecord({
   version: defineInteger(DRAW_PROOF_VERSION, DRAW_PROOF_VERSION),
   chainId: HASH,
@@ -58,7 +58,10 @@ const DRAW_PROOF = defineRecord({
   state: CERTIFIED_STATE,
   record: defineLeafProof(DRAW_TABLE.leaf),
   beacon: BEACON,
+  purchases: defineList(U32, 0),
 });
+/** The same text with one placeholder instead of the removed elements. */
+const PLACEHOLDER_PROOF = defineRecord({ purchases: defineList(U32, 1, 1) });
 
 type DrawProof = ReturnType<typeof DRAW_PROOF.parse>;
 
@@ -143,10 +146,11 @@ function splitProof(text: string): { fieldsText: string; pairsText: string } {
   const end = /^\s*\]|\]\s*\]/.exec(text.slice(startIndex));
   if (!end) throw new FormatError('expected a draw proof with a list of purchases');
   const endIndex = startIndex + end.index + end[0].length - 1;
-  return {
-    fieldsText: text.slice(0, startIndex) + text.slice(endIndex),
-    pairsText: text.slice(startIndex, endIndex).trim(),
-  };
+  const [prefix, suffix] = [text.slice(0, startIndex), text.slice(endIndex)];
+  // The match may be a nested or a repeated key, which would leave the field that a JSON parser
+  // returns unchecked. It is that field only if the field's length follows the replacement.
+  parseJson(PLACEHOLDER_PROOF, `${prefix}0${suffix}`);
+  return { fieldsText: prefix + suffix, pairsText: text.slice(startIndex, endIndex).trim() };
 }
 
 function* parsePurchasePages(pairsText: string): Generator<Purchase[]> {
