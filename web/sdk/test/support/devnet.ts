@@ -1,24 +1,21 @@
 /** Starts a devnet for the tests of every package in the workspace. */
 
 import { type ChildProcess, spawn } from 'node:child_process';
-import { createSocket, type Socket } from 'node:dgram';
 import { once } from 'node:events';
 import { existsSync } from 'node:fs';
 import { mkdtemp, readFile, rm } from 'node:fs/promises';
-import { createServer } from 'node:net';
 import { tmpdir } from 'node:os';
 import { join, resolve } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
+import { TestRunner } from 'vitest';
+import { formatReport, hasFailure, parseExitStatuses } from './devnet-report.js';
+import { reservePorts } from './ports.js';
 
 const WORKSPACE_DIRECTORY = fileURLToPath(new URL('../../..', import.meta.url));
 const NODE_COUNT = 4;
 /** Three ports for each node, and one below them for the explorer. */
 const PORT_COUNT = 3 * NODE_COUNT + 1;
-/** Below the ephemeral range, from which an outgoing connection could take a node's port. */
-const PORT_RANGE = process.env.DERVANTA_TEST_BASE_PORTS ?? '10000-16384';
-/** The one port of the default range that the Fetch standard forbids. */
-const BLOCKED_PORT = 10_080;
 const STARTUP_POLL_INTERVAL_MS = 50;
 
 /** Path of the `dervanta` binary. A relative one starts at `web/`. */
@@ -44,17 +41,21 @@ export interface Devnet {
   getWalletPath: (account: number) => string;
   /** Sends `signal` to one node. */
   signalNode: (nodeIndex: number, signal: NodeJS.Signals) => void;
-  /** Stops every node, and deletes the directory. */
+  /** Stops the nodes and deletes the directory. Fails if a node exited that no test killed. */
   stop: () => Promise<void>;
 }
 
-/** Starts a devnet on free ports. `flags` extend or replace the defaults, without their `--`. */
+/**
+ * Starts a devnet on free ports. `flags` extend or replace the defaults, without their `--`. If
+ * anything in the calling file fails, the devnet prints the exit status and log tail of each node.
+ */
 export async function startDevnet(flags: Record<string, string | number> = {}): Promise<Devnet> {
   if (!existsSync(BINARY_PATH)) {
     throw new Error(`${BINARY_PATH} does not exist; run cargo build, or set DERVANTA_BINARY`);
   }
+  const testFile = TestRunner.getCurrentSuite().file;
   const directory = await mkdtemp(join(tmpdir(), 'dervanta-web-'));
-  const { firstPort, locks } = await reservePorts();
+  const { firstPort, releasePorts } = await reservePorts(PORT_COUNT);
   const allFlags = {
     directory,
     nodes: NODE_COUNT,
@@ -68,26 +69,42 @@ export async function startDevnet(flags: Record<string, string | number> = {}): 
   const supervisor = spawn(BINARY_PATH, ['devnet', ...commandArguments], {
     stdio: ['ignore', 'ignore', 'pipe'],
   });
-  const exited = once(supervisor, 'exit');
-  const terminate = () => supervisor.kill('SIGTERM');
+  const closed = once(supervisor, 'close');
+  const killedNodes = new Set<number>();
+  let output = '';
+  supervisor.stderr.setEncoding('utf8').on('data', (text: string) => (output += text));
+
+  function printReport() {
+    const title = `=== Devnet of ${testFile.name}: ${commandArguments.join(' ')}\n`;
+    process.stderr.write(title + formatReport(directory, NODE_COUNT, output));
+  }
+
   // A test runner ends its worker with SIGTERM, without running the hooks of a file that failed.
   const exitProcess = () => process.exit(1);
-  process.once('exit', terminate).once('SIGTERM', exitProcess);
-  const stop = async () => {
-    terminate();
-    await exited;
-    process.off('exit', terminate).off('SIGTERM', exitProcess);
-    for (const lock of locks) lock.close();
+  function abandonDevnet() {
+    supervisor.kill('SIGTERM');
+    printReport();
+  }
+  process.once('exit', abandonDevnet).once('SIGTERM', exitProcess);
+
+  async function stopDevnet() {
+    supervisor.kill('SIGTERM');
+    await closed;
+    process.off('exit', abandonDevnet).off('SIGTERM', exitProcess);
+    releasePorts();
+    const crashes = [...parseExitStatuses(output)]
+      .filter(([index]) => !killedNodes.has(index))
+      .map(([index, status]) => `node ${index} exited with ${status}`);
+    if (crashes.length > 0 || hasFailure(testFile)) printReport();
     await rm(directory, { recursive: true });
-  };
-  const manifest = await waitForManifest(supervisor, directory).catch(async (error: unknown) => {
-    await stop();
-    throw error;
-  });
-  // The devnet reports each node that exits, which explains the failures that follow.
-  supervisor.stderr.on('data', (chunk: Buffer) => {
-    if (chunk.includes('exited with')) process.stderr.write(chunk);
-  });
+    if (crashes.length > 0) throw new Error(crashes.join('; '));
+  }
+
+  const manifest = await waitForManifest(supervisor, directory);
+  if (!manifest) {
+    await stopDevnet();
+    throw new Error(`the devnet exited during start-up: ${output}`);
+  }
   return {
     directory,
     manifest,
@@ -97,44 +114,19 @@ export async function startDevnet(flags: Record<string, string | number> = {}): 
     signalNode(nodeIndex, signal) {
       const node = manifest.nodes[nodeIndex];
       if (!node) throw new RangeError(`nodeIndex ${nodeIndex} is out of range`);
+      if (signal === 'SIGKILL') killedNodes.add(nodeIndex);
       process.kill(node.pid, signal);
     },
-    stop,
+    stop: stopDevnet,
   };
 }
 
+/** Returns `undefined` if `supervisor` exits before it writes the manifest. */
 async function waitForManifest(supervisor: ChildProcess, directory: string) {
-  let errorOutput = '';
-  supervisor.stderr?.on('data', (chunk: Buffer) => (errorOutput += chunk.toString()));
   const path = join(directory, 'devnet.json');
   while (!existsSync(path)) {
-    if (supervisor.exitCode !== null || supervisor.signalCode !== null) {
-      throw new Error(`the devnet exited during start-up: ${errorOutput}`);
-    }
+    if (supervisor.exitCode !== null || supervisor.signalCode !== null) return undefined;
     await sleep(STARTUP_POLL_INTERVAL_MS);
   }
   return JSON.parse(await readFile(path, 'utf8')) as DevnetManifest;
-}
-
-/** As in the Rust tests, a UDP socket with the number of each TCP port is its lock. */
-async function reservePorts(): Promise<{ firstPort: number; locks: Socket[] }> {
-  const [startPort = 0, endPort = 0] = PORT_RANGE.split('-').map(Number);
-  for (let firstPort = startPort; firstPort + PORT_COUNT <= endPort; firstPort += PORT_COUNT) {
-    if (firstPort <= BLOCKED_PORT && BLOCKED_PORT < firstPort + PORT_COUNT) continue;
-    const locks: Socket[] = [];
-    try {
-      for (let port = firstPort; port < firstPort + PORT_COUNT; port++) {
-        const lock = createSocket('udp4').unref();
-        locks.push(lock);
-        await once(lock.bind(port, '127.0.0.1'), 'listening');
-        const probe = createServer().listen(port, '127.0.0.1');
-        await once(probe, 'listening');
-        await once(probe.close(), 'close');
-      }
-      return { firstPort, locks };
-    } catch {
-      for (const lock of locks) lock.close();
-    }
-  }
-  throw new Error(`cannot reserve ${PORT_COUNT} consecutive ports in ${PORT_RANGE}`);
 }
