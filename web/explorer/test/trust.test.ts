@@ -1,4 +1,4 @@
-/** What the explorer shows when nodes lie or its configuration differs. */
+/** What the explorer shows when nodes send false answers or its configuration differs. */
 
 import { formatCheckpoint } from '@dervanta/sdk';
 import type { Route } from 'playwright-core';

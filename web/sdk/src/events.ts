@@ -149,7 +149,7 @@ export class EventStream {
         this.#checkOrder(position, next);
         const event = await this.#acceptMessage(node, next, message.data, signal);
         this.#position = position = next;
-        // Only a verified event earns the node more time, and the consumer's time does not count.
+        // Only a verified event extends the deadline, and the consumer's time does not count.
         const remainingMs = deadline.suspend();
         if (this.#topics.includes(event.type)) yield event;
         signal.throwIfAborted();

@@ -33,7 +33,7 @@ async function findCertifiedHeight(): Promise<number> {
 
 const certifiedHeight = await findCertifiedHeight();
 
-// The first healthy endpoint is selected, so every call meets the proxy first.
+// The first healthy endpoint is selected, so every call starts at the proxy.
 beforeEach(() => void vi.spyOn(Math, 'random').mockReturnValue(0));
 
 /** Returns a client of the proxy and then of `options.endpoints`, and the codes of its errors. */

@@ -72,3 +72,12 @@ export function useQuery<T>(
   const result: QueryResult<T> = settled?.token === token ? settled.result : { status: 'loading' };
   return { ...result, retryQuery: () => setRetryCount(retryCount + 1) };
 }
+
+/** Calls `load` for `height`, and calls it again once the chain reaches that height. */
+export function useHeightQuery<T>(
+  height: number,
+  load: (signal: AbortSignal) => Promise<T>,
+): Query<T> {
+  const isAhead = height > (useExplorer().monitor.height.value ?? Infinity);
+  return useQuery(load, [height, isAhead]);
+}

@@ -11,7 +11,7 @@ import {
 import { Badge } from './status.js';
 import { IndexLink, Name } from './values.js';
 
-/** The failures that a player can meet. The others concern validators, and appear by name. */
+/** The failures of a player's operations. The others concern validators, and appear by name. */
 const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
   insufficient_fee: 'The balance does not cover the fee',
   insufficient_balance: 'The balance is too low',

@@ -1,21 +1,12 @@
 import type { VerifiedBeacon } from '@dervanta/sdk';
 
-import { type Query, useQuery } from '../chain/use-query.js';
+import { useHeightQuery } from '../chain/use-query.js';
 import { Fact, HeightLinks, Page, Section } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
 import { EmptyState } from '../components/status.js';
 import { HexValue, IndexLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCount, formatNumber } from '../text/format.js';
-
-/** Reads something of `height`, and reads it again once the chain reaches that height. */
-export function useHeightQuery<T>(
-  height: number,
-  load: (signal: AbortSignal) => Promise<T>,
-): Query<T> {
-  const isAhead = height > (useExplorer().monitor.height.value ?? Infinity);
-  return useQuery(load, [height, isAhead]);
-}
 
 export function BeaconPage({ index: height }: { index: number }) {
   return (

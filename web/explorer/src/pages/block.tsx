@@ -1,7 +1,7 @@
 import type { Block } from '@dervanta/sdk';
 
 import { classifyFailure } from '../chain/failure.js';
-import { useQuery } from '../chain/use-query.js';
+import { useHeightQuery, useQuery } from '../chain/use-query.js';
 import { Fact, HeightLinks, Page, Section } from '../components/layout.js';
 import { TransactionRow } from '../components/operation.js';
 import { PagedView } from '../components/paged-view.js';
@@ -10,7 +10,6 @@ import { EmptyState } from '../components/status.js';
 import { HexValue, IndexLink, RelativeTime } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins, formatCount, formatNumber, formatTimestamp } from '../text/format.js';
-import { useHeightQuery } from './beacon.js';
 
 export function BlockPage({ index: height }: { index: number }) {
   return (

@@ -1,26 +1,19 @@
-import type { Client, Draw, Prize, Verified } from '@dervanta/sdk';
+import type { Draw, Prize, Verified } from '@dervanta/sdk';
 
 import { useQuery } from '../chain/use-query.js';
 import { Field, readInteger } from '../components/form.js';
 import { Fact, Page, Section } from '../components/layout.js';
-import { PagedView, type PageOptions } from '../components/paged-view.js';
 import { QueryView } from '../components/query-view.js';
-import { EmptyState } from '../components/status.js';
 import { DrawStatusBadge } from '../components/tiles.js';
 import { IndexLink, Name, PrizeLabel, RelativeTime } from '../components/values.js';
 import { useExplorer } from '../context.js';
-import { formatCoins, formatCount, formatNumber } from '../text/format.js';
-import { parseIndex } from '../text/parse.js';
+import { formatCoins, formatNumber } from '../text/format.js';
 import { ActionForm, ActionSection } from '../wallet/action-form.js';
 import { DrawProof } from './draw-proof.js';
+import { DrawPurchases } from './draw-purchases.js';
 
 /** Each name costs a request, so only the first prizes show the names of their items. */
 const NAMED_PRIZE_COUNT = 8;
-
-interface DrawProps {
-  index: number;
-  draw: Draw;
-}
 
 export function DrawPage({ index }: { index: number }) {
   const { client } = useExplorer();
@@ -43,7 +36,7 @@ export function DrawPage({ index }: { index: number }) {
             <div class="stack wide">
               {draw.status.type === 'settled' && <DrawProof index={index} />}
               {(draw.status.type === 'open' || draw.status.type === 'closed') && <Explanation />}
-              <Purchases index={index} draw={draw} />
+              <DrawPurchases index={index} draw={draw} />
             </div>
           </div>
         )}
@@ -137,7 +130,13 @@ function NamedItem({ prize }: { prize: Extract<Prize, { type: 'item' }> }) {
   );
 }
 
-function DrawActions({ index, draw: { terms, creator, ticketCount } }: DrawProps) {
+function DrawActions({
+  index,
+  draw: { terms, creator, ticketCount },
+}: {
+  index: number;
+  draw: Draw;
+}) {
   const account = useExplorer().player?.account.value;
   const remainingCount = terms.ticketCap - ticketCount;
   // A sold-out draw stays open while it waits for a block's closing budget.
@@ -183,50 +182,4 @@ function Explanation() {
       <p class="muted">This page then recomputes the winners in your browser, step by step.</p>
     </Section>
   );
-}
-
-function Purchases({ index, draw }: DrawProps) {
-  const { client } = useExplorer();
-  return (
-    <Section title="Purchases" trust="reported">
-      {draw.purchaseCount === 0 ? (
-        <EmptyState>Nobody has bought a ticket.</EmptyState>
-      ) : (
-        <PagedView
-          listKey={String(index)}
-          openList={(options) => ({
-            getPage: (cursor) => fetchPurchasePage(client, index, cursor, options),
-          })}
-          renderEntry={({ buyer, ticketCount }) => (
-            <li>
-              <span>
-                <IndexLink kind="address" index={buyer} />
-              </span>
-              <span class="muted">{formatCount(ticketCount, 'ticket')}</span>
-            </li>
-          )}
-          layout="entries"
-          emptyText="The node lists no purchase."
-        />
-      )}
-    </Section>
-  );
-}
-
-/** The cursor is the index of the page's first purchase. */
-async function fetchPurchasePage(
-  client: Client,
-  draw: number,
-  cursor: string | null | undefined,
-  { limit, signal }: PageOptions,
-) {
-  const firstIndex = parseIndex(cursor ?? '') ?? 0;
-  const purchases = await client.unverified.getPurchases(draw, firstIndex, limit + 1, { signal });
-  const nextCursor = purchases.length > limit ? String(firstIndex + limit) : null;
-  return {
-    height: client.highestHeight,
-    firstHeight: null,
-    entries: purchases.slice(0, limit),
-    nextCursor,
-  };
 }

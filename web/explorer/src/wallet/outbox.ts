@@ -22,7 +22,7 @@ export interface Submission {
   outcome: SendOutcome | { status: 'pending' };
 }
 
-export function isUnresolved({ outcome }: Submission): boolean {
+function isUnresolved({ outcome }: Submission): boolean {
   return outcome.status === 'pending' || outcome.status === 'unknown';
 }
 
