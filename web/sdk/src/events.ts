@@ -123,7 +123,9 @@ export class EventStream {
         const error = requireNodeFault(thrown);
         this.endpoints.recordFailure(node, error);
         if (PERMANENT_ERROR_CODES.includes(error.code)) rotation.excludeNode(node);
-        if (!rotation.hasNodes) throw createExhaustedError(node, error);
+        // No node can renew expired keys, so an unreachable one must not keep the stream waiting.
+        const isExpired = error.code === 'trust_expired' && this.view.keys.isExpired(Date.now());
+        if (!rotation.hasNodes || isExpired) throw createExhaustedError(node, error);
       }
       if (startHeight !== undefined && this.#position?.height !== startHeight) {
         rotation = new Rotation(this.endpoints.nodes);

@@ -80,6 +80,18 @@ test('rejects a checkpoint of another chain, and keys older than the evidence pe
   });
 });
 
+test('ends a stream with expired keys although another node is unreachable', async () => {
+  const unreachableUrl = await startProxy(nodeUrl, /./, () => {
+    throw new Error('the proxy drops the connection');
+  });
+  const newClient = await connectClient({ endpoints: [nodeUrl, unreachableUrl] });
+  const { height } = await newClient.getState();
+  vi.setSystemTime(Date.now() + 2 * parameters.evidencePeriod * parameters.roundIntervalMs);
+  await expect(newClient.streamEvents({ after: height }).next()).rejects.toMatchObject({
+    cause: { code: 'trust_expired' },
+  });
+});
+
 test.each([
   ['/updates/0/changes/0/added/0/public_key', 'group_keys_mismatch'],
   ['/updates/0/changes/0/previous_hash', 'disconnected_change'],

@@ -94,17 +94,20 @@ export class KeyHistory {
   }
 
   /**
-   * Fails if the trusted keys are older than the evidence period at the time `nowMs`.
+   * Returns whether the trusted keys are older than the evidence period at the time `nowMs`.
    *
    * A chain may start long after its genesis timestamp, so height 0 has no age. The first state
    * that the genesis keys verify dates them: check again after it.
    */
-  checkAge(nowMs: number): void {
+  isExpired(nowMs: number): boolean {
     const { evidencePeriod, roundIntervalMs } = this.genesis.parameters;
     const { height, timestampMs } = this.#head;
-    if (height > 0 && nowMs - timestampMs > evidencePeriod * roundIntervalMs) {
-      throw createExpiredError(height);
-    }
+    return height > 0 && nowMs - timestampMs > evidencePeriod * roundIntervalMs;
+  }
+
+  /** Fails if {@link isExpired}. */
+  checkAge(nowMs: number): void {
+    if (this.isExpired(nowMs)) throw createExpiredError(this.#head.height);
   }
 
   /**
