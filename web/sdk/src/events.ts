@@ -150,6 +150,8 @@ export class EventStream {
         const next = parseEventId(message.id ?? '');
         this.#checkOrder(position, next);
         const event = await this.#acceptMessage(node, next, message.data, signal);
+        // An abort ends only the download, and a message may have been buffered before it.
+        parentSignal?.throwIfAborted();
         this.#position = position = next;
         // Only a verified event extends the deadline, and the consumer's time does not count.
         const remainingMs = deadline.suspend();

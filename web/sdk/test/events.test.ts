@@ -95,6 +95,24 @@ test('ends with the reason of an abort', async () => {
   await expect(nextEvent).rejects.toThrow('aborted by the test');
 });
 
+test('yields no buffered event after an abort', async () => {
+  // The first beacon is withheld until its block follows, so that both arrive in one chunk.
+  let withheldText = '';
+  const joinEvents = changeEvents((event) => {
+    withheldText += event;
+    return /^id: ?1-1$/m.test(event) ? withheldText : '';
+  });
+  const other = await connectClient({
+    endpoints: [await startProxy(nodeUrl, /events/, joinEvents)],
+  });
+  const controller = new AbortController();
+  const events = other.streamEvents({ after: 0, signal: controller.signal });
+  await events.next();
+  const nextEvent = events.next();
+  controller.abort(new Error('aborted by the test'));
+  await expect(nextEvent).rejects.toThrow('aborted by the test');
+});
+
 test('continues a stream, a send and reads when their node is killed', async () => {
   const failedEndpoints = new Set<string>();
   const other = await connectClient({
