@@ -24,6 +24,7 @@ The comparison is reasoning; only the last option was built.
 - **A scrape is not a request.** If every scrape started a query, 10,000 validators scraped every 15 s would open 667 connections a second to each collector, which are the nodes that the chain needs to resume. The interval for scrapes therefore grows with the validator count, from a random phase, which keeps that at about 10 a second. A node that nobody asks or scrapes logs the reason without a count.
 - **The previous view's notarization.** With a quorum up and a group below its threshold, views time out, and each new one starts with no proposal and no shares. The state of the moment would alternate between "no proposal" and "0 shares". A collector reports the larger count of the current and the previous view, and the reason stays `notarization` until a proposal is overdue.
 - **`paused` or `syncing`** follows the median height of the connected neighbours. The maximum would let one liar hide a pause.
+- **The age of genesis shows no pause.** A node that starts with an old block reports a pause after 4 network delays instead of the stall timeout. Applied to genesis, that rule made a new testnet warn that height 0 was two years old while its nodes were still starting.
 
 ## Measurements
 

@@ -72,8 +72,10 @@ impl Replica {
         let (round, timing, now) = (&self.round, &self.env.timing, self.env.clock.get_time());
         let schedule = round.get_slots().map(|slots| slots.schedule);
         let block_age = round.get_parent_age(&self.env);
-        // A node that starts during a pause need not wait for a whole stall timeout.
-        let is_stall_older = !round.is_live && block_age >= timing.stall_timeout;
+        // A node that starts during a pause need not wait for a whole stall timeout. The genesis
+        // timestamp can precede the launch by any time, so its age shows no pause.
+        let is_stall_older =
+            !round.is_live && round.height > Height(1) && block_age >= timing.stall_timeout;
         let timeout =
             if is_stall_older { timing.confirmed_stall_timeout } else { timing.stall_timeout };
         RoundProgress {

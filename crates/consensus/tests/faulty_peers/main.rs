@@ -5,4 +5,5 @@ mod batches;
 mod catch_up;
 mod collector;
 mod proposer;
+mod stall;
 mod support;

@@ -118,12 +118,19 @@ pub struct Host {
     replica: Replica,
     context: HeightContext,
     now: Now,
+    /// How far the wall clock is ahead of the monotonic one.
+    pub wall_clock_offset: Duration,
     keys: TestKeys,
 }
 
 impl Host {
     /// Returns a replica that holds the beacon and is connected to every validator.
     pub fn new(local_id: ValidatorId) -> Self {
+        Self::start_after(local_id, Height(0))
+    }
+
+    /// Like [`Self::new`], for a node that has loaded the blocks up to `parent_height`.
+    pub fn start_after(local_id: ValidatorId, parent_height: Height) -> Self {
         let keys = TestKeys { local_position: local_id.to_index(), ..TestKeys::default() };
         let config = ReplicaConfig {
             chain_id: CHAIN_ID,
@@ -132,13 +139,14 @@ impl Host {
             signer: Box::new(keys.clone()),
             seed: Hash::ZERO,
         };
-        let (context, now) = (create_context(&keys), Now::default());
+        let (mut context, now) = (create_context(&keys), Now::default());
+        context.parent.statement.height = parent_height;
         let mut replica = Replica::new(config, SafetyState::default(), context.clone(), now);
         for peer in list_validators().into_iter().filter(|&peer| peer != local_id) {
             replica.handle_input(now, Input::LinkChanged { peer, is_connected: true });
         }
-        let mut host = Self { replica, context, now, keys };
-        host.deliver_artifact(Artifact::Beacon(Height(1), BEACON));
+        let mut host = Self { replica, context, now, wall_clock_offset: Duration::ZERO, keys };
+        host.deliver_artifact(Artifact::Beacon(parent_height.get_next(), BEACON));
         host.poll_after(Duration::ZERO);
         host
     }
@@ -173,7 +181,7 @@ impl Host {
 
     pub fn poll_after(&mut self, delay: Duration) -> Vec<Action> {
         self.now.monotonic += delay;
-        self.now.unix_ms = self.now.monotonic.as_millis() as u64;
+        self.now.unix_ms = (self.now.monotonic + self.wall_clock_offset).as_millis() as u64;
         self.replica.poll_actions(self.now)
     }
 
@@ -193,6 +201,10 @@ impl Host {
             }
         }
         messages
+    }
+
+    pub fn get_progress(&self) -> RoundProgress {
+        self.replica.get_progress()
     }
 
     pub fn get_pairing_count(&self) -> usize {

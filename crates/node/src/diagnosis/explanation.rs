@@ -31,7 +31,10 @@ fn describe_state(diagnosis: &DiagnosisResponse) -> String {
         NodeState::Syncing => describe_sync(diagnosis),
         NodeState::Paused => {
             let age_seconds = diagnosis.block_age_ms / 1000;
-            let start = format!("Height {height}, the newest final one, is {age_seconds} s old.");
+            let start = match height.0 {
+                0 => "The chain has no block yet.".to_owned(),
+                _ => format!("Height {height}, the newest final one, is {age_seconds} s old."),
+            };
             let shortfalls = diagnosis.shortfalls.iter().map(describe_shortfall);
             let sentences = [start, describe_reason(diagnosis)].into_iter().chain(shortfalls);
             sentences.collect::<Vec<_>>().join(" ")

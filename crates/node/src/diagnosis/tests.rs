@@ -142,3 +142,14 @@ fn reports_the_download_and_then_the_verification_of_a_snapshot() {
         expected.map(|text| format!("The node is at height 8 of 50, and {text}."))
     );
 }
+
+#[test]
+fn omits_the_age_of_genesis() {
+    let diagnosis = add_explanation(DiagnosisResponse {
+        state: NodeState::Paused,
+        reason: Some(PauseReason::Beacon),
+        block_age_ms: 63_546_021_000,
+        ..DiagnosisResponse::default()
+    });
+    assert_eq!(diagnosis.message, "The chain has no block yet. Height 1 waits for its beacon.");
+}
