@@ -9,7 +9,6 @@ use dervanta_types::api::ReadOptions;
 use serde_json::json;
 
 use crate::options::{GlobalOptions, read_json_file};
-use crate::output::merge_objects;
 
 #[derive(clap::Subcommand)]
 pub enum BeaconCommand {
@@ -65,11 +64,11 @@ impl BlockCommand {
         let Self::Show { height } = self;
         let client = options.connect_client().await?;
         let block = client.get_unverified_block(resolve_height(&client, height).await?).await?;
-        let mut value = merge_objects(json!(block), json!({ "verified": false }));
+        let mut value = json!(block);
         if let (false, Some(fields)) = (options.json, value.as_object_mut()) {
             fields.shift_remove("header");
         }
-        options.print_result(&value)
+        options.print_unverified(&value)
     }
 }
 

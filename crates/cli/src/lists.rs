@@ -31,7 +31,7 @@ impl PageArguments {
         list: List<T>,
     ) -> Result<()> {
         let client = options.connect_client().await?;
-        options.print_result(&client.get_unverified_list(&list, self.into()).await?)
+        options.print_unverified(&client.get_unverified_list(&list, self.into()).await?)
     }
 }
 

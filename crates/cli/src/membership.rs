@@ -4,11 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use dervanta_types::*;
-use serde::Serialize;
-use serde_json::json;
 
 use crate::options::{GlobalOptions, read_json_file};
-use crate::output::merge_objects;
 use crate::send::WaitOptions;
 
 #[derive(clap::Subcommand)]
@@ -126,14 +123,10 @@ impl PageOptions {
     async fn show_page<V: MembershipView>(&self, options: &GlobalOptions) -> Result<()> {
         let client = options.connect_client().await?;
         let page = client.get_unverified_page::<V>(self.cursor, self.limit.into()).await?;
-        print_unverified(options, &page)
+        options.print_unverified(&page)
     }
 }
 
 async fn show_entry<V: MembershipView>(options: &GlobalOptions, id: u32) -> Result<()> {
-    print_unverified(options, &options.connect_client().await?.get_unverified_view::<V>(id).await?)
-}
-
-fn print_unverified(options: &GlobalOptions, result: &impl Serialize) -> Result<()> {
-    options.print_result(&merge_objects(json!(result), json!({ "verified": false })))
+    options.print_unverified(&options.connect_client().await?.get_unverified_view::<V>(id).await?)
 }

@@ -20,6 +20,11 @@ impl GlobalOptions {
         Ok(writeln!(std::io::stdout(), "{text}")?)
     }
 
+    /// Prints `result`, which has no proof, with `verified: false`.
+    pub fn print_unverified(&self, result: &impl Serialize) -> Result<()> {
+        self.print_result(&merge_objects(json!(result), json!({ "verified": false })))
+    }
+
     /// Prints the record at `index` of the table `kind`.
     pub fn print_record<R: Serialize>(
         &self,

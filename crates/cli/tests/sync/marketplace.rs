@@ -139,6 +139,7 @@ async fn commands_list_the_marketplace_and_link_an_old_account() {
 
     assert_eq!(run("item listings").await["entries"][0]["price"], "30");
     let items = run("account items --limit 200").await;
+    assert_eq!(items["verified"], false);
     assert_eq!(items["entries"].as_array().unwrap().last().unwrap()["id"], item);
     assert_eq!(run("account tickets 7").await["entries"][0]["ticket_count"], 3);
     assert_eq!(run("draw list --status settled").await["entries"][0]["terms"]["name"], "raffle");
