@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::routing::get;
+use dervanta_api::serve_router;
 use dervanta_network::Network;
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::Counter;
@@ -22,6 +23,10 @@ use crate::process_metrics::{read_process_metrics, record_start_time};
 type CounterByKind = Family<[(&'static str, &'static str); 1], Counter>;
 type HistogramByStage = Family<[(&'static str, &'static str); 1], Histogram>;
 
+/// Further connections stay in the listen backlog.
+const MAX_CONNECTION_COUNT: usize = 64;
+/// It also closes idle connections, so it differs from the usual scrape intervals.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(45);
 const UPLOAD_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Metrics {
@@ -128,7 +133,8 @@ impl Metrics {
     ) -> std::io::Result<()> {
         tokio::spawn(sample_upload_rate(network.clone(), self.upload_rates.clone()));
         let handler = move || std::future::ready(self.encode_text(&network, &chain));
-        axum::serve(listener, Router::new().route("/metrics", get(handler))).await
+        let router = Router::new().route("/metrics", get(handler));
+        serve_router(listener, router, MAX_CONNECTION_COUNT, HEADER_TIMEOUT).await
     }
 
     fn encode_text(&self, network: &Network, chain: &Chain) -> String {

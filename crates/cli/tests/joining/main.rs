@@ -2,6 +2,7 @@
 
 mod diagnosis;
 mod evidence;
+mod metrics;
 mod observers;
 mod rotation;
 mod service;
