@@ -4,11 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use dervanta_client::{Client, NodeClient, VerificationError};
+use dervanta_node::json_file::read_json_file;
 use dervanta_types::Height;
 use dervanta_types::api::ReadOptions;
 use serde_json::json;
 
-use crate::options::{GlobalOptions, read_json_file};
+use crate::options::GlobalOptions;
 
 #[derive(clap::Subcommand)]
 pub enum BeaconCommand {

@@ -7,10 +7,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result};
 use dervanta_client::{DrawProgress, DrawProof, DrawStage, VerifiedDraw};
+use dervanta_node::json_file::read_json_file_within;
 use dervanta_types::{ChainId, DrawId, DrawStatus};
 use serde_json::{Value, json};
 
-use crate::options::{GlobalOptions, read_json_file_within};
+use crate::options::GlobalOptions;
 use crate::output::{format_json, merge_objects};
 
 /// Maximum number of progress lines for each stage.

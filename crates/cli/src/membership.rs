@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use dervanta_node::json_file::read_json_file;
 use dervanta_types::*;
 
-use crate::options::{GlobalOptions, read_json_file};
+use crate::options::GlobalOptions;
 use crate::send::WaitOptions;
 
 #[derive(clap::Subcommand)]

@@ -2,13 +2,14 @@
 
 use anyhow::Result;
 use dervanta_node::genesis::Genesis;
+use dervanta_node::json_file::read_json_file;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_node::{LogFormat, NodeArguments, NodeOptions, run_node, start_logging};
 use dervanta_types::Checkpoint;
 use serde_json::json;
 
 use crate::exit::LoggedError;
-use crate::options::{GlobalOptions, read_json_file};
+use crate::options::GlobalOptions;
 
 #[derive(clap::Args)]
 pub struct NodeCommand {

@@ -1,17 +1,12 @@
 //! Options that every command takes.
 
-use std::fs::File;
-use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use dervanta_client::{Client, ClientConfig};
+use dervanta_node::json_file::read_json_file;
 use dervanta_testkit::devnet::DevnetManifest;
 use dervanta_types::{ChainId, Checkpoint};
-use serde::de::DeserializeOwned;
-
-/// Maximum size of a beacon, a checkpoint, a bond request or evidence in a file.
-const MAX_JSON_FILE_BYTES: u64 = 4 * 1024 * 1024;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
@@ -79,26 +74,6 @@ impl GlobalOptions {
     pub fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
         self.checkpoint_file.as_deref().map(read_json_file).transpose()
     }
-}
-
-pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    read_json_file_within(path, MAX_JSON_FILE_BYTES)
-}
-
-/// Parses a file of at most `max_bytes`. It is UTF-8 unless a byte order mark says otherwise.
-pub fn read_json_file_within<T: DeserializeOwned>(path: &Path, max_bytes: u64) -> Result<T> {
-    let read_file = || {
-        let (file, mut bytes) = (File::open(path)?, Vec::new());
-        let check_size = |size_bytes| {
-            ensure!(size_bytes <= max_bytes, "the file exceeds {max_bytes} bytes");
-            Ok(())
-        };
-        check_size(file.metadata()?.len())?;
-        // A pipe has no size in its metadata.
-        check_size(file.take(max_bytes + 1).read_to_end(&mut bytes)? as u64)?;
-        anyhow::Ok(serde_json::from_str(&encoding_rs::UTF_8.decode(&bytes).0)?)
-    };
-    read_file().with_context(|| format!("cannot read {path:?}"))
 }
 
 fn parse_endpoint(text: &str) -> Result<String, &'static str> {

@@ -10,6 +10,7 @@ mod executor;
 mod extension;
 pub mod genesis;
 mod index;
+pub mod json_file;
 mod key_setup;
 mod keyring;
 pub mod keys;

@@ -5,10 +5,13 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{self, Path};
 
 use anyhow::{Context, Result, ensure};
+use dervanta_node::json_file::read_json_file_within;
 use dervanta_storage::write_file_atomically;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+/// A manifest grows with the number of nodes.
+const MAX_JSON_FILE_BYTES: u64 = 1 << 30;
 const MAX_LOG_TAIL_BYTES: u64 = 2000;
 
 pub(crate) fn check_version(path: &Path, version: u32, expected_version: u32) -> Result<()> {
@@ -21,8 +24,7 @@ pub(crate) fn check_version(path: &Path, version: u32, expected_version: u32) ->
 }
 
 pub(crate) fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&bytes).with_context(|| format!("cannot parse {}", path.display()))
+    read_json_file_within(path, MAX_JSON_FILE_BYTES)
 }
 
 /// Replaces the file atomically. It is private, because some of these files hold the account seed.

@@ -56,3 +56,15 @@ async fn configured_node_logs_json_and_ends_on_sigterm() {
         assert!(event.get("height").is_none_or(Value::is_u64), "{line}");
     }
 }
+
+/// `--check` accepts such a file, which is what a redirection in Windows PowerShell writes.
+#[tokio::test]
+async fn node_starts_with_a_checkpoint_file_in_utf16() {
+    let mut network = TestNetwork::start(|_| {}).await;
+    let checkpoint = network.run_command(&network.get_genesis_node(0), 0, "checkpoint").unwrap();
+    let mut node = network.create_node();
+    let (path, text) = (node.get_path("checkpoint.json"), format!("\u{feff}{checkpoint}\r\n"));
+    fs::write(&path, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+    node.start_process(&["--checkpoint-file", path.to_str().unwrap()]);
+    wait_for_status(&node.api, |status| status.synced).await;
+}

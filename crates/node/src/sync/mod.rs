@@ -18,7 +18,6 @@ mod tests;
 mod trust;
 mod worker;
 
-use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -38,6 +37,7 @@ use crate::NodeOptions;
 use crate::chain::Chain;
 use crate::executor::Executor;
 use crate::genesis::Genesis;
+use crate::json_file::read_json_file;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 
@@ -65,7 +65,8 @@ pub(crate) fn start_sync(
             .map_or(Ok(false), |checkpoint| check_local_chain(&chain, &checkpoint))?,
         seed: Hash(rand::random()),
     };
-    let trusted_keys = options.checkpoint_file.as_deref().map(read_checkpoint_file).transpose()?;
+    let trusted_keys = options.checkpoint_file.as_deref().map(read_json_file).transpose();
+    let trusted_keys = trusted_keys.context("--checkpoint-file")?;
     let trust_root = TrustRoot::new(chain.clone(), genesis.header.clone(), trusted_keys)?;
     let inbox = Arc::new(Mailbox::new());
     let worker = Worker {
@@ -93,11 +94,6 @@ pub(crate) fn start_sync(
     let scrub_thread = thread::Builder::new().name("scrub".into());
     scrub_thread.spawn(move || scrub::scrub_storage(&chain, pass_interval))?;
     Ok(inbox)
-}
-
-fn read_checkpoint_file(path: &Path) -> Result<dervanta_types::Checkpoint> {
-    let read_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
-    read_file().with_context(|| format!("cannot read --checkpoint-file {}", path.display()))
 }
 
 /// Returns whether the stored chain confirms `checkpoint`, and fails if it contradicts it.
