@@ -1,5 +1,7 @@
 //! On-chain DKGs on real processes.
 
+mod polling;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
@@ -7,22 +9,12 @@ use std::time::Duration;
 use dervanta_client::NodeClient;
 use dervanta_testkit::devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
 use dervanta_types::{GroupId, Height};
-use tokio::time::{sleep, timeout};
+
+use crate::polling::{WAIT_TIMEOUT, wait_until};
 
 const NODE_COUNT: u16 = 4;
 const GENESIS_GROUP_COUNT: u32 = 2;
 const WIPED_INDEX: usize = 3;
-const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
-
-async fn wait_until(description: &str, mut is_satisfied: impl AsyncFnMut() -> bool) {
-    let polling = async {
-        while !is_satisfied().await {
-            sleep(Duration::from_millis(50)).await;
-        }
-    };
-    let result = timeout(WAIT_TIMEOUT, polling).await;
-    assert!(result.is_ok(), "timeout after {WAIT_TIMEOUT:?} while waiting for {description}");
-}
 
 fn read_log(devnet: &Devnet, index: usize) -> String {
     fs::read_to_string(devnet.get_log_path(index)).unwrap()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dervanta_consensus::{Group, HeightContext, ParentBlock};
 use dervanta_membership::{self as membership, Identity, Membership};
-use dervanta_types::{GroupId, StateStatement, ValidatorId};
+use dervanta_types::{GroupId, ValidatorId};
 
 use crate::chain::Chain;
 use crate::genesis::{Genesis, GenesisError};
@@ -48,14 +48,8 @@ impl ContextBuilder {
             membership.get_active_groups().iter().map(|group| self.load_group(membership, group));
         let active_groups = active_groups.collect::<Result<Arc<[_]>, _>>()?;
         self.groups = active_groups.iter().map(|group| (group.id, group.clone())).collect();
-        let statement = StateStatement {
-            height: tip.height,
-            block_id: tip.block_id,
-            timestamp_ms: tip.timestamp_ms,
-            state_root: state.summary.compute_root(),
-        };
         let parent = ParentBlock {
-            statement,
+            statement: state.get_statement(),
             beacon: tip.beacon,
             certificate: tip.certificate.clone(),
             receipt_root: tip.receipt_root,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -10,7 +10,7 @@ use dervanta_consensus::{
     Action, Destination, Input, Message, Now, Replica, SafetyRecord, is_guest,
 };
 use dervanta_network::{Handler, PeerId, Priority};
-use dervanta_types::encoding::decode_versioned;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{FinalBlock, Height, ValidatorId};
 use rayon::ThreadPool;
 use tokio::runtime::Handle;
@@ -40,8 +40,7 @@ pub(crate) const MAX_QUEUED_RELAY_JOBS: usize = 128;
 
 /// Reads both clocks; `origin` is the zero of the monotonic one.
 pub(crate) fn read_clocks(origin: Instant) -> Now {
-    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Now { monotonic: origin.elapsed(), unix_ms: unix_time.as_millis() as u64 }
+    Now { monotonic: origin.elapsed(), unix_ms: get_unix_time_ms() }
 }
 
 pub(crate) struct Driver {
@@ -113,7 +112,9 @@ impl Driver {
                     Event::Failure(error) => return Err(error),
                 };
                 let now = read_clocks(self.origin);
-                if let Some(input) = input.and_then(|i| self.peers.extension.filter_input(now, i)) {
+                if let Some(input) =
+                    input.and_then(|input| self.peers.extension.filter_input(now, input))
+                {
                     self.replica.handle_input(now, input);
                 }
             }
@@ -227,9 +228,7 @@ impl Driver {
         let Ok(permit) = self.block_read_permits.clone().try_acquire_owned() else { return };
         let (chain, peers) = (self.chain.clone(), self.peers.clone());
         self.disk_runtime.spawn_blocking(move || {
-            let block =
-                chain.read_final_block(height).and_then(|bytes| decode_versioned(&bytes).ok());
-            if let Some(block) = block {
+            if let Some(block) = chain.load_final_block(height) {
                 peers.send_message(
                     &[recipient],
                     &PeerMessage::Consensus(Message::FinalBlock(block)),

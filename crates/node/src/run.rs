@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use dervanta_consensus::{Input, Replica, ReplicaConfig, UNREGISTERED_ID};
 use dervanta_crypto::Hash;
 use dervanta_network::{Config, LinkConditions, Network};
-use dervanta_types::{Entry, Transaction, TransactionId};
+use dervanta_types::Entry;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
 use parking_lot::Mutex;
@@ -23,7 +23,7 @@ use tracing::info;
 
 use crate::NodeOptions;
 use crate::bounded_pool::BoundedPool;
-use crate::chain::{ChainOptions, open_chain};
+use crate::chain::{ChainOptions, SubmitCallback, open_chain};
 use crate::context::ContextBuilder;
 use crate::diagnosis::Monitor;
 use crate::driver::{
@@ -74,7 +74,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         retained_block_count: options.retained_blocks,
         verification_pool: admission_pool.clone(),
     };
-    let submit = create_submission_sink(mailbox.clone());
+    let submit = create_submit_callback(mailbox.clone());
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
     let local_id = find_local_id(&chain.read_state().membership, &identity);
     let key_setup =
@@ -181,9 +181,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     result
 }
 
-type SubmissionSink = Box<dyn Fn(Vec<(TransactionId, Transaction)>) + Send + Sync>;
-
-fn create_submission_sink(mailbox: Arc<Mailbox>) -> SubmissionSink {
+fn create_submit_callback(mailbox: Arc<Mailbox>) -> SubmitCallback {
     Box::new(move |transactions| {
         let entries = transactions.into_iter().map(|(id, held)| (id, Entry::Account(held)));
         mailbox.post_input(Input::Submitted(entries.collect()));

@@ -1,7 +1,6 @@
 //! The plan step, and the checks with which every later step starts.
 
 use std::path::PathBuf;
-use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use dervanta_crypto::Hash;
@@ -9,6 +8,7 @@ use dervanta_membership::Identity;
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_types::ValidatorId;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::encoding::hash_value;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -95,8 +95,7 @@ pub fn write_plan(options: &PlanOptions, problems: &mut Vec<Problem>) -> Result<
     if let Some(public_seed) = options.public_seed.clone() {
         let path = options.directory.get_plan_path();
         ensure!(!path.exists(), "{} already exists; a plan is never overwritten", path.display());
-        let timestamp_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
-        let plan = Plan { public_seed, timestamp_ms, inputs };
+        let plan = Plan { public_seed, timestamp_ms: get_unix_time_ms(), inputs };
         SignedFile::write(&path, keys.get_identity(), inputs_hash, plan)?;
         written_path = Some(path.display().to_string());
     }

@@ -7,7 +7,8 @@ use std::path::Path;
 
 use dervanta_types::Height;
 
-use crate::support::{Cluster, INSTALLATION_MESSAGE, list_files, wait_until};
+use crate::polling::wait_until;
+use crate::support::{Cluster, INSTALLATION_MESSAGE, list_files};
 
 /// Inside the first record of a segment, and inside the first chunk of a snapshot.
 const DAMAGE_OFFSET: u64 = 4096 + 40;

@@ -2,5 +2,7 @@
 
 mod damage;
 mod marketplace;
+#[path = "../polling/mod.rs"]
+mod polling;
 mod snapshots;
 mod support;

@@ -10,7 +10,8 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::process::Command;
 
-use crate::support::{Cluster, EXECUTABLE, INSTALLATION_MESSAGE, WAIT_TIMEOUT, wait_until};
+use crate::polling::{WAIT_TIMEOUT, wait_until};
+use crate::support::{Cluster, EXECUTABLE, INSTALLATION_MESSAGE};
 
 /// Returns the `first_height` and all entries of `list`, from a node at the height of node 0.
 async fn read_list<T: DeserializeOwned>(

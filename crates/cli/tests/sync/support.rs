@@ -11,11 +11,12 @@ use dervanta_types::Height;
 use dervanta_types::api::StatusResponse;
 use tempfile::TempDir;
 use tokio::process::Command;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
+
+use crate::polling::{WAIT_TIMEOUT, wait_until};
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta");
 const NODE_COUNT: u16 = 4;
-pub const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
 pub const INSTALLATION_MESSAGE: &str = "installed a snapshot";
 
 pub struct Cluster {
@@ -120,16 +121,6 @@ impl Cluster {
         assert_eq!(output.status.code(), Some(1), "{}: {log}", output.status);
         log.lines().last().unwrap().to_owned()
     }
-}
-
-pub async fn wait_until(description: &str, mut is_satisfied: impl AsyncFnMut() -> bool) {
-    let polling = async {
-        while !is_satisfied().await {
-            sleep(Duration::from_millis(100)).await;
-        }
-    };
-    let result = timeout(WAIT_TIMEOUT, polling).await;
-    assert!(result.is_ok(), "timeout after {WAIT_TIMEOUT:?} while waiting for {description}");
 }
 
 /// Returns the files of `directory` that are named `<height>.<extension>`, ascending by height.

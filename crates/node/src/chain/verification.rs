@@ -84,9 +84,9 @@ impl Chain {
 
     /// Returns the IDs of the validator transactions in `block`, which get no receipts.
     pub fn list_validator_transaction_ids(&self, block: &Block) -> Vec<TransactionId> {
-        (block.batches.iter().flat_map(|batch| &batch.entries))
-            .filter(|entry| matches!(entry, Entry::Validator(_)))
-            .map(|entry| entry.compute_id(&self.genesis.chain_id))
+        block
+            .iter_validator_transactions()
+            .map(|transaction| transaction.body.compute_id(&self.genesis.chain_id))
             .collect()
     }
 

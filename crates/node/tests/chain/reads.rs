@@ -5,6 +5,7 @@ use std::time::Duration;
 use dervanta_api::{Access, Backend, ReadError};
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::*;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 
 use crate::support::*;
@@ -12,7 +13,7 @@ use crate::support::*;
 #[tokio::test]
 async fn is_synced_only_after_a_block_from_after_the_start() {
     let fixture = Fixture::new();
-    let earlier_time_ms = get_time_ms() - 1;
+    let earlier_time_ms = get_unix_time_ms() - 1;
     let mut node = fixture.start_node().await;
     node.apply_block(&node.build_block(&[], earlier_time_ms));
     assert_eq!(node.api.get_refusal("/v1/accounts/2").await, (503, NotSynced));
@@ -36,12 +37,12 @@ async fn becomes_stale_by_either_clock() {
     let fixture = Fixture::with_round_interval(200);
     let max_age = Duration::from_millis(650);
     let mut node = fixture.start_node().await;
-    let delayed_block = node.build_block(&[], get_time_ms());
+    let delayed_block = node.build_block(&[], get_unix_time_ms());
     tokio::time::sleep(max_age).await;
     node.apply_block(&delayed_block);
     assert!(!node.api.is_synced().await, "the timestamp is too old");
 
-    node.apply_block(&node.build_block(&[], get_time_ms() + 3_600_000));
+    node.apply_block(&node.build_block(&[], get_unix_time_ms() + 3_600_000));
     tokio::time::sleep(max_age).await;
     assert!(!node.api.is_synced().await, "the arrival is too old");
 }
@@ -51,7 +52,7 @@ async fn queues_record_reads_behind_a_waiting_writer() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
     node.commit_empty_blocks(1);
-    let block = node.build_block(&[fixture.sign_transfer(2, 5, 1)], get_time_ms());
+    let block = node.build_block(&[fixture.sign_transfer(2, 5, 1)], get_unix_time_ms());
     let (chain, api) = (node.chain.clone(), node.api.clone());
     let (locked_sender, locked_receiver) = std::sync::mpsc::channel();
     let (release_sender, release_receiver) = std::sync::mpsc::channel();
@@ -91,7 +92,7 @@ async fn waits_for_min_height_and_then_for_the_certificate() {
     let path = "/v1/accounts/2?min_height=2&proof=true";
     let read = tokio::spawn(async move { api.get_json::<RecordResponse<Account>>(path).await });
     yield_to_requests().await;
-    node.apply_block(&node.build_block(&[fixture.sign_transfer(2, 5, 1)], get_time_ms()));
+    node.apply_block(&node.build_block(&[fixture.sign_transfer(2, 5, 1)], get_unix_time_ms()));
     yield_to_requests().await;
     assert!(!read.is_finished());
     node.certify_state();
@@ -110,7 +111,7 @@ async fn reports_each_wait_that_times_out() {
     fixture.limits.read_wait_timeout = Duration::from_millis(20);
     let mut node = fixture.start_node().await;
     node.commit_empty_blocks(1);
-    node.apply_block(&node.build_block(&[], get_time_ms()));
+    node.apply_block(&node.build_block(&[], get_unix_time_ms()));
     assert_eq!(node.api.get_refusal("/v1/accounts/0?min_height=3").await, (503, HeightNotReached));
     assert_eq!(node.api.get_refusal("/v1/accounts/0?proof=true").await, (503, Unavailable));
     assert_eq!(node.api.get_refusal("/v1/state").await, (503, Unavailable));

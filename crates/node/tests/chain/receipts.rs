@@ -2,6 +2,7 @@
 
 use dervanta_types::api::TransactionStatus::*;
 use dervanta_types::api::*;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -102,7 +103,7 @@ async fn completes_concurrent_long_polls_when_the_certificate_arrives() {
         polls.spawn(async move { api.get_receipts(&queries, MAX_WAIT_MS).await });
     }
     yield_to_requests().await;
-    node.apply_block(&node.build_block(&transactions, get_time_ms()));
+    node.apply_block(&node.build_block(&transactions, get_unix_time_ms()));
     assert_eq!(verify_response(&node.api.get_receipts(&queries[..1], 0).await), [Pending]);
     assert!(polls.try_join_next().is_none());
     node.certify_state();

@@ -9,6 +9,7 @@ use dervanta_node::chain::ChainError;
 use dervanta_storage::{HeightLog, SnapshotStore, StorageError};
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::*;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::encoding::{decode_versioned, encode_versioned};
 use dervanta_types::*;
 
@@ -190,7 +191,7 @@ async fn reports_a_failure_of_the_snapshot_thread() {
     node.commit_empty_blocks(9);
     // A directory under the name of the next snapshot makes its final rename fail.
     fs::create_dir(get_snapshot_path(&fixture, 20)).unwrap();
-    node.writer.apply_block(&node.build_block(&[], get_time_ms())).unwrap();
+    node.writer.apply_block(&node.build_block(&[], get_unix_time_ms())).unwrap();
     let error = loop {
         match node.writer.run_maintenance() {
             Ok(()) => tokio::task::yield_now().await,
@@ -219,7 +220,7 @@ async fn refuses_a_locked_directory_and_that_of_another_chain() {
 async fn does_not_store_a_block_that_does_not_extend_the_state() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
-    let valid_block = node.build_block(&[], get_time_ms());
+    let valid_block = node.build_block(&[], get_unix_time_ms());
     let edits: [fn(&mut Header); 5] = [
         |header| header.height = Height(2),
         |header| header.parent_id.0[0] ^= 1,

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use dervanta_api::{ApiLimits, serve_api_with_limits};
 use dervanta_crypto::BlsSignature;
@@ -15,6 +15,7 @@ use dervanta_membership::local_ceremony::run_local_ceremony;
 use dervanta_node::chain::*;
 use dervanta_node::genesis::Genesis;
 use dervanta_types::api::*;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use parking_lot::Mutex;
 use reqwest::RequestBuilder;
@@ -154,7 +155,7 @@ impl Node {
 
     /// Applies a block with the current time, and publishes its state certificate.
     pub fn commit_transactions(&mut self, transactions: &[Transaction]) -> FinalBlock {
-        let block = self.build_block(transactions, get_time_ms());
+        let block = self.build_block(transactions, get_unix_time_ms());
         self.apply_block(&block);
         self.certify_state();
         block
@@ -257,10 +258,6 @@ pub fn get_account_key(index: u32) -> SigningKey {
 
 pub fn create_beacon(height: u64) -> BlsSignature {
     BlsSignature([height as u8; 48])
-}
-
-pub fn get_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
 }
 
 /// Lets a spawned request reach its wait. A test passes whether or not it has.
