@@ -1,6 +1,7 @@
 //! The dervanta command.
 
 mod account;
+mod bench;
 mod chain;
 mod draw;
 mod draw_proof;
@@ -11,30 +12,29 @@ mod item;
 mod lists;
 mod membership;
 mod node;
-mod operator;
 mod options;
 mod output;
+mod recover;
+mod runtime;
 mod send;
 mod status;
 mod testnet;
 mod wallet;
 
-use std::fmt::Display;
 use std::io::Write;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use dervanta_node::{LogFormat, start_logging};
 use dervanta_testkit::bench::{
-    BenchOptions, LargeDrawOptions, ReadBenchOptions, create_large_draw, run_bench, run_read_bench,
+    BenchOptions, LargeDrawOptions, ReadBenchOptions, create_large_draw, run_read_bench,
 };
 use dervanta_testkit::devnet::{DevnetOptions, run_devnet};
-use dervanta_testkit::faults::{FaultOptions, ScheduleReport, run_faults};
-use serde::Serialize;
+use dervanta_testkit::faults::FaultOptions;
 
-use crate::exit::Failure;
 use crate::options::GlobalOptions;
+use crate::runtime::{run_async, run_parallel};
 
 /// A public ledger for prize draws and game items
 #[derive(Parser)]
@@ -93,7 +93,7 @@ enum Command {
     /// Run a node: a validator if its identity is bonded, and otherwise an observer
     Node(node::NodeCommand),
     /// Let a stopped validator whose safety log is lost vote without a restart fence
-    Recover(operator::RecoverOptions),
+    Recover(recover::RecoverOptions),
     /// Create the genesis of a new chain together with other operators
     #[command(subcommand)]
     Genesis(genesis::GenesisCommand),
@@ -154,10 +154,10 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Genesis(command) => command.run_command(options),
         Command::Devnet(devnet) => run_parallel(run_devnet(devnet)),
         Command::Testnet(command) => command.run_command(options),
-        Command::Bench(bench) => report_bench(bench, options),
-        Command::BenchReads(bench) => print_report(&run_parallel(run_read_bench(bench))?, options),
-        Command::BenchDraw(draw) => print_report(&run_parallel(create_large_draw(draw))?, options),
-        Command::Faults(faults) => report_faults(&faults, options),
+        Command::Bench(bench) => bench::report_bench(bench, options),
+        Command::BenchReads(bench) => options.print_report(&run_parallel(run_read_bench(bench))?),
+        Command::BenchDraw(draw) => options.print_report(&run_parallel(create_large_draw(draw))?),
+        Command::Faults(faults) => bench::report_faults(&faults, options),
         Command::Completions { shell } => {
             // The generator panics on a write error, such as a closed pipe.
             let mut script = Vec::new();
@@ -165,48 +165,6 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
             Ok(std::io::stdout().write_all(&script)?)
         }
     }
-}
-
-fn print_report(report: &(impl Serialize + Display), options: &GlobalOptions) -> Result<()> {
-    if options.json {
-        options.print_result(report)
-    } else {
-        Ok(writeln!(std::io::stdout(), "{report}")?)
-    }
-}
-
-fn report_bench(bench: BenchOptions, options: &GlobalOptions) -> Result<()> {
-    let report = run_parallel(run_bench(bench))?;
-    print_report(&report, options)?;
-    match report.violations {
-        0 => Ok(()),
-        violation_count => Err(Failure::Violations(violation_count).into()),
-    }
-}
-
-fn report_faults(faults: &FaultOptions, options: &GlobalOptions) -> Result<()> {
-    let print_report = |report: &ScheduleReport| {
-        if options.json { Ok(()) } else { Ok(writeln!(std::io::stdout(), "{report}")?) }
-    };
-    let report = run_parallel(run_faults(faults, print_report))?;
-    if options.json {
-        options.print_result(&report)?;
-    }
-    match report.schedules.iter().filter(|schedule| !schedule.passed).count() {
-        0 => Ok(()),
-        failed_count => Err(Failure::Schedules(failed_count).into()),
-    }
-}
-
-/// Runs `future` on the current thread.
-fn run_async<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.context("cannot start the async runtime")?.block_on(future)
-}
-
-/// Runs `future` with one worker thread for each core.
-fn run_parallel<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Runtime::new().context("cannot start the async runtime")?.block_on(future)
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 //! Names and error messages come from other people. All output passes through this module, which
 //! escapes control and bidirectional characters so that the text cannot command the terminal.
 
+use std::fmt::Display;
 use std::io::Write;
 
 use anyhow::Result;
@@ -23,6 +24,15 @@ impl GlobalOptions {
     /// Prints `result`, which has no proof, with `verified: false`.
     pub fn print_unverified(&self, result: &impl Serialize) -> Result<()> {
         self.print_result(&merge_objects(json!(result), json!({ "verified": false })))
+    }
+
+    /// Prints `report`, which has its own text form.
+    pub fn print_report(&self, report: &(impl Serialize + Display)) -> Result<()> {
+        if self.json {
+            self.print_result(report)
+        } else {
+            Ok(writeln!(std::io::stdout(), "{report}")?)
+        }
     }
 
     /// Prints the record at `index` of the table `kind`.

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::exit::Failure;
 use crate::options::GlobalOptions;
-use crate::{print_report, run_async, run_parallel};
+use crate::runtime::{run_async, run_parallel};
 
 #[derive(clap::Subcommand)]
 pub enum TestnetCommand {
@@ -47,7 +47,7 @@ impl TestnetCommand {
             }
             Self::Report(report_options) => {
                 let report = write_report(&report_options)?;
-                print_report(&report, options)?;
+                options.print_report(&report)?;
                 ensure!(report.violations == 0, Failure::Violations(report.violations));
                 Ok(())
             }

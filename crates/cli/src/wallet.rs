@@ -12,6 +12,7 @@ use serde_json::json;
 use zeroize::Zeroizing;
 
 use crate::options::GlobalOptions;
+use crate::runtime::run_async;
 
 /// Number of newest accounts that are searched for the wallet's key if no index lists it.
 const MAX_SEARCHED_ACCOUNT_COUNT: u32 = 4096;
@@ -46,7 +47,7 @@ impl WalletCommand {
             Self::Show => {}
             Self::Link { account } => {
                 let mut file = WalletFile::read(&options.wallet)?;
-                crate::run_async(async {
+                run_async(async {
                     link_account(options, &options.connect_client().await?, &mut file, account)
                         .await
                 })?;

@@ -1,25 +1,20 @@
 //! The routes of the marketplace index.
 
-use std::sync::Arc;
-
 use axum::Json;
-use axum::extract::FromRequestParts;
-use axum::http::request::Parts;
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_types::api::{ErrorCode, ReadOptions, StatusResponse};
+use dervanta_types::api::ErrorCode;
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use serde::Deserialize;
-use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{ApiRouter, FreshnessOptions, check_count};
-use crate::context::Context;
+use super::index_request::IndexRequest;
+use super::{ApiRouter, FreshnessOptions};
 use crate::error::{HttpError, HttpResult};
 use crate::extract::{PathValue, QueryValue};
 use crate::openapi::errors::{AccountListErrors, HistoryErrors, ListErrors, TransactionErrors};
-use crate::{Access, IndexBackend, IndexResult, PageRequest};
+use crate::{IndexBackend, PageRequest};
 
 type PageResult<T> = HttpResult<Json<ListPage<T>>>;
 
@@ -186,97 +181,4 @@ async fn get_transaction(
 
 fn is_absence(error: &HttpError) -> bool {
     matches!(error.0.code, ErrorCode::NotFound | ErrorCode::NotFinal | ErrorCode::Pruned)
-}
-
-impl Context {
-    /// Returns the backend's status with the fields of the index.
-    pub fn get_status(&self) -> StatusResponse {
-        StatusResponse {
-            indexed: self.index.is_some(),
-            indexed_height: self.index.as_ref().and_then(|index| index.get_history_height()),
-            ..self.backend.get_status()
-        }
-    }
-}
-
-/// The parameters that all marketplace routes share. Extraction fails on a node with no index.
-#[derive(Clone)]
-struct IndexRequest {
-    context: Arc<Context>,
-    index: Arc<dyn IndexBackend>,
-    options: ReadOptions,
-    list: ListOptions,
-}
-
-impl FromRequestParts<Arc<Context>> for IndexRequest {
-    type Rejection = HttpError;
-
-    async fn from_request_parts(parts: &mut Parts, context: &Arc<Context>) -> HttpResult<Self> {
-        let index = context.index.clone().ok_or_else(|| {
-            let message = "this node has no marketplace index; use one that runs with --index";
-            context.create_error(ErrorCode::NotIndexed, message)
-        })?;
-        let QueryValue::<FreshnessOptions>(options) =
-            QueryValue::from_request_parts(parts, context).await?;
-        let QueryValue::<ListOptions>(list) =
-            QueryValue::from_request_parts(parts, context).await?;
-        check_count(context, "limit", list.limit, MAX_LIST_LIMIT)?;
-        Ok(Self { context: context.clone(), index, options: options.into(), list })
-    }
-}
-
-impl IndexRequest {
-    fn allow_staleness(&self) -> Self {
-        Self { options: ReadOptions { allow_stale: true, ..self.options }, ..self.clone() }
-    }
-
-    async fn read_memory<T: Send + 'static>(
-        &self,
-        read: impl Fn(&dyn IndexBackend, PageRequest) -> IndexResult<T> + Copy + Send + 'static,
-    ) -> HttpResult<Json<T>> {
-        self.read_when_indexed(Access::MemoryOnly, read).await.map(Json)
-    }
-
-    async fn read_disk<T: Send + 'static>(
-        &self,
-        read: impl Fn(&dyn IndexBackend, PageRequest) -> IndexResult<T> + Copy + Send + 'static,
-    ) -> HttpResult<Json<T>> {
-        self.read_when_indexed(Access::Disk, read).await.map(Json)
-    }
-
-    /// Repeats `read` while the index is below `min_height`, or, without `allow_stale`, below the
-    /// node's height at the start of the request.
-    async fn read_when_indexed<T: Send + 'static>(
-        &self,
-        required_access: Access,
-        read: impl Fn(&dyn IndexBackend, PageRequest) -> IndexResult<T> + Copy + Send + 'static,
-    ) -> HttpResult<T> {
-        let Self { context, options, list, .. } = self;
-        let deadline = Instant::now() + context.limits.read_wait_timeout;
-        let node_height = context.backend.get_status().height;
-        let min_height = if options.allow_stale {
-            options.min_height
-        } else {
-            options.min_height.max(node_height)
-        };
-        let page = PageRequest { list: *list, min_height };
-        loop {
-            let (index, mut advances) = (self.index.clone(), self.index.subscribe_advances());
-            let result = context.read_current_state(*options, move |_, access| {
-                if required_access == Access::Disk {
-                    access.require_disk()?;
-                }
-                Ok(read(&*index, page))
-            });
-            match result.await? {
-                Err(error) if error.code == ErrorCode::HeightNotReached => {
-                    let _permit = context.reserve_quota(&context.long_polls, 1)?;
-                    if !matches!(timeout_at(deadline, advances.changed()).await, Ok(Ok(()))) {
-                        return Err(HttpError(error));
-                    }
-                }
-                result => return result.map_err(HttpError),
-            }
-        }
-    }
 }

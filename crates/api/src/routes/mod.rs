@@ -5,6 +5,7 @@
 
 mod blocks;
 mod diagnosis;
+mod index_request;
 mod keys;
 mod marketplace;
 mod state;

@@ -6,6 +6,7 @@ use dervanta_types::api::StatusResponse;
 use utoipa_axum::routes;
 
 use super::{ApiRouter, ContextState, JsonResult, diagnosis};
+use crate::context::Context;
 use crate::openapi::errors::ReadinessErrors;
 
 pub(super) fn build_status_router() -> ApiRouter {
@@ -48,4 +49,15 @@ async fn get_health(context: ContextState) -> Json<StatusResponse> {
 async fn get_readiness(State(context): ContextState) -> JsonResult<StatusResponse> {
     context.check_synced()?;
     Ok(Json(context.get_status()))
+}
+
+impl Context {
+    /// Returns the backend's status with the fields of the index.
+    fn get_status(&self) -> StatusResponse {
+        StatusResponse {
+            indexed: self.index.is_some(),
+            indexed_height: self.index.as_ref().and_then(|index| index.get_history_height()),
+            ..self.backend.get_status()
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! Commands for the operator of a node.
+//! The `recover` command.
 
 use std::path::PathBuf;
 

@@ -1,0 +1,34 @@
+//! The `bench` and `faults` commands, whose exit code reports violations.
+
+use std::io::Write;
+
+use anyhow::Result;
+use dervanta_testkit::bench::{BenchOptions, run_bench};
+use dervanta_testkit::faults::{FaultOptions, ScheduleReport, run_faults};
+
+use crate::exit::Failure;
+use crate::options::GlobalOptions;
+use crate::runtime::run_parallel;
+
+pub fn report_bench(bench: BenchOptions, options: &GlobalOptions) -> Result<()> {
+    let report = run_parallel(run_bench(bench))?;
+    options.print_report(&report)?;
+    match report.violations {
+        0 => Ok(()),
+        violation_count => Err(Failure::Violations(violation_count).into()),
+    }
+}
+
+pub fn report_faults(faults: &FaultOptions, options: &GlobalOptions) -> Result<()> {
+    let print_report = |report: &ScheduleReport| {
+        if options.json { Ok(()) } else { Ok(writeln!(std::io::stdout(), "{report}")?) }
+    };
+    let report = run_parallel(run_faults(faults, print_report))?;
+    if options.json {
+        options.print_result(&report)?;
+    }
+    match report.schedules.iter().filter(|schedule| !schedule.passed).count() {
+        0 => Ok(()),
+        failed_count => Err(Failure::Schedules(failed_count).into()),
+    }
+}
