@@ -56,7 +56,8 @@ fn summarize_diagnosis(diagnosis: &DiagnosisResponse) -> Value {
     if let Some(advice) = &diagnosis.advice {
         rows["advice"] = json!(advice);
     }
-    if let Some(tally) = diagnosis.shortfalls.iter().find_map(|held| held.tally.as_ref()) {
+    if let Some(tally) = diagnosis.shortfalls.iter().find_map(|shortfall| shortfall.tally.as_ref())
+    {
         let ids: Vec<_> = tally.absent_validators.iter().map(ToString::to_string).collect();
         rows["absent_validators"] = json!(ids.join(" "));
     }

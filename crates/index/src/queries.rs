@@ -156,7 +156,9 @@ impl Index {
                 let next_cursor = next_id.map(|id| Cursor(id.into()));
                 Ok(ListPage { height, first_height: None, entries, next_cursor })
             }
-            records => Err(self.create_lag_error(records.as_ref().map(|held| held.height), height)),
+            records => {
+                Err(self.create_lag_error(records.as_ref().map(|records| records.height), height))
+            }
         }
     }
 
@@ -190,7 +192,7 @@ impl Index {
     ) -> IndexResult<T> {
         match self.history.read().as_ref().map(HistoryReader::new) {
             Some(reader) if reader.height >= min_height => read(&reader),
-            reader => Err(self.create_lag_error(reader.map(|held| held.height), min_height)),
+            reader => Err(self.create_lag_error(reader.map(|reader| reader.height), min_height)),
         }
     }
 

@@ -20,12 +20,12 @@ use tracing::{info, warn};
 use crate::bounded_pool::BoundedPool;
 use crate::chain::Chain;
 use crate::diagnosis::Monitor;
+use crate::duties::ValidatorDuties;
 use crate::key_setup::KeySetup;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 use crate::safety_log::SafetyJournal;
 use crate::stages::StageTimer;
-use crate::upkeep::Upkeep;
 use crate::wire::PeerMessage;
 
 const MALFORMED_MESSAGE_BAN: Duration = Duration::from_secs(600);
@@ -50,7 +50,7 @@ pub(crate) struct Driver {
     pub mailbox: Arc<Mailbox>,
     pub sync_inbox: Arc<Mailbox>,
     pub peers: Peers,
-    pub upkeep: Arc<Upkeep>,
+    pub duties: Arc<ValidatorDuties>,
     pub key_setup: Arc<KeySetup>,
     pub chain: Arc<Chain>,
     pub monitor: Monitor,
@@ -196,7 +196,7 @@ impl Driver {
                 // A failed executor posts its own error, which names the cause.
                 _ = self.executor.send(block);
             }
-            Action::ReportEvidence(evidence) => self.upkeep.hold_evidence(evidence),
+            Action::ReportEvidence(evidence) => self.duties.hold_evidence(evidence),
             Action::PublishBeacon(height, beacon) => self.chain.publish_beacon(height, beacon),
             Action::PublishStateCertificate(certificate) => {
                 self.chain.publish_state_certificate(certificate);

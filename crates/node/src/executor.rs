@@ -13,10 +13,10 @@ use tracing::info;
 use crate::Checkpoint;
 use crate::chain::{Chain, ChainWriter, VerifiedSnapshot};
 use crate::context::ContextBuilder;
+use crate::duties::ValidatorDuties;
 use crate::key_setup::KeySetup;
 use crate::mailbox::Mailbox;
 use crate::registry::RegistryFollower;
-use crate::upkeep::Upkeep;
 
 /// Older blocks appear only as sync progress, so that a long catch-up does not flood the log.
 const MAX_LOGGED_AGE_MS: u64 = 15 * 60 * 1000;
@@ -26,7 +26,7 @@ pub(crate) struct Executor {
     pub writer: ChainWriter,
     pub contexts: ContextBuilder,
     pub registry: RegistryFollower,
-    pub upkeep: Arc<Upkeep>,
+    pub duties: Arc<ValidatorDuties>,
     pub key_setup: Arc<KeySetup>,
     pub mailbox: Arc<Mailbox>,
     pub checkpoint: Option<Checkpoint>,
@@ -58,7 +58,7 @@ impl Executor {
         }
         let results = self.writer.apply_block(block)?.results;
         let mut included_ids = self.chain.list_validator_transaction_ids(&block.block);
-        included_ids.extend(results.receipts.iter().map(|held| held.transaction_id));
+        included_ids.extend(results.receipts.iter().map(|receipt| receipt.transaction_id));
         self.report_progress(included_ids)?;
         if get_unix_time_ms().saturating_sub(block.block.header.timestamp_ms) <= MAX_LOGGED_AGE_MS {
             info!(
@@ -76,7 +76,7 @@ impl Executor {
         let context = Box::new(self.contexts.build_context(&self.chain)?);
         self.registry.follow_state(&self.chain);
         self.mailbox.post_input(Input::Executed { context, included_ids });
-        self.upkeep.list_due_inputs(&self.chain).for_each(|input| self.mailbox.post_input(input));
+        self.duties.list_due_inputs(&self.chain).for_each(|input| self.mailbox.post_input(input));
         self.key_setup.publish_state(self.chain.read_state().membership.clone());
         self.contexts.prepare_next_epoch(&self.chain);
         Ok(())

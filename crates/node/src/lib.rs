@@ -6,6 +6,7 @@ mod configuration;
 mod context;
 mod diagnosis;
 mod driver;
+mod duties;
 mod executor;
 mod extension;
 pub mod genesis;
@@ -26,7 +27,6 @@ mod run;
 mod safety_log;
 mod stages;
 mod sync;
-mod upkeep;
 mod validator_sets;
 mod wire;
 

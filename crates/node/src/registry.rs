@@ -80,7 +80,8 @@ impl RegistryFollower {
         let status = membership.get_validator_status(local_id);
         Overlay {
             local_id,
-            needs_fence: status.is_some_and(|held| held.exit_height.is_none_or(|end| height < end)),
+            needs_fence: status
+                .is_some_and(|status| status.exit_height.is_none_or(|end| height < end)),
             seeds: self.peers.list_seeds(),
             next_validators: membership
                 .get_validator_set(get_next_epoch_height(membership))

@@ -29,6 +29,7 @@ use crate::diagnosis::Monitor;
 use crate::driver::{
     Driver, MAX_QUEUED_BLOCK_READS, MAX_QUEUED_GUEST_JOBS, MAX_QUEUED_RELAY_JOBS, read_clocks,
 };
+use crate::duties::ValidatorDuties;
 use crate::executor::Executor;
 use crate::extension::{Extension, NoExtension};
 use crate::genesis::Genesis;
@@ -43,7 +44,6 @@ use crate::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use crate::registry::{RegistryFollower, find_local_id, list_peers};
 use crate::safety_log::SafetyJournal;
 use crate::sync::start_sync;
-use crate::upkeep::Upkeep;
 
 /// Runs a node on the calling thread. It returns only with the error that stopped it.
 pub fn run_node(options: NodeOptions) -> Result<()> {
@@ -115,7 +115,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         client_runtime.spawn(report_failure(server, &mailbox));
     }
 
-    let upkeep = Arc::new(Upkeep {
+    let duties = Arc::new(ValidatorDuties {
         chain_id: genesis.chain_id,
         identity: identity.clone(),
         advertised_address: options.advertise.clone(),
@@ -129,7 +129,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         contexts,
         key_setup: key_setup.clone(),
         registry,
-        upkeep: upkeep.clone(),
+        duties: duties.clone(),
         mailbox: mailbox.clone(),
         checkpoint: options.checkpoint,
     }));
@@ -166,7 +166,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         monitor: Monitor::new(chain.clone(), peers.clone(), &genesis.header.parameters),
         peers,
         chain,
-        upkeep,
+        duties,
         key_setup,
         executor: block_sender,
         workers: build_pool("consensus", pool_sizes.consensus, 0)?,
@@ -183,7 +183,8 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
 
 fn create_submit_callback(mailbox: Arc<Mailbox>) -> SubmitCallback {
     Box::new(move |transactions| {
-        let entries = transactions.into_iter().map(|(id, held)| (id, Entry::Account(held)));
+        let entries =
+            transactions.into_iter().map(|(id, transaction)| (id, Entry::Account(transaction)));
         mailbox.post_input(Input::Submitted(entries.collect()));
     })
 }

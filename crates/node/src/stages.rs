@@ -41,8 +41,8 @@ impl StageTimer {
         for action in actions {
             match action {
                 Action::AppendSafetyRecord(SafetyRecord::Block(..)) => has_body = true,
-                Action::Execute(held) => {
-                    self.current.timestamp_ms = Some(held.block.header.timestamp_ms)
+                Action::Execute(final_block) => {
+                    self.current.timestamp_ms = Some(final_block.block.header.timestamp_ms)
                 }
                 _ => {}
             }

@@ -36,7 +36,7 @@ fn example_has_every_option_with_its_default() {
     let (directory, text) = (TempDir::new().unwrap(), uncomment_example());
     let command = NodeOptions::augment_args(Command::new("node"));
     let expected: BTreeSet<_> =
-        command.get_arguments().map(|held| held.get_id().as_str()).collect();
+        command.get_arguments().map(|argument| argument.get_id().as_str()).collect();
     let keys: BTreeSet<_> = text.lines().filter_map(|line| line.split(' ').next()).collect();
     assert_eq!(keys, expected);
 

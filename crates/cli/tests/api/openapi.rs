@@ -13,7 +13,7 @@ use crate::scenario::*;
 #[tokio::test(flavor = "multi_thread")]
 async fn every_operation_and_status_matches_the_document() {
     let mut scenario = Scenario::start().await;
-    scenario.play_operations().await;
+    scenario.execute_operations().await;
     scenario.check_successes().await;
     scenario.check_receipts().await;
     scenario.check_events().await;

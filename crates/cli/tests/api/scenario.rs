@@ -128,7 +128,7 @@ impl Scenario {
     }
 
     /// Leaves draw 0 settled, draw 1 cancelled, draw 2 open, item 0 listed and item 9 in escrow.
-    pub async fn play_operations(&self) {
+    pub async fn execute_operations(&self) {
         let encoding = EncodedTransaction::from(&self.transaction);
         self.post_json("/v1/transactions", json!({ "transactions": [encoding, "00"] }), 200).await;
         let node = self.network.get_genesis_node(ARCHIVE_NODE);

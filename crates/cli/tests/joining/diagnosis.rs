@@ -89,7 +89,7 @@ async fn observer_counts_the_votes_below_the_quorum() {
     network.devnet.restart_node(8).unwrap();
     wait_for_value(read_log, |log| log.contains("the chain has resumed")).await;
     network.devnet.kill_nodes();
-    wait_for_diagnosis(&observer.api, |held| held.state == NodeState::Disconnected).await;
+    wait_for_diagnosis(&observer.api, |diagnosis| diagnosis.state == NodeState::Disconnected).await;
 }
 
 #[tokio::test]
@@ -125,5 +125,5 @@ async fn outsider_counts_the_shares_below_the_threshold() {
     network.devnet.restart_node(killed_indices[0]).unwrap();
     wait_for_shortfall(&outsider, PauseReason::Beacon, 1, &killed_indices[1..]).await;
     network.devnet.restart_node(killed_indices[1]).unwrap();
-    wait_for_diagnosis(&outsider, |held| held.state == NodeState::Running).await;
+    wait_for_diagnosis(&outsider, |diagnosis| diagnosis.state == NodeState::Running).await;
 }

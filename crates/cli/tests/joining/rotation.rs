@@ -117,7 +117,7 @@ async fn client_and_empty_node_need_a_checkpoint_after_the_evidence_period() {
         network.devnet.kill_node(index);
         network
             .devnet
-            .edit_node_command(index, |command| command.retain(|held| held != "--archive"));
+            .edit_node_command(index, |command| command.retain(|argument| argument != "--archive"));
         network.devnet.restart_node(index).unwrap();
         wait_for_status(&network.get_genesis_node(index), |status| status.voting).await;
     }

@@ -185,20 +185,23 @@ fn detects_bad_share_of_member_without_report() {
     launch.write_plan();
     let results: Vec<_> = (0..8).map(|i| launch.contribute_files(i, "deal", "dealings")).collect();
     launch.corrupt_dealing(&get_first_dealing_path(&results[0]), Some(0));
-    let (victims, others): (Vec<u16>, _) =
+    let (affected_operators, others): (Vec<u16>, _) =
         (0..8).partition(|&i| results[usize::from(i)]["validator"].as_u64().unwrap() < 2);
     for operator in others {
         assert_eq!(launch.contribute_files(operator, "report", "reports")["complaint_count"], 0);
     }
     let chain_id = get_text(&launch.finish_genesis("first"), "chain_id");
-    let verification = launch.prepare_verification(victims[0], &chain_id);
+    let verification = launch.prepare_verification(affected_operators[0], &chain_id);
     launch.workspace.assert_failure(&verification, "in group 0 is invalid");
 
-    assert_eq!(launch.contribute_files(victims[0], "report", "reports")["complaint_count"], 1);
+    assert_eq!(
+        launch.contribute_files(affected_operators[0], "report", "reports")["complaint_count"],
+        1
+    );
     launch.workspace.assert_failure(&verification, "the files give chain ID");
     launch.workspace.assert_failure(&format_finish_command("first"), "choose another --genesis");
     let chain_id = get_text(&launch.finish_genesis("second"), "chain_id");
-    launch.workspace.run_command(&launch.prepare_verification(victims[1], &chain_id));
+    launch.workspace.run_command(&launch.prepare_verification(affected_operators[1], &chain_id));
 }
 
 #[test]

@@ -43,7 +43,9 @@ async fn scan_blocks(node: &NodeClient) -> Vec<(Height, TransactionBody)> {
     let mut transactions = Vec::new();
     for height in (1..=node.get_status().await.unwrap().height.0).map(Height) {
         let block = node.get_block_body(height).await.unwrap().block;
-        transactions.extend(block.iter_transactions().map(|held| (height, held.body.clone())));
+        transactions.extend(
+            block.iter_transactions().map(|transaction| (height, transaction.body.clone())),
+        );
     }
     transactions
 }
@@ -65,7 +67,8 @@ async fn check_index(cluster: &Cluster) -> Height {
             wait_until("equal owners", async || {
                 let items = read_list(cluster, 1, List::for_items(body.sender)).await.1;
                 let owner = archive.get_item(item, options).await.unwrap().record.owner;
-                items.iter().any(|held| held.id == item.0) == (owner == Owner::Account(body.sender))
+                items.iter().any(|entry| entry.id == item.0)
+                    == (owner == Owner::Account(body.sender))
             })
             .await;
         }
@@ -97,7 +100,9 @@ async fn index_survives_kills_deletion_and_snapshot_sync() {
 
     // Without the archive, node 1 can reach the chain only through a snapshot.
     cluster.erase_node(1);
-    cluster.devnet.edit_node_command(1, |command| command.retain(|held| held != "--archive"));
+    cluster
+        .devnet
+        .edit_node_command(1, |command| command.retain(|argument| argument != "--archive"));
     cluster.wait_until_pruned(&[2, 3], Height(1)).await;
     cluster.devnet.kill_node(0);
     cluster.devnet.restart_node(1).unwrap();

@@ -119,13 +119,13 @@ fn distinguishes_unknown_not_final_and_pruned() {
     let events = scan_events(&chain, Height(11));
     let mut id = events.iter().find_map(|(_, entry)| get_transaction(entry)).unwrap().id;
     id.0[31] ^= 1;
-    let look_up = |expiry: Option<u64>| {
+    let get_lookup_error = |expiry: Option<u64>| {
         get_error_code(index.read_transaction(id, expiry.map(Height), Height(0)))
     };
-    let codes = [None, Some(70), Some(71), Some(80), Some(81)].map(look_up);
+    let codes = [None, Some(70), Some(71), Some(80), Some(81)].map(get_lookup_error);
     assert_eq!(codes, [NotFound, Pruned, NotFound, NotFound, NotFinal]);
     chain.availability.lock().pending_id = Some(id);
-    assert_eq!(look_up(None), NotFinal);
+    assert_eq!(get_lookup_error(None), NotFinal);
 }
 
 #[test]

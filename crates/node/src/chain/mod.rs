@@ -46,7 +46,7 @@ use self::store::Store;
 use self::tickets::TicketListCache;
 pub use self::transfer::VerifiedSnapshot;
 pub use self::writer::ChainWriter;
-use crate::diagnosis::DiagnosisBoard;
+use crate::diagnosis::SharedDiagnosis;
 use crate::genesis::Genesis;
 
 /// Settings of a [`Chain`].
@@ -80,7 +80,7 @@ pub struct Chain {
     pending: Mutex<PendingSet>,
     head: Mutex<Head>,
     ticket_list_cache: TicketListCache,
-    diagnosis: DiagnosisBoard,
+    diagnosis: SharedDiagnosis,
     submit: SubmitCallback,
     /// Pruning keeps the blocks above this height, which the marketplace index has yet to store.
     indexed_height: AtomicU64,
@@ -101,7 +101,7 @@ pub fn open_chain(
         pending: Mutex::default(),
         ticket_list_cache: TicketListCache::default(),
         indexed_height: AtomicU64::new(u64::MAX),
-        diagnosis: DiagnosisBoard::default(),
+        diagnosis: SharedDiagnosis::default(),
         genesis,
         options,
         store,
@@ -132,7 +132,7 @@ impl Chain {
         self.head.lock().set_voting(is_voting);
     }
 
-    pub(crate) fn get_diagnosis_board(&self) -> &DiagnosisBoard {
+    pub(crate) fn get_shared_diagnosis(&self) -> &SharedDiagnosis {
         &self.diagnosis
     }
 

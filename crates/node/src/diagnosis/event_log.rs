@@ -51,19 +51,20 @@ fn write_event(diagnosis: &DiagnosisResponse, previous_state: Option<NodeState>)
             height,
             stage = get_label(sync.stage),
             target_height = sync.target_height.map(|target| target.0),
-            received_chunk_count = sync.snapshot.map(|held| held.received_chunk_count),
-            chunk_count = sync.snapshot.map(|held| held.chunk_count),
-            received_bytes = sync.snapshot.map(|held| held.received_bytes),
-            size_bytes = sync.snapshot.map(|held| held.size_bytes),
+            received_chunk_count = sync.snapshot.map(|snapshot| snapshot.received_chunk_count),
+            chunk_count = sync.snapshot.map(|snapshot| snapshot.chunk_count),
+            received_bytes = sync.snapshot.map(|snapshot| snapshot.received_bytes),
+            size_bytes = sync.snapshot.map(|snapshot| snapshot.size_bytes),
             "the node is syncing"
         ),
         NodeState::Paused => warn!(
             height,
             view = diagnosis.view.0,
             reason = get_label(diagnosis.reason),
-            group = shortfall.and_then(|held| held.group_id).map(|id| id.0),
-            required_count = shortfall.map(|held| held.required_count),
-            missing_count = shortfall.and_then(|held| Some(held.tally.as_ref()?.missing_count)),
+            group = shortfall.and_then(|shortfall| shortfall.group_id).map(|id| id.0),
+            required_count = shortfall.map(|shortfall| shortfall.required_count),
+            missing_count =
+                shortfall.and_then(|shortfall| Some(shortfall.tally.as_ref()?.missing_count)),
             detail = diagnosis.message,
             "the chain is paused"
         ),

@@ -46,16 +46,16 @@ fn describe_sync(diagnosis: &DiagnosisResponse) -> String {
     let SyncProgress { stage, target_height, snapshot } = diagnosis.sync.unwrap_or_default();
     let target = target_height.map(|height| format!(" of {height}")).unwrap_or_default();
     let activity = match (stage, snapshot) {
-        (SyncStage::SnapshotVerification, Some(held)) => {
-            format!("verifies the snapshot of height {}", held.height)
+        (SyncStage::SnapshotVerification, Some(snapshot)) => {
+            format!("verifies the snapshot of height {}", snapshot.height)
         }
-        (_, Some(held)) => format!(
+        (_, Some(snapshot)) => format!(
             "downloads the snapshot of height {}: {} of {} chunks, {} of {} bytes",
-            held.height,
-            held.received_chunk_count,
-            held.chunk_count,
-            held.received_bytes,
-            held.size_bytes
+            snapshot.height,
+            snapshot.received_chunk_count,
+            snapshot.chunk_count,
+            snapshot.received_bytes,
+            snapshot.size_bytes
         ),
         (SyncStage::Blocks, None) => "fetches blocks".to_owned(),
         (_, None) => "waits for a new block from its peers".to_owned(),

@@ -6,14 +6,14 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-use super::board::Demand;
 use super::explanation::get_label;
+use super::shared::Demand;
 use crate::chain::Chain;
 
 /// Returns the current values. It never waits, so the counts of a pause appear in a later scrape.
 pub(crate) fn read_diagnosis_metrics(chain: &Chain) -> Registry {
     let status = chain.get_status();
-    let diagnosis = chain.get_diagnosis_board().read_diagnosis(Demand::Scrape);
+    let diagnosis = chain.get_shared_diagnosis().read_diagnosis(Demand::Scrape);
     let sync = diagnosis.sync.unwrap_or_default();
     let snapshot = sync.snapshot.unwrap_or_default();
     let is_member = diagnosis.participation != Participation::Observer;
@@ -47,17 +47,19 @@ pub(crate) fn read_diagnosis_metrics(chain: &Chain) -> Registry {
     let mark_label = |label: Option<String>| label.into_iter().map(|label| (label, 1)).collect();
     let list_counts = |get_count: fn(&Shortfall) -> Option<u32>| {
         let shortfalls = diagnosis.shortfalls.iter();
-        shortfalls.filter_map(|held| Some((get_label(held.step), get_count(held)?))).collect()
+        shortfalls
+            .filter_map(|shortfall| Some((get_label(shortfall.step), get_count(shortfall)?)))
+            .collect()
     };
     let state = Some(get_label(diagnosis.state));
     register_family("state", "State of the node", "state", mark_label(state));
     let reason = diagnosis.reason.map(get_label);
     register_family("pause_reason", "What the height waits for", "reason", mark_label(reason));
-    let stage = diagnosis.sync.map(|held| get_label(held.stage));
+    let stage = diagnosis.sync.map(|sync| get_label(sync.stage));
     register_family("sync_stage", "Activity of a syncing node", "stage", mark_label(stage));
-    let required_counts = list_counts(|held| Some(held.required_count));
+    let required_counts = list_counts(|shortfall| Some(shortfall.required_count));
     register_family("required_signatures", "Threshold or quorum", "step", required_counts);
-    let missing_counts = list_counts(|held| Some(held.tally.as_ref()?.missing_count));
+    let missing_counts = list_counts(|shortfall| Some(shortfall.tally.as_ref()?.missing_count));
     register_family("missing_signatures", "Missing shares or votes", "step", missing_counts);
     registry
 }

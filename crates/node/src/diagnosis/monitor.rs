@@ -8,12 +8,12 @@ use dervanta_consensus::{Replica, RoundProgress, StepRoles};
 use dervanta_types::api::*;
 use dervanta_types::{Height, Parameters, ValidatorId};
 
-use super::board::Demand;
 use super::event_log::EventLog;
 use super::message::{DiagnosisMessage, Report};
 use super::neighbours::Neighbours;
 use super::query::Query;
 use super::responder::{Responder, WINDOW_DURATION};
+use super::shared::Demand;
 use crate::chain::Chain;
 use crate::peers::Peers;
 use crate::wire::PeerMessage;
@@ -72,7 +72,8 @@ impl Monitor {
                 }
             }
             DiagnosisMessage::Report(report) => {
-                if let Some(query) = self.stall.as_mut().and_then(|held| held.open_query.as_mut()) {
+                if let Some(query) = self.stall.as_mut().and_then(|stall| stall.open_query.as_mut())
+                {
                     query.add_report(peer, report);
                 }
             }
@@ -91,7 +92,7 @@ impl Monitor {
             view: progress.view,
             signatures: replica.list_held_signatures(),
         }));
-        let snapshot = self.chain.get_diagnosis_board().get_snapshot_progress();
+        let snapshot = self.chain.get_shared_diagnosis().get_snapshot_progress();
         let mut diagnosis =
             self.neighbours.classify_progress(&progress, self.chain.is_synced(), snapshot);
         let needs_query = if diagnosis.state == NodeState::Paused {
@@ -101,7 +102,7 @@ impl Monitor {
             false
         };
         self.event_log.record_diagnosis(now, &diagnosis);
-        self.chain.get_diagnosis_board().publish_diagnosis(diagnosis, needs_query);
+        self.chain.get_shared_diagnosis().publish_diagnosis(diagnosis, needs_query);
     }
 
     /// Adds the reason and the shortfalls to `diagnosis`, and returns whether a query is due.
@@ -144,13 +145,13 @@ impl Monitor {
             tally: stall
                 .last_query
                 .as_ref()
-                .and_then(|held| held.compute_tally(*step, progress.view)),
+                .and_then(|query| query.compute_tally(*step, progress.view)),
         };
         diagnosis.shortfalls = steps.iter().map(describe_step).collect();
         diagnosis.reason = Some(stall.reason);
 
         let is_allowed = !steps.is_empty() && now >= stall.next_query_time;
-        let is_demanded = match self.chain.get_diagnosis_board().take_demand() {
+        let is_demanded = match self.chain.get_shared_diagnosis().take_demand() {
             Some(Demand::Request) => true,
             Some(Demand::Scrape) => now >= stall.next_scrape_time,
             None => false,

@@ -10,7 +10,7 @@ use super::explanation::STUCK_SYNC_ADVICE;
 
 #[derive(Default)]
 pub(crate) struct Neighbours {
-    /// The final height that each neighbour has reported. Nobody else is believed.
+    /// The final height that each neighbour has reported. Other peers are ignored.
     heights: BTreeMap<ValidatorId, Height>,
     connected_peers: BTreeSet<ValidatorId>,
 }
@@ -62,14 +62,14 @@ impl Neighbours {
             NodeState::Paused
         };
         let stage = match snapshot {
-            Some(held) if held.received_chunk_count < held.chunk_count => {
+            Some(download) if download.received_chunk_count < download.chunk_count => {
                 SyncStage::SnapshotDownload
             }
             Some(_) => SyncStage::SnapshotVerification,
             None if target_height.is_some() => SyncStage::Blocks,
             None => SyncStage::Waiting,
         };
-        let target_height = target_height.max(snapshot.map(|held| held.height));
+        let target_height = target_height.max(snapshot.map(|download| download.height));
         let is_stuck = stage == SyncStage::Blocks && progress.is_stalled;
         DiagnosisResponse {
             height,

@@ -1,4 +1,4 @@
-//! One round of questions to the collectors, and the tallies that follow from their answers.
+//! One query to the collectors, and the tallies that follow from their answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -27,7 +27,7 @@ impl Responder {
     /// Replaces the answer. A view starts without notarization shares, so those of the view before
     /// stand in for them while they are more.
     pub fn set_report(&mut self, mut report: Option<Report>) {
-        let current = report.as_ref().map(|held| held.signatures.notarization.clone());
+        let current = report.as_ref().map(|report| report.signatures.notarization.clone());
         let previous =
             std::mem::replace(&mut self.current_notarization, current.unwrap_or_default());
         match (&self.report, &mut report) {

@@ -4,12 +4,12 @@ use dervanta_consensus::{FIRST_GUEST_ID, HeldSignatures, RoundProgress, StepRole
 use dervanta_types::api::*;
 use dervanta_types::{GroupId, Height, ValidatorId, View};
 
-use super::board::DiagnosisBoard;
 use super::explanation::add_explanation;
 use super::message::Report;
 use super::neighbours::Neighbours;
 use super::query::Query;
 use super::responder::{MAX_ANSWERS_PER_WINDOW, Responder, WINDOW_DURATION};
+use super::shared::SharedDiagnosis;
 
 const HEIGHT: Height = Height(9);
 
@@ -93,8 +93,8 @@ fn reports_notarization_shares_of_the_previous_view_for_one_view() {
 fn classify_stall(heights: &[u64], snapshot: Option<SnapshotProgress>) -> DiagnosisResponse {
     let mut neighbours = Neighbours::default();
     neighbours.set_peers(&[0, 1, 2, 3, 4].map(ValidatorId));
-    let strangers = (100..200).map(|id| (id, 1000));
-    for (id, height) in (0..).zip(heights.iter().copied()).chain(strangers) {
+    let other_peers = (100..200).map(|id| (id, 1000));
+    for (id, height) in (0..).zip(heights.iter().copied()).chain(other_peers) {
         neighbours.handle_link_change(ValidatorId(id), true);
         neighbours.handle_status(ValidatorId(id), Height(height));
     }
@@ -125,13 +125,13 @@ fn only_a_majority_of_neighbours_turns_a_pause_into_syncing() {
 
 #[test]
 fn reports_the_download_and_then_the_verification_of_a_snapshot() {
-    let board = DiagnosisBoard::default();
+    let diagnosis = SharedDiagnosis::default();
     let (height, chunk_count, size_bytes) = (Height(40), 2, 1500);
     let snapshot = SnapshotProgress { height, chunk_count, size_bytes, ..Default::default() };
-    board.set_snapshot_progress(Some(snapshot));
+    diagnosis.set_snapshot_progress(Some(snapshot));
     let messages = [1000, 500].map(|chunk_bytes| {
-        board.record_snapshot_chunk(chunk_bytes);
-        classify_stall(&[51], board.get_snapshot_progress()).message
+        diagnosis.record_snapshot_chunk(chunk_bytes);
+        classify_stall(&[51], diagnosis.get_snapshot_progress()).message
     });
     let expected = [
         "downloads the snapshot of height 40: 1 of 2 chunks, 1000 of 1500 bytes",

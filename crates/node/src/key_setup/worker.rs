@@ -134,9 +134,14 @@ impl Worker<'_> {
         self.due_transactions = due_transactions.to_vec();
         let membership = self.participant.get_state();
         let entries: Vec<_> = (self.due_transactions.iter().cloned())
-            .filter_map(|held| self.peers.extension.filter_key_setup(membership, held))
-            .map(|held| {
-                (held.body.compute_id(&self.shared.chain_id), Entry::Validator(Box::new(held)))
+            .filter_map(|transaction| {
+                self.peers.extension.filter_key_setup(membership, transaction)
+            })
+            .map(|transaction| {
+                (
+                    transaction.body.compute_id(&self.shared.chain_id),
+                    Entry::Validator(Box::new(transaction)),
+                )
             })
             .collect();
         let ids: BTreeSet<_> = entries.iter().map(|(id, _)| *id).collect();

@@ -55,15 +55,17 @@ impl BlockFetch {
         self.is_request_open = false;
         let finality = match &mut block {
             None => Finality::Unverifiable,
-            Some(held) if held.get_height() != height || !held.block.is_body_consistent() => {
+            Some(response)
+                if response.get_height() != height || !response.block.is_body_consistent() =>
+            {
                 Finality::Invalid
             }
-            Some(held) => match verifier.find_stored_certificate(&held.block.header) {
+            Some(response) => match verifier.find_stored_certificate(&response.block.header) {
                 Some(certificate) => {
-                    held.certificate = certificate;
+                    response.certificate = certificate;
                     Finality::Proven
                 }
-                None => verifier.verify_finality(&held.block.header, &held.certificate),
+                None => verifier.verify_finality(&response.block.header, &response.certificate),
             },
         };
         match finality {

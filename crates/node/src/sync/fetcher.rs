@@ -104,13 +104,15 @@ impl<V: FinalityVerifier> Fetcher<V> {
             }
             (SyncMessage::Block(height, block, descendants), ..) => {
                 // The validators of the checkpoint's epoch may be unknown.
-                let checkpoint_header = (block.as_ref().map(|held| held.block.header.clone()))
-                    .filter(|header| {
-                        self.unconfirmed_checkpoint.is_some_and(|held| held.height == header.height)
-                    })
-                    .filter(|header| {
-                        verifier.verify_descendants(header, &descendants) == Finality::Proven
-                    });
+                let checkpoint_header =
+                    (block.as_ref().map(|response| response.block.header.clone()))
+                        .filter(|header| {
+                            self.unconfirmed_checkpoint
+                                .is_some_and(|checkpoint| checkpoint.height == header.height)
+                        })
+                        .filter(|header| {
+                            verifier.verify_descendants(header, &descendants) == Finality::Proven
+                        });
                 if let Some(block) = block_fetch.handle_block(env, verifier, peer, height, block) {
                     self.check_final_header(&block.block.header)?;
                     self.env.effects.push(Effect::RepairBlock(block));
@@ -141,7 +143,8 @@ impl<V: FinalityVerifier> Fetcher<V> {
         if local.height != self.height {
             // The executor checks each block that it applies against the checkpoint.
             let new_heights = self.height.get_next()..=local.height;
-            self.unconfirmed_checkpoint.take_if(|held| new_heights.contains(&held.height));
+            self.unconfirmed_checkpoint
+                .take_if(|checkpoint| new_heights.contains(&checkpoint.height));
             (self.height, self.progress_time) = (local.height, now);
         }
         if let Some(survey) = self.survey.take_if(|survey| survey.is_complete(now)) {
@@ -183,7 +186,8 @@ impl<V: FinalityVerifier> Fetcher<V> {
             self.check_final_header(&candidate.offer.anchor)?;
         }
         // A jump over an unconfirmed checkpoint would leave it unchecked.
-        let max_height = self.unconfirmed_checkpoint.map_or(Height(u64::MAX), |held| held.height);
+        let max_height =
+            self.unconfirmed_checkpoint.map_or(Height(u64::MAX), |checkpoint| checkpoint.height);
         survey.candidates.retain(|candidate| {
             self.height < candidate.offer.height && candidate.offer.height < max_height
         });

@@ -102,5 +102,5 @@ fn check_local_chain(chain: &Chain, checkpoint: &Checkpoint) -> Result<bool, Che
     let block = chain.load_final_block(checkpoint.height);
     let block = block.or_else(|| chain.load_final_block(chain.get_oldest_height()));
     Ok(checkpoint.check_block(tip.height, tip.block_id)?
-        || block.map_or(Ok(false), |held| checkpoint.check_header(&held.block.header))?)
+        || block.map_or(Ok(false), |stored| checkpoint.check_header(&stored.block.header))?)
 }

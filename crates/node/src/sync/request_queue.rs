@@ -32,7 +32,7 @@ impl RequestQueue {
     pub fn push_request(&mut self, now: Duration, peer: ValidatorId, request: Request) {
         let max_count = if is_guest(peer) { MAX_GUEST_REQUEST_COUNT } else { MAX_REQUEST_COUNT };
         if self.requests.len() < max_count
-            && self.requests.iter().filter(|held| held.0 == peer).count() < MAX_PEER_REQUEST_COUNT
+            && self.requests.iter().filter(|entry| entry.0 == peer).count() < MAX_PEER_REQUEST_COUNT
         {
             self.requests.push_back((peer, request, now + REQUEST_TIMEOUT));
         }
@@ -42,7 +42,7 @@ impl RequestQueue {
     pub fn pop_request(&mut self, now: Duration) -> Option<(ValidatorId, Request)> {
         self.requests.retain(|&(.., deadline)| now < deadline);
         self.peer_ready_times.retain(|_, time| now < *time);
-        let peers = self.requests.iter().map(|held| held.0).enumerate();
+        let peers = self.requests.iter().map(|entry| entry.0).enumerate();
         let ready_peers = peers.filter(|&(_, peer)| self.get_ready_time(peer) <= now);
         let (index, _) = ready_peers.min_by_key(|&(_, peer)| is_guest(peer))?;
         self.requests.remove(index).map(|(peer, request, _)| (peer, request))
@@ -57,7 +57,7 @@ impl RequestQueue {
 
     /// Returns when the next request may be answered, or `None` if the queue is empty.
     pub fn get_next_deadline(&self) -> Option<Duration> {
-        self.requests.iter().map(|held| self.get_ready_time(held.0)).min()
+        self.requests.iter().map(|entry| self.get_ready_time(entry.0)).min()
     }
 
     fn get_ready_time(&self, peer: ValidatorId) -> Duration {

@@ -102,7 +102,7 @@ impl Worker {
     }
 
     fn perform_effect(&mut self, effect: Effect) -> Result<()> {
-        let board = self.chain.get_diagnosis_board();
+        let diagnosis = self.chain.get_shared_diagnosis();
         match effect {
             Effect::SendRequest(peer, request) => {
                 self.peers.send_message(&[peer], &PeerMessage::Sync(SyncMessage::Request(request)));
@@ -115,7 +115,7 @@ impl Worker {
                     "downloading a snapshot"
                 );
                 self.download = Some(self.chain.begin_download(height, (*manifest).clone())?);
-                board.set_snapshot_progress(Some(SnapshotProgress {
+                diagnosis.set_snapshot_progress(Some(SnapshotProgress {
                     height,
                     received_chunk_count: 0,
                     chunk_count: manifest.chunk_hashes.len() as u32,
@@ -126,16 +126,16 @@ impl Worker {
             Effect::WriteChunk(index, chunk) => {
                 let download = self.download.as_mut().context("no snapshot is staged")?;
                 download.write_chunk(index, &chunk)?;
-                board.record_snapshot_chunk(chunk.len());
+                diagnosis.record_snapshot_chunk(chunk.len());
             }
             Effect::DiscardDownload => {
                 info!("discarding the snapshot download");
                 self.download = None;
-                board.set_snapshot_progress(None);
+                diagnosis.set_snapshot_progress(None);
             }
             Effect::InstallSnapshot { offer, supporters } => {
                 self.install_snapshot(&offer, &supporters)?;
-                self.chain.get_diagnosis_board().set_snapshot_progress(None);
+                self.chain.get_shared_diagnosis().set_snapshot_progress(None);
             }
             Effect::RepairBlock(block) => self.executor.lock().writer.repair_block(&block)?,
         }

@@ -78,7 +78,7 @@ fn sign_draw(fixture: &Fixture, name: usize, close_time_ms: u64) -> Transaction 
 }
 
 /// Commits 3 blocks, which have 12 events: draw 0 sells out, and draw 1 is cancelled.
-fn play_draws(fixture: &Fixture, node: &mut Node) {
+fn commit_draws(fixture: &Fixture, node: &mut Node) {
     let purchase = Operation::BuyTickets { draw: DrawId(0), ticket_count: 1 };
     node.commit_transactions(&[
         sign_draw(fixture, 0, u64::MAX),
@@ -97,7 +97,7 @@ async fn streams_beacon_block_and_draw_changes_in_order() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
     let mut reader = open_events(&node, "").await;
-    play_draws(&fixture, &mut node);
+    commit_draws(&fixture, &mut node);
     let events = reader.read_events(12).await;
 
     let winners = json!([{ "ticket": 0, "account": 1 }]);
@@ -124,7 +124,7 @@ async fn streams_beacon_block_and_draw_changes_in_order() {
 async fn resumes_after_every_event_with_every_filter_also_from_disk() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
-    play_draws(&fixture, &mut node);
+    commit_draws(&fixture, &mut node);
     node.commit_empty_blocks(140);
     let events = open_events(&node, "after=0").await.read_events(16).await;
     node.stop_node().await;

@@ -103,7 +103,7 @@ pub struct Simulation {
     /// What the peers hold.
     pub snapshot_height: Height,
     pub oldest_height: Height,
-    /// How far a liar's snapshot is above `snapshot_height`.
+    /// How far a faulty peer's snapshot is above `snapshot_height`.
     pub false_height_distance: u64,
     /// The local node's state.
     pub height: Height,
@@ -183,7 +183,8 @@ impl Simulation {
     fn run_step(&mut self) -> Result<(), CheckpointError> {
         self.now += STEP;
         self.fetcher.record_claim();
-        while let Some(entry) = self.responses.first_entry().filter(|held| held.key().0 <= self.now)
+        while let Some(entry) =
+            self.responses.first_entry().filter(|entry| entry.key().0 <= self.now)
         {
             let (peer, message) = entry.remove();
             self.fetcher.handle_response(self.now, peer, message)?;

@@ -35,7 +35,7 @@ fn installs_snapshot_when_30_percent_of_peers_collude() {
 fn installs_snapshot_when_faults_are_mixed() {
     for seed in 0..10 {
         let mut simulation = Simulation::new(seed, [&FAULTS[..], &[Correct; 17]].concat());
-        simulation.run_until(|held| held.height > Height(0));
+        simulation.run_until(|state| state.height > Height(0));
         assert_eq!(simulation.download_heights, [Height(240)], "seed {seed}");
         assert_eq!(simulation.height, Height(240), "seed {seed}");
     }
@@ -46,8 +46,8 @@ fn spreads_chunks_over_all_sources_and_does_not_wait_for_stalling_ones() {
     let mut simulation = Simulation::new(1, [vec![Stalling; 3], vec![Correct; 7]].concat());
     simulation.run_for(4).unwrap();
     assert_eq!(simulation.height, Height(240));
-    let requests = simulation.requests.iter().filter(|held| matches!(held.1, Request::Chunk(_)));
-    assert_eq!(requests.map(|held| held.0).collect::<BTreeSet<_>>().len(), 10);
+    let requests = simulation.requests.iter().filter(|entry| matches!(entry.1, Request::Chunk(_)));
+    assert_eq!(requests.map(|entry| entry.0).collect::<BTreeSet<_>>().len(), 10);
 }
 
 /// An offer can expire within the full survey timeout.
@@ -59,7 +59,7 @@ fn starts_download_without_waiting_for_silent_minority() {
 }
 
 #[test]
-fn bans_proven_liars_when_they_are_the_only_respondents() {
+fn bans_provably_faulty_peers_when_they_are_the_only_respondents() {
     for fault in [WrongContent, FalseManifest, ForgedCertificate] {
         let mut simulation = Simulation::new(2, [vec![fault; 3], vec![Silent; 7]].concat());
         simulation.run_for(10).unwrap();
@@ -83,7 +83,7 @@ fn abandons_slow_download_once_another_manifest_is_corroborated() {
 #[test]
 fn restarts_download_when_peers_replace_the_snapshot() {
     let mut simulation = Simulation::new(4, vec![Correct; 2]);
-    simulation.run_until(|held| !held.written_indices.is_empty());
+    simulation.run_until(|state| !state.written_indices.is_empty());
     simulation.snapshot_height = Height(360);
     simulation.run_for(15).unwrap();
     assert_eq!(simulation.download_heights, [Height(240), Height(360)]);
@@ -93,7 +93,7 @@ fn restarts_download_when_peers_replace_the_snapshot() {
 #[test]
 fn discards_download_that_blocks_overtake() {
     let mut simulation = Simulation::new(5, vec![Correct; 2]);
-    simulation.run_until(|held| !held.written_indices.is_empty());
+    simulation.run_until(|state| !state.written_indices.is_empty());
     simulation.height = Height(250);
     simulation.run_for(30).unwrap();
     assert_eq!((simulation.height, simulation.written_indices.len()), (Height(250), 0));
@@ -123,7 +123,7 @@ fn prefers_blocks_while_near_retained_and_arriving() {
     assert_eq!(simulation.height, Height(240));
 }
 
-/// After an installation, only liars have a snapshot above the tip.
+/// After an installation, only faulty peers have a snapshot above the tip.
 #[test]
 fn ignores_distant_minority_offer_while_blocks_arrive() {
     let mut simulation = Simulation::new(9, [vec![FalseManifest; 3], vec![Correct; 7]].concat());

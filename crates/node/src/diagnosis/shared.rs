@@ -29,9 +29,9 @@ struct Content {
 }
 
 #[derive(Default)]
-pub(crate) struct DiagnosisBoard(Mutex<Content>);
+pub(crate) struct SharedDiagnosis(Mutex<Content>);
 
-impl DiagnosisBoard {
+impl SharedDiagnosis {
     /// Returns the newest diagnosis, and asks for new tallies if they are due.
     pub fn read_diagnosis(&self, demand: Demand) -> DiagnosisResponse {
         let mut content = self.0.lock();

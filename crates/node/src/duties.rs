@@ -20,7 +20,7 @@ const MAX_HELD_EVIDENCE_COUNT: usize = 64;
 /// only a few, and every aggregator of a row sees the same offences.
 const EVIDENCE_SUBMITTER_COUNT: usize = 64;
 
-pub(crate) struct Upkeep {
+pub(crate) struct ValidatorDuties {
     pub chain_id: ChainId,
     pub identity: Arc<Identity>,
     /// The value of `--advertise`.
@@ -29,7 +29,7 @@ pub(crate) struct Upkeep {
     pub evidence: Mutex<BTreeMap<ValidatorId, Box<Evidence>>>,
 }
 
-impl Upkeep {
+impl ValidatorDuties {
     /// Returns what the state calls for at its next height: a heartbeat, an address change, and
     /// evidence.
     pub fn list_due_inputs(&self, chain: &Chain) -> impl Iterator<Item = Input> {
@@ -45,11 +45,11 @@ impl Upkeep {
     }
 
     pub fn hold_evidence(&self, evidence: Box<Evidence>) {
-        let mut held = self.evidence.lock();
-        if held.len() < MAX_HELD_EVIDENCE_COUNT && !held.contains_key(&evidence.offender) {
+        let mut proofs = self.evidence.lock();
+        if proofs.len() < MAX_HELD_EVIDENCE_COUNT && !proofs.contains_key(&evidence.offender) {
             let json = serde_json::json!(evidence);
             warn!(validator = evidence.offender.0, evidence = %json, "a validator equivocated");
-            held.insert(evidence.offender, evidence);
+            proofs.insert(evidence.offender, evidence);
         }
     }
 
