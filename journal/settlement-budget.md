@@ -56,6 +56,11 @@ accounts' transactions no-ops. Cancellations are bounded by the block size.
 The sum of all maxima is 517 MB at blocks of 7 MiB, so the record limit is 512 MiB (537 MB). The sum is not tight:
 it counts 10 bytes for each purchase, where the run above needed 3.8.
 
+On a devnet of 4 nodes with 500 ms rounds (dev profile, load average near 50), 12,000 draws of 256 prizes shared one
+close time, and a small draw with the same close time came last. A purchase 1.5 s after the close time failed with
+`DrawNotOpen`. The small draw settled 6.4 s after it, and its exported proof verified with the unchanged client. In an
+earlier run, the event stream showed 1,021 closings in each of 11 blocks and the rest in a twelfth.
+
 ## What remains
 
 Draws of 256 prizes delay the other draws of their budget by one block for about 1,020 fees, or twice as many for
