@@ -137,8 +137,10 @@ test('a site with a checkpoint, no faucet and no index still verifies records', 
   await visitor.page.goto('/listings');
   await visitor.expectContent('Not indexed');
   expect(await visitor.page.getByRole('link', { name: 'Wallet' }).count()).toBe(0);
-  await visitor.page.goto(`/tx/${transactionId}`);
-  await visitor.expectSection('Receipt', 'Verified', 'Created draw 0');
+  // Without an index the expiry is unknown, so nodes find a receipt only in their last 128 blocks.
+  const { id, index } = await createRecord(site.devnet, 0, defineDraw({}));
+  await visitor.page.goto(`/tx/${id}`);
+  await visitor.expectSection('Receipt', 'Verified', `Created draw ${index}`);
 });
 
 test('the content security policy blocks inline scripts and unlisted nodes', async () => {
