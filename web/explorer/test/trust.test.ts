@@ -29,9 +29,11 @@ test.each([DESKTOP, PHONE])(
   'a changed ticket list fails verification on a $name',
   async (viewport) => {
     const visitor = await Visitor.create(site, viewport);
-    await visitor.page.route(TICKETS_ROUTE, tamperBuyer);
+    // The list is withheld until the progress bar is seen, which a fast failure would remove first.
+    const progress = visitor.getSection('Proof of the result').getByRole('progressbar').waitFor();
+    await visitor.page.route(TICKETS_ROUTE, (route) => progress.then(() => tamperBuyer(route)));
     await visitor.page.goto('/draw/0');
-    await visitor.getSection('Proof of the result').getByRole('progressbar').waitFor();
+    await progress;
     await visitor.expectSection(
       'Proof of the result',
       'Verification failed',
