@@ -30,3 +30,5 @@ The widening stops at 32, and there is no last resort of gossip. At that size th
 A collector interpolates first and verifies once. If 30% of members send invalid shares, 201 arbitrary shares are all valid with probability 3e-32, so the slow path is the normal one under attack. Checking 400 shares singly costs 0.33 s, and deriving their keys up to 1.6 s (computed). The work is therefore a job outside the state machine, verified shares are kept for the next attempt, and the senders of invalid ones are banned. A share comes directly from its signer over an authenticated link, so the ban hits the right peer.
 
 A collector knows its role from the beacon, most of a round before the first share, so it derives the share keys then, on the low-priority key-setup thread. Reasoning: deriving them on first use puts the 1.6 s on the path to the notarization, and deriving them for every group at activation spends it at 400 members, of which 8 collect at a height.
+
+With 200 groups a collector rarely serves the same group twice, so at 10,000 validators the keys would be derived at every height, on the critical path. A collector knows its role more than 3 s before the shares arrive, and now derives them then, at low priority. That costs 1.6 s of CPU at 8 nodes for each height, with or without liars. In the reference run the median notarization took 968 ms with 30% sending invalid shares, against 586 ms without. No run of that size lacks the change, so its own gain is computed, at about 1.2 s.
