@@ -87,7 +87,7 @@ Two rehearsals failed through the auditor's wrong guesses:
 - The client assumed the genesis keys for a short run. During the Byzantine phase the active groups fell
   from 11 to 6, and valid beacons then failed its check. It now follows the key changes.
 
-## Not covered
+## Not covered by these runs
 
 - Commit certificates are checked for their block and signer count, not their signature.
 - SIGKILL keeps the page cache, so the runs do not test fsync.
@@ -96,8 +96,85 @@ Two rehearsals failed through the auditor's wrong guesses:
 - The bench only supplies load. It is not told which nodes are Byzantine, so its own checker reports
   violations from the start of `false-api` on; it reported none before.
 
-## Repeat on the final code
+## Repeat at `8a68c0d`
 
 The same audit ran again at `8a68c0d`, on 100 processes at 3,000 tx/s. It found no violation and
 detected all 19 planted ones. Resume times were 4 to 18 s, at load averages of 60 to 270. Nodes with
 empty or old data directories, among Byzantine peers, voted again after 46 s.
+
+## Repeat with the marketplace, at `9f5cac1`
+
+Another model that had not written the system extended the recorder and the checker. The network, the load
+and the faults are those of run 2. Four more nodes get `--index` when they restart, and lose their data or have it rolled back.
+
+### Method changes
+
+| Promise | Recorded | Check | Planted violations |
+| --- | --- | --- | --- |
+| Items | 24 items; three buyers race for each listing at different nodes, against cancellations and transfers; escrow in draws | A replay in receipt order predicts each outcome, each item at each height, and both balances | Two owners; payment without the item; item without the payment |
+| Events | 16 subscribers with five topic filters, which change node at a random event or time; resumes at old IDs | Each connection continues an archive's replay exactly. That replay matches the verified beacons, blocks and own draws. | Gap; duplicate; changed event |
+| Lists | Traversals that take each page from a random node with an index | Each page equals the replay at its height | Omitted entry; omitted draw; repeated entry; wrong height |
+| Draw proofs | `draw export` throughout | A Python verifier that trusts only the chain ID; `draw verify --file` on each proof and four changed copies, after all nodes are killed | Changed winner; changed beacon; changed proof accepted |
+| Diagnosis | Polls, and 12 requests in each of three pauses | Always 200, and never `running` late in a pause | `running` in a pause |
+| Closing budget | 1,100 draws of 256 prizes with one close time | The draws that each block closes by time, recomputed | Closing beyond the budget |
+
+### Results
+
+Both runs are release builds. The trial, at `7d79ccb`, has the same Rust code as the final run.
+
+| Count | Trial | Final run |
+| --- | --- | --- |
+| Duration; heights | 405 s; 55 | 434 s; 59 |
+| Transactions in blocks | 778,818 | 871,131 |
+| Recorded requests | 155,310 | 167,742 |
+| Own transactions: applied, failed, expired | 1,382, 1,018, 494 | 1,464, 1,109, 504 |
+| Item purchases: applied, failed | 125, 500 | 129, 470 |
+| Events; resumes at another node | 174,112; 1,023 | 188,793; 1,199 |
+| List pages; those from a node that lost its data | 5,496; 1,414 | 5,892; 1,502 |
+| Proofs verified offline; changed copies rejected | 59; 228 | 75; 280 |
+| Diagnosis tallies, all of which name only stopped validators | 36 | 36 |
+| Draws closed by the full budget; draws that waited | 1,021; 81 | 1,021; 80 |
+| Byzantine answers that failed verification | 3,315 | 4,394 |
+| Snapshots installed | 5 | 4 |
+| Planted violations detected | 34 of 34 | 35 of 35 |
+| **Violations** | **0** | **0**, after the first correction below |
+
+| Time to a new receipt (load average) | Trial | Final run |
+| --- | --- | --- |
+| SIGKILL to 30 | 4.8 to 5.1 s (4) | 4.8 to 5.3 s (11) |
+| Restart of 34, with lost data and safety logs | 9.3 s (8) | 16.0 s (45) |
+| One stopped member of the selected group continues | 10.0 s (8) | 9.1 s (49) |
+| Restart of all nodes | 16.4 s (23) | 14.8 s (69) |
+| Partition 70/30, on the larger side | 6.2 s (22) | 7.5 s (70) |
+| Partition 50/50 | 9.1 s (15) | 5.6 s (47) |
+| 30 Byzantine | 4.8 to 5.8 s (15) | 10.3 and 18.0 s (46) |
+| Partition 35/35 with those 30 on both sides | 5.1 s (15) | 23.7 s (41) |
+| 3 empty and 3 old data directories; time until all vote | 30.7 s (36) | 32.7 s (62) |
+
+### Findings
+
+- **An old outcome can read as `pending`.** The checker first failed the final run, with 250 reports from one
+  response. An archive had reported these outcomes at height 57. Asked for their receipts with `wait_ms` 0, it
+  answered `pending` at height 58, whose state certificate it lacked; 0.4 s later it served proofs again. The
+  other archive proved all 250. `api.md` specifies this answer, but the checker's final sweep did not allow it,
+  and `guarantees.md` limited it to the last block's receipts. Both are corrected, and the same record was
+  checked again. The sweep now accepts `pending` only without a certificate, from a node that has reported the
+  outcome, and if the other archive proves it. A 35th planted violation tests the first condition.
+- **The export of an old draw fails among pruning nodes.** With all 100 endpoints, 9 exports in the trial and
+  16 in the final run ended with 410, although two archives ran: a read ends after 8 answers that the data
+  is missing. All 16 succeeded with an archive as the only endpoint. The docs now say so. One more export exceeded the
+  recorder's 30 s among Byzantine nodes.
+- `guarantees.md` lacked the promises of events, lists, proofs, trades and the diagnosis. It now has them.
+- A rehearsal on 20 nodes failed through the model's wrong guess that a cursor continues after the last entry
+  served. It names the next entry, so an item that is listed between the two meanwhile is absent, which
+  `marketplace.md` allows.
+
+### Not covered
+
+The earlier list still applies, except for item operations. Also:
+
+- Events and lists have no proofs, so they are read from correct nodes only.
+- The bench's listings are checked for order and for agreement between nodes, not against a model. Only the first
+  100 transactions of a block's list are read, and no lookup by public key.
+- Proofs that start at a checkpoint, the budget for sold-out draws, and a damaged index.
+- The diagnosis is not checked among Byzantine collectors, and its counts are not recomputed.
