@@ -59,14 +59,22 @@ fn aggregator_waits_for_half_of_its_row_before_its_first_report() {
     assert_eq!(signer_count, Some(half + 1));
 }
 
+#[test]
+fn aggregator_reports_most_of_its_row_after_the_aggregation_interval() {
+    let (mut host, row_peers) = start_aggregator();
+    let (kind, half) = (notarize_block(&mut host), ROW_LENGTH as usize / 2);
+    let signer_count = aggregate_votes_for(&mut host, &row_peers[..=half], kind, SHORT_DELAY);
+    assert_eq!(signer_count, Some(half + 1));
+}
+
 /// A collector would ban the sender of the identity.
 #[test]
 fn aggregator_withholds_a_sum_of_votes_whose_keys_cancel() {
     let (mut host, row_peers) = start_aggregator();
     let kind = notarize_block(&mut host);
     assert_eq!(aggregate_votes(&mut host, &row_peers[..1], kind), Some(1));
-    assert_eq!(aggregate_votes(&mut host, &row_peers[1..2], kind), None);
-    assert_eq!(aggregate_votes(&mut host, &row_peers[2..3], kind), Some(3));
+    assert_eq!(aggregate_votes_for(&mut host, &row_peers[1..2], kind, SHORT_DELAY), None);
+    assert_eq!(aggregate_votes_for(&mut host, &row_peers[2..3], kind, SHORT_DELAY), Some(3));
 }
 
 #[test]
