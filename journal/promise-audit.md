@@ -162,7 +162,8 @@ Both runs are release builds. The trial, at `7d79ccb`, has the same Rust code as
   outcome, and if the other archive proves it. A 35th planted violation tests the first condition.
 - **The export of an old draw fails among pruning nodes.** With all 100 endpoints, 9 exports in the trial and
   16 in the final run ended with 410, although two archives ran: a read ends after 8 answers that the data
-  is missing. All 16 succeeded with an archive as the only endpoint. The docs now say so. One more export exceeded the
+  is missing. All 16 succeeded with an archive as the only endpoint. After the audit, both SDKs were changed
+  to go on past a node that has pruned the data; tests with 100 mock endpoints cover that. One more export exceeded the
   recorder's 30 s among Byzantine nodes.
 - `guarantees.md` lacked the promises of events, lists, proofs, trades and the diagnosis. It now has them.
 - A rehearsal on 20 nodes failed through the model's wrong guess that a cursor continues after the last entry

@@ -170,6 +170,8 @@ impl Endpoints {
                 if error.get_code() == Some(ErrorCode::NotIndexed) {
                     self.health.lock()[endpoint_index].lacks_index = true;
                     rotation.exclude_endpoint(endpoint_index);
+                } else if error.get_code() == Some(ErrorCode::Pruned) {
+                    rotation.exclude_endpoint(endpoint_index);
                 } else if error.is_missing_data() {
                     missing_count += 1;
                 } else {
@@ -233,7 +235,7 @@ impl Rotation<'_> {
     }
 
     /// Drops an endpoint that does not serve the operation. Its attempt costs no backoff and does
-    /// not count, so that a read finds the few nodes with an index among many.
+    /// not count, so that a read finds the few nodes with an index or an archive among many.
     fn exclude_endpoint(&mut self, endpoint_index: usize) {
         self.is_excluded[endpoint_index] = true;
         self.attempt_count -= 1;

@@ -161,3 +161,20 @@ async fn finds_account_by_key_within_search_limit() {
     assert_eq!(client.find_account(&key, 100).await, Ok(Some(AccountId(5))));
     assert_eq!(client.find_account(&key, 8).await, Ok(None));
 }
+
+/// There are more endpoints than a read has attempts.
+#[tokio::test]
+async fn finds_the_one_archive_among_pruned_endpoints() {
+    let chain = create_chain(5000);
+    chain.lock().produce_block(&[]);
+    let mut faults = [PrunedBeacons; 100];
+    let error =
+        extract_node_error(connect_client(&chain, &faults).await.get_beacon(Height(1)).await);
+    assert_eq!(error.get_code(), Some(ErrorCode::Pruned));
+
+    faults[40] = Honest;
+    let client = connect_client(&chain, &faults).await;
+    for _ in 0..5 {
+        assert_eq!(client.get_beacon(Height(1)).await.unwrap().height, Height(1));
+    }
+}

@@ -158,7 +158,8 @@ export class Endpoints {
           if (error.code === 'not_indexed') {
             node.unindexedUntilMs = performance.now() + INDEX_RECHECK_INTERVAL_MS;
             rotation.excludeNode(node);
-          } else if (isMissingData(error)) missingCount++;
+          } else if (error.code === 'pruned') rotation.excludeNode(node);
+          else if (isMissingData(error)) missingCount++;
           else this.recordFailure(node, error);
           if (PERMANENT_CODES.includes(error.code)) rotation.excludeNode(node);
           if (!reported || rankError(error) >= rankError(reported.error))

@@ -32,6 +32,8 @@ pub enum Fault {
     NotSynced,
     /// Answers only the genesis, and `not_indexed` otherwise.
     NotIndexed,
+    /// Has pruned every beacon.
+    PrunedBeacons,
     OversizedResponse,
     /// Signs states with a key that is not a group's.
     ForgedCertificate,
@@ -340,6 +342,7 @@ async fn get_beacon(
         chain.beacons.get(height.to_index() - 1).ok_or(create_error(404, ErrorCode::NotFinal))?;
     let other_group = GroupId((beacon.group_id.0 + 1) % u32::from(GROUP_COUNT));
     Ok(Json(match node.fault {
+        Fault::PrunedBeacons => return Err(create_error(410, ErrorCode::Pruned)),
         Fault::WrongGroup => chain.sign_beacon(height, Some(other_group)),
         Fault::ProofOfOther => chain.beacons[0].clone(),
         _ => beacon.clone(),
