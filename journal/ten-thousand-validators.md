@@ -58,6 +58,8 @@ The comparison had a partition of 35 s at 3,000 tx/s, and one run of each build 
 
 The simulator's seed 1017 then failed. An entry's age grows with every block that it misses, so its chance of release shrank until it expired, on an otherwise idle chain. Age measures a backlog only while blocks are full or absent. With the doubling start, 20,000 schedules pass.
 
+The window may cost something in a rush. With 12,000 tx/s for 60 s on 60 processes, two networks ran at once on one shared machine. `53750d1` had a p99 of 52 s and recovered after 50 s, and `67e4c64` had 66 s and 60 s. A second run of the latter had 61 s and 50 s. The builds also differ in the client's resending, and neither lost a transaction.
+
 The reference run drained the same partition's backlog in about 45 s. It had more cores and the other fixes too, and the starved probe was not repeated, so the window alone is not shown to prevent that collapse.
 
 ## Memory
