@@ -71,8 +71,10 @@ The reference run drained the same partition's backlog in about 45 s. It had mor
 | `13a285c` | About 110 | Over 30 s | 41.7 s, 71.6 s |
 | `13a285c`, at the same time as the next row | Up to 260 | Over 30 s | 40.4 s, 73.3 s |
 | `53750d1` | Up to 260 | 24.4 s | 31.1 s, 56.2 s |
+| `13a285c`, at the same time as the next row | Up to 170 | 18.8 s | 31.5 s, 66.6 s |
+| `13a285c` with the window always open | Up to 170 | 12.1 s | 19.7 s, 59.0 s |
 
-Blocks became final every 6 s after the heal, and every transaction got a receipt. In the first run they held 400 to 37,824 transactions, while far more were waiting. The window is the main suspect, and the client's resending the other; neither has been isolated. Reasoning: the window restarts for each proposer, and a rank that follows an equivocating one seals at once, before it has opened. A new transaction also waits behind all older ones of its entry node. Candidates are to carry the window over to the next rank of a height, and to release a node's newest transactions first.
+Blocks became final every 6 s after the heal, and every transaction got a receipt. In the first run they held 400 to 37,824 transactions, while far more were waiting. The last pair points to the window, though it is one run each. Its passing run does not clear the failures. Reasoning: the window restarts for each proposer, and a rank that follows an equivocating one seals at once, before it has opened. A new transaction also waits behind all older ones of its entry node. Candidates are to carry the window over to the next rank of a height, and to release a node's newest transactions first.
 
 ## Memory
 
