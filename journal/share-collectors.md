@@ -6,7 +6,7 @@ Threshold relay (Hanke, Movahedi and Williams, arXiv 1805.04548) gossips signatu
 
 ## Options
 
-Totals are computed for one signature, with 10,000 validators and a group of 400, from the measured costs in `docs/cryptography.md`: 0.83 ms to verify, 7.0 ms to interpolate and 4.0 ms to derive a share key. No alternative was built.
+Totals are computed for one signature, with 10,000 validators and a group of 400, from the measured costs in `docs/benchmarks.md`: 0.83 ms to verify, 7.0 ms to interpolate and 4.0 ms to derive a share key. No alternative was built.
 
 | Option | Share deliveries | CPU |
 | --- | --- | --- |

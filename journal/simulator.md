@@ -34,7 +34,7 @@ The time is still linear in the pause. Computed: the 30 s target holds up to abo
 | --- | --- | --- |
 | The first simulator, on the first consensus code | 0 to 114,999 | No violation |
 | `81418a0` | 0 to 99,999 | No violation; 17 min of CPU time on a shared AMD EPYC guest; 1.0 billion events; 768,636 blocks, 58,695 of them after view 0; 713,383 restarts; at most 33.1 s of virtual time to a final block, and 35.1 s to full recovery |
-| `cf388f5` | 100,000 | No violation; [figures](../docs/simulator.md#results) |
+| `cf388f5` | 100,000 | No violation; [figures](../docs/benchmarks.md#simulations) |
 
 No violation on new code suggested a weak simulator, so the mutation check is the control. At `5ef9f07`, seeds 0 to 1,999 detected all nine mutations without help from the directed schedules, and at least one directed schedule detected each as well.
 

@@ -1,4 +1,4 @@
-//! A measurement of the client's CPU cost; see `docs/sdk.md`.
+//! A measurement of the client's CPU cost; see `docs/benchmarks.md`.
 
 use std::time::{Duration, Instant};
 
