@@ -63,6 +63,9 @@ pub trait IndexBackend: Send + Sync + 'static {
     ) -> IndexResult<ListPage<TransactionEntry>>;
 
     /// Reads a transaction from the disk. `expiry` only refines the error if it is absent.
+    ///
+    /// An absent transaction that is not pending gives `height_not_reached` while the history is
+    /// below the node's height, since a block in between may hold it.
     fn read_transaction(
         &self,
         id: TransactionId,

@@ -105,25 +105,9 @@ impl IndexBackend for Index {
         expiry: Option<Height>,
         min_height: Height,
     ) -> IndexResult<TransactionEntry> {
-        let is_pending = self.chain.is_pending(&id);
         self.read_store(min_height, |reader| {
-            let HistoryReader { first_height, height, .. } = *reader;
             let result = reader.find_transaction(id).map_err(|error| self.report_error(error))?;
-            result.ok_or_else(|| {
-                let first_valid_height = expiry
-                    .map(|expiry| Height(expiry.0.saturating_sub(MAX_EXPIRY_DISTANCE).max(1)));
-                let (code, cause) = if is_pending {
-                    (ErrorCode::NotFinal, "; it is pending")
-                } else if first_valid_height.is_some_and(|start| start < first_height) {
-                    (ErrorCode::Pruned, "; an earlier block may hold it")
-                } else if expiry.is_some_and(|expiry| expiry > height) {
-                    (ErrorCode::NotFinal, "; it has not expired")
-                } else {
-                    (ErrorCode::NotFound, "")
-                };
-                let range = format!("from first_height {first_height} to height {height}");
-                self.create_error(code, format!("no block {range} holds transaction {id}{cause}"))
-            })
+            result.ok_or_else(|| self.create_absence_error(reader, id, expiry))
         })
     }
 }
@@ -223,6 +207,35 @@ impl Index {
         }
         let message = "the index cannot be read at this node; use another node";
         self.create_error(ErrorCode::Unavailable, message.into())
+    }
+
+    /// Explains why `reader` does not hold the transaction `id`.
+    fn create_absence_error(
+        &self,
+        reader: &HistoryReader,
+        id: TransactionId,
+        expiry: Option<Height>,
+    ) -> ApiError {
+        let HistoryReader { first_height, height, .. } = *reader;
+        // A transaction stops being pending under the ledger's write lock. In this order of reads,
+        // `ledger_height` therefore covers the block that removed it; `get_height` might not.
+        let is_pending = self.chain.is_pending(&id);
+        let ledger_height = self.chain.read_ledger().get_height();
+        let first_valid_height =
+            expiry.map(|expiry| Height(expiry.0.saturating_sub(MAX_EXPIRY_DISTANCE).max(1)));
+        let (code, cause) = if is_pending {
+            (ErrorCode::NotFinal, "; it is pending")
+        } else if height < ledger_height {
+            return self.create_lag_error(Some(height), ledger_height);
+        } else if first_valid_height.is_some_and(|start| start < first_height) {
+            (ErrorCode::Pruned, "; an earlier block may hold it")
+        } else if expiry.is_some_and(|expiry| expiry > height) {
+            (ErrorCode::NotFinal, "; it has not expired")
+        } else {
+            (ErrorCode::NotFound, "")
+        };
+        let range = format!("from first_height {first_height} to height {height}");
+        self.create_error(code, format!("no block {range} holds transaction {id}{cause}"))
     }
 
     fn create_lag_error(&self, height: Option<Height>, min_height: Height) -> ApiError {

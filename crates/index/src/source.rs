@@ -23,7 +23,8 @@ pub trait ChainSource: Send + Sync + 'static {
     /// Returns the newest final height without waiting for the ledger's lock.
     fn get_height(&self) -> Height;
 
-    /// Returns whether the node holds the transaction `id` and awaits its inclusion.
+    /// Returns whether the node holds the transaction `id` and awaits its inclusion. Once a
+    /// block has made this false, [`Self::read_ledger`] includes that block.
     fn is_pending(&self, id: &TransactionId) -> bool;
 
     /// Locks the current ledger. The guard delays the next block, and is not reentrant.

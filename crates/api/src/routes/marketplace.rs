@@ -170,7 +170,7 @@ async fn get_transaction(
     let read = move |index: &dyn IndexBackend, page: PageRequest| {
         index.read_transaction(id, expiry, page.min_height)
     };
-    // A transaction never changes, so only its absence depends on whether the index is current.
+    // A transaction never changes, so only its absence depends on whether the node is synced.
     match request.allow_staleness().read_disk(read).await {
         Err(error) if is_absence(&error) && !request.options.allow_stale => {
             request.read_disk(read).await

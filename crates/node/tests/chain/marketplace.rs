@@ -1,6 +1,7 @@
 //! The marketplace routes over the chain's logs and their pruning.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{iter, thread};
 
 use dervanta_api::{IndexBackend, serve_api_with_limits};
 use dervanta_index::{ChainSource, Indexer};
@@ -98,6 +99,40 @@ async fn waits_for_the_index_to_reach_a_new_block() {
     assert_eq!((items.height, items.entries[0].record.name.as_str()), (Height(2), "sword"));
     let transaction: TransactionEntry = api.get_json(&path).await;
     assert_eq!(transaction.outcome, Outcome::Applied(Created::Item(ItemId(0))));
+}
+
+/// The index is stopped, so the interval between a block and its indexing does not end.
+#[tokio::test]
+async fn pending_transaction_is_never_not_found_while_its_block_is_applied() {
+    let mut fixture = Fixture::new();
+    fixture.limits.read_wait_timeout = Duration::from_millis(50);
+    let mut node = fixture.start_node().await;
+    let (indexer, api) = start_index(&fixture, &node).await;
+    node.commit_empty_blocks(1);
+    wait_for_history(&indexer, 1).await;
+    let index = indexer.get_index();
+    drop(indexer);
+    let transfer = fixture.sign_transfer(0, 9, 1);
+    node.api.submit_transactions(std::slice::from_ref(&transfer)).await.unwrap();
+    let id = fixture.create_query(&transfer).id;
+
+    // A request that started before the block requires only height 1.
+    let get_error_code = || index.read_transaction(id, None, Height(1)).unwrap_err().code;
+    assert_eq!(get_error_code(), NotFinal);
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    let next_code = thread::scope(|scope| {
+        let reader = scope.spawn(|| {
+            iter::repeat_with(get_error_code)
+                .find(|&code| code != NotFinal || Instant::now() > deadline)
+        });
+        node.commit_transactions(&[transfer]);
+        reader.join().unwrap()
+    });
+    assert_eq!(next_code, Some(HeightNotReached));
+    for query in ["", "?allow_stale=true", "?allow_stale=true&expiry=9"] {
+        let path = format!("/v1/transactions/{id}{query}");
+        assert_eq!(api.get_refusal(&path).await, (503, HeightNotReached), "{path}");
+    }
 }
 
 #[tokio::test]
