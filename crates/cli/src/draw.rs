@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, bail};
-use dervanta_client::List;
+use anyhow::{Context, Result, bail, ensure};
+use dervanta_client::{Client, ClientError, List};
 use dervanta_types::marketplace::DrawStage;
 use dervanta_types::{Amount, DrawId, DrawTerms, Operation, Prize};
 
@@ -94,7 +94,10 @@ impl DrawCommand {
                 (wait, Operation::CreateDraw(Box::new(terms)))
             }
             Self::Buy { draw, ticket_count, wait } => {
-                (wait, Operation::BuyTickets { draw, ticket_count })
+                let client = options.connect_client().await?;
+                check_ticket_sales(&client, draw).await?;
+                let operation = Operation::BuyTickets { draw, ticket_count };
+                return wait.execute_with_client(options, &client, operation).await;
             }
             Self::Cancel { draw, wait } => (wait, Operation::CancelDraw { draw }),
             Self::List { status, page } => {
@@ -114,6 +117,23 @@ impl DrawCommand {
         };
         wait.execute_operation(options, operation).await
     }
+}
+
+/// Fails if a verified state proves that the sales of draw `id` have ended, since a purchase would
+/// then fail and pay its fee.
+async fn check_ticket_sales(client: &Client, id: DrawId) -> Result<()> {
+    let draw = match client.get_draw(id).await {
+        // The answering node may not have the block that created the draw yet.
+        Err(ClientError::NotFound { .. }) => return Ok(()),
+        result => result?.value,
+    };
+    let state = client.get_state().await?;
+    ensure!(
+        draw.is_active(state.value.get_statement().timestamp_ms),
+        "draw {id} is sold out, cancelled or past its close time at height {}; nothing was sent",
+        state.height
+    );
+    Ok(())
 }
 
 fn parse_prize(text: &str) -> Result<Prize> {

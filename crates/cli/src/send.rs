@@ -27,10 +27,19 @@ impl WaitOptions {
         options: &GlobalOptions,
         operation: Operation,
     ) -> Result<()> {
-        let client = options.connect_client().await?;
-        let signer = load_signer(options, &client).await?;
+        self.execute_with_client(options, &options.connect_client().await?, operation).await
+    }
+
+    /// Performs [`Self::execute_operation`] with a connected `client`.
+    pub async fn execute_with_client(
+        &self,
+        options: &GlobalOptions,
+        client: &Client,
+        operation: Operation,
+    ) -> Result<()> {
+        let signer = load_signer(options, client).await?;
         let transaction = client.sign_operation(&signer, operation).await?;
-        self.send_transaction(options, &client, &transaction).await
+        self.send_transaction(options, client, &transaction).await
     }
 
     async fn send_transaction(

@@ -21,17 +21,6 @@ pub(crate) fn is_unsettled(draw: &Draw) -> bool {
     matches!(draw.status, DrawStatus::Open | DrawStatus::Closed { .. })
 }
 
-/// Returns whether `draw` is open, has tickets left, and has a close time that no earlier block
-/// has reached.
-///
-/// A draw that waits for the closing budget keeps its record, since marking each such draw would
-/// be unbounded work.
-pub(crate) fn is_active(draw: &Draw, parent_timestamp_ms: u64) -> bool {
-    draw.status == DrawStatus::Open
-        && draw.terms.close_time_ms > parent_timestamp_ms
-        && draw.count_remaining_tickets() > 0
-}
-
 /// Returns the total of the coin prizes of `terms`.
 pub(crate) fn sum_coin_prizes(terms: &DrawTerms) -> u128 {
     let get_coins = |prize: &Prize| match prize {
@@ -238,11 +227,11 @@ mod tests {
             ticket_list_hash: Hash::ZERO,
             status: DrawStatus::Open,
         };
-        assert!(is_active(&draw, 0));
+        assert!(draw.is_active(0));
         let mut draws = Draws::new(vec![draw; 2], TicketLists::new());
         for id in [DrawId(0), DrawId(1)] {
             draws.add_purchase(id, Purchase { buyer: AccountId(0), ticket_count: 1 }, Height(1));
-            assert!(!is_active(draws.get_draw(id).unwrap(), 0));
+            assert!(!draws.get_draw(id).unwrap().is_active(0));
         }
         let build_change = |id, height| DrawChange {
             draw: DrawId(id),

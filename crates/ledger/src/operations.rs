@@ -12,7 +12,7 @@ use dervanta_types::{
     Owner, Prize, Purchase, ValidatorRegistry,
 };
 
-use crate::draws::{compute_ticket_cost, is_active, sum_coin_prizes};
+use crate::draws::{compute_ticket_cost, sum_coin_prizes};
 use crate::execution::release_escrow;
 use crate::{BlockContext, Ledger};
 
@@ -144,7 +144,7 @@ impl Ledger {
         let draw = self.draws.get_draw(id)?;
         let first_ticket = draw.ticket_count;
         let remaining_count = draw.count_remaining_tickets();
-        if !is_active(draw, context.parent_timestamp_ms) && remaining_count > 0 {
+        if !draw.is_active(context.parent_timestamp_ms) && remaining_count > 0 {
             return Err(Failure::DrawNotOpen);
         }
         if purchase.ticket_count > remaining_count {
@@ -165,7 +165,7 @@ impl Ledger {
         if draw.creator != sender {
             return Err(Failure::NotDrawCreator);
         }
-        if !is_active(draw, parent_timestamp_ms) {
+        if !draw.is_active(parent_timestamp_ms) {
             return Err(Failure::DrawNotOpen);
         }
         if draw.ticket_count > 0 {

@@ -118,6 +118,17 @@ impl Draw {
         }
         self.terms.ticket_cap.saturating_sub(self.ticket_count)
     }
+
+    /// Returns whether the draw sells tickets in the block after one with `parent_timestamp_ms`: it
+    /// is open, has tickets left, and has a later close time.
+    ///
+    /// A draw that waits for the closing budget stays [`DrawStatus::Open`], since marking each such
+    /// draw would be unbounded work.
+    pub fn is_active(&self, parent_timestamp_ms: u64) -> bool {
+        self.status == DrawStatus::Open
+            && self.terms.close_time_ms > parent_timestamp_ms
+            && self.count_remaining_tickets() > 0
+    }
 }
 
 /// Returns the winners of `prize_count` prizes, uniformly and without replacement over tickets.

@@ -10,7 +10,10 @@ import {
   type Viewport,
   Visitor,
 } from './support/browser.js';
-import { connectClient } from './support/ledger.js';
+import { connectClient, createRecord, defineDraw } from './support/ledger.js';
+
+/** Covers the creation of a draw and the first load of its page. */
+const SHORT_DRAW_DURATION_MS = 15_000;
 
 const site = registerSite();
 
@@ -114,6 +117,21 @@ test('a creator cancels a draw, and the faucet tops up the same account', async 
   await executeForm(player, 'Create the draw', 'Create the draw', { 'Draw name': 'Mistake' });
   await executeForm(player, 'Cancel draw', 'Cancel the draw');
   await player.expectContent('Cancelled', 'Returned to the creator');
+});
+
+test('a draw that is still open after its close time offers no ticket', async () => {
+  const player = await createPlayer();
+  player.allowsFailedRequests = true;
+  const closeTimeMs = BigInt(Date.now() + SHORT_DRAW_DURATION_MS);
+  const { index } = await createRecord(site.devnet, 0, defineDraw({ closeTimeMs }));
+  await player.page.goto(`/draw/${index}`);
+  await player.expectSection('Buy tickets', '100 left');
+  // The page keeps the open record while the chain advances, as if the closing budget were used up.
+  await player.page.route(`**/v1/draws/${index}?*`, (route) => route.abort());
+  await player.expectContent('Ticket sales have ended');
+  await player.expectSection('Terms', 'Status Open');
+  expect(await player.getSection('Buy tickets').count()).toBe(0);
+  await player.checkPage('draw-waiting');
 });
 
 test('a timeout and a reload resend the same bytes, which execute once', async () => {

@@ -2,6 +2,7 @@
 
 export { Client, type ClientOptions } from './client.js';
 export type { Sample } from './crypto/sampler.js';
+export { isDrawActive } from './draw.js';
 export {
   ClientError,
   DervantaError,

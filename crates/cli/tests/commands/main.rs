@@ -8,7 +8,8 @@ mod mock;
 use std::process::{Command, Output};
 
 use dervanta_client::Wallet;
-use dervanta_types::AccountId;
+use dervanta_types::clock::get_unix_time_ms;
+use dervanta_types::{AccountId, Amount, DrawTerms, Height, MAX_PRIZE_COUNT, Operation, Prize};
 use mock::{Fault, SharedChain};
 use serde_json::{Value, json};
 
@@ -22,7 +23,11 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let (chain, directory) = (mock::start_chain(200), tempfile::tempdir().unwrap());
+        Self::with_chain(mock::start_chain(200))
+    }
+
+    fn with_chain(chain: SharedChain) -> Self {
+        let directory = tempfile::tempdir().unwrap();
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let endpoint = runtime.block_on(mock::start_node(&chain, Fault::Honest));
         let wallet = Wallet::from_seed([1; 32], Some(AccountId(1)));
@@ -102,6 +107,34 @@ fn runs_and_verifies_draw() {
     let settled_winner = &fixture.run_json("draw show 0", 0)["status"]["settled"]["winners"][0];
     assert_eq!(result["winners"][0]["ticket"], settled_winner["ticket"]);
     assert_eq!(result["winners"][0]["account"], 1);
+}
+
+/// One closing budget covers draws 0 to 1020, so draw 1021 stays open after its close time.
+#[test]
+fn sends_no_purchase_for_draw_that_waits_to_close() {
+    let fixture = Fixture::with_chain(mock::create_chain(60_000));
+    let (mut chain, signer) = (fixture.chain.lock(), mock::create_signer(2));
+    let close_time_ms = get_unix_time_ms() + 2;
+    let creation = Operation::CreateDraw(Box::new(DrawTerms {
+        name: "raffle".into(),
+        ticket_price: Amount(1),
+        ticket_cap: 3,
+        close_time_ms,
+        prizes: vec![Prize::Coins(Amount(1)); MAX_PRIZE_COUNT],
+    }));
+    let sign_creation = |_| signer.sign_operation(&chain.chain_id, Height(50), creation.clone());
+    let creations: Vec<_> = (0..1022).map(sign_creation).collect();
+    chain.fixed_timestamp_ms = Some(close_time_ms - 1);
+    chain.produce_block(&creations);
+    chain.fixed_timestamp_ms = Some(close_time_ms);
+    chain.produce_block(&[]);
+    drop(chain);
+
+    assert_eq!(fixture.run_json("draw show 1021", 0)["status"], "open");
+    let output = fixture.run_command("draw buy 1021 --timeout 1s", 1);
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(message.contains("past its close time at height 3"), "{message}");
+    assert!(fixture.chain.lock().pending.is_empty());
 }
 
 #[test]

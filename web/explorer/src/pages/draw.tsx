@@ -1,9 +1,10 @@
-import type { Draw, Prize, Verified } from '@dervanta/sdk';
+import { type Draw, isDrawActive, type Prize, type Verified } from '@dervanta/sdk';
 
 import { useQuery } from '../chain/use-query.js';
 import { Field, readInteger } from '../components/form.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
+import { Notice } from '../components/status.js';
 import { DrawStatusBadge } from '../components/tiles.js';
 import { IndexLink, Name, PrizeLabel, RelativeTime } from '../components/values.js';
 import { useExplorer } from '../context.js';
@@ -130,19 +131,20 @@ function NamedItem({ prize }: { prize: Extract<Prize, { type: 'item' }> }) {
   );
 }
 
-function DrawActions({
-  index,
-  draw: { terms, creator, ticketCount },
-}: {
-  index: number;
-  draw: Draw;
-}) {
-  const account = useExplorer().player?.account.value;
-  const remainingCount = terms.ticketCap - ticketCount;
-  // A sold-out draw stays open while it waits for a block's closing budget.
-  if (remainingCount === 0) {
-    return null;
+/** The forms of an open draw. They are absent once their transactions could only fail. */
+function DrawActions({ index, draw }: { index: number; draw: Draw }) {
+  const { monitor, player } = useExplorer();
+  const timestampMs = monitor.state.value?.certificate.statement.timestampMs;
+  if (timestampMs === undefined) return null;
+  if (!isDrawActive(draw, timestampMs)) {
+    return (
+      <Notice tone="neutral" title="Ticket sales have ended">
+        <p>The draw waits for a block to close it. Its tickets stay valid.</p>
+      </Notice>
+    );
   }
+  const { terms, creator, ticketCount } = draw;
+  const remainingCount = terms.ticketCap - ticketCount;
   return (
     <ActionSection title="Buy tickets">
       <ActionForm
@@ -160,7 +162,7 @@ function DrawActions({
           isNumeric
         />
       </ActionForm>
-      {creator === account && ticketCount === 0 && (
+      {creator === player?.account.value && ticketCount === 0 && (
         <ActionForm
           submitLabel="Cancel the draw"
           isPrimary={false}

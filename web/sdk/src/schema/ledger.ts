@@ -21,6 +21,8 @@ import {
 export const MAX_NAME_BYTES = 128;
 /** Maximum number of prizes in one draw. */
 export const MAX_PRIZE_COUNT = 256;
+/** A draw with this number of purchases is sold out. */
+export const MAX_PURCHASE_COUNT = 10_000_000;
 
 export const NAME = defineString(MAX_NAME_BYTES);
 export const TICKET_COUNT = defineInteger(1, 2 ** 32 - 1);
