@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use dervanta_client::{List, NodeClient};
-use dervanta_types::api::ReadOptions;
+use dervanta_client::{Client, ClientConfig, ClientError, List, NodeClient};
+use dervanta_types::api::{ErrorCode, ReadOptions};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use serde::de::DeserializeOwned;
@@ -112,6 +112,33 @@ async fn index_survives_kills_deletion_and_snapshot_sync() {
     cluster.devnet.wait_until_ready([0, 1], WAIT_TIMEOUT).await.unwrap();
     cluster.send_load().await;
     assert!(check_index(&cluster).await > Height(1));
+}
+
+/// Two of the client's four endpoints have no index.
+#[tokio::test]
+async fn client_lists_a_block_and_finds_its_transactions_by_id() {
+    let cluster = Cluster::start(true).await;
+    cluster.send_load().await;
+    let manifest = cluster.devnet.get_manifest();
+    let endpoints = manifest.nodes.iter().map(|node| node.api_url.clone()).collect();
+    let client = Client::connect(ClientConfig::new(endpoints, manifest.chain_id)).await.unwrap();
+    let transactions = scan_blocks(&cluster.get_client(0)).await;
+    let height = transactions[0].0;
+    let expected_ids: Vec<_> = (transactions.iter())
+        .take_while(|(block_height, _)| *block_height == height)
+        .map(|(_, body)| body.compute_id(&manifest.chain_id))
+        .collect();
+
+    let entries = read_list(&cluster, 1, List::for_block(height)).await.1;
+    assert_eq!(entries.iter().map(|entry| entry.id).collect::<Vec<_>>(), expected_ids);
+    for entry in entries {
+        assert_eq!(client.get_unverified_transaction(entry.id).await, Ok(entry));
+    }
+    let result = client.get_unverified_transaction(TransactionId([7; 32])).await;
+    let Err(ClientError::Exhausted { error, .. }) = result else {
+        panic!("expected ClientError::Exhausted, found {result:?}");
+    };
+    assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
 }
 
 /// Runs the space-separated `arguments` against all nodes, two of which have no index.
