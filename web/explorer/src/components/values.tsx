@@ -6,6 +6,7 @@ import { formatCoins, formatDuration, formatNumber, formatTimestamp } from '../t
 import type { IndexKind } from '../text/parse.js';
 import { sanitizeName } from '../text/sanitize.js';
 import { Icon } from './icon.js';
+import { Fact } from './layout.js';
 
 const CLOCK_INTERVAL_MS = 1000;
 
@@ -30,6 +31,15 @@ export function IndexLink({ kind, index, isBare = false }: IndexLinkProps) {
     <a class="nowrap" href={`/${kind}/${index}`}>
       {`${isBare ? '' : `${noun} `}${formatNumber(index)}${isOwn ? ' (you)' : ''}`}
     </a>
+  );
+}
+
+/** The fact that names the block whose state proves the other facts of a list. */
+export function StateHeightFact({ height }: { height: number }) {
+  return (
+    <Fact label="As of">
+      <IndexLink kind="block" index={height} />
+    </Fact>
   );
 }
 

@@ -9,7 +9,7 @@ import { PagedView } from '../components/paged-view.js';
 import { QueryView } from '../components/query-view.js';
 import { Badge } from '../components/status.js';
 import { renderItemTile } from '../components/tiles.js';
-import { HexValue, IndexLink, PrizeLabel } from '../components/values.js';
+import { HexValue, IndexLink, PrizeLabel, StateHeightFact } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins, formatIdentifier, formatNumber, formatTickets } from '../text/format.js';
 
@@ -48,9 +48,7 @@ export function AccountView({
               <Fact label="Public key">
                 <HexValue hex={publicKey} label="public key" />
               </Fact>
-              <Fact label="As of">
-                <IndexLink kind="block" index={height} />
-              </Fact>
+              <StateHeightFact height={height} />
             </dl>
           </Section>
           {children}

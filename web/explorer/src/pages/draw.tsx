@@ -6,7 +6,13 @@ import { Fact, Page, Section } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
 import { Notice } from '../components/status.js';
 import { DrawStatusBadge } from '../components/tiles.js';
-import { IndexLink, Name, PrizeLabel, RelativeTime } from '../components/values.js';
+import {
+  IndexLink,
+  Name,
+  PrizeLabel,
+  RelativeTime,
+  StateHeightFact,
+} from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins, formatNumber } from '../text/format.js';
 import { ActionForm, ActionSection } from '../wallet/action-form.js';
@@ -71,9 +77,7 @@ function Terms({ height, value: { terms, creator, ticketCount, status } }: Verif
         <Fact label="Creator">
           <IndexLink kind="address" index={creator} />
         </Fact>
-        <Fact label="As of">
-          <IndexLink kind="block" index={height} />
-        </Fact>
+        <StateHeightFact height={height} />
       </dl>
     </Section>
   );

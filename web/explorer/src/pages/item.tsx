@@ -5,7 +5,7 @@ import { Emblem } from '../components/emblem.js';
 import { Field } from '../components/form.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
-import { IndexLink, Name, OwnerLink } from '../components/values.js';
+import { IndexLink, Name, OwnerLink, StateHeightFact } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins, formatNumber } from '../text/format.js';
 import { ActionForm, ActionSection, readAmount, readIndex } from '../wallet/action-form.js';
@@ -35,9 +35,7 @@ export function ItemPage({ index }: { index: number }) {
                 <Fact label="Minted by">
                   <IndexLink kind="address" index={item.issuer} />
                 </Fact>
-                <Fact label="As of">
-                  <IndexLink kind="block" index={height} />
-                </Fact>
+                <StateHeightFact height={height} />
               </dl>
             </Section>
             <ItemActions index={index} item={item} />
