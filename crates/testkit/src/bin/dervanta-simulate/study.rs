@@ -3,12 +3,15 @@
 use clap::{Args, ValueEnum, value_parser};
 use dervanta_testkit::simulator::Violation;
 use dervanta_testkit::simulator::study::{
-    BodyFault, Scenario, measure_bodies, measure_finality, measure_shares,
+    BacklogCause, BodyFault, Scenario, measure_backlog, measure_bodies, measure_finality,
+    measure_shares,
 };
 use rayon::prelude::*;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Topic {
+    /// Latency and block size while a backlog drains, after a pause or a rush.
+    Backlog,
     /// Time and traffic of bodies, healthy and with 30% faulty.
     Bodies,
     /// Double notarizations and finality in view 0, with and without forced races.
@@ -24,7 +27,8 @@ pub struct Study {
     /// Number of validators.
     #[arg(long, default_value_t = 100, value_parser = value_parser!(u16).range(100..=10_000))]
     validators: u16,
-    /// Heights in each scenario. `races` rounds up to a multiple of 10.
+    /// Heights in each scenario. `races` rounds up to a multiple of 10, and `backlog` runs as many
+    /// backlogs.
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u64).range(1..=100_000))]
     heights: u64,
     /// Load of `bodies`, in megabytes for each round.
@@ -41,6 +45,35 @@ impl Study {
             (u64::from(self.seed), usize::from(self.validators), self.heights);
         println!("Simulated, {validator_count} validators. Times are mean / p99 / max in ms.\n");
         match self.topic {
+            Topic::Backlog => print_table(
+                &[
+                    "Cause",
+                    "Backlog latency",
+                    "New latency",
+                    "Drain time",
+                    "Block bytes",
+                    "Most bytes to a proposer",
+                ],
+                &[
+                    BacklogCause::Pause,
+                    BacklogCause::LongPause,
+                    BacklogCause::PauseAndLiars,
+                    BacklogCause::PauseAndSlowHosts,
+                    BacklogCause::Rush,
+                ],
+                |cause| {
+                    let report =
+                        measure_backlog(seed..seed + height_count, validator_count, cause)?;
+                    Ok(format_row(&[
+                        &format!("{cause:?}"),
+                        &report.backlog_latency,
+                        &report.new_latency,
+                        &report.drain_time,
+                        &report.block_bytes,
+                        &report.max_forwarded_bytes,
+                    ]))
+                },
+            ),
             Topic::Bodies => print_table(
                 &["Fault", "Block bytes", "Body time", "Commit time", "Received bytes", "Messages"],
                 &[BodyFault::None, BodyFault::Crash, BodyFault::DropAll, BodyFault::AnnounceOnly],

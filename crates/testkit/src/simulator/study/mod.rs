@@ -1,15 +1,18 @@
 //! Measurements in virtual time. They show the cost of the protocol's paths, not of its CPU work.
 
+mod backlog;
 mod bodies;
 mod races;
 mod recorder;
 mod shares;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dervanta_types::{FinalBlock, Height, View};
+use dervanta_types::{FinalBlock, Height, TransactionId, View};
 use rand::seq::IndexedRandom;
 
+pub use self::backlog::{BacklogCause, BacklogReport, measure_backlog};
 pub use self::bodies::{BodyFault, BodyReport, measure_bodies};
 pub use self::races::{FinalityReport, Scenario, measure_finality};
 pub(super) use self::recorder::Recorder;
@@ -53,6 +56,12 @@ impl std::fmt::Display for Summary {
     }
 }
 
+/// A transaction that an entry node has accepted.
+struct Submission {
+    entry_node: NodeIndex,
+    time: Duration,
+}
+
 /// A recorded simulation with regions, limited uplinks and fast hosts.
 struct Testbed {
     simulation: Simulation,
@@ -60,6 +69,7 @@ struct Testbed {
     entry_nodes: Vec<NodeIndex>,
     /// Offered load for each round.
     block_megabytes: u8,
+    submissions: BTreeMap<TransactionId, Submission>,
 }
 
 impl Testbed {
@@ -73,7 +83,12 @@ impl Testbed {
         simulation.max_host_delay = Duration::from_millis(20);
         simulation.workload.item_name_bytes = Some(TRANSACTION_BYTES);
         simulation.recorder = Some(Recorder::default());
-        Self { simulation, entry_nodes: Vec::new(), block_megabytes: 1 }
+        Self {
+            simulation,
+            entry_nodes: Vec::new(),
+            block_megabytes: 1,
+            submissions: BTreeMap::new(),
+        }
     }
 
     /// Returns 30% of the nodes, none of which is in `excluded`.
@@ -91,15 +106,30 @@ impl Testbed {
 
     /// Runs under load until `is_met` holds, or fails after [`HEIGHT_TIMEOUT`].
     fn run_until(&mut self, is_met: impl Fn(&Simulation) -> bool) -> Result<(), Violation> {
-        let simulation = &mut self.simulation;
-        let deadline = simulation.get_time() + HEIGHT_TIMEOUT;
-        while !is_met(simulation) && simulation.get_time() < deadline {
-            if let Some(&index) = self.entry_nodes.choose(&mut simulation.random) {
-                simulation.submit_transaction(index);
-            }
-            simulation.run_for(SUBMISSION_INTERVAL / self.block_megabytes.into())?;
+        let deadline = self.simulation.get_time() + HEIGHT_TIMEOUT;
+        while !is_met(&self.simulation) && self.simulation.get_time() < deadline {
+            self.run_submission_interval()?;
         }
-        simulation.run_until(Duration::ZERO, "the next step of the study", is_met).map(drop)
+        self.simulation.run_until(Duration::ZERO, "the next step of the study", is_met).map(drop)
+    }
+
+    /// Runs under load for `duration`.
+    fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        let deadline = self.simulation.get_time() + duration;
+        while self.simulation.get_time() < deadline {
+            self.run_submission_interval()?;
+        }
+        Ok(())
+    }
+
+    fn run_submission_interval(&mut self) -> Result<(), Violation> {
+        let simulation = &mut self.simulation;
+        if let Some(&entry_node) = self.entry_nodes.choose(&mut simulation.random)
+            && let Some(id) = simulation.submit_transaction(entry_node)
+        {
+            self.submissions.insert(id, Submission { entry_node, time: simulation.get_time() });
+        }
+        simulation.run_for(SUBMISSION_INTERVAL / self.block_megabytes.into())
     }
 
     /// Runs until every running node has executed `height`.

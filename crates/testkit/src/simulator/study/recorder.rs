@@ -27,11 +27,14 @@ pub struct Recorder {
     pub notarized_blocks: BTreeMap<(Height, View), BTreeSet<BlockId>>,
     /// Received messages of [`MessageClass::Body`].
     pub body_traffic: BTreeMap<NodeIndex, Traffic>,
+    /// Bytes of forwarded entries that a proposer received, by its last committed height.
+    pub forwarded_bytes: BTreeMap<(Option<Height>, NodeIndex), u64>,
     /// Bytes of shares by the height that selected the group, sender and recipient.
     pub share_bytes: BTreeMap<(Height, NodeIndex, NodeIndex), u64>,
     pub max_share_bytes: u64,
     /// Shares that a node sent although it had received or combined the signature.
     pub late_share_count: u64,
+    committed_heights: BTreeMap<NodeIndex, Height>,
     seen_signatures: BTreeSet<(NodeIndex, Subject)>,
 }
 
@@ -43,6 +46,12 @@ impl Recorder {
             }
             Input::Message(_, Message::Artifact(_, artifact)) => {
                 self.record_artifact(time, index, artifact)
+            }
+            Input::Message(_, message @ Message::Forward { target, .. })
+                if target.to_index() == index =>
+            {
+                let key = (self.committed_heights.get(&index).copied(), index);
+                *self.forwarded_bytes.entry(key).or_default() += get_encoded_size(message) as u64;
             }
             Input::Message(_, message)
                 if MessageClass::from_message(message) == MessageClass::Body =>
@@ -61,6 +70,7 @@ impl Recorder {
                 if matches!(certificate.vote.kind, VoteKind::Commit(_)) =>
             {
                 self.commit_times.entry((certificate.vote.height, index)).or_insert(time);
+                self.committed_heights.insert(index, certificate.vote.height);
             }
             Action::Send { message: Message::Artifact(_, artifact), .. } => {
                 self.record_artifact(time, index, artifact)
