@@ -5,17 +5,32 @@
 //! the total, but a backlog that is `k` rounds old holds about `k` rounds of traffic. Each node
 //! therefore starts with `1/k` of its own, and doubles that while the stream shows spare capacity.
 
+use std::collections::VecDeque;
 use std::time::Duration;
+
+use dervanta_types::{Height, TransactionId};
 
 use crate::Stream;
 use crate::builder::compute_update_bytes;
 
-/// The resolution of [`ForwardWindow::new`]'s `rounding`.
+/// The resolution of the `rounding` of [`ForwardWindow::withhold_backlog`].
 pub(crate) const ROUNDING_SCALE: u64 = 1 << 16;
+/// An entry is recent for this many rounds, so that it can miss one block.
+const RECENT_ROUND_COUNT: u32 = 2;
 
-/// How much of the backlog that preceded a stream the local node may send to its proposer.
+/// A transaction that was held before the stream opened.
+pub(crate) struct BacklogEntry {
+    pub id: TransactionId,
+    pub age: Duration,
+    /// The height that was in progress when the node accepted the entry.
+    pub hold_height: Height,
+}
+
+/// Releases the backlog that preceded a stream to its proposer.
 #[derive(Default)]
 pub(crate) struct ForwardWindow {
+    /// In the order of release.
+    withheld_ids: VecDeque<TransactionId>,
     backlog_count: usize,
     backlog_age: Duration,
     /// The released fraction of the backlog is `allowance / backlog_age`.
@@ -24,18 +39,38 @@ pub(crate) struct ForwardWindow {
     /// Sequence number and total size of the stream's latest update.
     last_update: Option<(u32, usize)>,
     is_saturated: bool,
+    /// No stream of this height or a later one has been saturated.
+    first_spare_height: Height,
 }
 
 impl ForwardWindow {
+    /// Starts over for a new stream at `height`. `backlog` has its oldest entry first.
+    ///
     /// `rounding` is random and below [`ROUNDING_SCALE`], so that nodes that hold one entry each
     /// release the intended fraction together.
-    pub fn new(
-        backlog_count: usize,
-        backlog_age: Duration,
-        allowance: Duration,
+    pub fn withhold_backlog(
+        &mut self,
+        backlog: &[BacklogEntry],
+        height: Height,
+        round_interval: Duration,
         rounding: u64,
-    ) -> Self {
-        Self { backlog_count, backlog_age, allowance, rounding, ..Self::default() }
+    ) {
+        let (backlog_age, hold_height) =
+            backlog.first().map_or((Duration::ZERO, height), |held| (held.age, held.hold_height));
+        // Blocks with spare capacity show that the backlog is smaller than its age suggests.
+        // Without this factor, an entry's chance would shrink with every block that it misses.
+        let spare_count = height.0.saturating_sub(hold_height.max(self.first_spare_height).0);
+        let factor = 2_u32.saturating_pow(spare_count.try_into().unwrap_or(u32::MAX));
+        *self = Self {
+            withheld_ids: order_backlog(backlog, RECENT_ROUND_COUNT * round_interval),
+            backlog_count: backlog.len(),
+            backlog_age,
+            allowance: round_interval.saturating_mul(factor),
+            rounding,
+            last_update: None,
+            is_saturated: false,
+            first_spare_height: self.first_spare_height,
+        };
     }
 
     /// Takes the latest update of the proposer's stream. A repeat changes nothing.
@@ -48,7 +83,9 @@ impl ForwardWindow {
         let update_bytes = compute_update_bytes(max_block_bytes);
         self.is_saturated = size_bytes.saturating_sub(previous_bytes) >= update_bytes * 3 / 4
             || size_bytes + update_bytes / 4 > max_block_bytes;
-        if !self.is_saturated {
+        if self.is_saturated {
+            self.first_spare_height = stream.height.get_next();
+        } else {
             self.allowance = self.allowance.saturating_mul(2);
         }
     }
@@ -58,8 +95,13 @@ impl ForwardWindow {
         self.is_saturated
     }
 
-    /// Returns the number of the backlog's entries that must still wait.
-    pub fn count_withheld_entries(&self) -> usize {
+    /// Removes and returns the entries that may now be sent.
+    pub fn release_ids(&mut self) -> impl Iterator<Item = TransactionId> {
+        let released_count = self.withheld_ids.len() - self.count_withheld_entries();
+        self.withheld_ids.drain(..released_count)
+    }
+
+    fn count_withheld_entries(&self) -> usize {
         if self.allowance >= self.backlog_age {
             return 0;
         }
@@ -70,53 +112,19 @@ impl ForwardWindow {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use dervanta_crypto::Ed25519Signature;
-    use dervanta_types::{BatchId, BatchReference, Height, ValidatorId, View};
-
-    use super::*;
-
-    const ROUND_INTERVAL: Duration = Duration::from_secs(5);
-    const MAX_BLOCK_BYTES: usize = 4 << 20;
-
-    fn observe_update(window: &mut ForwardWindow, sequence: u32, total_kib: u32) -> (usize, bool) {
-        let stream = Stream {
-            height: Height(1),
-            view: View(0),
-            signer: ValidatorId(0),
-            sequence,
-            batches: vec![BatchReference { id: BatchId([0; 32]), size_bytes: total_kib << 10 }],
-            signature: Ed25519Signature([0; 64]),
-        };
-        window.observe_stream(&stream, MAX_BLOCK_BYTES);
-        (window.count_withheld_entries(), window.is_saturated())
+/// Alternates between the recent entries, newest first, and the others, oldest first.
+///
+/// In order of age, a new transaction would wait until the whole backlog has drained. With all
+/// recent ones first, a load above the block size would starve the others.
+fn order_backlog(backlog: &[BacklogEntry], max_recent_age: Duration) -> VecDeque<TransactionId> {
+    let (old, recent) = backlog.split_at(backlog.partition_point(|held| held.age > max_recent_age));
+    let (mut old, mut recent) = (old.iter(), recent.iter().rev());
+    let mut ids = VecDeque::with_capacity(backlog.len());
+    while ids.len() < backlog.len() {
+        ids.extend(recent.next().into_iter().chain(old.next()).map(|held| held.id));
     }
-
-    #[test]
-    fn withholds_nothing_from_the_last_round() {
-        let window = ForwardWindow::new(1000, ROUND_INTERVAL, ROUND_INTERVAL, 0);
-        assert_eq!(window.count_withheld_entries(), 0);
-    }
-
-    #[test]
-    fn doubles_release_only_after_update_with_spare_capacity() {
-        let mut window = ForwardWindow::new(1600, 16 * ROUND_INTERVAL, ROUND_INTERVAL, 0);
-        assert_eq!(observe_update(&mut window, 0, 0), (1500, false));
-        assert_eq!(observe_update(&mut window, 1, 100), (1400, false));
-        assert_eq!(observe_update(&mut window, 1, 100), (1400, false));
-        assert_eq!(observe_update(&mut window, 2, 612), (1400, true));
-        assert_eq!(observe_update(&mut window, 3, 700), (1200, false));
-        assert_eq!(observe_update(&mut window, 10, 4090), (1200, true));
-        assert_eq!(observe_update(&mut window, 11, 4090), (1200, true));
-    }
-
-    #[test]
-    fn releases_intended_fraction_of_single_entries() {
-        let create_window =
-            |rounding| ForwardWindow::new(1, 8 * ROUND_INTERVAL, ROUND_INTERVAL, rounding);
-        let windows = (0..ROUNDING_SCALE).map(create_window);
-        let released_count = windows.filter(|window| window.count_withheld_entries() == 0).count();
-        assert_eq!(released_count as u64, ROUNDING_SCALE / 8);
-    }
+    ids
 }
+
+#[cfg(test)]
+mod tests;

@@ -15,7 +15,7 @@ use dervanta_types::{
 
 use crate::bodies::Bodies;
 use crate::environment::Environment;
-use crate::forward_window::{ForwardWindow, ROUNDING_SCALE};
+use crate::forward_window::{BacklogEntry, ForwardWindow, ROUNDING_SCALE};
 use crate::{Grid, Message, Stream, ValidatorSet};
 
 /// Two relays suffice on the grid; the third takes a detour around faulty ones.
@@ -27,8 +27,7 @@ struct HeldEntry {
     /// Keeps the order of submission across proposers.
     sequence: u64,
     hold_time: Duration,
-    /// Heights that have ended since the entry was held, or since a stream was last saturated.
-    spare_height_count: u32,
+    hold_height: Height,
     attempt_count: u8,
     is_streamed: bool,
 }
@@ -48,10 +47,6 @@ pub(crate) struct Forwarder {
     next_sequence: u64,
     target: Option<Target>,
     window: ForwardWindow,
-    /// Whether a stream of this height has been saturated.
-    has_seen_saturation: bool,
-    /// Accounts' transactions from before the target's stream, oldest first, until `window` opens.
-    withheld_ids: VecDeque<TransactionId>,
     unsent_ids: VecDeque<TransactionId>,
     /// IDs with the time at which they are sent again, ascending by time.
     sent_ids: VecDeque<(Duration, Vec<TransactionId>)>,
@@ -60,7 +55,7 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
-    pub fn hold_entry(&mut self, id: TransactionId, entry: Entry, now: Duration) {
+    pub fn hold_entry(&mut self, id: TransactionId, entry: Entry, height: Height, now: Duration) {
         if self.entries.contains_key(&id) {
             return;
         }
@@ -78,7 +73,7 @@ impl Forwarder {
                 entry,
                 sequence,
                 hold_time: now,
-                spare_height_count: 0,
+                hold_height: height,
                 attempt_count: 0,
                 is_streamed: false,
             },
@@ -94,9 +89,7 @@ impl Forwarder {
     /// Drops the entries that are final, and those that cannot execute at `height` or later.
     pub fn start_height(&mut self, height: Height, included_ids: &[TransactionId]) {
         self.remove_entries(included_ids);
-        let was_saturated = std::mem::take(&mut self.has_seen_saturation);
         self.entries.retain(|_, held| {
-            held.spare_height_count = if was_saturated { 0 } else { held.spare_height_count + 1 };
             !is_renewed_each_height(&held.entry) && held.entry.get_expiry() >= height
         });
         self.target = None;
@@ -115,9 +108,7 @@ impl Forwarder {
             self.set_target(env, target);
         }
         self.window.observe_stream(stream, env.parameters.max_block_bytes as usize);
-        self.has_seen_saturation |= self.window.is_saturated();
-        let released_count = self.withheld_ids.len() - self.window.count_withheld_entries();
-        self.unsent_ids.extend(self.withheld_ids.drain(..released_count));
+        self.unsent_ids.extend(self.window.release_ids());
         for reference in &stream.batches {
             if let Some(ids) = bodies.get_valid_ids(reference)
                 && self.scanned_batches.insert(*reference)
@@ -151,19 +142,13 @@ impl Forwarder {
         let (validator_order, account_order) =
             order.split_at(order.partition_point(|&(sequence, _)| sequence == 0));
         self.unsent_ids = validator_order.iter().map(|&(_, id)| id).collect();
-        self.withheld_ids = account_order.iter().map(|&(_, id)| id).collect();
-        self.window = self.withheld_ids.front().map_or_else(ForwardWindow::default, |oldest_id| {
-            // Blocks with spare capacity show that the backlog is smaller than its age suggests.
-            // Without this factor, an entry's chance would shrink with every block that it misses.
-            let oldest = &self.entries[oldest_id];
-            let factor = 2_u32.saturating_pow(oldest.spare_height_count);
-            ForwardWindow::new(
-                self.withheld_ids.len(),
-                env.clock.get_time() - oldest.hold_time,
-                env.timing.round_interval.saturating_mul(factor),
-                env.sampler.sample_below(ROUNDING_SCALE),
-            )
-        });
+        let create_entry = |&(_, id): &(u64, TransactionId)| {
+            let HeldEntry { hold_time, hold_height, .. } = self.entries[&id];
+            BacklogEntry { id, age: env.clock.get_time() - hold_time, hold_height }
+        };
+        let backlog: Vec<_> = account_order.iter().map(create_entry).collect();
+        let rounding = env.sampler.sample_below(ROUNDING_SCALE);
+        self.window.withhold_backlog(&backlog, target.height, env.timing.round_interval, rounding);
     }
 
     fn send_entries(

@@ -101,7 +101,7 @@ impl Replica {
             Input::OverlayChanged(overlay) => self.set_overlay(overlay),
             Input::Submitted(entries) => {
                 for (id, entry) in entries {
-                    self.forwarder.hold_entry(id, entry, now.monotonic);
+                    self.forwarder.hold_entry(id, entry, self.round.height, now.monotonic);
                 }
             }
             Input::Withdrawn(ids) => self.forwarder.remove_entries(&ids),

@@ -63,7 +63,8 @@ impl Replica {
         let id = body.compute_id(&self.env.chain_id);
         let signature = self.env.signer.sign_identity(VALIDATOR_TRANSACTION_NAMESPACE, &id.0);
         let transaction = Box::new(ValidatorTransaction { body, signature });
-        self.forwarder.hold_entry(id, Entry::Validator(transaction), self.env.clock.get_time());
+        let (height, now) = (self.round.height, self.env.clock.get_time());
+        self.forwarder.hold_entry(id, Entry::Validator(transaction), height, now);
     }
 
     pub(super) fn mark_log_incomplete(&mut self) {

@@ -1,6 +1,10 @@
 //! Properties that the studies measure, on short runs.
 
-use dervanta_testkit::simulator::study::{BodyFault, measure_bodies, measure_shares};
+use std::time::Duration;
+
+use dervanta_testkit::simulator::study::{
+    BacklogCause, BodyFault, measure_backlog, measure_bodies, measure_shares,
+};
 
 use crate::support::*;
 
@@ -17,5 +21,13 @@ fn shares_stop_at_the_signature_when_the_first_collectors_are_down() -> TestResu
     let report = measure_shares(0, 100, 1, true)?;
     assert_eq!(report.late_share_count, 0);
     assert!((1..report.gossip_link_bytes / 10).contains(&report.link_bytes), "{report:?}");
+    Ok(())
+}
+
+#[test]
+fn new_transactions_overtake_the_backlog_of_a_pause() -> TestResult {
+    let report = measure_backlog(0..1, 30, BacklogCause::Pause)?;
+    assert!(report.drain_time.max > Duration::from_secs(10), "{report:?}");
+    assert!(report.new_latency.p99 < Duration::from_secs(7), "{report:?}");
     Ok(())
 }
