@@ -12,8 +12,11 @@ use dervanta_types::{Batch, BatchReference, Height, ValidatorId};
 use crate::Message;
 use crate::environment::Environment;
 
-/// At the full rate of 4 MiB in 5 s, this many copies take two thirds of a 100 Mbit/s uplink.
+/// A wide tree is shallow, which is fastest while the uplinks have spare capacity.
 const MAX_DOWNSTREAM_COUNT: usize = 10;
+/// Full updates carry 10.5 Mbit/s. Ten copies would exceed a 100 Mbit/s uplink, and the block would
+/// arrive so late that the next rank replaces it. This many leave room for pulls and forwarding.
+const MAX_LOADED_DOWNSTREAM_COUNT: usize = 5;
 const MAX_EARLY_BATCH_COUNT: usize = 16;
 
 /// The local node's links in the tree of one proposer.
@@ -57,9 +60,11 @@ impl PushTree {
         }
     }
 
-    pub fn handle_subscription(&mut self, peer: ValidatorId, is_active: bool) {
+    /// `is_loaded` states whether the stream is likely to carry full updates.
+    pub fn handle_subscription(&mut self, peer: ValidatorId, is_active: bool, is_loaded: bool) {
+        let max_count = if is_loaded { MAX_LOADED_DOWNSTREAM_COUNT } else { MAX_DOWNSTREAM_COUNT };
         self.downstream.retain(|&other| other != peer);
-        if is_active && self.downstream.len() < MAX_DOWNSTREAM_COUNT {
+        if is_active && self.downstream.len() < max_count {
             self.downstream.push(peer);
         }
     }

@@ -98,7 +98,8 @@ impl Replica {
             }
             Message::BatchSubscription { is_active, .. } => {
                 if self.env.is_neighbour(peer) {
-                    self.round.bodies.push_tree.handle_subscription(peer, is_active);
+                    let is_loaded = self.round.is_large_block_likely(&self.env);
+                    self.round.bodies.push_tree.handle_subscription(peer, is_active, is_loaded);
                 }
             }
             Message::BatchRequest(reference) => self.handle_batch_request(peer, &reference),

@@ -22,6 +22,9 @@ use crate::slots::Slots;
 use crate::timing::ViewSchedule;
 use crate::{Action, Finality, HeightContext, SafetyState};
 
+/// Below the half of a block that a rank adopts when it replaces a full one.
+const LARGE_BLOCK_PERCENT: u64 = 45;
+
 /// What follows from the height's beacon.
 pub(super) struct Selection {
     pub beacon: BlsSignature,
@@ -108,6 +111,14 @@ impl Round {
     pub fn get_parent_age(&self, env: &Environment) -> Duration {
         let timestamp_ms = self.context.parent.statement.timestamp_ms;
         Duration::from_millis(env.clock.get_unix_ms().saturating_sub(timestamp_ms))
+    }
+
+    /// Returns whether the parent was large, or is so old that a backlog has formed.
+    pub fn is_large_block_likely(&self, env: &Environment) -> bool {
+        let parent_batches = self.parent_header.iter().flat_map(|header| &header.batches);
+        let parent_bytes: u64 = parent_batches.map(|batch| u64::from(batch.size_bytes)).sum();
+        parent_bytes * 100 > u64::from(env.parameters.max_block_bytes) * LARGE_BLOCK_PERCENT
+            || self.get_parent_age(env) > 2 * env.timing.round_interval
     }
 
     /// Returns the lowest timestamp that a block of this height may have.
