@@ -1,4 +1,4 @@
-//! The item table, in 13 bytes for each item instead of the 56 of [`Item`].
+//! The item table, in 7 or 8 bytes for each item at millions of accounts; an [`Item`] has 56.
 //!
 //! Games mint many items with one name and few are for sale at a time, so names are interned and
 //! prices are sparse. Neither map is ever iterated, so their order cannot reach the state root.
@@ -9,41 +9,49 @@ use std::hash::RandomState;
 use dervanta_types::encoding::append_encoding;
 use dervanta_types::{AccountId, Amount, DrawId, Failure, Item, ItemId, Owner};
 use string_interner::backend::StringBackend;
-use string_interner::{DefaultSymbol, StringInterner};
+use string_interner::{DefaultSymbol, StringInterner, Symbol};
 
-use crate::table::{Store, Table, push_compactly};
+use crate::packed_rows::{PackedRows, Row};
+use crate::table::{Store, Table};
 
-/// The fixed-size fields of an item, without padding.
+/// The fields of an [`Item`] in their order, which gives both the same encoding.
+type ItemTuple<'a> = (Owner, AccountId, Option<Amount>, &'a str);
+
+/// The fixed-size fields of an item.
 #[derive(Clone, Copy)]
-#[repr(C, packed)]
-struct PackedItem {
-    owner_index: u32,
+struct ItemFields {
+    owner: Owner,
     issuer: AccountId,
-    name: DefaultSymbol,
-    flags: u8,
+    name_index: u32,
+    is_listed: bool,
 }
 
-const _: () = assert!(size_of::<PackedItem>() == 13);
+impl ItemFields {
+    const IS_ESCROWED: u32 = 1;
+    const IS_LISTED: u32 = 2;
 
-impl PackedItem {
-    const IS_ESCROWED: u8 = 1;
-    const IS_LISTED: u8 = 2;
-
-    fn get_owner(self) -> Owner {
-        match self.flags & Self::IS_ESCROWED {
-            0 => Owner::Account(AccountId(self.owner_index)),
-            _ => Owner::Draw(DrawId(self.owner_index)),
-        }
+    fn from_row([owner_index, issuer_index, name_index, flags]: Row) -> Self {
+        let owner = match flags & Self::IS_ESCROWED {
+            0 => Owner::Account(AccountId(owner_index)),
+            _ => Owner::Draw(DrawId(owner_index)),
+        };
+        let is_listed = flags & Self::IS_LISTED != 0;
+        Self { owner, issuer: AccountId(issuer_index), name_index, is_listed }
     }
 
-    fn is_listed(self) -> bool {
-        self.flags & Self::IS_LISTED != 0
+    fn to_row(self) -> Row {
+        let (owner_index, owner_flag) = match self.owner {
+            Owner::Account(account) => (account.0, 0),
+            Owner::Draw(draw) => (draw.0, Self::IS_ESCROWED),
+        };
+        let listing_flag = if self.is_listed { Self::IS_LISTED } else { 0 };
+        [owner_index, self.issuer.0, self.name_index, owner_flag | listing_flag]
     }
 }
 
 #[derive(Clone)]
 pub(crate) struct ItemStore {
-    items: Vec<PackedItem>,
+    rows: PackedRows,
     names: StringInterner<StringBackend, RandomState>,
     /// Has an entry for exactly the items that are flagged as listed.
     prices: HashMap<usize, Amount>,
@@ -51,32 +59,40 @@ pub(crate) struct ItemStore {
 
 impl Default for ItemStore {
     fn default() -> Self {
-        Self { items: Vec::new(), names: StringInterner::new(), prices: HashMap::new() }
+        Self { rows: PackedRows::default(), names: StringInterner::new(), prices: HashMap::new() }
     }
 }
 
 impl ItemStore {
-    fn get_price(&self, index: usize) -> Option<Amount> {
-        self.items[index].is_listed().then(|| self.prices[&index])
+    /// Returns values with the encoding of each [`Item`], and copies no name.
+    pub fn iter_tuples(&self) -> impl Iterator<Item = ItemTuple<'_>> {
+        (0..).map_while(|index| self.get_tuple(index))
     }
 
-    fn get_name(&self, item: PackedItem) -> &str {
-        self.names.resolve(item.name).expect("the name is interned")
+    #[inline]
+    fn get_fields(&self, index: usize) -> Option<ItemFields> {
+        self.rows.get_row(index).map(ItemFields::from_row)
     }
 
-    fn set_holding(&mut self, index: usize, owner: Owner, price: Option<Amount>) {
-        let item = &mut self.items[index];
+    #[inline]
+    fn get_tuple(&self, index: usize) -> Option<ItemTuple<'_>> {
+        let ItemFields { owner, issuer, name_index, is_listed } = self.get_fields(index)?;
+        let name = DefaultSymbol::try_from_usize(name_index as usize)
+            .and_then(|symbol| self.names.resolve(symbol))
+            .expect("the name is interned");
+        Some((owner, issuer, is_listed.then(|| self.prices[&index]), name))
+    }
+
+    /// Sets the price of an existing item, and its owner unless `new_owner` is `None`.
+    fn set_holding(&mut self, index: usize, new_owner: Option<Owner>, price: Option<Amount>) {
+        let fields = self.get_fields(index).expect("the item exists");
         match price {
             Some(price) => _ = self.prices.insert(index, price),
-            None if item.is_listed() => _ = self.prices.remove(&index),
+            None if fields.is_listed => _ = self.prices.remove(&index),
             None => {}
         }
-        let (owner_index, owner_flag) = match owner {
-            Owner::Account(account) => (account.0, 0),
-            Owner::Draw(draw) => (draw.0, PackedItem::IS_ESCROWED),
-        };
-        item.owner_index = owner_index;
-        item.flags = owner_flag | price.map_or(0, |_| PackedItem::IS_LISTED);
+        let (owner, is_listed) = (new_owner.unwrap_or(fields.owner), price.is_some());
+        self.rows.set_row(index, ItemFields { owner, is_listed, ..fields }.to_row());
     }
 }
 
@@ -84,29 +100,23 @@ impl Store for ItemStore {
     type Record = Item;
 
     fn get_record_count(&self) -> usize {
-        self.items.len()
+        self.rows.get_row_count()
     }
 
     fn get_record(&self, index: usize) -> Option<Item> {
-        self.items.get(index).map(|item| Item {
-            owner: item.get_owner(),
-            issuer: item.issuer,
-            price: self.get_price(index),
-            name: self.get_name(*item).to_owned(),
-        })
+        let (owner, issuer, price, name) = self.get_tuple(index)?;
+        Some(Item { owner, issuer, price, name: name.to_owned() })
     }
 
-    /// A record is encoded like the tuple of its fields.
     fn encode_record(&self, index: usize, buffer: &mut Vec<u8>) {
-        let item = self.items[index];
-        let fields = (item.get_owner(), item.issuer, self.get_price(index), self.get_name(item));
-        append_encoding(&fields, buffer);
+        append_encoding(&self.get_tuple(index).expect("the item exists"), buffer);
     }
 
     fn push_record(&mut self, Item { owner, issuer, price, name }: Item) {
-        let name = self.names.get_or_intern(name);
-        push_compactly(&mut self.items, PackedItem { owner_index: 0, issuer, name, flags: 0 });
-        self.set_holding(self.items.len() - 1, owner, price);
+        let name_index = self.names.get_or_intern(name).to_usize() as u32;
+        self.prices.extend(price.map(|price| (self.rows.get_row_count(), price)));
+        let fields = ItemFields { owner, issuer, name_index, is_listed: price.is_some() };
+        self.rows.push_row(fields.to_row());
     }
 }
 
@@ -114,31 +124,25 @@ pub(crate) type ItemTable = Table<ItemStore>;
 
 impl ItemTable {
     pub fn check_owner(&self, item: ItemId, account: AccountId) -> Result<(), Failure> {
-        let is_owner = self.get_packed_item(item)?.get_owner() == Owner::Account(account);
-        is_owner.then_some(()).ok_or(Failure::NotItemOwner)
+        let fields = self.get_store().get_fields(item.to_index()).ok_or(Failure::UnknownItem)?;
+        (fields.owner == Owner::Account(account)).then_some(()).ok_or(Failure::NotItemOwner)
     }
 
     /// Returns the seller and the asking price of `item`.
     pub fn get_listing(&self, item: ItemId) -> Result<(AccountId, Amount), Failure> {
-        let owner = self.get_packed_item(item)?.get_owner();
-        match (owner, self.get_store().get_price(item.to_index())) {
-            (Owner::Account(seller), Some(price)) => Ok((seller, price)),
+        match self.get_store().get_tuple(item.to_index()).ok_or(Failure::UnknownItem)? {
+            (Owner::Account(seller), _, Some(price), _) => Ok((seller, price)),
             _ => Err(Failure::ItemNotListed),
         }
     }
 
     /// Gives an existing `item` to `owner` and clears its listing.
     pub fn set_owner(&mut self, item: ItemId, owner: Owner) {
-        self.edit_record(item.to_index()).set_holding(item.to_index(), owner, None);
+        self.edit_record(item.to_index()).set_holding(item.to_index(), Some(owner), None);
     }
 
     /// Lists or unlists an existing `item`.
     pub fn set_price(&mut self, item: ItemId, price: Option<Amount>) {
-        let store = self.edit_record(item.to_index());
-        store.set_holding(item.to_index(), store.items[item.to_index()].get_owner(), price);
-    }
-
-    fn get_packed_item(&self, item: ItemId) -> Result<PackedItem, Failure> {
-        self.get_store().items.get(item.to_index()).copied().ok_or(Failure::UnknownItem)
+        self.edit_record(item.to_index()).set_holding(item.to_index(), None, price);
     }
 }

@@ -14,6 +14,7 @@ mod invariants;
 mod items;
 mod ledger;
 mod operations;
+mod packed_rows;
 mod replay_set;
 mod results_size;
 mod snapshot;

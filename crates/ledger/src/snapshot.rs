@@ -48,7 +48,7 @@ impl Ledger {
             });
         writer.write_all(&[FORMAT_VERSION])?;
         write_section(&mut writer, self.accounts.get_store())?;
-        write_section(&mut writer, self.items.get_store().iter_records())?;
+        write_section(&mut writer, self.items.get_store().iter_tuples())?;
         write_section(&mut writer, self.draws.get_table().get_store())?;
         write_section(&mut writer, purchases)?;
         write_section(&mut writer, self.replay_set.iter_entries())?;

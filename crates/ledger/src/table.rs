@@ -8,11 +8,16 @@ use dervanta_types::{Failure, LeafProof, Record, RecordProof};
 /// Maximum number of records in a table, so that both an ID and the count fit `u32`.
 pub(crate) const MAX_RECORD_COUNT: usize = u32::MAX as usize;
 
-/// Appends `value`. A full vector grows by 1/16, since doubling would reserve 80 MB per table.
-pub(crate) fn push_compactly<T>(values: &mut Vec<T>, value: T) {
-    if values.len() == values.capacity() {
-        values.reserve_exact(values.len() / 16 + 64);
+/// Ensures a capacity of `length`. The margin is 1/16, since doubling would reserve 80 MB per table.
+pub(crate) fn reserve_compactly<T>(values: &mut Vec<T>, length: usize) {
+    if length > values.capacity() {
+        values.reserve_exact(length - values.len() + length / 16 + 64);
     }
+}
+
+/// Appends `value`, with the growth of [`reserve_compactly`].
+pub(crate) fn push_compactly<T>(values: &mut Vec<T>, value: T) {
+    reserve_compactly(values, values.len() + 1);
     values.push(value);
 }
 

@@ -1,0 +1,144 @@
+//! A vector of rows of four integers, in which each column has the bit width of its largest value.
+
+use crate::table::reserve_compactly;
+
+const COLUMN_COUNT: usize = 4;
+/// Size of a row whose columns all have 32 bits. Every read loads this many bytes.
+const MAX_ROW_BYTES: usize = size_of::<u128>();
+
+pub(crate) type Row = [u32; COLUMN_COUNT];
+
+/// A row is a little-endian integer of `row_bytes`, with column 0 in its lowest bits.
+#[derive(Clone, Copy, Default)]
+struct Layout {
+    bit_widths: [u32; COLUMN_COUNT],
+    row_bytes: usize,
+}
+
+impl Layout {
+    /// Returns the narrowest layout that holds `row` and every row that `self` holds.
+    fn widen_columns(self, row: Row) -> Self {
+        let bit_widths: [u32; COLUMN_COUNT] = std::array::from_fn(|column| {
+            self.bit_widths[column].max(u32::BITS - row[column].leading_zeros())
+        });
+        Self { bit_widths, row_bytes: bit_widths.iter().sum::<u32>().div_ceil(8) as usize }
+    }
+
+    #[inline]
+    fn read_row(self, bytes: &[u8], index: usize) -> Row {
+        let chunk =
+            bytes[index * self.row_bytes..].first_chunk().expect("padding follows the rows");
+        let mut bits = u128::from_le_bytes(*chunk);
+        self.bit_widths.map(|bit_width| {
+            let value = bits as u64 & ((1 << bit_width) - 1);
+            bits >>= bit_width;
+            value as u32
+        })
+    }
+
+    fn write_row(self, bytes: &mut [u8], index: usize, row: Row) {
+        let columns = row.into_iter().zip(self.bit_widths).rev();
+        let bits =
+            columns.fold(0, |bits, (value, bit_width)| bits << bit_width | u128::from(value));
+        bytes[index * self.row_bytes..][..self.row_bytes]
+            .copy_from_slice(&bits.to_le_bytes()[..self.row_bytes]);
+    }
+}
+
+/// A value that exceeds its column's width rewrites every row in place. Columns never narrow, so
+/// that happens at most 32 times for each.
+#[derive(Clone, Default)]
+pub(crate) struct PackedRows {
+    /// The rows, followed by [`MAX_ROW_BYTES`] of padding if there is any row.
+    bytes: Vec<u8>,
+    layout: Layout,
+    row_count: usize,
+}
+
+impl PackedRows {
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    #[inline]
+    pub fn get_row(&self, index: usize) -> Option<Row> {
+        (index < self.row_count).then(|| self.layout.read_row(&self.bytes, index))
+    }
+
+    /// Replaces the existing row at `index`.
+    pub fn set_row(&mut self, index: usize, row: Row) {
+        assert!(index < self.row_count, "index {index} exceeds row_count {}", self.row_count);
+        let layout = self.layout.widen_columns(row);
+        if layout.bit_widths != self.layout.bit_widths {
+            self.change_layout(layout);
+        }
+        layout.write_row(&mut self.bytes, index, row);
+    }
+
+    pub fn push_row(&mut self, row: Row) {
+        self.row_count += 1;
+        self.resize_bytes();
+        self.set_row(self.row_count - 1, row);
+    }
+
+    /// Rows only move to higher offsets, so a descending pass overwrites none that it has yet to read.
+    fn change_layout(&mut self, layout: Layout) {
+        let old_layout = std::mem::replace(&mut self.layout, layout);
+        self.resize_bytes();
+        for index in (0..self.row_count).rev() {
+            let row = old_layout.read_row(&self.bytes, index);
+            layout.write_row(&mut self.bytes, index, row);
+        }
+    }
+
+    fn resize_bytes(&mut self) {
+        let size_bytes = self.row_count * self.layout.row_bytes + MAX_ROW_BYTES;
+        reserve_compactly(&mut self.bytes, size_bytes);
+        self.bytes.resize(size_bytes, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// One column widens at a time, in random order, until all have 32 bits.
+    #[test]
+    fn matches_plain_vector_across_every_width() {
+        for seed in 0..20 {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let (mut rows, mut expected_rows) = (PackedRows::default(), Vec::new());
+            let mut max_values: Row = [0; COLUMN_COUNT];
+            while max_values != [u32::MAX; COLUMN_COUNT] {
+                let random_row = max_values.map(|max_value| rng.random_range(0..=max_value));
+                let column = rng.random_range(0..COLUMN_COUNT);
+                max_values[column] = max_values[column] << 1 | 1;
+                for row in [random_row, max_values] {
+                    let index = rng.random_range(0..=2 * expected_rows.len());
+                    if let Some(expected_row) = expected_rows.get_mut(index) {
+                        *expected_row = row;
+                        rows.set_row(index, row);
+                    } else {
+                        expected_rows.push(row);
+                        rows.push_row(row);
+                    }
+                    let actual_rows: Vec<_> =
+                        (0..).map_while(|index| rows.get_row(index)).collect();
+                    assert_eq!(actual_rows, expected_rows, "seed {seed}");
+                }
+            }
+            assert_eq!(rows.layout.row_bytes, MAX_ROW_BYTES);
+        }
+    }
+
+    #[test]
+    fn stores_row_in_sum_of_column_widths() {
+        let mut rows = PackedRows::default();
+        assert_eq!(rows.get_row(0), None);
+        (0..1000).for_each(|name| rows.push_row([1_999_999, 1_999_999, name, 3]));
+        assert_eq!(rows.bytes.len(), 1000 * 7 + MAX_ROW_BYTES);
+    }
+}
