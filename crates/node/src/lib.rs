@@ -1,5 +1,6 @@
 //! Wiring of the state machines to sockets, disks and clocks.
 
+mod allocator;
 mod bounded_pool;
 pub mod chain;
 mod configuration;

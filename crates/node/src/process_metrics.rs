@@ -39,7 +39,7 @@ pub(crate) fn read_process_metrics() -> Registry {
     registry
 }
 
-fn parse_size_bytes(status: &str, field: &str) -> Option<i64> {
+pub(crate) fn parse_size_bytes(status: &str, field: &str) -> Option<i64> {
     let value = status.lines().find_map(|line| line.strip_prefix(field))?;
     Some(value.split_whitespace().next()?.parse::<i64>().ok()? * 1024)
 }

@@ -22,6 +22,7 @@ use tokio::sync::Semaphore;
 use tracing::info;
 
 use crate::NodeOptions;
+use crate::allocator::release_free_pages_periodically;
 use crate::bounded_pool::BoundedPool;
 use crate::chain::{ChainOptions, SubmitCallback, open_chain};
 use crate::context::ContextBuilder;
@@ -84,6 +85,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let context = contexts.build_context(&chain)?;
 
     let peer_runtime = build_runtime("peers", pool_sizes.peers, 0)?;
+    peer_runtime.spawn(release_free_pages_periodically());
     let network_config = Config {
         secret_key: identity.network_secret,
         network_id: genesis.chain_id.0,

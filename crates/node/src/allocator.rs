@@ -1,0 +1,58 @@
+//! Returns the allocator's free pages to the kernel.
+//!
+//! glibc releases only the end of each thread's arena, so without this every arena stays as large
+//! as its largest burst.
+
+use std::time::Duration;
+
+/// A released page that the next block uses costs a page fault. A release for each block
+/// multiplied the faults by five.
+const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Releases the free pages once in each [`RELEASE_INTERVAL`].
+///
+/// A release holds the lock of each arena in turn, so the runtime must not have a lowered priority.
+pub(crate) async fn release_free_pages_periodically() {
+    loop {
+        tokio::time::sleep(RELEASE_INTERVAL).await;
+        _ = tokio::task::spawn_blocking(release_free_pages).await;
+    }
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[expect(unsafe_code, reason = "neither std nor nix wraps malloc_trim")]
+fn release_free_pages() {
+    // SAFETY: `malloc_trim` is thread-safe, takes no pointer, and changes no allocated memory.
+    unsafe { nix::libc::malloc_trim(0) };
+}
+
+/// Does nothing, because `malloc_trim` is specific to glibc.
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+fn release_free_pages() {}
+
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+mod tests {
+    use super::*;
+    use crate::process_metrics::parse_size_bytes;
+
+    /// Below the size from which glibc maps and unmaps an allocation separately.
+    const BUFFER_BYTES: usize = 64 << 10;
+    const BURST_BYTES: usize = 128 << 20;
+
+    fn read_resident_bytes() -> i64 {
+        parse_size_bytes(&std::fs::read_to_string("/proc/self/status").unwrap(), "VmRSS:").unwrap()
+    }
+
+    /// The margin of half the burst covers the tests that run in other threads.
+    #[test]
+    fn releases_free_pages_between_live_allocations() {
+        let buffers: Vec<_> =
+            (0..BURST_BYTES / BUFFER_BYTES).map(|_| vec![1_u8; BUFFER_BYTES]).collect();
+        let live_buffers: Vec<_> = buffers.into_iter().step_by(32).collect();
+        let initial_bytes = read_resident_bytes();
+        release_free_pages();
+        let released_bytes = initial_bytes - read_resident_bytes();
+        assert!(released_bytes > BURST_BYTES as i64 / 2, "released_bytes is {released_bytes}");
+        assert!(live_buffers.iter().flatten().all(|&byte| byte == 1));
+    }
+}
