@@ -119,7 +119,7 @@ async fn slashes_equivocating_validator_from_evidence_of_correct_nodes() {
 async fn keeps_live_validator_outside_certificates_and_ejects_stopped_one() {
     let mut network = TestNetwork::start("withhold,drop-relay,unfinished-proposal").await;
     let genesis = Genesis::open(&network.devnet.get_manifest().genesis_directory).unwrap();
-    let validator_set = genesis.get_membership().get_validator_set(Height(1));
+    let validator_set = genesis.load_membership().unwrap().get_validator_set(Height(1)).clone();
     let position = validator_set.iter().position(|&id| id == FAULTY_VALIDATOR).unwrap();
     let (mut absent_count, mut heartbeat_count) = (0, 0);
     while absent_count <= EJECTION_TIMEOUT + EPOCH_LENGTH {

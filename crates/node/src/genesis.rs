@@ -7,11 +7,12 @@
 //! | `ledger.bin` | snapshot of the [`Ledger`] | `header.state.ledger` |
 //! | `polynomial-<group>.bin` | a group's public polynomial | the group's `polynomial_hash` |
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
-use dervanta_crypto::BlsPublicKey;
+use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_ledger::Ledger;
 use dervanta_membership::ceremony::CeremonyOutput;
 use dervanta_membership::{Membership, hash_polynomial, validate_parameters};
@@ -61,7 +62,9 @@ impl GenesisError {
     }
 }
 
-/// A genesis directory whose header and membership state are loaded and checked.
+/// A genesis directory whose header and membership state are checked.
+///
+/// A node holds this for its lifetime, so it keeps no state that the chain replaces.
 #[derive(Debug)]
 pub struct Genesis {
     /// The root of trust.
@@ -69,7 +72,7 @@ pub struct Genesis {
     /// Hash of `header`.
     pub chain_id: ChainId,
     directory: PathBuf,
-    membership: Membership,
+    polynomial_hashes: BTreeMap<GroupId, Hash>,
 }
 
 impl Genesis {
@@ -135,7 +138,7 @@ impl Genesis {
         }
     }
 
-    /// Loads the header and the membership state in `directory`.
+    /// Loads the header in `directory`, and checks the membership state against it.
     pub fn open(directory: &Path) -> Result<Self, GenesisError> {
         let header_path = directory.join(HEADER_FILE_NAME);
         let header: GenesisHeader = serde_json::from_slice(&read_file(&header_path)?)
@@ -150,19 +153,16 @@ impl Genesis {
             hash_group_keys(&header.group_keys) == header.state.group_keys_hash;
         check_commitment(has_committed_keys, &header_path, "state.group_keys_hash")?;
 
-        let path = directory.join(MEMBERSHIP_FILE_NAME);
-        let membership: Membership = read_versioned_file(&path)?;
-        let is_committed = membership.compute_hash() == header.state.membership_hash;
-        check_commitment(is_committed, &path, "state.membership_hash")?;
-        check_commitment(*membership.get_parameters() == header.parameters, &path, "parameters")?;
-        check_commitment(membership.get_group_keys() == header.group_keys, &path, "group_keys")?;
+        let polynomial_hashes = (read_membership(directory, &header)?.get_active_groups().iter())
+            .filter_map(|group| Some((group.id, group.polynomial_hash?)))
+            .collect();
         let chain_id = header.compute_chain_id();
-        Ok(Self { header, chain_id, directory: directory.to_owned(), membership })
+        Ok(Self { header, chain_id, directory: directory.to_owned(), polynomial_hashes })
     }
 
-    /// Returns the membership state at height 0.
-    pub fn get_membership(&self) -> &Membership {
-        &self.membership
+    /// Loads the membership state at height 0.
+    pub fn load_membership(&self) -> Result<Membership, GenesisError> {
+        read_membership(&self.directory, &self.header)
     }
 
     /// Returns the path of the ledger file, which is the only large one.
@@ -184,19 +184,29 @@ impl Genesis {
         let ledger = Ledger::read_snapshot(BufReader::with_capacity(BUFFER_BYTES, file))
             .map_err(|cause| GenesisError::new_invalid(&path, cause))?;
         check_commitment(ledger.get_summary() == self.header.state.ledger, &path, "state.ledger")?;
-        Ok((ledger, self.membership.clone()))
+        Ok((ledger, self.load_membership()?))
     }
 
     /// Loads the public polynomial of the genesis group `group_id`, constant term first.
     pub fn load_polynomial(&self, group_id: GroupId) -> Result<Vec<BlsPublicKey>, GenesisError> {
-        let group =
-            self.membership.get_group(group_id).ok_or(GenesisError::UnknownGroup { group_id })?;
+        let expected_hash =
+            self.polynomial_hashes.get(&group_id).ok_or(GenesisError::UnknownGroup { group_id })?;
         let path = get_polynomial_path(&self.directory, group_id);
         let polynomial: Vec<BlsPublicKey> = read_versioned_file(&path)?;
-        let is_committed = Some(hash_polynomial(&polynomial)) == group.polynomial_hash;
+        let is_committed = hash_polynomial(&polynomial) == *expected_hash;
         check_commitment(is_committed, &path, "the polynomial_hash")?;
         Ok(polynomial)
     }
+}
+
+fn read_membership(directory: &Path, header: &GenesisHeader) -> Result<Membership, GenesisError> {
+    let path = directory.join(MEMBERSHIP_FILE_NAME);
+    let membership: Membership = read_versioned_file(&path)?;
+    let is_committed = membership.compute_hash() == header.state.membership_hash;
+    check_commitment(is_committed, &path, "state.membership_hash")?;
+    check_commitment(*membership.get_parameters() == header.parameters, &path, "parameters")?;
+    check_commitment(membership.get_group_keys() == header.group_keys, &path, "group_keys")?;
+    Ok(membership)
 }
 
 fn get_polynomial_path(directory: &Path, group_id: GroupId) -> PathBuf {

@@ -29,13 +29,13 @@ impl Signer for IdentitySigner {
 /// The decoded keys of a validator set.
 pub(crate) struct BlsValidatorKeys {
     identity_keys: Vec<Ed25519PublicKey>,
-    vote_keys: KeySet,
+    vote_keys: Arc<KeySet>,
 }
 
 impl BlsValidatorKeys {
     /// Both lists are in position order.
-    pub fn new(identity_keys: Vec<Ed25519PublicKey>, vote_keys: &[VerifyingKey]) -> Self {
-        Self { identity_keys, vote_keys: KeySet::from_trusted_keys(vote_keys) }
+    pub fn new(identity_keys: Vec<Ed25519PublicKey>, vote_keys: Arc<KeySet>) -> Self {
+        Self { identity_keys, vote_keys }
     }
 }
 

@@ -1,10 +1,10 @@
 //! Decoded validator sets. An epoch changes few validators, so a new set reuses the keys of the last.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use dervanta_consensus::ValidatorSet;
-use dervanta_crypto::bls::VerifyingKey;
+use dervanta_crypto::bls::{KeySet, VerifyingKey};
 use dervanta_membership::Membership;
 use dervanta_types::{Height, ValidatorId};
 
@@ -15,35 +15,72 @@ const MAX_CACHED_SET_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct ValidatorSetCache {
-    /// The most recently built set is last.
-    sets: VecDeque<Arc<ValidatorSet>>,
-    /// The keys of that set.
-    vote_keys: HashMap<ValidatorId, VerifyingKey>,
+    /// Each set with the vote keys that it holds. The most recently built set is last.
+    sets: VecDeque<(Arc<ValidatorSet>, Arc<KeySet>)>,
 }
 
 impl ValidatorSetCache {
     /// Returns the set of `height`. Equal sets are the same allocation.
     pub fn load_set(&mut self, membership: &Membership, height: Height) -> Arc<ValidatorSet> {
         let ids = membership.get_validator_set(height);
-        if let Some(set) = self.sets.iter().find(|set| set.get_ids() == &ids[..]) {
+        if let Some((set, _)) = self.sets.iter().find(|(set, _)| set.get_ids() == &ids[..]) {
             return set.clone();
         }
         let registry = membership.get_validators();
         let load_key = |id: &ValidatorId| {
-            self.vote_keys.remove(id).unwrap_or_else(|| {
+            self.find_vote_key(*id).unwrap_or_else(|| {
                 VerifyingKey::decode_trusted(&registry[id.to_index()].vote_key)
                     .expect(KEYS_ARE_VALID)
             })
         };
         let vote_keys: Vec<_> = ids.iter().map(load_key).collect();
+        let vote_keys = Arc::new(KeySet::from_trusted_keys(&vote_keys));
         let identity_keys = ids.iter().map(|id| registry[id.to_index()].identity_key).collect();
-        let keys = Box::new(BlsValidatorKeys::new(identity_keys, &vote_keys));
+        let keys = Box::new(BlsValidatorKeys::new(identity_keys, vote_keys.clone()));
         let set = Arc::new(ValidatorSet::new(ids.clone(), keys));
-        self.vote_keys = ids.iter().copied().zip(vote_keys).collect();
         if self.sets.len() == MAX_CACHED_SET_COUNT {
             self.sets.pop_front();
         }
-        self.sets.push_back(set.clone());
+        self.sets.push_back((set.clone(), vote_keys));
         set
+    }
+
+    fn find_vote_key(&self, id: ValidatorId) -> Option<VerifyingKey> {
+        let (set, vote_keys) = self.sets.back()?;
+        vote_keys.get_key(set.get_position(id)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::Hash;
+    use dervanta_membership::Identity;
+    use dervanta_membership::ceremony::Ceremony;
+    use dervanta_membership::local_ceremony::run_local_ceremony;
+    use dervanta_types::{AccountId, Parameters};
+
+    use super::*;
+
+    fn create_membership(identities: &[Identity]) -> Membership {
+        let registrations = (identities.iter())
+            .map(|identity| identity.create_registration("127.0.0.1:1".into(), AccountId(0)));
+        let parameters = Parameters { group_count: 1, ..Parameters::default() };
+        let ceremony = Ceremony::new(parameters, registrations.collect(), 1).unwrap();
+        run_local_ceremony(ceremony, identities, drop).unwrap().membership
+    }
+
+    #[test]
+    fn reuses_keys_by_validator_id_and_decodes_new_ones() {
+        let identities: Vec<_> = (0..8).map(|index| Identity::from_seed(&[index; 32])).collect();
+        let mut cache = ValidatorSetCache::default();
+        let [old_set, new_set] =
+            [5, 8].map(|count| cache.load_set(&create_membership(&identities[..count]), Height(1)));
+        assert!(!new_set.get_ids().starts_with(old_set.get_ids()), "no position has changed");
+
+        let message = Hash([1; 32]);
+        for (position, id) in new_set.get_ids().iter().enumerate() {
+            let signature = identities[id.to_index()].vote_key.sign(&message.0);
+            assert!(new_set.get_keys().verify_votes(&[position], &message, &signature), "{id}");
+        }
     }
 }

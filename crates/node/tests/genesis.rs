@@ -66,6 +66,20 @@ fn rejects_each_file_of_another_genesis() {
     }
 }
 
+/// The state is read again after `open`, so that read must check it too.
+#[test]
+fn rejects_membership_that_is_replaced_after_opening() {
+    let [directory, other_directory] = [(); 2].map(|()| tempdir().unwrap());
+    let genesis = write_genesis(directory.path(), 1, AccountId(0)).unwrap();
+    write_genesis(other_directory.path(), 2, AccountId(0)).unwrap();
+    let path = directory.path().join("membership.bin");
+    fs::copy(other_directory.path().join("membership.bin"), path).unwrap();
+    assert!(matches!(
+        genesis.load_state(),
+        Err(GenesisError::CommitmentMismatch { commitment: "state.membership_hash", .. })
+    ));
+}
+
 #[test]
 fn refuses_unknown_owner_and_existing_genesis() {
     let directory = tempdir().unwrap();

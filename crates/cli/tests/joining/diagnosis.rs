@@ -96,7 +96,8 @@ async fn observer_counts_the_votes_below_the_quorum() {
 async fn outsider_counts_the_shares_below_the_threshold() {
     let mut network = start_network(5, Duration::from_secs(3)).await;
     let genesis = Genesis::open(&network.devnet.get_manifest().genesis_directory).unwrap();
-    let members = &genesis.get_membership().get_active_groups()[0].members;
+    let membership = genesis.load_membership().unwrap();
+    let members = &membership.get_active_groups()[0].members;
     let (member_indices, other_indices): (Vec<_>, Vec<_>) =
         (0..NODE_COUNT).partition(|&index| members.contains(&ValidatorId(index as u32)));
     let (outsider, killed_indices) =

@@ -82,7 +82,7 @@ impl DevnetManifest {
     pub(crate) fn describe_chain(layout: &Layout, configuration: &Configuration) -> Result<Self> {
         let genesis_directory = layout.get_genesis_directory();
         let genesis = Genesis::open(&genesis_directory)?;
-        let membership = genesis.get_membership();
+        let membership = genesis.load_membership()?;
         let describe_node = |index| NodeManifest {
             seed: describe_peer(&membership.get_validators()[index]).to_string(),
             ..NodeManifest::describe_endpoints(configuration, index)

@@ -46,6 +46,7 @@ impl Runner {
 
     async fn pause_selected_group(&mut self) -> Result<StarvedGroup> {
         let nodes = self.cluster.list_serving_nodes();
+        let membership = self.genesis.load_membership()?;
         for _ in 0..MAX_ATTEMPT_COUNT {
             // The beacon of the height in progress may be old, so the next one leaves more time.
             let height = Height(self.read_height().await?.0 + 2);
@@ -53,7 +54,7 @@ impl Runner {
                 Ok(cluster.get_client(nodes[0]).get_beacon(height).await?)
             };
             let beacon = self.cluster.wait_until(2 * self.timing.step_timeout, read_beacon).await?;
-            let group = self.genesis.get_membership().select_group(&beacon.randomness);
+            let group = membership.select_group(&beacon.randomness);
             let (id, threshold) = (group.id, group.get_threshold());
             // Members with high indices are paused first, so the archive nodes keep running.
             let mut members: Nodes = group.members.iter().map(|id| id.to_index()).collect();

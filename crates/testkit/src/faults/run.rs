@@ -102,7 +102,7 @@ impl Run<'_> {
         let mut devnet =
             Devnet::open(&self.options.build_devnet_options(self.schedule, directory)).await?;
         let genesis = Genesis::open(&devnet.get_manifest().genesis_directory)?;
-        let groups: Vec<_> = (genesis.get_membership().get_active_groups().iter())
+        let groups: Vec<_> = (genesis.load_membership()?.get_active_groups().iter())
             .map(|group| {
                 (group.members.iter().map(|id| id.to_index()).collect(), group.get_threshold())
             })

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use dervanta_consensus::{Signer, ValidatorKeys};
+use dervanta_consensus::Signer;
 use dervanta_crypto::Hash;
+use dervanta_crypto::bls::aggregate_signatures;
 use dervanta_crypto::threshold::recover_signature;
 use dervanta_ledger::LedgerBuilder;
 use dervanta_membership::Identity;
@@ -14,7 +15,7 @@ use dervanta_types::*;
 use super::simulation::create_block;
 use crate::chain::{ChainOptions, open_chain};
 use crate::genesis::Genesis;
-use crate::keyring::{BlsValidatorKeys, IdentitySigner};
+use crate::keyring::IdentitySigner;
 use crate::sync::trust::{Finality, FinalityVerifier, TrustRoot};
 
 #[test]
@@ -48,8 +49,7 @@ fn accepts_only_a_commit_quorum_or_a_state_certificate_for_the_header() {
         let message = vote.compute_message(&genesis.chain_id);
         let signers = identities[..signer_count].iter().cloned().map(Arc::new).map(IdentitySigner);
         let signatures: Vec<_> = signers.map(|signer| signer.sign_vote(&message)).collect();
-        let signature =
-            BlsValidatorKeys::new(Vec::new(), &[]).aggregate_votes(&signatures).unwrap();
+        let signature = aggregate_signatures(&signatures).unwrap();
         let get_position = |index| {
             let ids = ceremony.membership.get_validator_set(vote.height);
             ids.iter().position(|id| id.to_index() == index).unwrap()
