@@ -38,6 +38,13 @@ struct Download {
     search_deadline: Duration,
 }
 
+impl Download {
+    /// Each fetch keeps a deadline ahead, until its rank falls silent and the batch is not needed.
+    fn is_abandoned(&self, now: Duration) -> bool {
+        now > self.holder_deadline.max(self.search_deadline)
+    }
+}
+
 pub(crate) struct Bodies {
     pub push_tree: PushTree,
     height: Height,
@@ -134,7 +141,7 @@ impl Bodies {
                 self.push_tree.record_pull(peer);
                 env.batch_timeout_counts.remove(&peer);
             }
-            if self.downloads.is_empty() {
+            if self.downloads.values().all(|other| other.is_abandoned(env.clock.get_time())) {
                 self.push_tree.adopt_upstream(env, self.height);
             }
             self.holders.entry(reference).or_default().push(peer);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dervanta_consensus::Message;
-use dervanta_types::{Batch, Height, ValidatorId};
+use dervanta_types::{Batch, BatchId, BatchReference, Height, ValidatorId};
 
 use crate::support::*;
 
@@ -70,4 +70,22 @@ fn neighbour_regains_the_full_timeout_when_it_delivers() {
             host.deliver_message(late_peer, Message::Batch(Batch::default().into()));
         }
     }
+}
+
+#[test]
+fn subscribes_to_next_rank_although_silent_rank_left_a_batch_undelivered() {
+    let (height, holder) = (Height(1), list_row_peers(LOCAL_ID)[0]);
+    let mut host = Host::new(LOCAL_ID);
+    host.deliver_stream(height, 0, &[BatchReference { id: BatchId([1; 32]), size_bytes: 100 }]);
+    host.poll_after(Duration::ZERO);
+    host.poll_after(2 * REQUEST_TIMEOUT);
+
+    let reference = Batch::default().compute_reference();
+    host.deliver_stream_of_rank(1, height, 0, &[reference]);
+    host.deliver_message(holder, Message::BatchAnnouncement(height, reference));
+    assert_eq!(host.poll_messages(Duration::ZERO, is_request).len(), 1);
+    host.deliver_message(holder, Message::Batch(Batch::default().into()));
+    let is_subscription = |message: &Message| matches!(message, Message::BatchSubscription { .. });
+    let expected = [(holder, Message::BatchSubscription { height, is_active: true })];
+    assert_eq!(host.poll_messages(Duration::ZERO, is_subscription), expected);
 }

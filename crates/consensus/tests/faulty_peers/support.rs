@@ -174,7 +174,17 @@ impl Host {
 
     /// Delivers an update of the stream of rank 0 in view 0.
     pub fn deliver_stream(&mut self, height: Height, sequence: u32, batches: &[BatchReference]) {
-        let (view, signer, signature) = (View(0), get_proposer(0), Ed25519Signature([0; 64]));
+        self.deliver_stream_of_rank(0, height, sequence, batches);
+    }
+
+    pub fn deliver_stream_of_rank(
+        &mut self,
+        rank: usize,
+        height: Height,
+        sequence: u32,
+        batches: &[BatchReference],
+    ) {
+        let (view, signer, signature) = (View(0), get_proposer(rank), Ed25519Signature([0; 64]));
         let stream = Stream { height, view, signer, sequence, batches: batches.into(), signature };
         self.deliver_artifact(Artifact::Stream(stream));
     }
