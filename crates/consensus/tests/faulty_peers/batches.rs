@@ -89,3 +89,23 @@ fn subscribes_to_next_rank_although_silent_rank_left_a_batch_undelivered() {
     let expected = [(holder, Message::BatchSubscription { height, is_active: true })];
     assert_eq!(host.poll_messages(Duration::ZERO, is_subscription), expected);
 }
+
+/// After a pause the updates are full, and ten copies of them would exceed the uplink.
+#[test]
+fn pushes_to_fewer_subscribers_once_the_parent_is_two_rounds_old() {
+    let (height, peers) = (Height(1), list_row_peers(LOCAL_ID));
+    let reference = Batch::default().compute_reference();
+    for (parent_age_s, expected_push_count) in [(9, 10), (11, 5)] {
+        let mut host = Host::new(LOCAL_ID);
+        host.poll_after(Duration::from_secs(parent_age_s));
+        for &peer in &peers[1..=12] {
+            host.deliver_message(peer, Message::BatchSubscription { height, is_active: true });
+        }
+        host.deliver_stream(height, 0, &[reference]);
+        host.deliver_message(peers[0], Message::BatchAnnouncement(height, reference));
+        host.poll_after(Duration::ZERO);
+        host.deliver_message(peers[0], Message::Batch(Batch::default().into()));
+        let pushes = host.poll_messages(Duration::ZERO, |sent| matches!(sent, Message::Batch(_)));
+        assert_eq!(pushes.len(), expected_push_count, "parent_age_s {parent_age_s}");
+    }
+}

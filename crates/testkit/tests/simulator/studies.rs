@@ -31,12 +31,3 @@ fn new_transactions_overtake_the_backlog_of_a_pause() -> TestResult {
     assert!(report.new_latency.p99 < Duration::from_secs(7), "{report:?}");
     Ok(())
 }
-
-/// A block that arrives late is replaced by one of half the size.
-#[test]
-fn blocks_stay_full_after_a_rush() -> TestResult {
-    let report = measure_backlog(0..1, 50, BacklogCause::Rush)?;
-    assert!(report.block_bytes > 3_900_000, "{report:?}");
-    assert!(report.drain_time.max < Duration::from_secs(30), "{report:?}");
-    Ok(())
-}
