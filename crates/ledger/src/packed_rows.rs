@@ -1,55 +1,69 @@
-//! A vector of rows of four integers, in which each column has the bit width of its largest value.
+//! A vector of rows of four integers, in which each column is as wide as its values require.
 
 use crate::table::reserve_compactly;
 
 const COLUMN_COUNT: usize = 4;
-/// Size of a row whose columns all have 32 bits. Every read loads this many bytes.
-const MAX_ROW_BYTES: usize = size_of::<u128>();
+/// A column widens by a multiple of this many bits, because each widening rewrites every row.
+const BIT_WIDTH_STEP: u32 = 2;
+/// A read loads this many bytes from the start of a row, which is the size of the widest row.
+const PADDING_BYTES: usize = size_of::<u128>();
 
 pub(crate) type Row = [u32; COLUMN_COUNT];
 
 /// A row is a little-endian integer of `row_bytes`, with column 0 in its lowest bits.
 #[derive(Clone, Copy, Default)]
 struct Layout {
-    bit_widths: [u32; COLUMN_COUNT],
+    bit_offsets: [u32; COLUMN_COUNT],
+    /// The largest value that each column holds, all of whose bits are set.
+    masks: Row,
     row_bytes: usize,
 }
 
 impl Layout {
+    fn can_hold(&self, row: Row) -> bool {
+        row.iter().zip(&self.masks).all(|(value, mask)| value <= mask)
+    }
+
     /// Returns the narrowest layout that holds `row` and every row that `self` holds.
-    fn widen_columns(self, row: Row) -> Self {
-        let bit_widths: [u32; COLUMN_COUNT] = std::array::from_fn(|column| {
-            self.bit_widths[column].max(u32::BITS - row[column].leading_zeros())
-        });
-        Self { bit_widths, row_bytes: bit_widths.iter().sum::<u32>().div_ceil(8) as usize }
+    fn widen_columns(&self, row: Row) -> Self {
+        let (mut layout, mut bit_count) = (Self::default(), 0);
+        for (column, value) in row.into_iter().enumerate() {
+            let bit_width = u32::BITS - (value | self.masks[column]).leading_zeros();
+            let bit_width = bit_width.next_multiple_of(BIT_WIDTH_STEP);
+            layout.bit_offsets[column] = bit_count;
+            layout.masks[column] = u32::MAX.unbounded_shr(u32::BITS - bit_width);
+            bit_count += bit_width;
+        }
+        Self { row_bytes: bit_count.div_ceil(8) as usize, ..layout }
     }
 
-    #[inline]
-    fn read_row(self, bytes: &[u8], index: usize) -> Row {
-        let chunk =
-            bytes[index * self.row_bytes..].first_chunk().expect("padding follows the rows");
-        let mut bits = u128::from_le_bytes(*chunk);
-        self.bit_widths.map(|bit_width| {
-            let value = bits as u64 & ((1 << bit_width) - 1);
-            bits >>= bit_width;
-            value as u32
-        })
+    #[inline(always)]
+    fn read_row(&self, bytes: &[u8], index: usize) -> Row {
+        let chunk = bytes[index * self.row_bytes..].first_chunk();
+        let bits = u128::from_le_bytes(*chunk.expect("padding follows the rows"));
+        let mut row = self.masks;
+        for (value, bit_offset) in row.iter_mut().zip(&self.bit_offsets) {
+            *value &= bits.wrapping_shr(*bit_offset) as u32;
+        }
+        row
     }
 
-    fn write_row(self, bytes: &mut [u8], index: usize, row: Row) {
-        let columns = row.into_iter().zip(self.bit_widths).rev();
-        let bits =
-            columns.fold(0, |bits, (value, bit_width)| bits << bit_width | u128::from(value));
+    #[inline(always)]
+    fn write_row(&self, bytes: &mut [u8], index: usize, row: Row) {
+        let mut bits = 0;
+        for (value, bit_offset) in row.iter().zip(&self.bit_offsets) {
+            bits |= u128::from(*value).wrapping_shl(*bit_offset);
+        }
         bytes[index * self.row_bytes..][..self.row_bytes]
             .copy_from_slice(&bits.to_le_bytes()[..self.row_bytes]);
     }
 }
 
 /// A value that exceeds its column's width rewrites every row in place. Columns never narrow, so
-/// that happens at most 32 times for each.
+/// that happens at most 16 times for each.
 #[derive(Clone, Default)]
 pub(crate) struct PackedRows {
-    /// The rows, followed by [`MAX_ROW_BYTES`] of padding if there is any row.
+    /// The rows, followed by [`PADDING_BYTES`] of padding if there is any row.
     bytes: Vec<u8>,
     layout: Layout,
     row_count: usize,
@@ -68,11 +82,10 @@ impl PackedRows {
     /// Replaces the existing row at `index`.
     pub fn set_row(&mut self, index: usize, row: Row) {
         assert!(index < self.row_count, "index {index} exceeds row_count {}", self.row_count);
-        let layout = self.layout.widen_columns(row);
-        if layout.bit_widths != self.layout.bit_widths {
-            self.change_layout(layout);
+        if !self.layout.can_hold(row) {
+            self.change_layout(self.layout.widen_columns(row));
         }
-        layout.write_row(&mut self.bytes, index, row);
+        self.layout.write_row(&mut self.bytes, index, row);
     }
 
     pub fn push_row(&mut self, row: Row) {
@@ -92,7 +105,7 @@ impl PackedRows {
     }
 
     fn resize_bytes(&mut self) {
-        let size_bytes = self.row_count * self.layout.row_bytes + MAX_ROW_BYTES;
+        let size_bytes = self.row_count * self.layout.row_bytes + PADDING_BYTES;
         reserve_compactly(&mut self.bytes, size_bytes);
         self.bytes.resize(size_bytes, 0);
     }
@@ -130,7 +143,7 @@ mod tests {
                     assert_eq!(actual_rows, expected_rows, "seed {seed}");
                 }
             }
-            assert_eq!(rows.layout.row_bytes, MAX_ROW_BYTES);
+            assert_eq!(rows.layout.row_bytes, size_of::<Row>());
         }
     }
 
@@ -139,6 +152,6 @@ mod tests {
         let mut rows = PackedRows::default();
         assert_eq!(rows.get_row(0), None);
         (0..1000).for_each(|name| rows.push_row([1_999_999, 1_999_999, name, 3]));
-        assert_eq!(rows.bytes.len(), 1000 * 7 + MAX_ROW_BYTES);
+        assert_eq!(rows.bytes.len(), 1000 * 7 + PADDING_BYTES);
     }
 }
