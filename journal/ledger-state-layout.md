@@ -18,7 +18,7 @@ Only the options in bold were built. Sizes in this section are arithmetic, and a
 | | 12 bytes, and a map of prices | 60 MB and up | Size depends on how many items users list. |
 | | 16 bytes | 80 MB | The two flags must take bits from an ID or the price, which changes the rules. |
 | | 17 packed bytes, names in one append-only string | 85 MB | The first choice, measured with empty names. A name costs its bytes plus 16, so a node with 5 million named items started at 336 MiB. |
-| | **13 packed bytes, interned names, and a map of prices** | 65 MB and up | Items that share a name pay for it once; a listing costs about 20 bytes. |
+| | **13 packed bytes, interned names, and a map of prices** | 65 MB and up | Items that share a name pay for it once; a listing costs about 20 bytes. The 13 bytes later became [7 or 8](resident-memory.md). |
 | Replay set | Hash table | 69 MB | 2^21 slots of 33 bytes, and no order for commitment or retirement. |
 | | XOR or sum of IDs as the commitment | | Incremental, but a peer can solve for another set with the same value, and so forge a snapshot. |
 | | Hash chain in order of inclusion | 29 MB and an index | Cheapest update, but lookup needs a second structure. |

@@ -78,9 +78,7 @@ Blocks became final every 6 s after the heal, and every transaction got a receip
 
 ## Memory
 
-A node had 266 MiB at height 31 and 375 MiB at height 140, against a target of 300 MiB. It starts at about 222 MiB, against 197 MiB with 160 validators. The replay set fills over 60 heights and the receipt index over 128.
-
-On a devnet of 6 with the reference state, a node went from 193 MiB to 274 MiB in 330 s, and to 306 MiB after a rush of 9,000 tx/s. `malloc_stats` then showed 248 MiB in use, and `malloc_trim` returned 40 MiB. The allocator thus keeps what a burst needed. Trimming would leave about 335 MiB in the reference run (extrapolated), so it was not added. Reaching the target needs a smaller state too.
+See [resident-memory.md](resident-memory.md).
 
 ## Wrong guesses
 
