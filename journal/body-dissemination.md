@@ -87,7 +87,7 @@ At the reference load with 1,000 correct nodes, both push designs commit at the 
 | Timeout of 1 s | 2 | 735 | 1,277 | 1.14 |
 | Timeout of 1 s; subscribe while other pulls are in flight | 2 | 814 | 1,049 | 1.31 |
 
-**Full blocks (open).** The tree does not sustain blocks of 4 MB. Computed: an update then has up to 512 KiB, and 10 copies of it take 419 ms of a 100 Mbit/s uplink in each 400 ms. Simulated with `--megabytes 4 --heights 5`, 100 correct nodes:
+**Full blocks (since [fixed](backlog.md) by a lower limit under load).** The tree does not sustain blocks of 4 MB. Computed: an update then has up to 512 KiB, and 10 copies of it take 419 ms of a 100 Mbit/s uplink in each 400 ms. Simulated with `--megabytes 4 --heights 5`, 100 correct nodes:
 
 | Design | Mean block, MB | Body, mean / p99 ms | Commit, mean / p99 ms | Received, MB |
 | --- | --- | --- | --- | --- |

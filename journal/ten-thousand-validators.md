@@ -62,19 +62,7 @@ The window may cost something in a rush. With 12,000 tx/s for 60 s on 60 process
 
 The reference run drained the same partition's backlog in about 45 s. It had more cores and the other fixes too, and the starved probe was not repeated, so the window alone is not shown to prevent that collapse.
 
-## An open regression
-
-`dervanta faults --schedule partition-liars --seed 3912008121 --nodes 100 --rate 3000 --wan` fails at `13a285c`: a new transaction has no receipt 30 s after the heal. Eleven other schedules passed. The machine had 32 cores and was overloaded in every run.
-
-| Commit | Load average | Resume | p50, p99 |
-| --- | --- | --- | --- |
-| `13a285c` | About 110 | Over 30 s | 41.7 s, 71.6 s |
-| `13a285c`, at the same time as the next row | Up to 260 | Over 30 s | 40.4 s, 73.3 s |
-| `53750d1` | Up to 260 | 24.4 s | 31.1 s, 56.2 s |
-| `13a285c`, at the same time as the next row | Up to 170 | 18.8 s | 31.5 s, 66.6 s |
-| `13a285c` with the window always open | Up to 170 | 12.1 s | 19.7 s, 59.0 s |
-
-Blocks became final every 6 s after the heal, and every transaction got a receipt. In the first run they held 400 to 37,824 transactions, while far more were waiting. The last pair points to the window, though it is one run each. Its passing run does not clear the failures. Reasoning: the window restarts for each proposer, and a rank that follows an equivocating one seals at once, before it has opened. A new transaction also waits behind all older ones of its entry node. Candidates are to carry the window over to the next rank of a height, and to release a node's newest transactions first.
+With the window, a new transaction waited behind the whole backlog, which failed a fault schedule. [backlog.md](backlog.md) has the fix.
 
 ## Memory
 
