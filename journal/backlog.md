@@ -71,6 +71,7 @@ The limit has a cost where the wide tree would have sufficed. With 1,000 validat
 ## Wrong guesses
 
 - The window was blamed for the small blocks, and one candidate fix was to carry it over to the next rank. In the simulator the window is better than none in every column but one drain time, and no carry-over was built.
+- `1d19239` sent recent transactions newest first even without a backlog, which reversed a listing and its cancellation on an idle chain. It also always began with a recent one, so a node that released one entry never sent an old one. A review found both, and no test had. The order now changes only if an old entry exists, and starts from a random side.
 - A simulated rush of 50 validators was meant to test the subscriber limit. It passed with either limit, so a direct test replaced it.
 
 ## What remains

@@ -47,7 +47,7 @@ impl ForwardWindow {
     /// Starts over for a new stream at `height`. `backlog` has its oldest entry first.
     ///
     /// `rounding` is random and below [`ROUNDING_SCALE`], so that nodes that hold one entry each
-    /// release the intended fraction together.
+    /// release the intended fraction together. Its lowest bit selects the first entry.
     pub fn withhold_backlog(
         &mut self,
         backlog: &[BacklogEntry],
@@ -62,7 +62,11 @@ impl ForwardWindow {
         let spare_count = height.0.saturating_sub(hold_height.max(self.first_spare_height).0);
         let factor = 2_u32.saturating_pow(spare_count.try_into().unwrap_or(u32::MAX));
         *self = Self {
-            withheld_ids: order_backlog(backlog, RECENT_ROUND_COUNT * round_interval),
+            withheld_ids: order_backlog(
+                backlog,
+                RECENT_ROUND_COUNT * round_interval,
+                rounding % 2 == 1,
+            ),
             backlog_count: backlog.len(),
             backlog_age,
             allowance: round_interval.saturating_mul(factor),
@@ -112,14 +116,22 @@ impl ForwardWindow {
     }
 }
 
-/// Alternates between the recent entries, newest first, and the others, oldest first.
+/// Alternates between the recent entries, newest first, and the old ones, oldest first. Without
+/// old entries, it keeps the order of submission.
 ///
 /// In order of age, a new transaction would wait until the whole backlog has drained. With all
-/// recent ones first, a load above the block size would starve the others.
-fn order_backlog(backlog: &[BacklogEntry], max_recent_age: Duration) -> VecDeque<TransactionId> {
-    let (old, recent) = backlog.split_at(backlog.partition_point(|held| held.age > max_recent_age));
+/// recent ones first, a load above the block size would starve the old ones. So would a fixed
+/// `is_old_first`, at a node that releases only one entry.
+fn order_backlog(
+    backlog: &[BacklogEntry],
+    max_recent_age: Duration,
+    is_old_first: bool,
+) -> VecDeque<TransactionId> {
+    let old_count = backlog.partition_point(|held| held.age > max_recent_age);
+    let (old, recent) = backlog.split_at(if old_count == 0 { backlog.len() } else { old_count });
     let (mut old, mut recent) = (old.iter(), recent.iter().rev());
     let mut ids = VecDeque::with_capacity(backlog.len());
+    ids.extend(is_old_first.then(|| old.next()).flatten().map(|held| held.id));
     while ids.len() < backlog.len() {
         ids.extend(recent.next().into_iter().chain(old.next()).map(|held| held.id));
     }

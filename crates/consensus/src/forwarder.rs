@@ -24,7 +24,7 @@ const MAX_ATTEMPTS_PER_PROPOSER: u8 = 3;
 
 struct HeldEntry {
     entry: Entry,
-    /// Keeps the order of submission across proposers.
+    /// The order of submission, or 0 for a validator transaction.
     sequence: u64,
     hold_time: Duration,
     hold_height: Height,

@@ -77,9 +77,21 @@ fn doubles_first_release_for_each_height_since_the_last_saturation() {
     assert_eq!(count_first_release(&mut window, 3), 400);
 }
 
+fn list_release_ages(ages_s: &[u8], rounding: u64) -> Vec<u8> {
+    create_window(ages_s, rounding).withheld_ids.iter().map(|id| id.0[0]).collect()
+}
+
 #[test]
-fn alternates_between_newest_recent_entry_and_oldest_entry() {
-    let window = create_window(&[60, 50, 40, 30, 11, 10, 3, 1], 0);
-    let ages_s: Vec<_> = window.withheld_ids.iter().map(|id| id.0[0]).collect();
-    assert_eq!(ages_s, [1, 60, 3, 50, 10, 40, 30, 11]);
+fn alternates_between_newest_and_oldest_entry_from_a_random_side() {
+    let ages_s = [60, 50, 40, 30, 11, 10, 3, 1];
+    assert_eq!(list_release_ages(&ages_s, 0), [1, 60, 3, 50, 10, 40, 30, 11]);
+    assert_eq!(list_release_ages(&ages_s, 1), [60, 1, 50, 3, 40, 10, 30, 11]);
+}
+
+/// A listing and its cancellation, sent to one node, should not change places on an idle chain.
+#[test]
+fn keeps_order_of_submission_without_old_entries() {
+    for rounding in [0, 1] {
+        assert_eq!(list_release_ages(&[10, 3, 1], rounding), [10, 3, 1]);
+    }
 }
