@@ -9,13 +9,15 @@ use std::time::Duration;
 /// multiplied the faults by five.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Releases the free pages once in each [`RELEASE_INTERVAL`].
+/// Releases the free pages once in each [`RELEASE_INTERVAL`]. The phase is random, so that nodes
+/// which start together do not all delay the same block.
 ///
 /// A release holds the lock of each arena in turn, so the runtime must not have a lowered priority.
 pub(crate) async fn release_free_pages_periodically() {
+    tokio::time::sleep(RELEASE_INTERVAL.mul_f64(rand::random())).await;
     loop {
-        tokio::time::sleep(RELEASE_INTERVAL).await;
         _ = tokio::task::spawn_blocking(release_free_pages).await;
+        tokio::time::sleep(RELEASE_INTERVAL).await;
     }
 }
 
