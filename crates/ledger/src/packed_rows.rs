@@ -3,7 +3,9 @@
 use crate::table::reserve_compactly;
 
 const COLUMN_COUNT: usize = 4;
-/// A column widens by a multiple of this many bits, because each widening rewrites every row.
+/// Rows that share a layout. Rewriting them takes about 1 ms, which the current block waits for.
+const CHUNK_ROW_COUNT: usize = 1 << 16;
+/// A column widens by a multiple of this many bits, because each widening rewrites a chunk.
 const BIT_WIDTH_STEP: u32 = 2;
 /// A read loads this many bytes from the start of a row, which is the size of the widest row.
 const PADDING_BYTES: usize = size_of::<u128>();
@@ -59,28 +61,54 @@ impl Layout {
     }
 }
 
-/// A value that exceeds its column's width rewrites every row in place. Columns never narrow, so
-/// that happens at most 16 times for each.
+/// A value that exceeds its column's width rewrites only its own chunk.
 #[derive(Clone, Default)]
 pub(crate) struct PackedRows {
+    /// Each but the last has [`CHUNK_ROW_COUNT`] rows.
+    chunks: Vec<Chunk>,
+}
+
+impl PackedRows {
+    pub fn get_row_count(&self) -> usize {
+        let count_rows = |last: &Chunk| (self.chunks.len() - 1) * CHUNK_ROW_COUNT + last.row_count;
+        self.chunks.last().map_or(0, count_rows)
+    }
+
+    #[inline]
+    pub fn get_row(&self, index: usize) -> Option<Row> {
+        self.chunks.get(index / CHUNK_ROW_COUNT)?.get_row(index % CHUNK_ROW_COUNT)
+    }
+
+    /// Replaces the existing row at `index`.
+    pub fn set_row(&mut self, index: usize, row: Row) {
+        self.chunks[index / CHUNK_ROW_COUNT].set_row(index % CHUNK_ROW_COUNT, row);
+    }
+
+    pub fn push_row(&mut self, row: Row) {
+        if self.get_row_count().is_multiple_of(CHUNK_ROW_COUNT) {
+            let layout = self.chunks.last().map(|last| last.layout).unwrap_or_default();
+            self.chunks.push(Chunk { bytes: Vec::new(), layout, row_count: 0 });
+        }
+        self.chunks.last_mut().expect("a chunk has space").push_row(row);
+    }
+}
+
+/// Columns never narrow, so a chunk is rewritten at most 16 times for each.
+#[derive(Clone)]
+struct Chunk {
     /// The rows, followed by [`PADDING_BYTES`] of padding if there is any row.
     bytes: Vec<u8>,
     layout: Layout,
     row_count: usize,
 }
 
-impl PackedRows {
-    pub fn get_row_count(&self) -> usize {
-        self.row_count
-    }
-
+impl Chunk {
     #[inline]
-    pub fn get_row(&self, index: usize) -> Option<Row> {
+    fn get_row(&self, index: usize) -> Option<Row> {
         (index < self.row_count).then(|| self.layout.read_row(&self.bytes, index))
     }
 
-    /// Replaces the existing row at `index`.
-    pub fn set_row(&mut self, index: usize, row: Row) {
+    fn set_row(&mut self, index: usize, row: Row) {
         assert!(index < self.row_count, "index {index} exceeds row_count {}", self.row_count);
         if !self.layout.can_hold(row) {
             self.change_layout(self.layout.widen_columns(row));
@@ -88,7 +116,7 @@ impl PackedRows {
         self.layout.write_row(&mut self.bytes, index, row);
     }
 
-    pub fn push_row(&mut self, row: Row) {
+    fn push_row(&mut self, row: Row) {
         self.row_count += 1;
         self.resize_bytes();
         self.set_row(self.row_count - 1, row);
@@ -143,7 +171,7 @@ mod tests {
                     assert_eq!(actual_rows, expected_rows, "seed {seed}");
                 }
             }
-            assert_eq!(rows.layout.row_bytes, size_of::<Row>());
+            assert_eq!(rows.chunks[0].layout.row_bytes, size_of::<Row>());
         }
     }
 
@@ -152,6 +180,22 @@ mod tests {
         let mut rows = PackedRows::default();
         assert_eq!(rows.get_row(0), None);
         (0..1000).for_each(|name| rows.push_row([1_999_999, 1_999_999, name, 3]));
-        assert_eq!(rows.bytes.len(), 1000 * 7 + PADDING_BYTES);
+        assert_eq!(rows.chunks[0].bytes.len(), 1000 * 7 + PADDING_BYTES);
+    }
+
+    #[test]
+    fn widens_only_the_chunk_of_a_large_value() {
+        let row_count = 2 * CHUNK_ROW_COUNT + 1;
+        let mut expected_rows: Vec<_> =
+            (0..row_count as u32).map(|index| [index % 251, 0, 0, 0]).collect();
+        let mut rows = PackedRows::default();
+        expected_rows.iter().for_each(|&row| rows.push_row(row));
+        expected_rows[CHUNK_ROW_COUNT] = [0, 0, 255, 0];
+        rows.set_row(CHUNK_ROW_COUNT, expected_rows[CHUNK_ROW_COUNT]);
+
+        let row_sizes: Vec<_> = rows.chunks.iter().map(|chunk| chunk.layout.row_bytes).collect();
+        assert_eq!(row_sizes, [1, 2, 1]);
+        assert_eq!(rows.get_row_count(), row_count);
+        assert!((0..).map_while(|index| rows.get_row(index)).eq(expected_rows));
     }
 }
