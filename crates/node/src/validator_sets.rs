@@ -76,6 +76,7 @@ mod tests {
         let [old_set, new_set] =
             [5, 8].map(|count| cache.load_set(&create_membership(&identities[..count]), Height(1)));
         assert!(!new_set.get_ids().starts_with(old_set.get_ids()), "no position has changed");
+        assert!(new_set.get_ids().iter().all(|&id| cache.find_vote_key(id).is_some()));
 
         let message = Hash([1; 32]);
         for (position, id) in new_set.get_ids().iter().enumerate() {
