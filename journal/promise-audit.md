@@ -179,3 +179,67 @@ The earlier list still applies, except for item operations. Also:
   100 transactions of a block's list are read, and no lookup by public key.
 - Proofs that start at a checkpoint, the budget for sold-out draws, and a damaged index.
 - The diagnosis is not checked among Byzantine collectors, and its counts are not recomputed.
+
+## Repeat on the final code, at `7233b56`
+
+A third model that had not written the system extended the tools, and ran the audit once on a release build. The
+network, the bench and the faults are unchanged. The 100 nodes had 16 of the 32 cores, and other tests had the rest.
+Two rehearsals on 20 nodes, with an earlier build, found no violation and installed no snapshot.
+
+### Method changes
+
+| Promise | Recorded | Check | New planted violations |
+| --- | --- | --- | --- |
+| Lookups | Four clients submit to a node with an index, and poll `/v1/transactions/{id}` there at 20 ms intervals, mostly with `allow_stale` and no `expiry` | No `not_found` after that process reported the transaction, except as `marketplace.md` allows | 2 |
+| Packed items | Mints with unique names throughout, where the earlier runs had none after the start; trades and long escrows of them; a read of every own item at nodes that lost their data | The item replay; Merkle proofs of genesis and bench items | 4 |
+| Old exports | The 10 oldest settled draws, from all 100 endpoints, with and without 30 Byzantine nodes | Each succeeds; no export ends with 410 while an archive is synced | 2 |
+| Backlog | In each of four pauses, 350 transfers to two entry nodes, without a retry before the final sweep | Included once, unless the entry node is killed; always an outcome | 2 |
+| Resume | Also one new transaction, without a retry, at each of those entry nodes | 30 s; 60 s after a restart | 1 |
+| `pending` receipts | A second final sweep, with `wait_ms` | See the first finding | 2 |
+
+### Results
+
+**No violation**, and all 48 planted ones were detected.
+
+| Count | Value |
+| --- | --- |
+| Duration; heights; transactions in blocks; recorded requests | 435 s; 61; 833,160; 215,106 |
+| Own transactions: applied, failed, expired | 3,503, 1,218, 755 |
+| Lookups after a report; `not_found` among them | 43,189; 1,322, all of expired transactions |
+| Own items with unique names; escrows | 479; 49 |
+| Item reads after a restart; after a snapshot | 8,486; 519, of which 81 are listed, 14 in escrow and 27 minted later |
+| Exports of draws that 95 nodes have pruned | 20 of 20, each within 0.2 s |
+| Backlog: included; lost with a killed entry node and proven expired | 1,066; 334 |
+| Byzantine answers that failed verification | 3,843 |
+
+| Time from the repair to a new receipt | Limit | With retries at random nodes (load average) | Once, at a node with a backlog |
+| --- | --- | --- | --- |
+| Restart of 34, with lost data and safety logs | 60 s | 10.1 s (21) | 9.9 s; **54.2 s** |
+| One stopped member of the selected group continues | 30 s | 9.1 s (91) | 9.0 s; **none** when the node was killed after 12 s |
+| Restart of all nodes | 60 s | 18.5 s (118) | |
+| Partition 50/50 | 30 s | 6.0 s (102) | 5.8 s; 6.1 s |
+| Partition 35/35 with 30 Byzantine nodes on both sides | 30 s | 5.2 s (110) | 5.3 s; 5.3 s |
+
+Nodes with empty or old data directories, among Byzantine peers, voted again after 39.7 s (167).
+
+### Findings
+
+- **The previous final sweep was weaker than the docs allow.** It took a response without `state` as evidence of a
+  missing certificate, but every response without a proof omits `state`. It accepted a planted page of `pending`
+  answers from an archive that had just served that height's certificate. The checker now rejects that in every
+  receipt response, and each archive must prove every outcome with `wait_ms`. The record of `9f5cac1` passes the
+  first of these checks too, and lacks the requests for the second.
+- **A new transaction can miss a block behind a backlog.** Two of the eight missed the first block that was dated after
+  them. One was in the next block, dated 12.5 s after the repair; the next fault then stopped its entry node for 37 s,
+  hence the 54.2 s. The other was lost in the restart of all nodes.
+- **A backlog drains over several blocks.** After the 35/35 partition, its last transfers were in the seventh block, dated
+  35.5 s after the heal. The 334 lost ones were still waiting when all nodes were killed, 12 s after the second repair.
+- One export exceeded the recorder's 30 s. It began in a pause, while 30 nodes were stopped.
+
+### Not covered
+
+The earlier lists still apply. Also:
+
+- Only one node installed a snapshot, and it had no index. No lookup met a history that starts again.
+- The item table has 20,000 genesis items, not millions, and a client cannot see when a column widens.
+- The order in which a node sends its backlog is not checked, and the bench's transactions are not followed to their outcomes.
