@@ -68,6 +68,22 @@ None is clearly better than the limit of 5, and a longer wait would also prolong
 
 The limit has a cost where the wide tree would have sufficed. With 1,000 validators and blocks of 2 or 3 MB, the mean commit comes 6 to 30 ms later. With 30% crashed it comes 60 to 70 ms later at 2 MB, and 100 to 570 ms sooner at 3 MB.
 
+## Real machines
+
+1,000 processes on 25 machines of 8 cores, with the reference state, 3,000 tx/s, a DKG in progress and a partition of 35 s. Each row is one run on the same machines, in seconds. The middle three also had an item table that [delayed some blocks](resident-memory.md#widening-delayed-blocks).
+
+| Build | Backlog, p50 / p99 | After the heal, p50 / p99 | p50 of those sent 5 to 15 s, and 15 to 25 s, after it |
+| --- | --- | --- | --- |
+| `b0cc6c9` | 34.9 / 50.0 | 5.5 / 30.1 | 17.9, 11.7 |
+| `819160c` | 39.4 / 60.1 | 5.7 / 33.5 | 13.0, 6.3 |
+| With the corrected order below, and no heap trimming | 37.0 / 53.4 | 5.4 / 25.8 | 8.8, 6.7 |
+| The same, with all recent ones first | 40.1 / 61.5 | 5.2 / 21.5 | 6.1, 6.0 |
+| **`7233b56`** | 38.6 / 57.8 | 5.3 / 28.9 | 11.0, 5.9 |
+
+This is a trade, and far less of a gain than simulated. The typical new transaction waits 40 to 50% less while the backlog drains, the backlog's p99 is 8 s worse, and the p99 of new transactions hardly moves. Blocks held 2 to 3.5 MB in every run: with 40 processes on 8 cores, execution ends 2.2 s after the timestamp, which leaves the next stream half a round. Reasoning: clients resend old transactions to further nodes, where they count as recent, and a new one that misses two blocks joins the end of the old ones.
+
+The order was kept, because without it the time to resume grows with the length of the pause. The narrow tree shows no gain on these machines. At 7,000 tx/s, which they cannot sustain, `b0cc6c9` and `819160c` both had a median commit of 2.03 s.
+
 ## Wrong guesses
 
 - The window was blamed for the small blocks, and one candidate fix was to carry it over to the next rank. In the simulator the window is better than none in every column but one drain time, and no carry-over was built.

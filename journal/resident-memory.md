@@ -72,7 +72,7 @@ Only those in bold were built. The other gains are computed.
 
 | Option | Gain | Assessment |
 | --- | --- | --- |
-| **Items in columns of the bit width that their values need** | 29, or 24 with 65,000 names | 7 or 8 bytes instead of 13. A column that overflows rewrites the table, in 65 to 90 ms for 5 million items. That happens when the number of accounts or names quadruples. |
+| **Items in columns of the bit width that their values need** | 29, or 24 with 65,000 names | 7 or 8 bytes instead of 13. A column that overflows [rewrites its chunk](#widening-delayed-blocks) of 65,536 items. |
 | Intern each pair of issuer and name | 19 at best | The reference state has millions of issuers. |
 | Omit alternate levels of the Merkle trees | 11 | More hashes for each change and proof |
 | Keep the replay set's full IDs on disk | 20 | Disk reads during execution |
@@ -103,6 +103,21 @@ The final code against `af9a650`, with four nodes each, 2 s rounds, 151 heights,
 | Block timestamp to commit, mean | 55 ms | 55 ms |
 | Commit to execution, mean | 126 to 130 ms | 130 to 131 ms |
 | The same over the first 15 blocks, in which columns widen | 71 to 75 ms | 85 to 88 ms |
+
+## Widening delayed blocks
+
+At first a column that overflowed rewrote all 5 million rows, in 65 to 90 ms. Every node does that in the same block, and the bench's new names soon caused it. Each row below is one run of 1,000 processes on 25 machines of 8 cores, with the reference state and 3,000 tx/s, for 30 s or 65 s.
+
+| Build | p99 | Execution, p50 / p99 ms | CPU | Memory |
+| --- | --- | --- | --- | --- |
+| `b0cc6c9` | 6.63 s | 1,187 / 1,689 | 0.067 | 227 |
+| `819160c`: one table that widens bit by bit, and trimming | 7.21 s; 7.17 s | 1,349 / 2,531; 1,338 / 2,545 | 0.077; 0.076 | 193; 212 after 65 s |
+| The same without trimming | 7.25 s; 7.21 s | 1,349 / 2,424; 1,328 / 2,392 | 0.077; 0.075 | 198 |
+| **Chunks of 65,536 rows, steps of two bits, and trimming at a random phase** | 6.62 s | 1,163 / 1,689 | 0.067 | 192 |
+
+A new name now widens only the last chunk. The separate gains of the chunks and of the steps are not known, but steps alone would only halve the number of slow blocks.
+
+The slow blocks of the 65 s run were 30 s apart, so trimming was blamed first, and an interval of 5 minutes was built. The runs without trimming disproved that. Only the random phase was kept, as a precaution.
 
 ## What is left
 
