@@ -132,3 +132,41 @@ impl MerkleTree {
         }
     }
 }
+
+/// A tree without its lowest levels, in about one byte for each leaf. A proof recomputes those
+/// levels from the 64 leaves around its own.
+#[derive(Debug, Clone)]
+pub struct PrunedTree {
+    leaf_count: usize,
+    /// Its leaves are the roots of the omitted subtrees. It is empty for up to 32 leaves.
+    upper_tree: MerkleTree,
+}
+
+impl From<MerkleTree> for PrunedTree {
+    fn from(tree: MerkleTree) -> Self {
+        let leaf_count = tree.get_leaves().len();
+        let levels = tree.levels.into_iter().skip(Self::OMITTED_LEVEL_COUNT).collect();
+        Self { leaf_count, upper_tree: MerkleTree { levels } }
+    }
+}
+
+impl PrunedTree {
+    const OMITTED_LEVEL_COUNT: usize = 6;
+    const SUBTREE_LEAF_COUNT: usize = 1 << Self::OMITTED_LEVEL_COUNT;
+
+    /// Like [`MerkleTree::prove_leaf`]. `get_leaf_hash` returns the hash of the leaf at an index.
+    pub fn prove_leaf(
+        &self,
+        leaf_index: usize,
+        get_leaf_hash: impl Fn(usize) -> Hash,
+    ) -> Option<MerklePath> {
+        let subtree_index = leaf_index / Self::SUBTREE_LEAF_COUNT;
+        let first_index = subtree_index * Self::SUBTREE_LEAF_COUNT;
+        let indices = (first_index..self.leaf_count).take(Self::SUBTREE_LEAF_COUNT);
+        let subtree = MerkleTree::from_leaves(indices.map(get_leaf_hash));
+        let mut siblings = subtree.prove_leaf(leaf_index - first_index)?.siblings;
+        let upper_path = self.upper_tree.prove_leaf(subtree_index);
+        siblings.extend(upper_path.into_iter().flat_map(|path| path.siblings));
+        Some(MerklePath { leaf_index: leaf_index as u64, siblings })
+    }
+}

@@ -88,7 +88,10 @@ impl Chain {
             return Ok(Some(results.clone()));
         }
         access.require_disk()?;
-        Ok(self.store.read_results(height).map(|results| Arc::new(results.into())))
+        Ok(self
+            .store
+            .read_results(height)
+            .map(|results| Arc::new(recent.index_stored_results(results))))
     }
 
     /// Explains why `log` did not yield its record of a final `height`.
