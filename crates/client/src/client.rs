@@ -8,9 +8,10 @@ use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::sync::Semaphore;
 
 use crate::endpoints::Endpoints;
-use crate::send::Pacing;
+use crate::send::{MAX_CONCURRENT_RETRY_COUNT, Pacing};
 use crate::{
     ClientConfig, ClientError, NodeClient, NodeError, SendOptions, SendOutcome, Signer,
     VerificationError, VerifiedState, Verifier,
@@ -54,6 +55,7 @@ pub struct Client {
     pub(crate) endpoints: Arc<Endpoints>,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) pacing: Arc<Mutex<Pacing>>,
+    pub(crate) retry_permits: Arc<Semaphore>,
     highest_statement: Arc<Mutex<Option<StateStatement>>>,
 }
 
@@ -83,6 +85,7 @@ impl Client {
                 config: Arc::new(config),
                 endpoints: Arc::new(endpoints),
                 verifier: Arc::new(verifier),
+                retry_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_RETRY_COUNT)),
                 pacing: Arc::new(Pacing::new(Duration::from_millis(round_interval_ms)).into()),
                 highest_statement: Arc::default(),
             }),

@@ -227,6 +227,11 @@ impl Rotation<'_> {
         (endpoint_index, start_time)
     }
 
+    /// Waits until the backoff allows the next attempt.
+    pub async fn wait_for_backoff(&self) {
+        wait_until(self.next_attempt_time).await;
+    }
+
     fn has_read_attempts(&self) -> bool {
         let endpoint_count = self.is_excluded.iter().filter(|&&is_excluded| !is_excluded).count();
         let max_attempt_count =

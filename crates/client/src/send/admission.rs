@@ -17,6 +17,8 @@ pub(super) struct Submission {
     pub height: Option<Height>,
     /// One admission for each transaction, in order.
     pub admissions: Vec<Admission>,
+    /// Whether the node says that it has every outcome, so that a poll would not wait.
+    pub is_decided: bool,
 }
 
 /// One node's answer to the submission of one transaction.
@@ -78,7 +80,7 @@ pub(super) async fn submit_batch(
     let request = SubmitRequest { transactions };
     match send_submission(node, &request, verified_height).await {
         // A node that refuses a whole batch names only the first transaction's cause.
-        Submission { height: None, mut admissions }
+        Submission { height: None, mut admissions, .. }
             if matches!(admissions[0], Admission::Refused(_)) =>
         {
             let others = request.transactions.into_iter().skip(1).map(|transaction| async move {
@@ -89,7 +91,7 @@ pub(super) async fn submit_batch(
             let height = others.iter().filter_map(|other| other.height).max();
             admissions.truncate(1);
             admissions.extend(others.into_iter().flat_map(|other| other.admissions));
-            Submission { height, admissions }
+            Submission { height, admissions, is_decided: false }
         }
         submission => submission,
     }
@@ -113,12 +115,14 @@ async fn send_submission(
     });
     match response {
         Ok(SubmitResponse { height, results }) => {
+            let is_decided =
+                results.iter().all(|result| result.status != TransactionStatus::Pending);
             let admissions = results.into_iter().map(Admission::from_result).collect();
-            Submission { height: Some(height), admissions }
+            Submission { height: Some(height), admissions, is_decided }
         }
         Err(error) => {
             let admissions = vec![Admission::from_error(error); transaction_count];
-            Submission { height: None, admissions }
+            Submission { height: None, admissions, is_decided: false }
         }
     }
 }

@@ -7,6 +7,7 @@ use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 
 use super::admission::{Submission, submit_batch};
@@ -26,6 +27,8 @@ pub(super) struct Attempt<'a> {
     pub deadlines: Option<Deadlines>,
     /// An overdue attempt may still deliver outcomes, but the chunk no longer relies on it.
     pub is_overdue: bool,
+    /// Held by a retry until it ends, is overdue, or waits for a block.
+    pub retry_permit: Option<SemaphorePermit<'a>>,
 }
 
 pub(super) enum Reply {
@@ -111,6 +114,7 @@ impl<'a> Attempt<'a> {
             start_time,
             deadlines: None,
             is_overdue: false,
+            retry_permit: None,
         }
     }
 

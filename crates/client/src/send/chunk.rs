@@ -64,10 +64,14 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
 
     async fn resolve_entries(&mut self) {
         let check_interval = self.client.get_timing().get_check_interval();
+        self.start_attempts(&self.list_uncovered_entries(), 1);
         while self.entries.iter().any(|entry| !entry.is_resolved) {
             self.attempts.retain(|attempt| {
                 attempt.entry_indices.iter().any(|&index| !self.entries[index].is_resolved)
             });
+            if self.attempts.is_empty() {
+                self.start_retry().await;
+            }
             self.start_attempts(&self.list_uncovered_entries(), 1);
             (0..self.attempts.len()).for_each(|index| self.check_attempt(index));
 
@@ -79,6 +83,15 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
             self.handle_reply(attempt_index, reply);
         }
         self.client.pacing.lock().record_completed_chunk();
+    }
+
+    /// Starts over after every attempt has failed. Retries take turns: in an overload, thousands at
+    /// once would all time out, and so keep the overload going.
+    async fn start_retry(&mut self) {
+        self.rotation.wait_for_backoff().await;
+        let permit = self.client.retry_permits.acquire().await.ok();
+        self.start_attempts(&self.list_uncovered_entries(), 1);
+        self.attempts[0].retry_permit = permit;
     }
 
     /// Returns the unresolved entries that only overdue attempts have, or none.
@@ -152,6 +165,7 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
             }
             return;
         }
+        attempt.retry_permit = None;
         record_delay(client, attempt);
         self.missed_block_count += usize::from(delay == Delay::MissedBlock);
         self.timeout_count += u32::from(delay == Delay::Timeout);
@@ -162,6 +176,9 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
     fn handle_reply(&mut self, attempt_index: usize, reply: Reply) {
         let mut attempt = self.attempts.remove(attempt_index);
         let mut poll_time = Instant::now();
+        if !matches!(reply, Reply::Submission(Submission { is_decided: true, .. })) {
+            attempt.retry_permit = None;
+        }
         match reply {
             Reply::Submission(submission) => self.apply_submission(&mut attempt, submission),
             Reply::Receipts(receipts) => {

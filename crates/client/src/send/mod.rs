@@ -26,6 +26,8 @@ use crate::Client;
 /// Maximum number of transactions in one request. At [`MAX_TRANSACTION_BYTES`] each, their hex
 /// encoding takes 1 MiB.
 const MAX_CHUNK_LENGTH: usize = 128;
+/// Maximum number of chunks that a client retries at once.
+pub(crate) const MAX_CONCURRENT_RETRY_COUNT: usize = 128;
 
 /// Settings of one [`Client::send_transactions`] call.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -7,6 +7,7 @@ use std::time::Duration;
 use dervanta_client::*;
 use dervanta_types::api::{EncodedTransaction, SubmitRequest};
 use dervanta_types::*;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -59,8 +60,9 @@ impl Fixture {
         };
         let endpoints = config.endpoints.clone();
         let client = Client::connect(config).await.unwrap();
-        // A stalled node would hold the read for the request timeout.
-        if !faults.contains(&Stall) && !faults.contains(&RetryLater) {
+        // A stalled node would hold the read for the request timeout, and one that fails it would
+        // be avoided.
+        if !faults.iter().any(|fault| matches!(fault, Stall | RetryLater | Overloaded)) {
             client.get_state().await.unwrap();
         }
         exchanges.lock().clear();
@@ -214,4 +216,45 @@ async fn prefers_endpoints_that_delivered_receipts() {
         counts[fixture.list_submissions(&send.transaction)[0]] += 1;
     }
     assert!(counts[3] + counts[4] <= 10 && !counts[..3].contains(&0), "{counts:?}");
+}
+
+/// Sends 200 transactions that first fail, and expects `expected_count` of them to be retried.
+async fn check_retry_count(is_included: bool, expected_count: usize) {
+    let fixture = Fixture::start_nodes(&[Overloaded, WithheldReceipts]).await;
+    let chain_id = fixture.client.get_chain_id();
+    let sign_transfer = |_| create_signer(1).sign_operation(&chain_id, Height(50), TRANSFER);
+    let transactions: Vec<_> = (0..200).map(sign_transfer).collect();
+    if is_included {
+        fixture.chain.lock().produce_block(&transactions);
+    }
+    let client = &fixture.client;
+    let options = SendOptions { timeout: TEST_TIMEOUT, first_endpoint_index: Some(0) };
+    let sends = join_all(transactions.iter().map(|held| client.send_transaction(held, options)));
+    let count_retries = || {
+        let exchanges = fixture.exchanges.lock();
+        let is_retry = |exchange: &&Exchange| {
+            *exchange.endpoint == *fixture.endpoints[1] && !exchange.request_body.is_empty()
+        };
+        exchanges.iter().filter(is_retry).count()
+    };
+    let wait_for_retries = async {
+        while count_retries() < expected_count {
+            sleep(Duration::from_millis(5)).await;
+        }
+        sleep(NETWORK_DELAY / 2).await;
+    };
+    tokio::select! {
+        _ = sends => panic!("found {} retries; expected {expected_count}", count_retries()),
+        () = wait_for_retries => assert_eq!(count_retries(), expected_count),
+    }
+}
+
+#[tokio::test]
+async fn limits_retries_whose_receipts_a_node_is_slow_to_serve() {
+    check_retry_count(true, 128).await;
+}
+
+#[tokio::test]
+async fn does_not_limit_retries_that_wait_for_a_block() {
+    check_retry_count(false, 200).await;
 }

@@ -215,6 +215,11 @@ impl Node {
             let error = Some(create_error(400, code).1.0);
             return SubmitResult { id: Some(id), status: TransactionStatus::Refused, error };
         }
+        if chain.ledger.is_included(&id, transaction.body.expiry) {
+            let query = ReceiptQuery { id, expiry: Some(transaction.body.expiry) };
+            let status = self.read_receipt(&chain, &query).status;
+            return SubmitResult { id: Some(id), status, error: None };
+        }
         if !matches!(
             self.fault,
             Fault::FalseExpiry | Fault::DropPending | Fault::DropUnknown | Fault::Lagging
