@@ -1,6 +1,6 @@
 //! Merkle roots, incremental updates and paths.
 
-use dervanta_crypto::merkle::{MerklePath, MerkleTree, PrunedTree, hash_leaf};
+use dervanta_crypto::merkle::{MerklePath, MerkleTree, hash_leaf};
 use dervanta_crypto::{Hash, Sampler, hash_bytes};
 
 fn create_leaves(leaf_count: u8) -> Vec<Hash> {
@@ -72,17 +72,4 @@ fn path_verifies_only_its_own_leaf_and_index() {
 #[should_panic(expected = "leaf index 0 does not ascend")]
 fn panics_on_descending_updates() {
     MerkleTree::from_leaves(create_leaves(2)).update_leaves([(1, Hash::ZERO), (0, Hash::ZERO)]);
-}
-
-#[test]
-fn pruned_tree_gives_the_paths_of_the_full_tree() {
-    let get_leaf_hash = |index: usize| hash_leaf(&index.to_le_bytes());
-    for leaf_count in (0..=3).chain(31..=34).chain(63..=66).chain([128, 129, 192, 321, 1000]) {
-        let tree = MerkleTree::from_leaves((0..leaf_count).map(get_leaf_hash));
-        let pruned_tree = PrunedTree::from(tree.clone());
-        for leaf_index in 0..leaf_count + 70 {
-            let path = pruned_tree.prove_leaf(leaf_index, get_leaf_hash);
-            assert_eq!(path, tree.prove_leaf(leaf_index), "leaf {leaf_index} of {leaf_count}");
-        }
-    }
 }

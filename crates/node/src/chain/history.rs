@@ -88,10 +88,7 @@ impl Chain {
             return Ok(Some(results.clone()));
         }
         access.require_disk()?;
-        Ok(self
-            .store
-            .read_results(height)
-            .map(|results| Arc::new(recent.index_stored_results(results))))
+        Ok(self.store.read_results(height).map(|results| Arc::new(results.into())))
     }
 
     /// Explains why `log` did not yield its record of a final `height`.

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use dervanta_crypto::merkle::{MerkleTree, PrunedTree};
+use dervanta_crypto::merkle::MerkleTree;
 use dervanta_ledger::ExecutedBlock;
 use dervanta_types::api::{BeaconResponse, BlockResponse};
-use dervanta_types::{BlockResults, Height, LeafProof, Receipt, TransactionId, hash_leaf_value};
+use dervanta_types::{BlockResults, Height, LeafProof, Receipt, TransactionId};
 
 /// Number of newest blocks whose headers and receipt ID prefixes are in memory.
 pub(super) const RECENT_BLOCK_COUNT: usize = 128;
@@ -24,17 +24,6 @@ pub(super) struct IndexedResults {
     receipt_index: Vec<(u32, u32)>,
     receipt_tree: OnceLock<MerkleTree>,
     retired_tree: OnceLock<MerkleTree>,
-    /// Replaces `receipt_tree` in results that serve only one request.
-    summary: Option<Arc<ReceiptSummary>>,
-}
-
-/// What stays in memory of a block's receipts after its results have left.
-struct ReceiptSummary {
-    /// The ascending ID prefixes.
-    prefixes: Box<[u32]>,
-    /// Built by the first late request. Otherwise each would hash the whole block, and clients that
-    /// fell behind in an overload could not catch up.
-    tree: OnceLock<PrunedTree>,
 }
 
 impl From<BlockResults> for IndexedResults {
@@ -43,13 +32,7 @@ impl From<BlockResults> for IndexedResults {
         let mut receipt_index: Vec<_> = prefixes.zip(0..).collect();
         receipt_index.sort_unstable();
         let (receipt_tree, retired_tree) = Default::default();
-        Self {
-            results: Arc::new(results),
-            receipt_index,
-            receipt_tree,
-            retired_tree,
-            summary: None,
-        }
+        Self { results: Arc::new(results), receipt_index, receipt_tree, retired_tree }
     }
 }
 
@@ -69,13 +52,8 @@ impl IndexedResults {
             .take_while(|entry| entry.0 == prefix)
             .map(|entry| entry.1 as usize)
             .find(|&index| self.results.receipts[index].transaction_id == *id)?;
-        let (receipts, build_tree) = (&self.results.receipts, || self.results.build_receipt_tree());
-        let path = match &self.summary {
-            Some(summary) => (summary.tree.get_or_init(|| build_tree().into()))
-                .prove_leaf(index, |index| hash_leaf_value(&receipts[index])),
-            None => self.receipt_tree.get_or_init(build_tree).prove_leaf(index),
-        };
-        Some(LeafProof { leaf: receipts[index], path: path? })
+        let tree = self.receipt_tree.get_or_init(|| self.results.build_receipt_tree());
+        Some(LeafProof { leaf: self.results.receipts[index], path: tree.prove_leaf(index)? })
     }
 
     /// Proves that `id` is not among the retired IDs, or returns `None` if it is.
@@ -97,7 +75,8 @@ impl IndexedResults {
 #[derive(Clone, Default)]
 pub(super) struct RecentBlocks {
     descriptions: BTreeMap<Height, Arc<(BlockResponse, BeaconResponse)>>,
-    summaries: BTreeMap<Height, Arc<ReceiptSummary>>,
+    /// The ascending ID prefixes of each block's receipts.
+    prefixes: BTreeMap<Height, Arc<[u32]>>,
     results: BTreeMap<Height, Arc<IndexedResults>>,
 }
 
@@ -109,8 +88,7 @@ impl RecentBlocks {
     pub fn insert_results(&mut self, results: IndexedResults) {
         let height = results.results.height;
         let prefixes = results.receipt_index.iter().map(|entry| entry.0).collect();
-        let summary = ReceiptSummary { prefixes, tree: OnceLock::new() };
-        insert_bounded(&mut self.summaries, height, Arc::new(summary));
+        insert_bounded(&mut self.prefixes, height, prefixes);
         insert_bounded(&mut self.results, height, Arc::new(results));
         let mut id_count: usize = self.results.values().map(|entry| entry.get_id_count()).sum();
         while id_count > MAX_CACHED_ID_COUNT && self.results.len() > 1 {
@@ -126,14 +104,9 @@ impl RecentBlocks {
         self.results.get(&height)
     }
 
-    /// Indexes `results` that were read from the disk.
-    pub fn index_stored_results(&self, results: BlockResults) -> IndexedResults {
-        IndexedResults { summary: self.summaries.get(&results.height).cloned(), ..results.into() }
-    }
-
     /// Returns whether the block may hold a receipt of `id`, or `None` if it is not indexed.
     pub fn may_contain_receipt(&self, height: Height, id: &TransactionId) -> Option<bool> {
-        Some(self.summaries.get(&height)?.prefixes.binary_search(&get_prefix(id)).is_ok())
+        Some(self.prefixes.get(&height)?.binary_search(&get_prefix(id)).is_ok())
     }
 }
 
@@ -146,38 +119,4 @@ fn insert_bounded<T>(map: &mut BTreeMap<Height, T>, height: Height, value: T) {
 
 fn get_prefix(TransactionId([first, second, third, fourth, ..]): &TransactionId) -> u32 {
     u32::from_be_bytes([*first, *second, *third, *fourth])
-}
-
-#[cfg(test)]
-mod tests {
-    use dervanta_crypto::hash_bytes;
-    use dervanta_types::{Created, Outcome};
-
-    use super::*;
-
-    fn create_results(height: Height, receipt_count: usize) -> BlockResults {
-        let create_receipt = |index: usize| Receipt {
-            transaction_id: TransactionId(hash_bytes(&[&index.to_le_bytes()]).0),
-            outcome: Outcome::Applied(Created::Nothing),
-        };
-        let receipts = (0..receipt_count).map(create_receipt).collect();
-        let (retired_ids, settled_draws, draw_changes) = Default::default();
-        BlockResults { height, receipts, retired_ids, settled_draws, draw_changes }
-    }
-
-    #[test]
-    fn proves_receipts_of_evicted_block_from_one_shared_tree() {
-        let (mut recent, results) = (RecentBlocks::default(), create_results(Height(1), 200));
-        recent.insert_results(results.clone().into());
-        recent.insert_results(create_results(Height(2), MAX_CACHED_ID_COUNT).into());
-        assert!(recent.get_results(Height(1)).is_none());
-
-        let root = results.build_receipt_tree().get_root();
-        for receipt in &results.receipts {
-            let stored_results = recent.index_stored_results(results.clone());
-            let proof = stored_results.prove_receipt(&receipt.transaction_id).unwrap();
-            assert!(proof.path.verify_leaf(hash_leaf_value(receipt), &root), "{receipt:?}");
-            assert!(stored_results.receipt_tree.get().is_none());
-        }
-    }
 }
