@@ -243,3 +243,10 @@ The earlier lists still apply. Also:
 - Only one node installed a snapshot, and it had no index. No lookup met a history that starts again.
 - The item table has 20,000 genesis items, not millions, and a client cannot see when a column widens.
 - The order in which a node sends its backlog is not checked, and the bench's transactions are not followed to their outcomes.
+
+After one more fix, in the Rust client, the unchanged audit ran once at `9a8dee8`: **no violation**, and all 48 planted
+ones were detected. With retries, a new receipt came 9.7 s after the restart of 34, 8.8 s after the group member
+continued, 18.6 s after the restart of all, and 5.5 and 5.8 s after the two heals, at load averages of 8 to 80; nodes with
+empty or old data directories voted again after 29.2 s (138). Of the eight transactions sent once at a node with a
+backlog, five had receipts in 5.4 to 9.3 s and **three were lost** in the restart of all nodes: two had missed one block in
+12 s, and one had missed three in 53.7 s, which include the next pause.
