@@ -62,6 +62,25 @@ A pause of 40 s at 3,000 tx/s, on 16 validators with 10,000 URLs, one run of eac
 The block size limits the drain in both. Before the pause, forwarding took 72 kB for each node and block with
 either client.
 
+## A client that never caught up
+
+A memory measurement on 8 nodes shared 6 cores with another network during its rush of 12,000 tx/s. The client fell behind, and stayed behind after the cores were free: 1,056,289 of 2,730,000 transactions had no outcome, although the blocks' total size matched the whole load. No test had starved the client.
+
+To reproduce it, a devnet of 8 and `bench --rate 3000 --duration 180s --rush 12000:5s:60s` share 4 cores, and from 12 s to 90 s the bench gets a seventh of one core. About 8,000 chunks are then in flight. Reasoning: served all at once, each request exceeds its timeout of 5 s, and its work is repeated at another node.
+
+| Variant | Without an outcome at the end, of 1,080,000 |
+| --- | --- |
+| `7233b56` | 985,635. An earlier run with 16 cores had caught up 35 s after the starvation. |
+| Cheaper late receipts (`12204a7`) | 980,910 |
+| Both changes | 0 and 0 |
+| **At most 128 concurrent retries** (`d24377f`) | 0 and 0, about 100 s after the starvation |
+
+The first guess was the node. A profile showed 70% of the CPU in its client threads, which rebuild a block's Merkle tree for each request that is more than a few blocks late. Keeping the upper levels of each tree cut a request for 30 old receipts from 8.8 to 9.8 ms to 5.4 to 6.9 ms. That did not help the client, alone or with the limit, so `dd5e900` removed it.
+
+First attempts are not limited, so a backlog of retries does not hold back a new send. A retry gives up its permit when the node answers `pending`, since a crash of 30% fails about 150 chunks at once, and these must not wait a round for each other. 128 was the only value tried.
+
+A review noted that a faulty node can hold a permit without a penalty: it claims an outcome, and then answers the poll with `unknown` just before it is late. If every retry met such a node, a client would retry about 25 chunks a second (computed). This was not fixed.
+
 ## Limits
 
 - With 40 nodes behind the URLs, these runs do not show how 256 entry nodes among 10,000 bear the load.
