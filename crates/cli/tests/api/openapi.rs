@@ -225,9 +225,14 @@ impl Scenario {
     /// An index that starts after pruning lacks the early history too.
     async fn check_pruning(&mut self) {
         let winners = self.get_json(ARCHIVE_NODE, "/v1/draws/0/winners", 200).await;
-        let settlement_height = winners["beacon_height"].as_u64();
-        let has_pruned = |status: &Value| status["oldest_height"].as_u64() > settlement_height;
-        self.wait_for_json(PRUNING_NODE, "/v1/status", has_pruned).await;
+        // A node prunes its results after its blocks, which `oldest_height` reports. Only a second
+        // increase shows that the kill cannot interrupt the removal of the ticket list.
+        let mut pruned_height = winners["beacon_height"].as_u64();
+        for _ in 0..2 {
+            let has_pruned = |status: &Value| status["oldest_height"].as_u64() > pruned_height;
+            let status = self.wait_for_json(PRUNING_NODE, "/v1/status", has_pruned).await;
+            pruned_height = status["oldest_height"].as_u64();
+        }
         let devnet = &mut self.network.devnet;
         devnet.kill_node(PRUNING_NODE);
         devnet.edit_node_command(PRUNING_NODE, |command| command.push("--index".into()));
