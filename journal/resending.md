@@ -81,6 +81,8 @@ First attempts are not limited, so a backlog of retries does not hold back a new
 
 A review noted that a faulty node can hold a permit without a penalty: it claims an outcome, and then answers the poll with `unknown` just before it is late. If every retry met such a node, a client would retry about 25 chunks a second (computed). This was not fixed.
 
+The `liars` schedule on 100 processes then had a p99 of 22.8 s, against 12.8 s before the limit. Three more pairs, side by side, gave 11.8, 12.3 and 17.8 s with the limit, and 12.6, 13.7 and 9.6 s without it. Each run has other proposers and only about 20 blocks, so these neither show nor exclude a cost.
+
 ## Limits
 
 - With 40 nodes behind the URLs, these runs do not show how 256 entry nodes among 10,000 bear the load.
