@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{
     Batch, BatchReference, ChainId, Entry, Height, MAX_BATCH_BYTES, MAX_BATCH_COUNT, Parameters,
-    TransactionId, ValidatorId, ValidatorOperation,
+    TransactionId, ValidatorId, ValidatorOperation, sum_batch_sizes,
 };
 
 use crate::bodies::Bodies;
@@ -143,7 +143,7 @@ impl Builder {
     /// Moves one update's worth of queued entries into new batches.
     pub fn publish_batches(&mut self, env: &mut Environment, bodies: &mut Bodies) {
         self.queue_key_setup_entries();
-        let published_bytes: usize = self.batches.iter().map(|held| held.size_bytes as usize).sum();
+        let published_bytes = sum_batch_sizes(&self.batches) as usize;
         let update_bytes = compute_update_bytes(self.max_block_bytes);
         let mut budget_bytes = update_bytes.min(self.max_block_bytes - published_bytes);
         while self.batches.len() < MAX_BATCH_COUNT {

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use dervanta_types::{Height, TransactionId};
+use dervanta_types::{Height, TransactionId, sum_batch_sizes};
 
 use crate::Stream;
 use crate::builder::compute_update_bytes;
@@ -79,7 +79,7 @@ impl ForwardWindow {
 
     /// Takes the latest update of the proposer's stream. A repeat changes nothing.
     pub fn observe_stream(&mut self, stream: &Stream, max_block_bytes: usize) {
-        let size_bytes = stream.batches.iter().map(|batch| batch.size_bytes as usize).sum();
+        let size_bytes = sum_batch_sizes(&stream.batches) as usize;
         let previous = self.last_update.replace((stream.sequence, size_bytes));
         let Some((_, previous_bytes)) = previous.filter(|held| held.0 != stream.sequence) else {
             return;

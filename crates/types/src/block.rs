@@ -75,12 +75,16 @@ pub struct BatchReference {
     pub size_bytes: u32,
 }
 
+/// Returns the total size of `batches` in bytes.
+pub fn sum_batch_sizes(batches: &[BatchReference]) -> u64 {
+    batches.iter().map(|batch| u64::from(batch.size_bytes)).sum()
+}
+
 /// Returns whether `batches` are within the batch limits and total at most `max_block_bytes`.
 pub fn is_within_block_limits(batches: &[BatchReference], max_block_bytes: u32) -> bool {
-    let mut sizes = batches.iter().map(|batch| u64::from(batch.size_bytes));
     batches.len() <= MAX_BATCH_COUNT
-        && sizes.clone().sum::<u64>() <= u64::from(max_block_bytes)
-        && sizes.all(|size_bytes| size_bytes <= MAX_BATCH_BYTES as u64)
+        && sum_batch_sizes(batches) <= u64::from(max_block_bytes)
+        && batches.iter().all(|batch| batch.size_bytes as usize <= MAX_BATCH_BYTES)
 }
 
 /// A block header. It omits the view, so that a later view can repeat the block.

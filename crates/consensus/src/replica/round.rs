@@ -7,7 +7,7 @@ use std::time::Duration;
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_types::{
     Block, BlockId, Header, Height, ValidatorId, Vote, VoteKind, compute_randomness,
-    select_group_index,
+    select_group_index, sum_batch_sizes,
 };
 
 use crate::aggregator::Aggregator;
@@ -115,8 +115,8 @@ impl Round {
 
     /// Returns whether the parent was large, or is so old that a backlog has formed.
     pub fn is_large_block_likely(&self, env: &Environment) -> bool {
-        let parent_batches = self.parent_header.iter().flat_map(|header| &header.batches);
-        let parent_bytes: u64 = parent_batches.map(|batch| u64::from(batch.size_bytes)).sum();
+        let parent_bytes =
+            self.parent_header.as_ref().map_or(0, |header| sum_batch_sizes(&header.batches));
         parent_bytes * 100 > u64::from(env.parameters.max_block_bytes) * LARGE_BLOCK_PERCENT
             || self.get_parent_age(env) > 2 * env.timing.round_interval
     }

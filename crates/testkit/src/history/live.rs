@@ -183,7 +183,7 @@ impl History {
             state_root: None,
             timestamp_ms: header.timestamp_ms,
             first_seen_ms,
-            size_bytes: header.batches.iter().map(|batch| u64::from(batch.size_bytes)).sum(),
+            size_bytes: sum_batch_sizes(&header.batches),
             view: final_block.certificate.vote.view,
             key_setup_bytes: (final_block.block.iter_validator_transactions())
                 .filter(|transaction| transaction.body.operation.is_key_setup())

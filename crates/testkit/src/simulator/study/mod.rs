@@ -9,7 +9,7 @@ mod shares;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dervanta_types::{FinalBlock, Height, TransactionId, View};
+use dervanta_types::{FinalBlock, Height, TransactionId, View, sum_batch_sizes};
 use rand::seq::IndexedRandom;
 
 pub use self::backlog::{BacklogCause, BacklogReport, measure_backlog};
@@ -162,13 +162,7 @@ impl Testbed {
     }
 
     fn get_block_bytes(&self, height: u64) -> u64 {
-        self.get_block(height)
-            .block
-            .header
-            .batches
-            .iter()
-            .map(|batch| u64::from(batch.size_bytes))
-            .sum()
+        sum_batch_sizes(&self.get_block(height).block.header.batches)
     }
 
     fn get_first_proposer(&self, height: u64) -> NodeIndex {
