@@ -127,7 +127,12 @@ fn main() -> ExitCode {
     }
     match run_command(command, &options) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => exit::report_error(&error, options.json),
+        Err(error) => {
+            // A node's threads log until the process exits. The lock is reentrant and is never
+            // released, so the error is the last line.
+            std::mem::forget(std::io::stderr().lock());
+            exit::report_error(&error, options.json)
+        }
     }
 }
 
