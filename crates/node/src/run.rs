@@ -135,7 +135,8 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         mailbox: mailbox.clone(),
         checkpoint: options.checkpoint,
     }));
-    let sync_inbox = start_sync(&options, &genesis, local_id, peers.clone(), executor.clone())?;
+    let sync_inbox =
+        start_sync(&options, &genesis, identity.clone(), peers.clone(), executor.clone())?;
     let failure_mailbox = mailbox.clone();
     std::thread::Builder::new().name("executor".into()).spawn(move || {
         if let Err(error) = Executor::execute_blocks(&executor, &block_receiver) {

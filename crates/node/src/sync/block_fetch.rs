@@ -1,5 +1,6 @@
 //! Fetches individual final blocks: damaged ones, and that of the checkpoint.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_types::{FinalBlock, Height, ValidatorId};
@@ -11,10 +12,13 @@ use super::trust::{Finality, FinalityVerifier};
 /// Limits the rate of new connections while the node searches for a peer that retains a block.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// Keeps one request open, and stays with a peer for as long as it delivers.
+/// Keeps one request open, and stays with a peer for as long as it delivers. It searches in passes
+/// over distinct peers, so a silent peer costs at most one timeout in each pass.
 #[derive(Default)]
 pub(super) struct BlockFetch {
     peer: Option<ValidatorId>,
+    /// The peers that the current pass has chosen.
+    asked_peers: BTreeSet<ValidatorId>,
     is_request_open: bool,
     last_height: Height,
     next_request_time: Duration,
@@ -31,8 +35,10 @@ impl BlockFetch {
             self.peer = None;
         }
         let next_height = heights.iter().rfind(|&&height| height < self.last_height);
-        let Some(&height) = next_height.or(heights.last()) else { return };
-        self.peer = self.peer.or_else(|| env.sample_peers(1).pop());
+        let Some(&height) = next_height.or(heights.last()) else {
+            return self.asked_peers.clear();
+        };
+        self.peer = self.peer.or_else(|| self.choose_peer(env));
         let Some(peer) = self.peer else { return };
         env.send_request(peer, Request::Block(height));
         self.is_request_open = true;
@@ -79,5 +85,15 @@ impl BlockFetch {
         self.peer = None;
         self.next_request_time = env.now + RETRY_DELAY;
         None
+    }
+
+    /// Returns a peer that is new in the current pass, or else the first of a new pass.
+    fn choose_peer(&mut self, env: &mut Environment) -> Option<ValidatorId> {
+        let peer = env.sample_peers(1, &self.asked_peers).pop().or_else(|| {
+            self.asked_peers.clear();
+            env.sample_peers(1, &self.asked_peers).pop()
+        })?;
+        self.asked_peers.insert(peer);
+        Some(peer)
     }
 }

@@ -1,12 +1,13 @@
 //! What the parts of the [`Fetcher`](super::fetcher::Fetcher) share: time, peers and effects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::{Hash, Sampler};
-use dervanta_types::{FinalBlock, ValidatorId};
+use dervanta_types::{FinalBlock, Height, ValidatorId};
 
 use super::message::{Offer, Request};
 
@@ -43,20 +44,21 @@ pub(super) struct Environment {
     pub validators: Arc<[ValidatorId]>,
     /// They may be asked too, because the validators of an old state can all be gone.
     pub seeds: Vec<ValidatorId>,
-    local_id: ValidatorId,
+    /// It changes when the node's bond becomes final.
+    pub local_id: ValidatorId,
     sampler: Sampler,
     exclusion_ends: BTreeMap<ValidatorId, Duration>,
 }
 
 impl Environment {
-    pub fn new(local_id: ValidatorId, seed: Hash) -> Self {
+    pub fn new(seed: Hash) -> Self {
         let (now, effects, validators, seeds, exclusion_ends) = Default::default();
         Self {
             now,
             effects,
             validators,
             seeds,
-            local_id,
+            local_id: UNREGISTERED_ID,
             sampler: Sampler::new(seed),
             exclusion_ends,
         }
@@ -66,13 +68,26 @@ impl Environment {
         peer != self.local_id && self.exclusion_ends.get(&peer).is_none_or(|&end| end <= self.now)
     }
 
-    /// Returns up to `count` usable peers. No peer can influence the choice.
-    pub fn sample_peers(&mut self, count: usize) -> Vec<ValidatorId> {
+    /// Returns up to `count` usable peers outside `skipped_peers`. No peer can influence the choice.
+    pub fn sample_peers(
+        &mut self,
+        count: usize,
+        skipped_peers: &BTreeSet<ValidatorId>,
+    ) -> Vec<ValidatorId> {
         let seeds = self.seeds.iter().filter(|seed| !self.validators.contains(seed));
-        let peers: Vec<_> =
-            self.validators.iter().chain(seeds).filter(|&&peer| self.is_usable(peer)).collect();
+        let peers: Vec<_> = (self.validators.iter().chain(seeds))
+            .filter(|&peer| self.is_usable(*peer) && !skipped_peers.contains(peer))
+            .collect();
         let indices = self.sampler.sample_distinct(peers.len() as u64, count);
         indices.into_iter().map(|index| *peers[index as usize]).collect()
+    }
+
+    /// Returns whether an effect that the host has yet to carry out repairs the block of `height`.
+    pub fn has_pending_repair(&self, height: Height) -> bool {
+        self.effects.iter().any(|effect| match effect {
+            Effect::RepairBlock(block) => block.get_height() == height,
+            _ => false,
+        })
     }
 
     pub fn send_request(&mut self, peer: ValidatorId, request: Request) {

@@ -25,7 +25,6 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(4);
 
 pub(super) struct FetcherConfig {
-    pub local_id: ValidatorId,
     /// Height of the tip at the start.
     pub height: Height,
     pub is_archive: bool,
@@ -37,6 +36,7 @@ pub(super) struct FetcherConfig {
 
 /// The state of the node at the time of a poll.
 pub(super) struct LocalState {
+    pub local_id: ValidatorId,
     pub height: Height,
     /// Whether the tip is recent.
     pub is_synced: bool,
@@ -66,7 +66,7 @@ impl<V: FinalityVerifier> Fetcher<V> {
     /// Times are measured from the creation of the fetcher.
     pub fn new(config: FetcherConfig, verifier: V) -> Self {
         Self {
-            env: Environment::new(config.local_id, config.seed),
+            env: Environment::new(config.seed),
             verifier,
             is_archive: config.is_archive,
             checkpoint: config.checkpoint,
@@ -139,7 +139,8 @@ impl<V: FinalityVerifier> Fetcher<V> {
         now: Duration,
         local: LocalState,
     ) -> Result<Vec<Effect>, CheckpointError> {
-        (self.env.now, self.env.validators, self.env.seeds) = (now, local.validators, local.seeds);
+        (self.env.now, self.env.local_id) = (now, local.local_id);
+        (self.env.validators, self.env.seeds) = (local.validators, local.seeds);
         if local.height != self.height {
             // The executor checks each block that it applies against the checkpoint.
             let new_heights = self.height.get_next()..=local.height;
@@ -162,6 +163,7 @@ impl<V: FinalityVerifier> Fetcher<V> {
             self.survey = Some(Survey::start(&mut self.env, self.checkpoint, key_height));
         }
         let mut heights = local.damaged_heights;
+        heights.retain(|&height| !self.env.has_pending_repair(height));
         heights.extend(self.unconfirmed_checkpoint.map(|checkpoint| checkpoint.height));
         heights.sort_unstable();
         self.block_fetch.request_block(&mut self.env, &heights);

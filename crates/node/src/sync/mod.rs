@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use dervanta_crypto::Hash;
-use dervanta_types::ValidatorId;
+use dervanta_membership::Identity;
 use parking_lot::Mutex;
 
 pub use self::checkpoint::{Checkpoint, CheckpointError};
@@ -48,7 +48,7 @@ use crate::peers::Peers;
 pub(crate) fn start_sync(
     options: &NodeOptions,
     genesis: &Genesis,
-    local_id: ValidatorId,
+    identity: Arc<Identity>,
     peers: Peers,
     executor: Arc<Mutex<Executor>>,
 ) -> Result<Arc<Mailbox>> {
@@ -57,7 +57,6 @@ pub(crate) fn start_sync(
         (executor.chain.clone(), executor.mailbox.clone(), executor.key_setup.clone())
     };
     let config = FetcherConfig {
-        local_id,
         height: chain.get_height(),
         is_archive: options.archive,
         checkpoint: options.checkpoint,
@@ -71,6 +70,7 @@ pub(crate) fn start_sync(
     let inbox = Arc::new(Mailbox::new());
     let worker = Worker {
         chain_id: genesis.chain_id,
+        identity,
         origin: Instant::now(),
         inbox: inbox.clone(),
         peers,

@@ -44,7 +44,7 @@ impl Survey {
         checkpoint: Option<Checkpoint>,
         key_height: Height,
     ) -> Self {
-        let mut peers = BTreeSet::from_iter(env.sample_peers(SAMPLE_SIZE));
+        let mut peers = BTreeSet::from_iter(env.sample_peers(SAMPLE_SIZE, &BTreeSet::new()));
         peers.extend(env.seeds.iter().filter(|&&seed| env.is_usable(seed)));
         peers.iter().for_each(|&peer| env.send_request(peer, Request::Offers(key_height)));
         Self {

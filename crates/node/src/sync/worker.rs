@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use dervanta_membership::Identity;
 use dervanta_storage::SnapshotDownload;
 use dervanta_types::api::SnapshotProgress;
 use dervanta_types::{ChainId, ValidatorId};
@@ -21,6 +22,7 @@ use crate::executor::Executor;
 use crate::key_setup::KeySetup;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
+use crate::registry::find_local_id;
 use crate::wire::PeerMessage;
 
 /// The fetcher's timeouts are seconds long, so it is polled and names no deadlines.
@@ -28,6 +30,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(super) struct Worker {
     pub chain_id: ChainId,
+    pub identity: Arc<Identity>,
     pub origin: Instant,
     pub inbox: Arc<Mailbox>,
     pub peers: Peers,
@@ -68,6 +71,7 @@ impl Worker {
         let height = state.tip.height;
         let validators = state.membership.get_validator_set(height.get_next()).clone();
         LocalState {
+            local_id: find_local_id(&state.membership, &self.identity),
             height,
             is_synced,
             damaged_heights,

@@ -1,5 +1,6 @@
 //! Block repair and checkpoints.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_types::{BlockId, Height, ValidatorId};
@@ -29,6 +30,31 @@ fn repairs_retained_blocks_despite_faulty_peers_and_a_pruned_height() {
         simulation.run_for(120).unwrap();
         assert_eq!(simulation.damaged_heights, [Height(5)], "seed {seed}");
     }
+}
+
+/// Three timeouts are the worst case, whatever the order of the peers.
+#[test]
+fn repairs_block_with_one_request_to_each_peer_at_most() {
+    for seed in 0..50 {
+        let mut simulation = Simulation::new(seed, vec![Silent, Silent, Silent, Correct]);
+        (simulation.height, simulation.is_synced) = (Height(300), true);
+        simulation.damaged_heights = vec![Height(100)];
+        simulation.run_for(32).unwrap();
+        assert_eq!(simulation.damaged_heights, [], "seed {seed}");
+        let peers: BTreeSet<_> = simulation.requests.iter().map(|&(peer, _)| peer).collect();
+        assert_eq!(peers.len(), simulation.requests.len(), "seed {seed}");
+    }
+}
+
+/// The simulation asserts that no request goes to the local node.
+#[test]
+fn asks_only_other_peers_after_registration() {
+    let mut simulation = Simulation::new(1, vec![Correct; 3]);
+    (simulation.height, simulation.is_synced) = (Height(300), true);
+    (simulation.is_registered, simulation.damaged_heights) = (false, vec![Height(5)]);
+    simulation.run_until(|simulation| simulation.requests.len() == 3);
+    simulation.is_registered = true;
+    simulation.run_until(|simulation| simulation.requests.len() == 12);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_crypto::{BlsSignature, Hash, Sampler, hash_bytes};
 use dervanta_storage::{SNAPSHOT_CHUNK_BYTES, SnapshotManifest};
@@ -97,7 +98,7 @@ fn create_manifest(is_true: bool) -> Arc<SnapshotManifest> {
     Arc::new(SnapshotManifest { size_bytes, chunk_hashes: chunk_hashes.collect() })
 }
 
-/// The local node is validator 0, and peer `i + 1` has `behaviors[i]`.
+/// The local node is validator 0 once it is registered, and peer `i + 1` has `behaviors[i]`.
 pub struct Simulation {
     pub behaviors: Vec<Behavior>,
     /// What the peers hold.
@@ -106,6 +107,7 @@ pub struct Simulation {
     /// How far a faulty peer's snapshot is above `snapshot_height`.
     pub false_height_distance: u64,
     /// The local node's state.
+    pub is_registered: bool,
     pub height: Height,
     pub is_synced: bool,
     pub damaged_heights: Vec<Height>,
@@ -134,7 +136,6 @@ impl Simulation {
         checkpoint: Option<Checkpoint>,
     ) -> Self {
         let config = FetcherConfig {
-            local_id: ValidatorId(0),
             height: Height(0),
             is_archive,
             checkpoint,
@@ -146,6 +147,7 @@ impl Simulation {
             snapshot_height: Height(240),
             oldest_height: Height(100),
             false_height_distance: 1,
+            is_registered: true,
             height: Height(0),
             is_synced: false,
             damaged_heights: Vec::new(),
@@ -189,11 +191,14 @@ impl Simulation {
             let (peer, message) = entry.remove();
             self.fetcher.handle_response(self.now, peer, message)?;
         }
+        let (local_id, first_id) =
+            if self.is_registered { (ValidatorId(0), 0) } else { (UNREGISTERED_ID, 1) };
         let local = LocalState {
+            local_id,
             height: self.height,
             is_synced: self.is_synced,
             damaged_heights: self.damaged_heights.clone(),
-            validators: (0..=self.behaviors.len() as u32).map(ValidatorId).collect(),
+            validators: (first_id..=self.behaviors.len() as u32).map(ValidatorId).collect(),
             seeds: Vec::new(),
         };
         for effect in self.fetcher.poll_effects(self.now, local)? {
@@ -205,6 +210,7 @@ impl Simulation {
     fn perform_effect(&mut self, effect: Effect) {
         match effect {
             Effect::SendRequest(peer, request) => {
+                assert_ne!(peer, ValidatorId(0), "request to the local node");
                 assert!(!self.banned_peers.contains(&peer), "request to banned peer {peer}");
                 self.requests.push((peer, request));
                 let delay = match (self.get_behavior(peer), request) {
