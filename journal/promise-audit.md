@@ -250,3 +250,10 @@ continued, 18.6 s after the restart of all, and 5.5 and 5.8 s after the two heal
 empty or old data directories voted again after 29.2 s (138). Of the eight transactions sent once at a node with a
 backlog, five had receipts in 5.4 to 9.3 s and **three were lost** in the restart of all nodes: two had missed one block in
 12 s, and one had missed three in 53.7 s, which include the next pause.
+
+After the [fix of block repair](block-repair.md), the author of that fix ran the unchanged audit once at `741a943`: **no
+violation**, and all 48 planted ones were detected. A new receipt came 11.3 s after the restart of 34, 13.8 s after the
+group member continued, 17.9 s after the restart of all, and 6.0 and 6.4 s after the two heals, at load averages of 22 to 33;
+nodes with empty or old data directories voted again after 23.8 s (62). Of the eight transactions sent once, five had
+receipts in 5.8 to 10.9 s, one after 53.3 s, which include the next pause, and **two were lost** in the restart of all nodes.
+The audit damages no block, so it does not exercise the repair.
