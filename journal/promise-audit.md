@@ -257,3 +257,10 @@ group member continued, 17.9 s after the restart of all, and 6.0 and 6.4 s after
 nodes with empty or old data directories voted again after 23.8 s (62). Of the eight transactions sent once, five had
 receipts in 5.8 to 10.9 s, one after 53.3 s, which include the next pause, and **two were lost** in the restart of all nodes.
 The audit damages no block, so it does not exercise the repair.
+
+An auditor who did not write the fix ran it again on the same executables: **no violation**, and all 48 planted ones were
+detected. The five times to a new receipt were 9.2, 7.9, 18.7, 5.6 and 6.3 s, at load averages of 19 to 67, and nodes with
+empty or old data directories voted again after 38.1 s (58). Of the eight transactions sent once, six had receipts in 5.5 to
+9.0 s and **two were lost** in the restart of all nodes, and later proven expired: one had missed one block in 10.9 s, and
+one four blocks in 52.9 s, 36 of them with its entry node stopped. 367 of the 1,400 transfers of the backlog were lost with
+their killed entry nodes, which the guarantees permit. Two exports timed out in a pause.
