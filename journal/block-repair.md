@@ -39,7 +39,26 @@ The test is unchanged. The three changes were measured only together.
 
 The earlier series was stopped with runs in progress, so it omits some slow ones.
 
-## Limit
+## Limits
 
 A search is still slow where few peers hold the block. With 1% archives and 30% crashed it takes about 6 minutes on
 average, by computation.
+
+The fix was believed to bound every search by one pass. A review reproduced two exceptions in the sync simulation.
+
+- **The peer that delivered last is asked before the next search's pass.** If it has crashed, it can cost a second timeout:
+  54 of 200 seeds with four peers.
+- **All heights share a pass.** A holder that is asked for a height that it lacks is skipped until the next pass. The table
+  has the simulated mean and maximum of 256 seeds, with one silent peer, two pruned ones and one holder. No peer holds a
+  height below 100.
+
+| Damaged heights | With passes | Without |
+| --- | --- | --- |
+| 100 | 7 s, 14 s | 12 s, 140 s |
+| 5, 100 | 17 s, 104 s | 21 s, 160 s |
+| 3, 4, 5, 100 | 37 s, 235 s | 39 s, 224 s |
+| 5, 100, 101, 102 | 30 s, 145 s | 27 s, 161 s |
+
+Both remain, since no vote waits for a repair. Two remedies for the second were considered and not built. A pass for each
+height lets a silent peer cost one timeout for each height, also when one peer holds them all. Changing the height only after
+a whole pass lets an unavailable height block the others for about 9 hours, with 10,000 validators and 30% crashed.

@@ -12,8 +12,9 @@ use super::trust::{Finality, FinalityVerifier};
 /// Limits the rate of new connections while the node searches for a peer that retains a block.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// Keeps one request open, and stays with a peer for as long as it delivers. It searches in passes
-/// over distinct peers, so a silent peer costs at most one timeout in each pass.
+/// Keeps one request open, and stays with a peer for as long as it delivers, also into the next
+/// search. It then chooses peers in passes without repetition, so a silent peer costs one timeout
+/// in each pass. All heights share a pass, so one that no peer holds can cost the others a pass.
 #[derive(Default)]
 pub(super) struct BlockFetch {
     peer: Option<ValidatorId>,
