@@ -19,6 +19,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The ports of the nodes that a test adds follow those of the genesis validators.
 const MAX_ADDED_NODE_COUNT: u16 = 4;
 const PORTS_PER_GENESIS_NODE: u16 = 3;
+/// A failed test prints this much of each added node's log, so its panic message stays in view.
+const LOG_TAIL_LINE_COUNT: usize = 15;
 
 pub struct TestNetwork {
     pub devnet: Devnet,
@@ -186,7 +188,10 @@ impl Drop for AddedNode {
     fn drop(&mut self) {
         self.kill_process();
         if std::thread::panicking() {
-            eprintln!("log of the node at {}:\n{}", self.address, self.read_log());
+            let log = self.read_log();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
+            eprintln!("end of the log of the node at {}:\n{tail}", self.address);
         }
     }
 }
