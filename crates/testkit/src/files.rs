@@ -71,7 +71,7 @@ pub(crate) fn read_log(path: &Path, offset: u64) -> Result<String> {
 }
 
 /// Returns the end of the log at `path`, or an empty string if it cannot be read.
-pub(crate) fn read_log_tail(path: &Path) -> String {
+pub fn read_log_tail(path: &Path) -> String {
     let mut bytes = Vec::new();
     let _ = File::open(path).and_then(|mut file| {
         let offset = file.metadata()?.len().saturating_sub(MAX_LOG_TAIL_BYTES);

@@ -12,3 +12,5 @@ pub mod replay;
 pub mod simulator;
 pub mod testnet;
 mod views;
+
+pub use self::files::read_log_tail;

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use dervanta_client::{Client, ClientConfig, NodeClient, SendOutcome, Signer, Wallet};
 use dervanta_testkit::devnet::{Devnet, DevnetOptions, derive_account_seed, find_free_base_port};
+use dervanta_testkit::read_log_tail;
 use dervanta_types::api::StatusResponse;
 use dervanta_types::{AccountId, Amount, BondRequest, Created, Operation, Outcome};
 use serde_json::Value;
@@ -19,8 +20,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The ports of the nodes that a test adds follow those of the genesis validators.
 const MAX_ADDED_NODE_COUNT: u16 = 4;
 const PORTS_PER_GENESIS_NODE: u16 = 3;
-/// A failed test prints this much of each added node's log, so its panic message stays in view.
-const LOG_TAIL_LINE_COUNT: usize = 15;
 
 pub struct TestNetwork {
     pub devnet: Devnet,
@@ -188,9 +187,8 @@ impl Drop for AddedNode {
     fn drop(&mut self) {
         self.kill_process();
         if std::thread::panicking() {
-            let log = self.read_log();
-            let lines: Vec<_> = log.lines().collect();
-            let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
+            // A whole log would push the panic message out of truncated test output.
+            let tail = read_log_tail(&self.get_path("log"));
             eprintln!("end of the log of the node at {}:\n{tail}", self.address);
         }
     }
