@@ -14,7 +14,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Keeps one request open, and stays with a peer for as long as it delivers, also into the next
 /// search. It then chooses peers in passes without repetition, so a silent peer costs one timeout
-/// in each pass. All heights share a pass, so one that no peer holds can cost the others a pass.
+/// in each pass. All heights share a pass, so an unavailable one can add passes for the others.
 #[derive(Default)]
 pub(super) struct BlockFetch {
     peer: Option<ValidatorId>,
