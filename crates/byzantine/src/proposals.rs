@@ -228,6 +228,8 @@ impl Proposer {
             return;
         }
         let header = Header {
+            version: dervanta_types::PROTOCOL_VERSION,
+            lanes: Vec::new(),
             height: context.get_height(),
             parent_id: context.get_parent_id(),
             timestamp_ms: parent.statement.timestamp_ms + env.round_interval_ms,

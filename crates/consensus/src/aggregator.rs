@@ -5,9 +5,9 @@ use std::mem::discriminant;
 use std::time::Duration;
 
 use dervanta_crypto::BlsSignature;
+use dervanta_overlay::Retry;
 use dervanta_types::{Bitmap, Conflict, Evidence, Vote, VoteKind};
 
-use crate::clock::Retry;
 use crate::environment::Environment;
 use crate::roles::Recipients;
 use crate::{Action, Grid, Message, ValidatorSet};

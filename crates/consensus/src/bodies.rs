@@ -93,7 +93,11 @@ impl Bodies {
     /// Returns the block of `header` if all its batches are present, verified or not.
     pub fn assemble_block(&self, header: &Arc<Header>) -> Option<Block> {
         let batches = header.batches.iter().map(|reference| self.get_batch(reference).cloned());
-        Some(Block { header: header.clone(), batches: batches.collect::<Option<_>>()? })
+        Some(Block {
+            header: header.clone(),
+            batches: batches.collect::<Option<_>>()?,
+            lane_batches: Vec::new(),
+        })
     }
 
     /// Adds the body of a block that this node verified before a restart.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use dervanta_overlay::Retry;
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{
     Batch, BatchReference, ChainId, Entry, Height, MAX_BATCH_BYTES, MAX_BATCH_COUNT, Parameters,
@@ -9,7 +10,6 @@ use dervanta_types::{
 };
 
 use crate::bodies::Bodies;
-use crate::clock::Retry;
 use crate::environment::Environment;
 use crate::key_setup_queue::KeySetupQueue;
 

@@ -4,11 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use dervanta_crypto::Sampler;
+use dervanta_overlay::{Clock, RequestBudget, is_guest};
 use dervanta_types::{ChainId, Parameters, ValidatorId};
 
-use crate::clock::Clock;
-use crate::overlay::is_guest;
-use crate::request_budget::RequestBudget;
 use crate::sources::Sources;
 use crate::subscribers::Subscribers;
 use crate::timing::Timing;

@@ -9,10 +9,10 @@
 
 use std::time::Duration;
 
+use dervanta_overlay::Clock;
 use dervanta_types::{Block, Height, ValidatorId, ValidatorOperation};
 
 use crate::SafetyState;
-use crate::clock::Clock;
 
 pub(crate) struct Fence {
     nonce: [u8; 16],

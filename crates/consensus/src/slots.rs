@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use dervanta_overlay::Clock;
 use dervanta_types::{BatchReference, BlockId, Conflict, Evidence, ValidatorId, View};
 
-use crate::clock::Clock;
 use crate::timing::ViewSchedule;
 use crate::{Notarization, Proposal, RANK_COUNT, Stream};
 

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use dervanta_overlay::{Clock, Retry};
 use dervanta_types::ValidatorId;
 
-use crate::clock::{Clock, Retry};
 use crate::timing::Timing;
 
 /// With 30% faulty, all of a random choice are faulty with probability 0.8%.

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use dervanta_overlay::is_guest;
 use dervanta_types::ValidatorId;
-
-use crate::overlay::is_guest;
 
 /// Guests and other peers each have this limit, so guests cannot exclude a pending or exited
 /// validator.

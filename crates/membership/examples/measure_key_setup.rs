@@ -37,6 +37,7 @@ fn execute_block(state: &mut Membership, operations: &[(u16, ValidatorOperation)
         randomness,
         parent_signers: None,
         is_parent_certified: true,
+        lanes: &[],
     };
     let start_time = Instant::now();
     state.execute_block(&context, transactions.iter());

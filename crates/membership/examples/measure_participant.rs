@@ -70,6 +70,7 @@ fn main() {
             randomness: hash_value("dervanta/example", &height),
             parent_signers: None,
             is_parent_certified: true,
+            lanes: &[],
         };
         let start_time = Instant::now();
         let events = membership.execute_block(&context, transactions.iter());

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::{
-    Amount, CertifiedState, GroupId, GroupKey, Height, Parameters, ValidatorId,
-    ValidatorTransaction, select_group_index,
+    Amount, CertifiedState, GroupId, GroupKey, Height, LaneSchedule, Parameters, Region,
+    ValidatorId, ValidatorTransaction, select_group_index,
 };
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -84,6 +84,17 @@ impl Membership {
     /// other height gets the nearest of those sets.
     pub fn get_validator_set(&self, height: Height) -> &Arc<[ValidatorId]> {
         self.state.get_validator_set(height)
+    }
+
+    /// Returns the producers of the lanes.
+    pub fn get_lane_schedule(&self) -> &LaneSchedule {
+        &self.state.lanes
+    }
+
+    /// Returns the region that `validator` has declared, or region 0.
+    pub fn get_region(&self, validator: ValidatorId) -> Region {
+        let tenure = self.state.registry.tenures.get(validator.to_index());
+        tenure.map(|tenure| tenure.region).unwrap_or_default()
     }
 
     /// Returns the highest `signed_height` among the executed heartbeats of `validator`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{GroupId, Height, Parameters, ValidatorId};
+use dervanta_types::{GroupId, Height, LaneSchedule, Parameters, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 use crate::groups::Groups;
@@ -53,6 +53,7 @@ pub(crate) struct State {
     /// Ascending by group ID.
     pub key_setups: Vec<KeySetup>,
     pub schedule: Schedule,
+    pub lanes: LaneSchedule,
 }
 
 /// The changes of the validator set that are requested or recent.
@@ -113,6 +114,7 @@ impl State {
                 group_size: group_size as u16,
                 reserved_bytes: 0,
             },
+            lanes: LaneSchedule::default(),
         }
     }
 
@@ -141,6 +143,7 @@ impl State {
             groups,
             key_setups,
             schedule,
+            lanes,
         } = self;
         let part_hashes = (
             registry.compute_hash(),
@@ -148,7 +151,10 @@ impl State {
             groups.compute_hash(),
             key_setups.iter().map(KeySetup::compute_hash).collect::<Vec<_>>(),
         );
-        hash_value("dervanta/membership", &(parameters, height, churn, schedule, part_hashes))
+        hash_value(
+            "dervanta/membership",
+            &(parameters, height, churn, schedule, lanes, part_hashes),
+        )
     }
 
     /// Checks the invariants that reads rely on, and derives the fields that are not serialized.

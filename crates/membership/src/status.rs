@@ -1,6 +1,6 @@
 //! The life cycle of one validator.
 
-use dervanta_types::{Amount, Height, ValidatorStage};
+use dervanta_types::{Amount, Height, Region, ValidatorStage};
 use serde::{Deserialize, Serialize};
 
 /// The stored part of a [`ValidatorStatus`](crate::ValidatorStatus) that changes rarely.
@@ -14,6 +14,8 @@ pub(crate) struct Tenure {
     /// Height at which one of its groups last retired or was discarded.
     pub group_release_height: Height,
     pub address_change_height: Option<Height>,
+    pub region: Region,
+    pub region_change_height: Option<Height>,
     /// The highest `signed_height` of an executed heartbeat.
     pub last_heartbeat: Option<Height>,
 }
@@ -28,6 +30,8 @@ impl Tenure {
             group_count: 0,
             group_release_height: Height(0),
             address_change_height: None,
+            region: Region::default(),
+            region_change_height: None,
             last_heartbeat: None,
         }
     }

@@ -1,4 +1,4 @@
-//! Blocks: a header, and a body that is a list of content-addressed batches.
+//! Blocks: a header, and a body of lane batches and the proposer's own batches.
 
 use std::sync::Arc;
 
@@ -9,14 +9,16 @@ use utoipa::ToSchema;
 
 use crate::encoding::{deserialize_bounded_list, encode, hash_value};
 use crate::{
-    BatchId, BlockId, Certificate, ChainId, Height, Transaction, TransactionId, ValidatorId,
-    ValidatorTransaction,
+    BatchId, BlockId, Certificate, ChainId, Height, LaneBatch, LaneSegment, Transaction,
+    TransactionId, ValidatorId, ValidatorTransaction,
 };
 
 /// Maximum encoded size of one batch.
 pub const MAX_BATCH_BYTES: usize = 128 * 1024;
-/// Maximum number of batches in one block.
+/// Maximum number of a proposer's own batches in one block.
 pub const MAX_BATCH_COUNT: usize = 256;
+/// Maximum number of lane batches in one block.
+pub const MAX_LANE_BATCH_COUNT: usize = 2048;
 
 /// One element of a batch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +92,8 @@ pub fn is_within_block_limits(batches: &[BatchReference], max_block_bytes: u32) 
 /// A block header. It omits the view, so that a later view can repeat the block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Header {
+    /// Version of the rules that apply to the block. It is at least the parent's.
+    pub version: u32,
     /// Height of the block.
     pub height: Height,
     /// ID of the parent. The parent of block 1 is the chain ID.
@@ -109,14 +113,30 @@ pub struct Header {
     pub parent_state_signature: Option<BlsSignature>,
     /// Root of the parent's receipts.
     pub parent_receipt_root: MerkleRoot,
-    /// The body, in execution order.
+    /// The proposer's own batches, which execute last. In version 1 they are the whole body.
     pub batches: Vec<BatchReference>,
+    /// The batches of the lanes, ascending by term. Version 1 has none.
+    pub lanes: Vec<LaneSegment>,
 }
 
 impl Header {
     /// Returns the ID of the block.
     pub fn compute_id(&self) -> BlockId {
-        BlockId(hash_value("dervanta/block", self).0)
+        if self.version != 1 || !self.lanes.is_empty() {
+            return BlockId(hash_value("dervanta/header", self).0);
+        }
+        let fields = (
+            (self.height, self.parent_id, self.timestamp_ms, self.proposer, self.beacon),
+            (&self.parent_certificate, self.parent_state_root, self.parent_state_signature),
+            (self.parent_receipt_root, &self.batches),
+        );
+        BlockId(hash_value("dervanta/block", &fields).0)
+    }
+
+    /// Returns the size of the body, which `max_block_bytes` limits.
+    pub fn sum_body_bytes(&self) -> u64 {
+        let lane_sizes = self.lanes.iter().map(|segment| u64::from(segment.size_bytes));
+        sum_batch_sizes(&self.batches) + lane_sizes.sum::<u64>()
     }
 }
 
@@ -125,21 +145,54 @@ impl Header {
 pub struct Block {
     /// The header.
     pub header: Arc<Header>,
-    /// One batch for each reference in the header.
+    /// One batch for each element of [`Header::batches`].
     #[serde(deserialize_with = "deserialize_bounded_list::<MAX_BATCH_COUNT, _, _>")]
     pub batches: Vec<Arc<Batch>>,
+    /// The batches of [`Header::lanes`], ascending by term and then by sequence number.
+    #[serde(deserialize_with = "deserialize_bounded_list::<MAX_LANE_BATCH_COUNT, _, _>")]
+    pub lane_batches: Vec<Arc<LaneBatch>>,
 }
 
 impl Block {
     /// Returns whether the batches are the ones that the header names.
     pub fn is_body_consistent(&self) -> bool {
+        let Header { batches, lanes, .. } = &*self.header;
         let references = self.batches.iter().map(|batch| batch.compute_reference());
-        references.eq(self.header.batches.iter().copied())
+        let batch_counts = lanes.iter().map(|segment| u64::from(segment.batch_count));
+        references.eq(batches.iter().copied())
+            && batch_counts.sum::<u64>() == self.lane_batches.len() as u64
+            && (self.iter_segments().map(LaneSegment::from_batches))
+                .eq(lanes.iter().copied().map(Some))
+            && self.lane_batches.iter().all(|batch| batch.is_payload_consistent())
+    }
+
+    /// Returns the batches of each element of [`Header::lanes`].
+    pub fn iter_segments(&self) -> impl Iterator<Item = &[Arc<LaneBatch>]> {
+        let mut batches = self.lane_batches.as_slice();
+        let segments = self.header.lanes.iter();
+        segments.map_while(move |segment| batches.split_off(..segment.batch_count as usize))
+    }
+
+    /// Returns each batch in execution order, with the height against which it was verified.
+    ///
+    /// The segments contribute one batch each in turn, and the first turn rotates with the height.
+    /// The proposer's own batches come last, so it cannot execute ahead of what it has seen.
+    pub fn iter_batches(&self) -> impl Iterator<Item = (Height, &Batch)> {
+        let mut segments: Vec<_> = self.iter_segments().collect();
+        let first_index = self.header.height.0.checked_rem(segments.len() as u64).unwrap_or(0);
+        segments.rotate_left(first_index as usize);
+        let mut lane_batches: Vec<_> =
+            segments.into_iter().flat_map(|batches| batches.iter().enumerate()).collect();
+        lane_batches.sort_by_key(|&(index, _)| index);
+
+        let parent_height = self.header.height.get_previous().unwrap_or_default();
+        (lane_batches.into_iter().map(|(_, batch)| (batch.header.check_height, &batch.payload)))
+            .chain(self.batches.iter().map(move |batch| (parent_height, &**batch)))
     }
 
     /// Returns every entry, in execution order.
     pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.batches.iter().flat_map(|batch| &batch.entries)
+        self.iter_batches().flat_map(|(_, batch)| &batch.entries)
     }
 
     /// Returns the account transactions, in execution order.

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::encoding::hash_value;
-use crate::{BlockId, ChainId, Height, ValidatorId, View, Vote, VoteKind};
+use crate::{
+    BlockId, ChainId, Height, LANE_BATCH_NAMESPACE, LaneBatchHeader, ValidatorId, View, Vote,
+    VoteKind,
+};
 
 /// Ed25519 namespace of proposals. The signed payload is [`compute_proposal_payload`].
 pub const PROPOSAL_NAMESPACE: &[u8] = b"dervanta/proposal";
@@ -42,6 +45,9 @@ pub enum Conflict {
     Proposals([(BlockId, Ed25519Signature); 2]),
     /// Prepare votes for different blocks, or a commit and a skip vote.
     Votes([(VoteKind, BlsSignature); 2]),
+    /// Different batches with one term and sequence number. The evidence has the term's
+    /// `start_height` and view 0.
+    Batches(Box<[(LaneBatchHeader, Ed25519Signature); 2]>),
 }
 
 /// A slashable offence in one view. Threshold shares are no evidence, since a threshold of members
@@ -67,17 +73,25 @@ impl Evidence {
         vote_key: &BlsPublicKey,
     ) -> bool {
         let Self { height, view, .. } = *self;
+        let is_signed = |namespace, payload: Hash, signature| {
+            ed25519::verify_signature(identity_key, namespace, &payload.0, signature)
+        };
         match &self.conflict {
             Conflict::Proposals(proposals @ [first, second]) => {
                 first.0 != second.0
                     && proposals.iter().all(|(block_id, signature)| {
                         let payload = compute_proposal_payload(chain_id, height, view, block_id);
-                        ed25519::verify_signature(
-                            identity_key,
-                            PROPOSAL_NAMESPACE,
-                            &payload.0,
-                            signature,
-                        )
+                        is_signed(PROPOSAL_NAMESPACE, payload, signature)
+                    })
+            }
+            Conflict::Batches(batches) => {
+                let [(first, _), (second, _)] = &**batches;
+                first != second
+                    && (first.term, first.sequence) == (second.term, second.sequence)
+                    && (height, view) == (first.term.start_height, View(0))
+                    && batches.iter().all(|(header, signature)| {
+                        let payload = header.compute_id().compute_payload(chain_id);
+                        is_signed(LANE_BATCH_NAMESPACE, payload, signature)
                     })
             }
             Conflict::Votes(votes @ [first, second]) => {

@@ -7,7 +7,7 @@ use dervanta_crypto::dkg::{Complaint, Dealing};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::hash_value;
-use crate::{ChainId, Evidence, GroupId, Height, TransactionId, ValidatorId};
+use crate::{ChainId, Evidence, GroupId, Height, Region, TransactionId, ValidatorId};
 
 /// Ed25519 namespace of validator transactions. The signed payload is the [`TransactionId`].
 pub const VALIDATOR_TRANSACTION_NAMESPACE: &[u8] = b"dervanta/validator-transaction";
@@ -51,6 +51,8 @@ pub enum ValidatorOperation {
         /// The accusation.
         complaint: Complaint,
     },
+    /// Declares the validator's region, at most once in `epoch_length` heights.
+    SetRegion(Region),
 }
 
 impl ValidatorOperation {
@@ -65,7 +67,10 @@ impl ValidatorOperation {
             Self::Deal { group_id, .. }
             | Self::Report { group_id, .. }
             | Self::LateComplaint { group_id, .. } => Some(*group_id),
-            Self::Heartbeat { .. } | Self::SetAddress { .. } | Self::SubmitEvidence(_) => None,
+            Self::Heartbeat { .. }
+            | Self::SetAddress { .. }
+            | Self::SubmitEvidence(_)
+            | Self::SetRegion(_) => None,
         }
     }
 }

@@ -177,6 +177,7 @@ impl Simulation {
             randomness: hash_value("dervanta/dkg-simulation", &self.sampler.sample_below(u64::MAX)),
             parent_signers: (height.0 > 0).then_some(&signers),
             is_parent_certified: true,
+            lanes: &[],
         };
         let events = self.membership.execute_block(&context, transactions.iter());
         self.events.extend(events.iter().cloned());

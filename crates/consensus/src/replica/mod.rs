@@ -19,13 +19,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dervanta_overlay::Retry;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{Height, TransactionId, View};
 
 pub use self::diagnosis::{HeldSignatures, RoundProgress, StepRoles};
 use self::round::Round;
 use crate::catch_up::CatchUp;
-use crate::clock::Retry;
 use crate::deferred::DeferredMessages;
 use crate::environment::Environment;
 use crate::fence::Fence;

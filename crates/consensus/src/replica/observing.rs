@@ -1,9 +1,9 @@
 //! Following the chain from outside the validator set, and serving the nodes that do.
 
+use dervanta_overlay::is_guest;
 use dervanta_types::ValidatorId;
 
 use super::Replica;
-use crate::overlay::is_guest;
 use crate::sources::{SOURCE_COUNT, Sources};
 use crate::{Message, Overlay};
 

@@ -92,6 +92,8 @@ impl Replica {
         if env.clock.has_reached(slots.schedule.seal_time) {
             builder.publish_batches(env, &mut round.bodies);
             return Some(Arc::new(Header {
+                version: dervanta_types::PROTOCOL_VERSION,
+                lanes: Vec::new(),
                 height: round.height,
                 parent_id: parent.statement.block_id,
                 timestamp_ms: min_timestamp_ms.max(env.clock.get_unix_ms()),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_overlay::Retry;
 use dervanta_types::{
     Block, BlockId, Header, Height, ValidatorId, Vote, VoteKind, compute_randomness,
     select_group_index, sum_batch_sizes,
@@ -13,7 +14,6 @@ use dervanta_types::{
 use crate::aggregator::Aggregator;
 use crate::bodies::Bodies;
 use crate::builder::Builder;
-use crate::clock::Retry;
 use crate::collector::Collector;
 use crate::environment::Environment;
 use crate::roles::{GroupRoles, VoteRoles, rank_proposers};

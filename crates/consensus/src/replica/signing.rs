@@ -1,6 +1,7 @@
 //! The group's three threshold signatures: beacon, notarization and state certificate.
 
 use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_overlay::Retry;
 use dervanta_types::{
     Height, StateCertificate, ValidatorId, compute_beacon_message, compute_notarization_message,
 };
@@ -8,7 +9,6 @@ use dervanta_types::{
 use super::Replica;
 use super::dispatch::Verdict;
 use super::round::Round;
-use crate::clock::Retry;
 use crate::environment::Environment;
 use crate::roles::GroupRoles;
 use crate::{Action, Artifact, CombineResult, Message, Notarization, Route, Subject};

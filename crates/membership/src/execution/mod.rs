@@ -6,9 +6,11 @@ mod epoch;
 mod rotation;
 mod transactions;
 
-use dervanta_crypto::Hash;
+use dervanta_crypto::{Hash, Sampler};
+use dervanta_types::encoding::hash_value;
 use dervanta_types::{
-    Bitmap, ChainId, Header, Height, ValidatorId, ValidatorTransaction, compute_randomness,
+    Bitmap, ChainId, Header, Height, LaneSegment, ValidatorId, ValidatorTransaction,
+    compute_randomness,
 };
 
 use crate::state::State;
@@ -34,6 +36,8 @@ pub struct BlockContext<'a> {
     pub parent_signers: Option<&'a Bitmap>,
     /// Whether the header carries the signature on the parent's state.
     pub is_parent_certified: bool,
+    /// The lane segments of the header.
+    pub lanes: &'a [LaneSegment],
 }
 
 impl<'a> BlockContext<'a> {
@@ -45,6 +49,7 @@ impl<'a> BlockContext<'a> {
             randomness: compute_randomness(&chain_id, Some(&header.beacon)),
             parent_signers: header.parent_certificate.as_ref().map(|parent| &parent.signers),
             is_parent_certified: header.parent_state_signature.is_some(),
+            lanes: &header.lanes,
         }
     }
 }
@@ -95,6 +100,11 @@ impl<'a> BlockExecution<'a> {
                 state.registry.record_activity(id, state.height);
             }
         }
+        let validators = state.get_validator_set(height).clone();
+        let mut sampler = Sampler::new(hash_value("dervanta/producers", &randomness));
+        state.lanes.execute_block(&state.parameters, height, context.lanes, || {
+            validators[sampler.sample_below(validators.len() as u64) as usize]
+        });
         Self {
             remaining_key_setup_bytes: state.parameters.get_key_setup_budget() as usize,
             state,

@@ -6,8 +6,8 @@
 use dervanta_crypto::dkg::{Complaint, Dealing};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{
-    GroupId, ValidatorId, ValidatorOperation, ValidatorRegistry, ValidatorTransaction,
-    ValidatorTransactionBody, is_within_validity_window,
+    GroupId, Height, REGION_COUNT, ValidatorId, ValidatorOperation, ValidatorRegistry,
+    ValidatorTransaction, ValidatorTransactionBody, is_within_validity_window,
 };
 
 use super::BlockExecution;
@@ -27,19 +27,26 @@ impl State {
         if tenure.is_slashed() && body.operation.is_key_setup() {
             return false;
         }
+        // The condition on `signed_height` stops a replay from restoring an old value.
+        let is_change_permitted = |last_change_height: Option<Height>| {
+            !tenure.has_left(height)
+                && last_change_height.is_none_or(|last_height| {
+                    body.signed_height > last_height
+                        && height.0.saturating_sub(last_height.0) >= self.parameters.epoch_length
+                })
+        };
         match &body.operation {
             // Even one that changes nothing may be a restart fence, which must reach a block.
             ValidatorOperation::Heartbeat { .. } => !tenure.has_left(height),
             ValidatorOperation::SetAddress { address } => {
-                // The condition on `signed_height` stops a replay from restoring an old address.
-                let is_permitted = tenure.address_change_height.is_none_or(|last_height| {
-                    body.signed_height > last_height
-                        && height.0.saturating_sub(last_height.0) >= self.parameters.epoch_length
-                });
-                is_permitted
-                    && !tenure.has_left(height)
+                is_change_permitted(tenure.address_change_height)
                     && is_valid_address(address)
                     && *address != self.registry.validators[sender.to_index()].address
+            }
+            ValidatorOperation::SetRegion(region) => {
+                is_change_permitted(tenure.region_change_height)
+                    && usize::from(region.0) < REGION_COUNT
+                    && *region != tenure.region
             }
             ValidatorOperation::SubmitEvidence(evidence) => {
                 !tenure.has_left(height)
@@ -115,6 +122,10 @@ impl BlockExecution<'_> {
             ValidatorOperation::SetAddress { address } => {
                 registry.validators.edit_record(validator.to_index()).address.clone_from(address);
                 registry.edit_tenure(validator).address_change_height = Some(self.height);
+            }
+            ValidatorOperation::SetRegion(region) => {
+                let tenure = registry.edit_tenure(validator);
+                (tenure.region, tenure.region_change_height) = (*region, Some(self.height));
             }
             // A validator transaction has no receipt to hold the failure.
             ValidatorOperation::SubmitEvidence(evidence) => _ = self.submit_evidence(evidence),

@@ -211,6 +211,7 @@ impl TestChain {
             randomness,
             parent_signers,
             is_parent_certified: self.has_state_signatures,
+            lanes: &[],
         });
         let block =
             self.ledger.execute_block(&context, account_transactions.iter(), &mut execution);

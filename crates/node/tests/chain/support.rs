@@ -125,6 +125,8 @@ impl Node {
         let batch = Batch { entries: transactions.iter().cloned().map(Entry::Account).collect() };
         let height = tip.height.get_next();
         let header = Header {
+            version: dervanta_types::PROTOCOL_VERSION,
+            lanes: Vec::new(),
             height,
             parent_id: tip.block_id,
             timestamp_ms,
@@ -138,7 +140,11 @@ impl Node {
         };
         let vote = Vote { height, view: View(0), kind: VoteKind::Commit(header.compute_id()) };
         FinalBlock {
-            block: Block { header: Arc::new(header), batches: vec![Arc::new(batch)] },
+            block: Block {
+                header: Arc::new(header),
+                batches: vec![Arc::new(batch)],
+                lane_batches: Vec::new(),
+            },
             certificate: Certificate {
                 vote,
                 signers: (0..3).collect(),

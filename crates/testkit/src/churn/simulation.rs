@@ -84,6 +84,7 @@ impl Simulation<'_> {
             randomness: Hash(self.random.random()),
             parent_signers: Some(&self.signers),
             is_parent_certified: true,
+            lanes: &[],
         };
 
         let start_time = Instant::now();

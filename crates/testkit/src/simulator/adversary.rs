@@ -70,6 +70,8 @@ impl AdversaryContext<'_> {
         let parent = &self.block_store.newest_block;
         let height = parent.statement.height.get_next();
         Some(Header {
+            version: dervanta_types::PROTOCOL_VERSION,
+            lanes: Vec::new(),
             height,
             parent_id: parent.statement.block_id,
             timestamp_ms: parent.statement.timestamp_ms

@@ -20,7 +20,11 @@ fn rejects_each_defect_of_final_block() {
     let batches = vec![batch.compute_reference()];
     let header = Header { batches, ..create_first_header(&genesis, keys[0].sign(b"beacon")) };
     let block_id = header.compute_id();
-    let block = Block { header: Arc::new(header), batches: vec![Arc::new(batch)] };
+    let block = Block {
+        header: Arc::new(header),
+        batches: vec![Arc::new(batch)],
+        lane_batches: Vec::new(),
+    };
     let certify_block = |kind, signer_count: usize| {
         let vote = Vote { height: Height(1), view: View(0), kind };
         let message = vote.compute_message(&chain_id);

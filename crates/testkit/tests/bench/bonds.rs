@@ -56,6 +56,7 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
             randomness,
             parent_signers: None,
             is_parent_certified: true,
+            lanes: &[],
         };
         let mut model_state = state.clone();
         let mut execution = model_state.begin_block(&context);

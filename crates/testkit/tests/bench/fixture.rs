@@ -105,6 +105,8 @@ pub fn create_transfer(salt: u32) -> TransactionBody {
 /// Returns a header of height 1 with an empty body.
 pub fn create_first_header(genesis: &GenesisHeader, beacon: BlsSignature) -> Header {
     Header {
+        version: dervanta_types::PROTOCOL_VERSION,
+        lanes: Vec::new(),
         height: Height(1),
         parent_id: BlockId(genesis.compute_chain_id().0),
         timestamp_ms: genesis.timestamp_ms + genesis.parameters.round_interval_ms,

@@ -71,6 +71,8 @@ impl FinalityVerifier for StubVerifier {
 
 pub fn create_block(height: Height) -> FinalBlock {
     let header = Header {
+        version: dervanta_types::PROTOCOL_VERSION,
+        lanes: Vec::new(),
         height,
         parent_id: BlockId([0; 32]),
         timestamp_ms: 0,
@@ -84,7 +86,10 @@ pub fn create_block(height: Height) -> FinalBlock {
     };
     let vote = Vote { height, view: View(0), kind: VoteKind::Commit(header.compute_id()) };
     let certificate = Certificate { vote, signers: Bitmap::default(), signature: VALID_SIGNATURE };
-    FinalBlock { block: Block { header: Arc::new(header), batches: Vec::new() }, certificate }
+    FinalBlock {
+        block: Block { header: Arc::new(header), batches: Vec::new(), lane_batches: Vec::new() },
+        certificate,
+    }
 }
 
 fn get_chunk(index: usize, is_true: bool) -> Bytes {

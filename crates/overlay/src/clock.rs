@@ -14,20 +14,23 @@ pub struct Now {
 /// Replaces timers: a rule asks whether its deadline has passed, and the clock remembers the
 /// earliest one that has not. No timer can leak or fire for a state that is gone.
 #[derive(Debug, Default)]
-pub(crate) struct Clock {
+pub struct Clock {
     now: Now,
     next_deadline: Option<Duration>,
 }
 
 impl Clock {
+    /// Sets both clocks, before an input or a poll.
     pub fn set_time(&mut self, now: Now) {
         self.now = now;
     }
 
+    /// Returns the monotonic time.
     pub fn get_time(&self) -> Duration {
         self.now.monotonic
     }
 
+    /// Returns the time that block timestamps use.
     pub fn get_unix_ms(&self) -> u64 {
         self.now.unix_ms
     }
@@ -58,6 +61,7 @@ impl Clock {
         self.next_deadline = None;
     }
 
+    /// Returns the time of the next poll, if any rule waits for one.
     pub fn get_next_deadline(&self) -> Option<Duration> {
         self.next_deadline
     }
@@ -69,7 +73,7 @@ impl Clock {
 
 /// The schedule of a message that is sent until its effect is seen.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Retry {
+pub struct Retry {
     attempt_count: usize,
     deadline: Duration,
 }

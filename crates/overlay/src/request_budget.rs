@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use dervanta_types::ValidatorId;
 
-use crate::overlay::is_guest;
+use crate::is_guest;
 
 /// A peer may run this many network delays ahead of its sustained rate.
 const BURST_DELAY_COUNT: u32 = 8;
@@ -13,13 +13,14 @@ const BURST_DELAY_COUNT: u32 = 8;
 const GUEST_RATE_FACTOR: u32 = 8;
 
 /// Token buckets, each stored as the time at which its past requests are paid off.
-pub(crate) struct RequestBudget {
+pub struct RequestBudget {
     max_debt: Duration,
     debts: BTreeMap<ValidatorId, Duration>,
     guest_debt: Duration,
 }
 
 impl RequestBudget {
+    /// Returns a budget whose bursts scale with `network_delay`.
     pub fn new(network_delay: Duration) -> Self {
         let max_debt = BURST_DELAY_COUNT * network_delay;
         Self { max_debt, debts: BTreeMap::new(), guest_debt: Duration::ZERO }
@@ -40,6 +41,7 @@ impl RequestBudget {
         true
     }
 
+    /// Forgets the debt of `peer`.
     pub fn remove_peer(&mut self, peer: ValidatorId) {
         self.debts.remove(&peer);
     }

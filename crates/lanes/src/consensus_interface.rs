@@ -1,0 +1,52 @@
+//! What the data path and the replica tell each other. The host passes both on unchanged, in order.
+
+use std::sync::Arc;
+
+use dervanta_types::{
+    Batch, Entry, Height, LaneBatch, LaneBatchId, LaneSegment, TermId, TransactionId, ValidatorId,
+};
+
+/// From the data path to the replica.
+#[derive(Debug, Clone)]
+pub enum LaneEvent {
+    /// The node has verified and announced a batch, whose predecessor is final or was reported
+    /// before. A second branch of a term is reported only after [`LaneRequest::FetchSegments`].
+    ///
+    /// The data path may have learned of the batch's term one block before the replica does.
+    BatchVerified(LaneBatchId, Arc<LaneBatch>),
+    /// The producer of a term has signed two batches with one sequence number.
+    Equivocated(TermId),
+    /// Replaces the verified entries that the local validator adds to its proposal of a height.
+    ProposerBatch(Height, Arc<Batch>),
+}
+
+/// From the replica, or from the host, to the data path.
+#[derive(Debug, Clone)]
+pub enum LaneRequest {
+    /// Routes verified entries until they are final or expired.
+    Submit(Vec<(TransactionId, Entry)>),
+    /// Stops routing entries.
+    Withdraw(Vec<TransactionId>),
+    /// Pulls the missing batches of a proposal at once, and retries until the height is final.
+    FetchSegments {
+        /// The lane segments of the proposal.
+        segments: Vec<LaneSegment>,
+        /// Peers that probably hold them.
+        holders: Vec<ValidatorId>,
+    },
+    /// Serves the batches of a prepared block from the safety log.
+    RestoreBatches(Vec<Arc<LaneBatch>>),
+    /// Names the validators that propose in the current view. They get the entries that no lane
+    /// takes.
+    SetProposers {
+        /// Height in progress.
+        height: Height,
+        /// The best ranks, best first.
+        proposers: Vec<ValidatorId>,
+    },
+    /// The restart fence is final at this height. The node produces only in terms that start at or
+    /// after it.
+    SetFenceHeight(Height),
+    /// Replaces the peers through which a node outside the validator set follows the chain.
+    SetSources(Vec<ValidatorId>),
+}

@@ -1,0 +1,12 @@
+//! What the consensus and lane state machines share: the grid, the classes of peers, deadlines and
+//! rate limits. Nothing here does I/O.
+
+mod clock;
+mod grid;
+mod guests;
+mod request_budget;
+
+pub use clock::{Clock, Now, Retry};
+pub use grid::Grid;
+pub use guests::{FIRST_GUEST_ID, UNREGISTERED_ID, is_guest};
+pub use request_budget::RequestBudget;

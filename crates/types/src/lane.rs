@@ -1,0 +1,162 @@
+//! Lanes: hash chains of batches that sampled producers publish, independently of heights.
+
+use std::fmt;
+use std::sync::Arc;
+
+use dervanta_crypto::{Ed25519Signature, Hash, define_byte_array};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::encoding::hash_value;
+use crate::{Batch, BatchReference, ChainId, Height, MAX_BATCH_BYTES};
+
+/// Number of lanes.
+pub const LANE_COUNT: usize = 8;
+/// Bytes that a lane batch counts toward a block in addition to its payload.
+pub const LANE_BATCH_OVERHEAD_BYTES: u32 = 160;
+/// Ed25519 namespace of lane batches. The signed payload is [`LaneBatchId::compute_payload`].
+pub const LANE_BATCH_NAMESPACE: &[u8] = b"dervanta/lane-batch";
+/// Number of regions that a validator can declare.
+pub const REGION_COUNT: usize = 16;
+
+/// A declared location, below [`REGION_COUNT`]. It affects only the routing of messages.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+pub struct Region(pub u8);
+
+define_byte_array!(
+    /// Hash of a [`LaneBatchHeader`].
+    LaneBatchId,
+    32
+);
+
+impl LaneBatchId {
+    /// The `previous_id` of a term's first batch.
+    pub const ZERO: Self = Self([0; 32]);
+
+    /// Returns what the producer signs.
+    pub fn compute_payload(&self, chain_id: &ChainId) -> Hash {
+        hash_value("dervanta/lane-batch", &(chain_id, self))
+    }
+}
+
+/// Names one producer's term in one lane.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
+pub struct TermId {
+    /// Index of the lane, below [`LANE_COUNT`].
+    pub lane: u8,
+    /// The producer starts to publish once the block of this height is final.
+    pub start_height: Height,
+}
+
+impl fmt::Display for TermId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}@{}", self.lane, self.start_height)
+    }
+}
+
+/// The position of a batch in its term, and the hash of its entries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LaneBatchHeader {
+    /// The term.
+    pub term: TermId,
+    /// Number of earlier batches in the term.
+    pub sequence: u32,
+    /// ID of the preceding batch, or [`LaneBatchId::ZERO`].
+    pub previous_id: LaneBatchId,
+    /// The final height against whose state the producer verified the entries.
+    pub check_height: Height,
+    /// Hash and size of the entries.
+    pub payload: BatchReference,
+}
+
+impl LaneBatchHeader {
+    /// Returns the ID of the batch.
+    pub fn compute_id(&self) -> LaneBatchId {
+        LaneBatchId(hash_value("dervanta/lane-batch-id", self).0)
+    }
+
+    /// Returns the bytes that the batch counts toward a block and toward its lane's window.
+    pub fn get_size_bytes(&self) -> u32 {
+        self.payload.size_bytes.saturating_add(LANE_BATCH_OVERHEAD_BYTES)
+    }
+}
+
+/// A batch with its producer's signature.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneBatch {
+    /// Signed content.
+    pub header: LaneBatchHeader,
+    /// The producer's identity signature, in [`LANE_BATCH_NAMESPACE`].
+    pub signature: Ed25519Signature,
+    /// The entries.
+    pub payload: Batch,
+}
+
+impl LaneBatch {
+    /// Returns whether `payload` is the one that the header names, and within the size limit.
+    pub fn is_payload_consistent(&self) -> bool {
+        self.header.payload.size_bytes as usize <= MAX_BATCH_BYTES
+            && self.payload.compute_reference() == self.header.payload
+    }
+}
+
+/// The consecutive batches of one term that a block holds.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
+pub struct LaneSegment {
+    /// The term.
+    pub term: TermId,
+    /// Sequence number of the first batch.
+    pub first_sequence: u32,
+    /// Number of batches, at least 1.
+    pub batch_count: u32,
+    /// Sum of [`LaneBatchHeader::get_size_bytes`].
+    pub size_bytes: u32,
+    /// ID of the last batch, which commits to the others.
+    pub tip_id: LaneBatchId,
+}
+
+impl LaneSegment {
+    /// Returns the segment of `batches`, or `None` unless they are a non-empty hash chain.
+    pub fn from_batches(batches: &[Arc<LaneBatch>]) -> Option<Self> {
+        let LaneBatchHeader { term, sequence, previous_id, .. } = batches.first()?.header;
+        let mut segment = Self {
+            term,
+            first_sequence: sequence,
+            batch_count: 0,
+            size_bytes: 0,
+            tip_id: previous_id,
+        };
+        for header in batches.iter().map(|batch| &batch.header) {
+            let expected_link = (term, sequence.checked_add(segment.batch_count)?, segment.tip_id);
+            if (header.term, header.sequence, header.previous_id) != expected_link {
+                return None;
+            }
+            segment.batch_count += 1;
+            segment.size_bytes = segment.size_bytes.checked_add(header.get_size_bytes())?;
+            segment.tip_id = header.compute_id();
+        }
+        Some(segment)
+    }
+
+    /// Returns the sequence number that follows the last batch.
+    pub fn get_end_sequence(&self) -> u32 {
+        self.first_sequence.saturating_add(self.batch_count)
+    }
+}

@@ -1,0 +1,173 @@
+//! The part of the state that names each lane's producer, and how much of each lane is final.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Height, LANE_COUNT, LaneBatchId, LaneSegment, Parameters, TermId, ValidatorId};
+
+const TERM_DURATION_MS: u64 = 60_000;
+/// Time for a successor to open its links.
+const NOTICE_DURATION_MS: u64 = 3_000;
+/// Time after a term's end for its last batches to become final.
+const DRAIN_DURATION_MS: u64 = 5_000;
+/// A producer that no block has named for this long is replaced.
+const SILENCE_DURATION_MS: u64 = 6_000;
+
+/// Returns `duration_ms` in heights, and at least `min_height_count`.
+fn count_heights(parameters: &Parameters, duration_ms: u64, min_height_count: u64) -> u64 {
+    duration_ms.div_ceil(parameters.round_interval_ms.max(1)).max(min_height_count)
+}
+
+/// One producer's term.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Term {
+    /// The lane and the start.
+    pub id: TermId,
+    /// The validator that signs the batches.
+    pub producer: ValidatorId,
+    /// The producer stops, and its successor starts, once the block of this height is final.
+    pub end_height: Height,
+    /// Number of batches in final blocks.
+    pub final_batch_count: u32,
+    /// ID of the last of those, or [`LaneBatchId::ZERO`].
+    pub final_tip_id: LaneBatchId,
+    /// Height of the last block that named the term, or its start.
+    pub last_named_height: Height,
+}
+
+impl Term {
+    fn new(id: TermId, producer: ValidatorId, height_count: u64) -> Self {
+        Self {
+            id,
+            producer,
+            end_height: Height(id.start_height.0 + height_count),
+            final_batch_count: 0,
+            final_tip_id: LaneBatchId::ZERO,
+            last_named_height: id.start_height,
+        }
+    }
+
+    /// Returns whether the producer publishes while the newest final block has `final_height`.
+    pub fn is_active(&self, final_height: Height) -> bool {
+        (self.id.start_height..self.end_height).contains(&final_height)
+    }
+}
+
+/// The terms that the next block may name, and the known successors, ascending by ID.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaneSchedule {
+    terms: Vec<Term>,
+}
+
+impl LaneSchedule {
+    /// Returns all terms, ascending by ID.
+    pub fn get_terms(&self) -> &[Term] {
+        &self.terms
+    }
+
+    /// Returns the term `id`.
+    pub fn get_term(&self, id: TermId) -> Option<&Term> {
+        self.terms.iter().find(|term| term.id == id)
+    }
+
+    /// Returns whether the block of `height` may hold `segments`: they ascend by term, and each
+    /// starts at the first sequence number of its term that is not final.
+    ///
+    /// Only the body shows whether a segment's first batch extends [`Term::final_tip_id`].
+    pub fn permits_segments(&self, height: Height, segments: &[LaneSegment]) -> bool {
+        segments.is_sorted_by(|left, right| left.term < right.term)
+            && segments.iter().all(|segment| {
+                segment.batch_count > 0
+                    && segment.term.start_height < height
+                    && (self.get_term(segment.term))
+                        .is_some_and(|term| term.final_batch_count == segment.first_sequence)
+            })
+    }
+
+    /// Executes the block of `height`, which holds `segments`.
+    ///
+    /// `sample_producer` derives from the beacon of `height`. The calls to it depend only on the
+    /// state before the block, so a proposer that knows that beacon cannot steer them.
+    pub fn execute_block(
+        &mut self,
+        parameters: &Parameters,
+        height: Height,
+        segments: &[LaneSegment],
+        mut sample_producer: impl FnMut() -> ValidatorId,
+    ) {
+        let term_length = count_heights(parameters, TERM_DURATION_MS, LANE_COUNT as u64);
+        let earliest_start = Height(height.0 + count_heights(parameters, NOTICE_DURATION_MS, 1));
+        let silence_length = count_heights(parameters, SILENCE_DURATION_MS, 2);
+        for lane in 0..LANE_COUNT as u8 {
+            let Some(last_term) = self.terms.iter_mut().rfind(|term| term.id.lane == lane) else {
+                // The first terms have different lengths, which staggers all later ones.
+                let length = term_length + term_length * u64::from(lane) / LANE_COUNT as u64;
+                let id = TermId { lane, start_height: height };
+                self.terms.push(Term::new(id, sample_producer(), length));
+                continue;
+            };
+            if last_term.last_named_height.0 + silence_length < height.0 {
+                last_term.end_height = last_term.end_height.min(earliest_start);
+            }
+            if last_term.end_height <= earliest_start {
+                let id = TermId { lane, start_height: last_term.end_height };
+                self.terms.push(Term::new(id, sample_producer(), term_length));
+            }
+        }
+        self.terms.sort_by_key(|term| term.id);
+
+        for term in &mut self.terms {
+            if let Some(segment) = segments.iter().find(|segment| segment.term == term.id) {
+                term.final_batch_count = segment.get_end_sequence();
+                term.final_tip_id = segment.tip_id;
+                term.last_named_height = height;
+            }
+        }
+        let drain_length = count_heights(parameters, DRAIN_DURATION_MS, 2);
+        self.terms.retain(|term| height.0 < term.end_height.0 + drain_length);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Executes 100 blocks that name every active term outside `silent_lane`, and returns the
+    /// number of terms that each lane has had.
+    fn count_terms(silent_lane: Option<u8>) -> [usize; LANE_COUNT] {
+        let mut schedule = LaneSchedule::default();
+        let mut term_counts = [0; LANE_COUNT];
+        let mut segments = Vec::new();
+        for height in (1..=100).map(Height) {
+            assert!(schedule.permits_segments(height, &segments));
+            schedule.execute_block(&Parameters::default(), height, &segments, || ValidatorId(0));
+            assert!(height.0 == 1 || !schedule.permits_segments(height.get_next(), &segments));
+
+            let terms: Vec<_> =
+                schedule.terms.iter().filter(|term| term.is_active(height)).collect();
+            assert!(terms.iter().map(|term| term.id.lane).eq(0..LANE_COUNT as u8));
+            for term in terms.iter().filter(|term| term.id.start_height == height) {
+                term_counts[usize::from(term.id.lane)] += 1;
+            }
+            let named_terms = terms.iter().filter(|term| Some(term.id.lane) != silent_lane);
+            let create_segment = |term: &&Term| LaneSegment {
+                term: term.id,
+                first_sequence: term.final_batch_count,
+                batch_count: 1,
+                size_bytes: 200,
+                tip_id: LaneBatchId([1; 32]),
+            };
+            segments = named_terms.map(create_segment).collect();
+        }
+        term_counts
+    }
+
+    #[test]
+    fn keeps_one_active_term_in_each_lane() {
+        assert_eq!(count_terms(None), [9, 9, 9, 8, 8, 8, 8, 8]);
+    }
+
+    #[test]
+    fn replaces_a_silent_producer_after_four_heights() {
+        assert_eq!(count_terms(Some(2)), [9, 9, 25, 8, 8, 8, 8, 8]);
+    }
+}
