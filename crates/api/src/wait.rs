@@ -14,13 +14,15 @@ use crate::{Access, Backend, Progress, ReadResult};
 impl Context {
     /// Fails unless the node is synced.
     pub fn check_synced(&self) -> HttpResult<()> {
-        let StatusResponse { synced, height, timestamp_ms, .. } = self.backend.get_status();
+        let StatusResponse { synced, height, timestamp_ms, clock_ms, .. } =
+            self.backend.get_status();
         if synced {
             return Ok(());
         }
         let message = format!(
             "the node is not synced: its newest block has height {height} and timestamp_ms \
-             {timestamp_ms}; use another node, or pass allow_stale=true to read its state"
+             {timestamp_ms}, and its clock reads {clock_ms}; use another node, or pass \
+             allow_stale=true to read its state"
         );
         Err(self.create_error(ErrorCode::NotSynced, message))
     }

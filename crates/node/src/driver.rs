@@ -6,11 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
-use dervanta_consensus::{
-    Action, Destination, Input, Message, Now, Replica, SafetyRecord, is_guest,
-};
+use dervanta_consensus::{Action, Destination, Input, Message, Replica, SafetyRecord, is_guest};
 use dervanta_network::{Handler, PeerId, Priority};
-use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{FinalBlock, Height, ValidatorId};
 use rayon::ThreadPool;
 use tokio::runtime::Handle;
@@ -37,11 +34,6 @@ pub(crate) const MAX_QUEUED_BLOCK_READS: usize = 16;
 pub(crate) const MAX_QUEUED_GUEST_JOBS: usize = 32;
 /// The same for transactions that validators forward through this node.
 pub(crate) const MAX_QUEUED_RELAY_JOBS: usize = 128;
-
-/// Reads both clocks; `origin` is the zero of the monotonic one.
-pub(crate) fn read_clocks(origin: Instant) -> Now {
-    Now { monotonic: origin.elapsed(), unix_ms: get_unix_time_ms() }
-}
 
 pub(crate) struct Driver {
     pub replica: Replica,
@@ -72,7 +64,7 @@ impl Driver {
         let mut was_incomplete = false;
         let mut stage_timer = StageTimer::default();
         loop {
-            let now = read_clocks(self.origin);
+            let now = self.chain.get_clock().read_now(self.origin);
             let actions = self.replica.poll_actions(now);
             let status = self.replica.get_status();
             stage_timer.observe_poll(now.unix_ms, &status, &actions, &self.peers.metrics);
@@ -111,7 +103,7 @@ impl Driver {
                     }
                     Event::Failure(error) => return Err(error),
                 };
-                let now = read_clocks(self.origin);
+                let now = self.chain.get_clock().read_now(self.origin);
                 if let Some(input) =
                     input.and_then(|input| self.peers.extension.filter_input(now, input))
                 {

@@ -5,7 +5,6 @@ use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
 use dervanta_consensus::Input;
-use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{FinalBlock, TransactionId};
 use parking_lot::Mutex;
 use tracing::info;
@@ -60,7 +59,8 @@ impl Executor {
         let mut included_ids = self.chain.list_validator_transaction_ids(&block.block);
         included_ids.extend(results.receipts.iter().map(|receipt| receipt.transaction_id));
         self.report_progress(included_ids)?;
-        if get_unix_time_ms().saturating_sub(block.block.header.timestamp_ms) <= MAX_LOGGED_AGE_MS {
+        let now_ms = self.chain.get_clock().get_unix_time_ms();
+        if now_ms.saturating_sub(block.block.header.timestamp_ms) <= MAX_LOGGED_AGE_MS {
             info!(
                 height = block.get_height().0,
                 view = block.certificate.vote.view.0,

@@ -3,6 +3,7 @@
 mod allocator;
 mod bounded_pool;
 pub mod chain;
+pub mod clock;
 mod configuration;
 mod context;
 mod diagnosis;

@@ -27,9 +27,7 @@ use crate::bounded_pool::BoundedPool;
 use crate::chain::{ChainOptions, SubmitCallback, open_chain};
 use crate::context::ContextBuilder;
 use crate::diagnosis::Monitor;
-use crate::driver::{
-    Driver, MAX_QUEUED_BLOCK_READS, MAX_QUEUED_GUEST_JOBS, MAX_QUEUED_RELAY_JOBS, read_clocks,
-};
+use crate::driver::{Driver, MAX_QUEUED_BLOCK_READS, MAX_QUEUED_GUEST_JOBS, MAX_QUEUED_RELAY_JOBS};
 use crate::duties::ValidatorDuties;
 use crate::executor::Executor;
 use crate::extension::{Extension, NoExtension};
@@ -161,7 +159,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     };
     peers.extension.start_replica(&config, &context);
     let driver = Driver {
-        replica: Replica::new(config, safety, context, read_clocks(origin)),
+        replica: Replica::new(config, safety, context, chain.get_clock().read_now(origin)),
         origin,
         journal,
         mailbox,

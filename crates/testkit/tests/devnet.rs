@@ -52,6 +52,7 @@ async fn serve_mock_statuses(manifest: &DevnetManifest, voting_count: usize) {
             oldest_height: Height(1),
             indexed: false,
             indexed_height: None,
+            clock_ms: 0,
         };
         let router = Router::new().route("/v1/status", get(|| async { Json(status) }));
         let address = node.api_url.trim_start_matches("http://");

@@ -91,6 +91,9 @@ pub struct StatusResponse {
     pub timestamp_ms: u64,
     /// State root after that block.
     pub state_root: Hash,
+    /// The node's own time, by which it judges whether that block is recent.
+    #[serde(default)]
+    pub clock_ms: u64,
     /// Whether the node has caught up and its newest block is recent.
     pub synced: bool,
     /// Whether the node's restart fence is final.

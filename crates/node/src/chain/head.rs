@@ -2,16 +2,17 @@
 //! requests and consensus never wait for the execution of a block.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
 use dervanta_types::api::StatusResponse;
-use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{EventId, Height, StateCertificate, StateStatement};
 use tokio::sync::watch;
 
 use super::ChainState;
+use crate::clock::NodeClock;
 use crate::genesis::Genesis;
 
 /// A node is not synced once its tip is older than this many round intervals.
@@ -24,9 +25,10 @@ pub(super) struct Head {
     validator_count: u32,
     active_group_count: u32,
     is_voting: bool,
-    start_time_ms: u64,
+    clock: Arc<NodeClock>,
+    start_time: Instant,
     max_tip_age_ms: u64,
-    /// When the tip was applied; `None` until a block is at least as new as `start_time_ms`.
+    /// When the tip was applied; `None` until a block is at least as new as `start_time`.
     caught_up_tip_arrival: Option<Instant>,
     beacons: BTreeMap<Height, BlsSignature>,
     certificates: BTreeMap<Height, StateCertificate>,
@@ -35,14 +37,15 @@ pub(super) struct Head {
 }
 
 impl Head {
-    pub fn new(genesis: &Genesis, state: &ChainState, start_time_ms: u64) -> Self {
+    pub fn new(genesis: &Genesis, state: &ChainState, clock: Arc<NodeClock>) -> Self {
         let round_interval_ms = genesis.header.parameters.round_interval_ms;
         let mut head = Self {
             statement: state.get_statement(),
             validator_count: 0,
             active_group_count: 0,
             is_voting: false,
-            start_time_ms,
+            clock,
+            start_time: Instant::now(),
             max_tip_age_ms: round_interval_ms.saturating_mul(MAX_TIP_AGE_ROUNDS),
             caught_up_tip_arrival: None,
             beacons: BTreeMap::new(),
@@ -56,9 +59,11 @@ impl Head {
 
     /// Records that a block has arrived and produced `state`.
     pub fn advance_tip(&mut self, state: &ChainState) {
-        let is_caught_up = state.tip.timestamp_ms >= self.start_time_ms;
-        self.caught_up_tip_arrival = is_caught_up.then(Instant::now);
         self.set_state(state);
+        // Durations are compared, because the clock may have been corrected since the start.
+        let age_ms = self.clock.get_unix_time_ms().saturating_sub(self.statement.timestamp_ms);
+        let is_caught_up = u128::from(age_ms) <= self.start_time.elapsed().as_millis();
+        self.caught_up_tip_arrival = is_caught_up.then(Instant::now);
     }
 
     pub fn set_voting(&mut self, is_voting: bool) {
@@ -101,12 +106,14 @@ impl Head {
         self.newest_event.subscribe()
     }
 
-    /// Both clocks must agree: the wall clock exposes an old block that has just arrived, and the
-    /// monotonic clock exposes a stall while the wall clock is behind.
+    /// The timestamp exposes an old block that has just arrived, unless the clock is behind. The
+    /// arrival time exposes a stall.
     pub fn is_synced(&self) -> bool {
         let max_age = Duration::from_millis(self.max_tip_age_ms);
+        let clock = self.clock.read_clock();
         self.caught_up_tip_arrival.is_some_and(|arrival| arrival.elapsed() <= max_age)
-            && get_unix_time_ms().saturating_sub(self.statement.timestamp_ms) <= self.max_tip_age_ms
+            && !clock.is_behind
+            && clock.unix_ms.saturating_sub(self.statement.timestamp_ms) <= self.max_tip_age_ms
     }
 
     pub fn get_status(&self, genesis: &Genesis, oldest_height: Height) -> StatusResponse {
@@ -117,6 +124,7 @@ impl Head {
             block_id,
             timestamp_ms,
             state_root,
+            clock_ms: self.clock.get_unix_time_ms(),
             synced: self.is_synced(),
             voting: self.is_voting,
             validator_count: self.validator_count,
@@ -131,6 +139,10 @@ impl Head {
     fn set_state(&mut self, state: &ChainState) {
         let height = state.tip.height;
         self.statement = state.get_statement();
+        // No validator's clock has confirmed the genesis timestamp.
+        if height > Height(0) {
+            self.clock.record_final_block(self.statement.timestamp_ms);
+        }
         self.validator_count = state.membership.get_validator_set(height.get_next()).len() as u32;
         self.active_group_count = state.membership.get_active_groups().len() as u32;
         self.beacons = self.beacons.split_off(&height);

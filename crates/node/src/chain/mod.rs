@@ -33,7 +33,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use dervanta_crypto::BlsSignature;
-use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Height, StateCertificate, Transaction, TransactionId};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
@@ -46,6 +45,7 @@ use self::store::Store;
 use self::tickets::TicketListCache;
 pub use self::transfer::VerifiedSnapshot;
 pub use self::writer::ChainWriter;
+use crate::clock::NodeClock;
 use crate::diagnosis::SharedDiagnosis;
 use crate::genesis::Genesis;
 
@@ -79,6 +79,7 @@ pub struct Chain {
     /// Holds no transaction that `state` has included or passed the expiry of.
     pending: Mutex<PendingSet>,
     head: Mutex<Head>,
+    clock: Arc<NodeClock>,
     ticket_list_cache: TicketListCache,
     diagnosis: SharedDiagnosis,
     submit: SubmitCallback,
@@ -92,11 +93,12 @@ pub fn open_chain(
     options: ChainOptions,
     submit: SubmitCallback,
 ) -> Result<(Arc<Chain>, ChainWriter), ChainError> {
-    let start_time_ms = get_unix_time_ms();
+    let clock = Arc::new(NodeClock::new(&genesis.header.parameters));
     let store = Store::open(&options.data_directory, &genesis.chain_id)?;
     let state = recovery::recover_state(&genesis, &store)?;
     let chain = Arc::new(Chain {
-        head: Mutex::new(Head::new(&genesis, &state, start_time_ms)),
+        head: Mutex::new(Head::new(&genesis, &state, clock.clone())),
+        clock,
         state: RwLock::new(state),
         pending: Mutex::default(),
         ticket_list_cache: TicketListCache::default(),
@@ -130,6 +132,11 @@ impl Chain {
     /// Sets the `voting` field of the status.
     pub fn set_voting(&self, is_voting: bool) {
         self.head.lock().set_voting(is_voting);
+    }
+
+    /// Returns the node's only source of Unix time.
+    pub fn get_clock(&self) -> &NodeClock {
+        &self.clock
     }
 
     pub(crate) fn get_shared_diagnosis(&self) -> &SharedDiagnosis {

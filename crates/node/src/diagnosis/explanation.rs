@@ -3,6 +3,8 @@
 use dervanta_types::api::*;
 use serde::Serialize;
 
+use super::clock::{choose_clock_advice, describe_clock_error, describe_ignored_step};
+
 /// For a node that is behind and receives nothing, which no field of a diagnosis shows.
 pub(super) const STUCK_SYNC_ADVICE: &str = "No block or snapshot has arrived recently. If this \
     lasts, read the log: a state older than the evidence period needs --checkpoint-file, and \
@@ -16,9 +18,16 @@ pub(super) fn get_label(value: impl Serialize) -> String {
 
 /// Sets `message` and `advice` from the other fields.
 pub(super) fn add_explanation(diagnosis: DiagnosisResponse) -> DiagnosisResponse {
-    let sentences = [Some(describe_state(&diagnosis)), describe_participation(&diagnosis)];
+    let sentences = [
+        Some(describe_state(&diagnosis)),
+        describe_participation(&diagnosis),
+        diagnosis.clock_error_ms.map(describe_clock_error),
+        diagnosis.ignored_clock_step_ms.map(describe_ignored_step),
+    ];
     let message = sentences.into_iter().flatten().collect::<Vec<_>>().join(" ");
-    DiagnosisResponse { message, advice: choose_advice(&diagnosis), ..diagnosis }
+    let advice = [choose_clock_advice(&diagnosis), choose_advice(&diagnosis)];
+    let advice = advice.into_iter().flatten().reduce(|first, second| format!("{first} {second}"));
+    DiagnosisResponse { message, advice, ..diagnosis }
 }
 
 fn describe_state(diagnosis: &DiagnosisResponse) -> String {

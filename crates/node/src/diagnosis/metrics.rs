@@ -36,6 +36,12 @@ pub(crate) fn read_diagnosis_metrics(chain: &Chain) -> Registry {
     ] {
         registry.register(name, help, ConstGauge::new(value as f64));
     }
+    for (name, help, value_ms) in [
+        ("clock_error_seconds", "Lead of a wrong clock over the chain", diagnosis.clock_error_ms),
+        ("ignored_clock_step_seconds", "Step of the system clock", diagnosis.ignored_clock_step_ms),
+    ] {
+        registry.register(name, help, ConstGauge::new(value_ms.unwrap_or(0) as f64 / 1000.0));
+    }
 
     let mut register_family = |name, help, label_name, samples: Vec<(String, u32)>| {
         let family = Family::<[(&'static str, String); 1], Gauge>::default();

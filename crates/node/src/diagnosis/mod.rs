@@ -3,6 +3,7 @@
 //! The [`Monitor`] reads the replica on the consensus thread, and never writes to it. It publishes
 //! to a [`SharedDiagnosis`], which the API and the metrics read.
 
+mod clock;
 mod event_log;
 mod explanation;
 mod message;

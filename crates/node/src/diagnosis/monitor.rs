@@ -8,6 +8,7 @@ use dervanta_consensus::{Replica, RoundProgress, StepRoles};
 use dervanta_types::api::*;
 use dervanta_types::{Height, Parameters, ValidatorId};
 
+use super::clock::add_clock_faults;
 use super::event_log::EventLog;
 use super::message::{DiagnosisMessage, Report};
 use super::neighbours::Neighbours;
@@ -93,8 +94,9 @@ impl Monitor {
             signatures: replica.list_held_signatures(),
         }));
         let snapshot = self.chain.get_shared_diagnosis().get_snapshot_progress();
-        let mut diagnosis =
-            self.neighbours.classify_progress(&progress, self.chain.is_synced(), snapshot);
+        let is_synced = self.chain.is_synced();
+        let mut diagnosis = self.neighbours.classify_progress(&progress, is_synced, snapshot);
+        add_clock_faults(&mut diagnosis, self.chain.get_clock().read_clock(), is_synced);
         let needs_query = if diagnosis.state == NodeState::Paused {
             self.investigate_stall(now, replica, &progress, &mut diagnosis)
         } else {

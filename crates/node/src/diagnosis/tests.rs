@@ -4,12 +4,14 @@ use dervanta_consensus::{FIRST_GUEST_ID, HeldSignatures, RoundProgress, StepRole
 use dervanta_types::api::*;
 use dervanta_types::{GroupId, Height, ValidatorId, View};
 
+use super::clock::add_clock_faults;
 use super::explanation::add_explanation;
 use super::message::Report;
 use super::neighbours::Neighbours;
 use super::query::Query;
 use super::responder::{MAX_ANSWERS_PER_WINDOW, Responder, WINDOW_DURATION};
 use super::shared::SharedDiagnosis;
+use crate::clock::ClockReading;
 
 const HEIGHT: Height = Height(9);
 
@@ -152,4 +154,20 @@ fn omits_the_age_of_genesis() {
         ..DiagnosisResponse::default()
     });
     assert_eq!(diagnosis.message, "The chain has no block yet. Height 1 waits for its beacon.");
+}
+
+#[test]
+fn names_a_wrong_clock_but_not_the_age_of_fetched_blocks() {
+    let diagnose = |state, arrival_age_ms| {
+        let mut diagnosis = DiagnosisResponse { state, ..DiagnosisResponse::default() };
+        let is_behind = arrival_age_ms < 0;
+        let clock = ClockReading { arrival_age_ms, is_behind, ..ClockReading::default() };
+        add_clock_faults(&mut diagnosis, clock, false);
+        add_explanation(diagnosis)
+    };
+    assert!(diagnose(NodeState::Running, 30_000).message.contains("about 30 s ahead of the chain"));
+    let diagnosis = diagnose(NodeState::Syncing, -300_000);
+    assert!(diagnosis.message.contains("about 300 s behind the chain"));
+    assert!(diagnosis.advice.unwrap().starts_with("Correct the system clock"));
+    assert_eq!(diagnose(NodeState::Syncing, 30_000).clock_error_ms, None);
 }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use dervanta_membership::Membership;
 use dervanta_types::api::KeyUpdatePage;
-use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use tracing::{debug, warn};
 
@@ -77,7 +76,7 @@ impl TrustRoot {
     }
 
     fn find_signer(&self, header: &Header) -> Result<GroupKey, TrustError> {
-        self.keys.check_age(get_unix_time_ms())?;
+        self.keys.check_age(self.chain.get_clock().get_unix_time_ms())?;
         let keys = self.keys.get_keys(header.height.get_previous().unwrap_or_default())?;
         let randomness = compute_randomness(&self.chain_id, Some(&header.beacon));
         Ok(keys[select_group_index(&randomness, keys.len())])
@@ -90,7 +89,7 @@ impl TrustRoot {
         if page.pruned_height > trusted_height {
             return Err(TrustError::Expired(trusted_height));
         }
-        let now_ms = get_unix_time_ms();
+        let now_ms = self.chain.get_clock().get_unix_time_ms();
         page.updates.iter().try_for_each(|update| self.keys.apply_update(update, now_ms))
     }
 

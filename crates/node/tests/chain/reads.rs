@@ -13,7 +13,7 @@ use crate::support::*;
 #[tokio::test]
 async fn is_synced_only_after_a_block_from_after_the_start() {
     let fixture = Fixture::new();
-    let earlier_time_ms = get_unix_time_ms() - 1;
+    let earlier_time_ms = get_unix_time_ms() - 5;
     let mut node = fixture.start_node().await;
     node.apply_block(&node.build_block(&[], earlier_time_ms));
     assert_eq!(node.api.get_refusal("/v1/accounts/2").await, (503, NotSynced));
@@ -42,9 +42,19 @@ async fn becomes_stale_by_either_clock() {
     node.apply_block(&delayed_block);
     assert!(!node.api.is_synced().await, "the timestamp is too old");
 
-    node.apply_block(&node.build_block(&[], get_unix_time_ms() + 3_600_000));
+    node.apply_block(&node.build_block(&[], get_unix_time_ms() + 900));
     tokio::time::sleep(max_age).await;
     assert!(!node.api.is_synced().await, "the arrival is too old");
+}
+
+/// Such a node would take a block that is minutes old for a recent one.
+#[tokio::test]
+async fn is_not_synced_while_the_newest_block_proves_the_clock_behind() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    node.apply_block(&node.build_block(&[], get_unix_time_ms() + 300_000));
+    let error: ApiError = node.api.build_get("/ready").send().await.unwrap().json().await.unwrap();
+    assert!(error.message.contains("its clock reads"), "{error}");
 }
 
 #[tokio::test]

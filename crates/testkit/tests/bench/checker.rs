@@ -80,6 +80,7 @@ impl TestHistory {
             oldest_height: Height(0),
             indexed: false,
             indexed_height: None,
+            clock_ms: 0,
         };
         modify(&mut status);
         self.record_answer(Observation::Status(status));

@@ -1,0 +1,123 @@
+//! Decides, without I/O, which steps of the wall clock the node follows.
+//!
+//! Each clock is represented by its offset from the monotonic clock, which only a step changes.
+
+use std::time::Duration;
+
+use dervanta_consensus::Now;
+
+const NANOSECONDS_PER_MS: i128 = 1_000_000;
+/// The time to finality hides an error up to this size, so the chain cannot confirm its correction.
+const MAX_SLEWED_STEP_NS: i128 = 5000 * NANOSECONDS_PER_MS;
+/// Such a step is followed at 1% of the elapsed time.
+const SLEW_DIVISOR: i128 = 100;
+/// The chain's time is extrapolated 0.1% slower than the monotonic clock, so that it remains a
+/// lower bound when that clock drifts.
+const DRIFT_DIVISOR: i128 = 1000;
+
+/// The node's time, and how it relates to the other clocks.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ClockReading {
+    /// Milliseconds since the Unix epoch.
+    pub unix_ms: u64,
+    /// Age of the newest block at its arrival: the clock's error plus the block's delay.
+    pub arrival_age_ms: i64,
+    /// Whether that block proves that `unix_ms` is behind by more than the tolerance.
+    pub is_behind: bool,
+    /// The wall clock minus `unix_ms`, or 0 if that is within the tolerance.
+    pub ignored_step_ms: i64,
+}
+
+pub(super) struct StepFilter {
+    /// How far a final block's timestamp can be ahead of a correct clock.
+    tolerance_ns: i128,
+    update_time: Duration,
+    node_offset_ns: i128,
+    /// `node_offset_ns` before the last step. A node that lags underestimates the chain's time, so
+    /// newer blocks can show that a backward step was wrong.
+    previous_offset_ns: i128,
+    /// The highest offset that a final block has implied at its arrival.
+    chain_offset_ns: Option<i128>,
+    /// The offset that the newest one has implied.
+    tip_offset_ns: Option<i128>,
+}
+
+impl StepFilter {
+    /// Starts at the wall clock, since nothing tells how long the node was down.
+    pub fn new(system: Now, tolerance: Duration) -> Self {
+        let offset_ns = compute_offset_ns(system.unix_ms, system.monotonic);
+        Self {
+            tolerance_ns: tolerance.as_nanos() as i128,
+            update_time: system.monotonic,
+            node_offset_ns: offset_ns,
+            previous_offset_ns: offset_ns,
+            chain_offset_ns: None,
+            tip_offset_ns: None,
+        }
+    }
+
+    pub fn record_final_block(&mut self, system: Now, timestamp_ms: u64) {
+        self.advance_time(system);
+        self.tip_offset_ns = Some(compute_offset_ns(timestamp_ms, system.monotonic));
+        self.chain_offset_ns = self.chain_offset_ns.max(self.tip_offset_ns);
+    }
+
+    pub fn read_clock(&mut self, system: Now) -> ClockReading {
+        self.advance_time(system);
+        let wall_offset_ns = compute_offset_ns(system.unix_ms, system.monotonic);
+        if self.is_behind() && self.is_nearer_to_chain(self.previous_offset_ns) {
+            self.node_offset_ns = self.previous_offset_ns;
+        }
+        // A proposer can add the tolerance to a timestamp, which must not justify a forward step.
+        let is_allowed = wall_offset_ns < self.node_offset_ns || self.is_behind();
+        if is_allowed && self.is_nearer_to_chain(wall_offset_ns) {
+            if (wall_offset_ns - self.node_offset_ns).abs() > self.tolerance_ns {
+                self.previous_offset_ns = self.node_offset_ns;
+            }
+            self.node_offset_ns = wall_offset_ns;
+        }
+        let unix_ns = system.monotonic.as_nanos() as i128 + self.node_offset_ns;
+        let step_ns = wall_offset_ns - self.node_offset_ns;
+        let is_step = step_ns.abs() > self.tolerance_ns;
+        let arrival_age_ns = self.tip_offset_ns.map_or(0, |offset| self.node_offset_ns - offset);
+        ClockReading {
+            unix_ms: round_to_ms(unix_ns).max(0) as u64,
+            arrival_age_ms: round_to_ms(arrival_age_ns),
+            is_behind: arrival_age_ns < -self.tolerance_ns,
+            ignored_step_ms: if is_step { round_to_ms(step_ns) } else { 0 },
+        }
+    }
+
+    /// Applies the slew and the drift allowance for the time since the last call.
+    fn advance_time(&mut self, system: Now) {
+        let elapsed_ns = system.monotonic.saturating_sub(self.update_time).as_nanos() as i128;
+        self.update_time = system.monotonic;
+        if let Some(offset_ns) = &mut self.chain_offset_ns {
+            *offset_ns -= elapsed_ns / DRIFT_DIVISOR;
+        }
+        let step_ns = compute_offset_ns(system.unix_ms, system.monotonic) - self.node_offset_ns;
+        if step_ns.abs() <= MAX_SLEWED_STEP_NS {
+            let max_slew_ns = elapsed_ns / SLEW_DIVISOR;
+            self.node_offset_ns += step_ns.clamp(-max_slew_ns, max_slew_ns);
+        }
+    }
+
+    fn is_behind(&self) -> bool {
+        self.chain_offset_ns > Some(self.node_offset_ns + self.tolerance_ns)
+    }
+
+    fn is_nearer_to_chain(&self, offset_ns: i128) -> bool {
+        self.chain_offset_ns.is_some_and(|chain_offset_ns| {
+            offset_ns.abs_diff(chain_offset_ns) < self.node_offset_ns.abs_diff(chain_offset_ns)
+        })
+    }
+}
+
+fn compute_offset_ns(unix_ms: u64, monotonic: Duration) -> i128 {
+    i128::from(unix_ms) * NANOSECONDS_PER_MS - monotonic.as_nanos() as i128
+}
+
+fn round_to_ms(duration_ns: i128) -> i64 {
+    let duration_ms = (duration_ns + NANOSECONDS_PER_MS / 2).div_euclid(NANOSECONDS_PER_MS);
+    duration_ms.clamp(i64::MIN.into(), i64::MAX.into()) as i64
+}

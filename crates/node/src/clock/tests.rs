@@ -1,0 +1,116 @@
+use std::time::Duration;
+
+use dervanta_consensus::Now;
+
+use super::filter::{ClockReading, StepFilter};
+
+const START_TIME_MS: i64 = 1_800_000_000_000;
+const HOUR_MS: i64 = 3_600_000;
+const ROUND_MS: i64 = 5000;
+const FINALITY_MS: i64 = 900;
+
+/// A machine whose wall clock is `wall_error_ms` ahead of the true time.
+struct Machine {
+    filter: StepFilter,
+    uptime_ms: i64,
+    wall_error_ms: i64,
+}
+
+impl Machine {
+    fn start_node(wall_error_ms: i64, tip_age_ms: i64) -> Self {
+        let filter = StepFilter::new(create_now(0, wall_error_ms), Duration::from_secs(1));
+        let mut machine = Self { filter, uptime_ms: 0, wall_error_ms };
+        machine.receive_block(tip_age_ms);
+        machine
+    }
+
+    fn receive_block(&mut self, age_ms: i64) {
+        let timestamp_ms = (START_TIME_MS + self.uptime_ms - age_ms) as u64;
+        let now = create_now(self.uptime_ms, self.wall_error_ms);
+        self.filter.record_final_block(now, timestamp_ms);
+    }
+
+    fn run_rounds(&mut self, round_count: usize, block_age_ms: i64) {
+        for _ in 0..round_count {
+            self.uptime_ms += ROUND_MS;
+            self.receive_block(block_age_ms);
+            self.read_clock();
+        }
+    }
+
+    fn read_clock(&mut self) -> ClockReading {
+        self.filter.read_clock(create_now(self.uptime_ms, self.wall_error_ms))
+    }
+
+    fn measure_error_ms(&mut self) -> i64 {
+        self.read_clock().unix_ms as i64 - START_TIME_MS - self.uptime_ms
+    }
+}
+
+fn create_now(uptime_ms: i64, wall_error_ms: i64) -> Now {
+    let unix_ms = (START_TIME_MS + uptime_ms + wall_error_ms) as u64;
+    Now { monotonic: Duration::from_millis(uptime_ms as u64), unix_ms }
+}
+
+#[test]
+fn ignores_a_step_away_from_the_chain_with_and_without_blocks() {
+    for step_ms in [4 * HOUR_MS, -4 * HOUR_MS, 30_000, -30_000] {
+        let mut machine = Machine::start_node(0, FINALITY_MS);
+        machine.wall_error_ms = step_ms;
+        machine.run_rounds(1000, FINALITY_MS);
+        assert_eq!(machine.measure_error_ms(), 0);
+        machine.uptime_ms += HOUR_MS;
+        assert_eq!(machine.measure_error_ms(), 0);
+        assert_eq!(machine.read_clock().ignored_step_ms, step_ms);
+    }
+}
+
+#[test]
+fn follows_the_correction_of_a_wrong_clock_even_during_a_pause() {
+    for error_ms in [4 * HOUR_MS, -4 * HOUR_MS, 30_000, -30_000] {
+        for pause_ms in [0, HOUR_MS] {
+            let mut machine = Machine::start_node(error_ms, FINALITY_MS);
+            machine.uptime_ms += pause_ms;
+            assert_eq!(machine.measure_error_ms(), error_ms);
+            assert_eq!(machine.read_clock().is_behind, error_ms < 0);
+            machine.wall_error_ms = 0;
+            assert_eq!(machine.measure_error_ms(), 0);
+            assert!(!machine.read_clock().is_behind);
+        }
+    }
+}
+
+#[test]
+fn slews_to_a_correction_that_the_time_to_finality_hides() {
+    let mut machine = Machine::start_node(-1500, FINALITY_MS);
+    machine.wall_error_ms = 0;
+    machine.run_rounds(10, FINALITY_MS);
+    assert_eq!(machine.measure_error_ms(), -1000);
+    machine.run_rounds(30, FINALITY_MS);
+    assert_eq!(machine.measure_error_ms(), 0);
+}
+
+#[test]
+fn postdated_blocks_justify_no_forward_step() {
+    let mut machine = Machine::start_node(0, -1000);
+    machine.wall_error_ms = 1500;
+    assert_eq!(machine.measure_error_ms(), 0);
+}
+
+#[test]
+fn reverts_a_backward_step_that_newer_blocks_contradict() {
+    let mut machine = Machine::start_node(0, 10 * HOUR_MS);
+    machine.wall_error_ms = -4 * HOUR_MS;
+    machine.run_rounds(1, 9 * HOUR_MS);
+    machine.run_rounds(1, FINALITY_MS);
+    assert_eq!(machine.measure_error_ms(), 0);
+}
+
+/// Both local clocks gain 1 ms in each round, so blocks look older and older.
+#[test]
+fn follows_the_correction_of_a_long_drift() {
+    let mut machine = Machine::start_node(0, FINALITY_MS);
+    (0..20_000).for_each(|drift_ms| machine.run_rounds(1, FINALITY_MS + drift_ms));
+    machine.wall_error_ms = -20_000;
+    assert_eq!(machine.read_clock().ignored_step_ms, 0);
+}
