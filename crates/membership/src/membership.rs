@@ -47,6 +47,17 @@ impl Membership {
         &self.state.registry.validators
     }
 
+    /// Returns the record of `validator`, if it is registered.
+    pub fn get_validator(&self, validator: ValidatorId) -> Option<&Validator> {
+        self.state.registry.validators.get(validator.to_index())
+    }
+
+    /// Returns the registered validators, ascending by ID.
+    pub fn iter_validators(&self) -> impl ExactSizeIterator<Item = (ValidatorId, &Validator)> {
+        let validators = self.state.registry.validators.iter().enumerate();
+        validators.map(|(index, validator)| (ValidatorId(index as u32), validator))
+    }
+
     /// Returns the commitment to [`Self::get_validators`]. A bond or an address change alters it.
     pub fn get_registry_hash(&self) -> Hash {
         self.state.registry.validators.get_root().hash

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use dervanta_crypto::Ed25519Signature;
 use dervanta_crypto::dkg::{Complaint, Dealing};
+use dervanta_crypto::{Ed25519Signature, Hash};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::hash_value;
@@ -55,7 +55,55 @@ pub enum ValidatorOperation {
     SetRegion(Region),
 }
 
+/// The kinds of validator transactions. Each has its own share of a lane and of a block's checks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ValidatorOperationKind {
+    /// Heartbeats and restart fences.
+    Heartbeat,
+    /// Changes of the address.
+    Address,
+    /// Changes of the region.
+    Region,
+    /// Evidence of conflicting messages.
+    Evidence,
+    /// Dealings.
+    Deal,
+    /// Single complaints in a DKG.
+    Complaint,
+    /// Reports.
+    Report,
+    /// Complaints after a DKG.
+    LateComplaint,
+}
+
+/// The order in which producers and blocks serve validator transactions, the least first.
+///
+/// No field depends on bytes that the sender can vary. Transactions of equal priority have the same
+/// kind, sender and group, so a queue needs only the one with the highest `signed_height`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ValidatorPriority {
+    /// The kind.
+    pub kind: ValidatorOperationKind,
+    /// The end of a DKG's phase, a group's activation, or the sender's last executed heartbeat.
+    pub due_height: Height,
+    /// Hash of a seed, the sender and the group.
+    pub sender_rank: Hash,
+}
+
 impl ValidatorOperation {
+    /// Returns the kind.
+    pub fn get_kind(&self) -> ValidatorOperationKind {
+        match self {
+            Self::Heartbeat { .. } => ValidatorOperationKind::Heartbeat,
+            Self::SetAddress { .. } => ValidatorOperationKind::Address,
+            Self::SetRegion(_) => ValidatorOperationKind::Region,
+            Self::SubmitEvidence(_) => ValidatorOperationKind::Evidence,
+            Self::Deal { .. } => ValidatorOperationKind::Deal,
+            Self::Report { .. } => ValidatorOperationKind::Report,
+            Self::LateComplaint { .. } => ValidatorOperationKind::LateComplaint,
+        }
+    }
+
     /// Returns whether the encoded transaction counts toward `max_key_setup_bytes`.
     pub fn is_key_setup(&self) -> bool {
         self.get_group_id().is_some()
