@@ -276,7 +276,7 @@ pub fn get_beacon_key_height(height: Height) -> Height {
 
 /// Returns the height whose history entry `proof` holds.
 fn verify_history(state: &VerifiedState, proof: &LeafProof<HistoryEntry>) -> Result<Height, Error> {
-    verify_leaf("history entry", proof, &state.get_ledger().history)?;
+    verify_leaf("history entry", proof, &state.0.summary.history)?;
     Ok(Height(proof.path.leaf_index).get_next())
 }
 

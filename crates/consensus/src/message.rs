@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
-use dervanta_types::encoding::hash_value;
+use dervanta_types::encoding::{Versioned, hash_value};
 use dervanta_types::{
     Batch, BatchReference, Bitmap, BlockId, Certificate, ChainId, Entry, FinalBlock, Header,
     Height, ValidatorId, View, Vote,
@@ -180,4 +180,8 @@ pub enum Message {
     FinalBlock(FinalBlock),
     /// Asks for new artifacts and batch announcements, for one stall timeout.
     Subscribe,
+}
+
+impl Versioned for Message {
+    const FORMAT_VERSION: u8 = 2;
 }

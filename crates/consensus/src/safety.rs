@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use dervanta_types::encoding::Versioned;
 use dervanta_types::{Block, BlockId, Certificate, Height, View, Vote, VoteKind};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,10 @@ pub enum SafetyRecord {
     Certificate(Certificate),
     /// The validator verified this block, and may prepare it in this view.
     Block(View, Block),
+}
+
+impl Versioned for SafetyRecord {
+    const FORMAT_VERSION: u8 = 2;
 }
 
 #[derive(Debug, Clone)]

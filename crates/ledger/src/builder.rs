@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use dervanta_types::{Account, Amount, BondTotals, Draw, Height, HistoryEntry, Item};
+use dervanta_types::{Account, Amount, BondTotals, Draw, Height, Item};
 
 use crate::draws::{Draws, TicketLists};
-use crate::history::History;
 use crate::items::ItemStore;
 use crate::replay_set::{ReplaySet, SortedIds};
 use crate::table::{MAX_RECORD_COUNT, Store, Table};
@@ -21,7 +20,7 @@ pub struct LedgerBuilder {
     pub(crate) draws: Vec<Draw>,
     pub(crate) ticket_lists: TicketLists,
     pub(crate) replay_ids: BTreeMap<Height, SortedIds>,
-    pub(crate) history: Vec<HistoryEntry>,
+    pub(crate) height: Height,
     pub(crate) bonds: BondTotals,
 }
 
@@ -56,7 +55,7 @@ impl LedgerBuilder {
             items: Table::new(self.items),
             draws: Draws::new(self.draws, self.ticket_lists),
             replay_set: ReplaySet::new(self.replay_ids),
-            history: History::new(self.history),
+            height: self.height,
             bonds: self.bonds,
         };
         ledger.check_invariants()?;

@@ -3,8 +3,8 @@
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
-    AccountId, Amount, BlockResults, ChainId, Draw, DrawStatus, Failure, Height, HistoryEntry,
-    Outcome, Owner, Prize, Receipt, SettledDraw, Transaction, TransactionBody, ValidatorRegistry,
+    AccountId, Amount, BlockResults, ChainId, Draw, DrawStatus, Failure, Height, Outcome, Owner,
+    Prize, Receipt, SettledDraw, Transaction, TransactionBody, ValidatorRegistry,
     is_within_validity_window,
 };
 
@@ -84,10 +84,7 @@ impl Ledger {
         let results = BlockResults { height, receipts, retired_ids, settled_draws, draw_changes };
         let receipt_tree = results.build_receipt_tree();
         let retired_tree = results.build_retired_tree();
-        self.history.append_entry(HistoryEntry {
-            receipt_root: receipt_tree.get_root(),
-            retired_root: retired_tree.get_root(),
-        });
+        self.height = height;
         self.accounts.commit_changes();
         self.items.commit_changes();
         self.draws.commit_changes();

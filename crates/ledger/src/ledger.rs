@@ -3,13 +3,12 @@
 use std::fmt;
 
 use dervanta_types::{
-    Account, AccountId, BondTotals, Draw, DrawId, Height, HistoryEntry, Item, ItemId, LeafProof,
-    LedgerSummary, Purchase, RecordProof, TransactionId,
+    Account, AccountId, BondTotals, Draw, DrawId, Height, Item, ItemId, LedgerSummary, Purchase,
+    RecordProof, TransactionId,
 };
 
 use crate::accounts::AccountTable;
 use crate::draws::{Draws, compute_ticket_cost, is_unsettled, sum_coin_prizes};
-use crate::history::History;
 use crate::items::ItemTable;
 use crate::replay_set::ReplaySet;
 use crate::table::Store;
@@ -21,7 +20,7 @@ pub struct Ledger {
     pub(crate) items: ItemTable,
     pub(crate) draws: Draws,
     pub(crate) replay_set: ReplaySet,
-    pub(crate) history: History,
+    pub(crate) height: Height,
     pub(crate) bonds: BondTotals,
 }
 
@@ -29,13 +28,13 @@ impl Ledger {
     /// Returns the commitment to the whole state.
     pub fn get_summary(&self) -> LedgerSummary {
         LedgerSummary {
+            height: self.height,
             account_count: self.accounts.get_record_count(),
             item_count: self.items.get_record_count(),
             draw_count: self.draws.get_table().get_record_count(),
             accounts: self.accounts.get_root(),
             items: self.items.get_root(),
             draws: self.draws.get_table().get_root(),
-            history: self.history.get_root(),
             replay_set_hash: self.replay_set.compute_hash(),
             bonds: self.bonds,
         }
@@ -43,7 +42,7 @@ impl Ledger {
 
     /// Returns the height of the last executed block, or 0 at genesis.
     pub fn get_height(&self) -> Height {
-        self.history.get_height()
+        self.height
     }
 
     /// Returns the account `id`, if it exists.
@@ -84,11 +83,6 @@ impl Ledger {
     /// Proves the leaf that holds the draw `id`, if it exists.
     pub fn prove_draw(&self, id: DrawId) -> Option<RecordProof<Draw>> {
         self.draws.get_table().prove_record(id.to_index())
-    }
-
-    /// Proves the history entry of `height`, if that block has been executed.
-    pub fn prove_history(&self, height: Height) -> Option<LeafProof<HistoryEntry>> {
-        self.history.prove_entry(height)
     }
 
     /// Returns whether the transaction `id` is in the replay set. It leaves the set at `expiry`, so

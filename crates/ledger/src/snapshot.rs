@@ -6,14 +6,16 @@
 
 use std::io::{self, Read, Write};
 
-use dervanta_types::encoding::{FORMAT_VERSION, append_encoding};
+use dervanta_types::encoding::append_encoding;
 use dervanta_types::{DrawId, Height, LedgerSummary, Purchase, TransactionId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::table::{Store, push_compactly};
+use crate::table::Store;
 use crate::{Ledger, LedgerBuilder, StateError};
 
+/// The first byte of a ledger snapshot.
+pub const SNAPSHOT_VERSION: u8 = 2;
 /// A writer ends a frame once it has this size.
 const TARGET_FRAME_BYTES: usize = 64 * 1024;
 /// Leaves a margin for the largest record, a draw of under 6 KiB.
@@ -25,7 +27,7 @@ const MAX_FRAME_BYTES: usize = 2 * TARGET_FRAME_BYTES;
 pub enum SnapshotError {
     #[error("cannot read the ledger snapshot: {0}")]
     Io(#[from] io::Error),
-    #[error("ledger snapshot has format version {0}; expected {FORMAT_VERSION}")]
+    #[error("ledger snapshot has format version {0}; expected {SNAPSHOT_VERSION}")]
     UnsupportedVersion(u8),
     #[error("ledger snapshot has a frame of {0} bytes; the maximum is {MAX_FRAME_BYTES}")]
     FrameTooLarge(usize),
@@ -46,13 +48,13 @@ impl Ledger {
             self.draws.get_ticket_lists().iter().flat_map(|(draw, purchases)| {
                 purchases.iter().map(move |purchase| (draw, purchase))
             });
-        writer.write_all(&[FORMAT_VERSION])?;
+        writer.write_all(&[SNAPSHOT_VERSION])?;
         write_section(&mut writer, self.accounts.get_store())?;
         write_section(&mut writer, self.items.get_store().iter_tuples())?;
         write_section(&mut writer, self.draws.get_table().get_store())?;
         write_section(&mut writer, purchases)?;
         write_section(&mut writer, self.replay_set.iter_entries())?;
-        write_section(&mut writer, self.history.get_entries())?;
+        write_section(&mut writer, [self.height])?;
         write_section(&mut writer, [self.bonds])?;
         write_section(&mut writer, [self.get_summary()])
     }
@@ -64,7 +66,7 @@ impl Ledger {
     /// bytes read, which the caller must limit.
     pub fn read_snapshot(mut reader: impl Read) -> Result<Self, SnapshotError> {
         let [version] = read_array(&mut reader)?;
-        if version != FORMAT_VERSION {
+        if version != SNAPSHOT_VERSION {
             return Err(SnapshotError::UnsupportedVersion(version));
         }
         let mut builder = LedgerBuilder::new();
@@ -82,7 +84,7 @@ impl Ledger {
             builder.replay_ids.entry(expiry).or_default().push(id.0);
             Ok(())
         })?;
-        read_section(&mut reader, |entry| push_compactly(&mut builder.history, entry))?;
+        read_section(&mut reader, |height| builder.height = height)?;
         read_section(&mut reader, |bonds| builder.bonds = bonds)?;
         let mut summaries: Vec<LedgerSummary> = Vec::new();
         read_section(&mut reader, |summary| summaries.push(summary))?;

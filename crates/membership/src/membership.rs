@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use dervanta_crypto::{Ed25519PublicKey, Hash};
+use dervanta_types::encoding::Versioned;
 use dervanta_types::{
     Amount, CertifiedState, GroupId, GroupKey, Height, LaneSchedule, Parameters, Region,
     ValidatorId, ValidatorTransaction, select_group_index,
@@ -24,6 +25,10 @@ use crate::{
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Membership {
     state: State,
+}
+
+impl Versioned for Membership {
+    const FORMAT_VERSION: u8 = 2;
 }
 
 impl Membership {

@@ -16,17 +16,20 @@ use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_ledger::Ledger;
 use dervanta_membership::ceremony::CeremonyOutput;
 use dervanta_membership::{Membership, hash_polynomial, validate_parameters};
+use dervanta_state::{History, compute_summary};
 use dervanta_storage::{DirectoryLock, StorageError, write_file_atomically};
-use dervanta_types::encoding::{decode_versioned, encode_versioned};
+use dervanta_types::encoding::{
+    Versioned, decode_with_version, encode_versioned, encode_with_version,
+};
 use dervanta_types::{
-    AccountId, Amount, ChainId, GenesisHeader, GroupId, PROTOCOL_VERSION, StateSummary,
-    hash_group_keys,
+    AccountId, Amount, ChainId, GenesisHeader, GroupId, PROTOCOL_VERSION, hash_group_keys,
 };
 use serde::de::DeserializeOwned;
 
 const HEADER_FILE_NAME: &str = "genesis.json";
 const MEMBERSHIP_FILE_NAME: &str = "membership.bin";
 const LEDGER_FILE_NAME: &str = "ledger.bin";
+const POLYNOMIAL_VERSION: u8 = 1;
 const FILE_MODE: u32 = 0o644;
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -107,7 +110,11 @@ impl Genesis {
         write_file_atomically(membership_path, &encode_versioned(membership), FILE_MODE)?;
         for (group_id, polynomial) in (0..).map(GroupId).zip(&ceremony.polynomials) {
             let path = get_polynomial_path(directory, group_id);
-            write_file_atomically(path, &encode_versioned(polynomial), FILE_MODE)?;
+            write_file_atomically(
+                path,
+                &encode_with_version(POLYNOMIAL_VERSION, polynomial),
+                FILE_MODE,
+            )?;
         }
 
         let header = Self::build_header(ceremony, ledger, timestamp_ms);
@@ -129,11 +136,7 @@ impl Genesis {
             parameters: ceremony.parameters.clone(),
             timestamp_ms,
             genesis_dealer_count: ceremony.dealer_count,
-            state: StateSummary {
-                ledger: ledger.get_summary(),
-                group_keys_hash: hash_group_keys(&group_keys),
-                membership_hash: membership.compute_hash(),
-            },
+            state: compute_summary(ledger, membership, &History::default()),
             group_keys,
         }
     }
@@ -192,7 +195,7 @@ impl Genesis {
         let expected_hash =
             self.polynomial_hashes.get(&group_id).ok_or(GenesisError::UnknownGroup { group_id })?;
         let path = get_polynomial_path(&self.directory, group_id);
-        let polynomial: Vec<BlsPublicKey> = read_versioned_file(&path)?;
+        let polynomial: Vec<BlsPublicKey> = read_versioned_file(&path, POLYNOMIAL_VERSION)?;
         let is_committed = hash_polynomial(&polynomial) == *expected_hash;
         check_commitment(is_committed, &path, "the polynomial_hash")?;
         Ok(polynomial)
@@ -201,7 +204,7 @@ impl Genesis {
 
 fn read_membership(directory: &Path, header: &GenesisHeader) -> Result<Membership, GenesisError> {
     let path = directory.join(MEMBERSHIP_FILE_NAME);
-    let membership: Membership = read_versioned_file(&path)?;
+    let membership: Membership = read_versioned_file(&path, Membership::FORMAT_VERSION)?;
     let is_committed = membership.compute_hash() == header.state.membership_hash;
     check_commitment(is_committed, &path, "state.membership_hash")?;
     check_commitment(*membership.get_parameters() == header.parameters, &path, "parameters")?;
@@ -229,8 +232,9 @@ fn read_file(path: &Path) -> Result<Vec<u8>, GenesisError> {
     fs::read(path).map_err(|cause| GenesisError::new_io(path, cause))
 }
 
-fn read_versioned_file<T: DeserializeOwned>(path: &Path) -> Result<T, GenesisError> {
-    decode_versioned(&read_file(path)?).map_err(|cause| GenesisError::new_invalid(path, cause))
+fn read_versioned_file<T: DeserializeOwned>(path: &Path, version: u8) -> Result<T, GenesisError> {
+    decode_with_version(version, &read_file(path)?)
+        .map_err(|cause| GenesisError::new_invalid(path, cause))
 }
 
 fn check_commitment(

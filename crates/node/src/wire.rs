@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use dervanta_consensus::{Artifact, Message};
 use dervanta_network::Priority;
-use dervanta_types::encoding::{DecodeError, decode_versioned, encode_versioned};
+use dervanta_types::encoding::{DecodeError, Versioned, decode_versioned, encode_versioned};
 use serde::{Deserialize, Serialize};
 
 use crate::diagnosis::DiagnosisMessage;
@@ -18,6 +18,10 @@ pub enum PeerMessage {
     Sync(SyncMessage),
     /// For the diagnosis of a pause.
     Diagnosis(DiagnosisMessage),
+}
+
+impl Versioned for PeerMessage {
+    const FORMAT_VERSION: u8 = Message::FORMAT_VERSION;
 }
 
 /// Reason that a peer's bytes are not a message.

@@ -4,12 +4,10 @@
 //! a vector has the most spare capacity. `--nocapture` prints the ratios.
 
 use dervanta_consensus::Message;
-use dervanta_ledger::Ledger;
+use dervanta_ledger::{Ledger, SNAPSHOT_VERSION};
 use dervanta_testkit::fuzz::FINAL_BLOCK;
 use dervanta_types::api::{ReceiptsRequest, RecordResponse, SubmitRequest};
-use dervanta_types::encoding::{
-    FORMAT_VERSION, append_encoding, decode_versioned, encode_versioned,
-};
+use dervanta_types::encoding::{append_encoding, decode_versioned, encode_versioned};
 use dervanta_types::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -40,7 +38,7 @@ fn assert_json_ratio<T: DeserializeOwned>(field: &str, element: &str, max_ratio:
 }
 
 fn assert_snapshot_ratio<T: Serialize>(name: &str, section_index: usize, record: fn(u32) -> T) {
-    let mut input = vec![FORMAT_VERSION];
+    let mut input = vec![SNAPSHOT_VERSION];
     for section in 0..7 {
         let indices: Vec<_> =
             (0..ELEMENT_COUNT as u32).filter(|_| section == section_index).collect();

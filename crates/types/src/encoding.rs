@@ -11,8 +11,16 @@ use postcard::ser_flavors::Flavor;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
-/// The first byte of every stored record, peer message and submitted transaction.
-pub const FORMAT_VERSION: u8 = 1;
+/// A type that is stored or sent by itself, after one byte that states the version of its format.
+pub trait Versioned: Sized {
+    /// The version that [`encode_versioned`] writes.
+    const FORMAT_VERSION: u8;
+
+    /// Decodes a `payload` whose `version` is not [`Self::FORMAT_VERSION`].
+    fn decode_other_version(version: u8, _payload: &[u8]) -> Result<Self, DecodeError> {
+        Err(DecodeError::UnsupportedVersion { actual: version, expected: Self::FORMAT_VERSION })
+    }
+}
 
 /// Reason that bytes are not the encoding of a value.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -21,8 +29,13 @@ pub enum DecodeError {
     #[error("input is empty")]
     Empty,
     /// The input was written by another release.
-    #[error("format version {0} is not supported; expected {FORMAT_VERSION}")]
-    UnsupportedVersion(u8),
+    #[error("format version {actual} is not supported; expected {expected}")]
+    UnsupportedVersion {
+        /// The first byte of the input.
+        actual: u8,
+        /// The version that this release writes.
+        expected: u8,
+    },
     /// The input is truncated or holds an invalid field.
     #[error("malformed encoding: {0}")]
     Malformed(#[from] postcard::Error),
@@ -87,19 +100,37 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     }
 }
 
-/// Returns [`FORMAT_VERSION`] followed by the encoding of `value`.
-pub fn encode_versioned<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut buffer = vec![FORMAT_VERSION];
+/// Returns [`Versioned::FORMAT_VERSION`] followed by the encoding of `value`.
+pub fn encode_versioned<T: Versioned + Serialize>(value: &T) -> Vec<u8> {
+    encode_with_version(T::FORMAT_VERSION, value)
+}
+
+/// Decodes the output of [`encode_versioned`], or another format that `T` supports.
+pub fn decode_versioned<T: Versioned + DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match decode_with_version(T::FORMAT_VERSION, bytes) {
+        Err(DecodeError::UnsupportedVersion { actual, .. }) => {
+            T::decode_other_version(actual, &bytes[1..])
+        }
+        result => result,
+    }
+}
+
+/// Returns `version` followed by the encoding of `value`.
+pub fn encode_with_version<T: Serialize + ?Sized>(version: u8, value: &T) -> Vec<u8> {
+    let mut buffer = vec![version];
     append_encoding(value, &mut buffer);
     buffer
 }
 
-/// Decodes the output of [`encode_versioned`].
-pub fn decode_versioned<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+/// Decodes the output of [`encode_with_version`] for the same `version`.
+pub fn decode_with_version<T: DeserializeOwned>(
+    version: u8,
+    bytes: &[u8],
+) -> Result<T, DecodeError> {
     match bytes.split_first() {
         None => Err(DecodeError::Empty),
-        Some((&FORMAT_VERSION, payload)) => decode(payload),
-        Some((&version, _)) => Err(DecodeError::UnsupportedVersion(version)),
+        Some((&actual, payload)) if actual == version => decode(payload),
+        Some((&actual, _)) => Err(DecodeError::UnsupportedVersion { actual, expected: version }),
     }
 }
 

@@ -13,6 +13,7 @@ mod draw;
 pub mod encoding;
 mod events;
 mod evidence;
+mod formats;
 mod genesis;
 mod identifiers;
 mod key_history;

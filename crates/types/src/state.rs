@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::encoding::{encode, hash_value};
-use crate::{AccountId, Amount, BondTotals, DrawId};
+use crate::{AccountId, Amount, BondTotals, DrawId, Height};
 
 /// Returns the Merkle leaf hash of the encoding of `value`.
 pub fn hash_leaf_value<T: Serialize + ?Sized>(value: &T) -> Hash {
@@ -84,6 +84,8 @@ impl Record for crate::Draw {
 /// Commitment to the whole ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LedgerSummary {
+    /// Height of the last executed block.
+    pub height: Height,
     /// Number of accounts.
     pub account_count: u32,
     /// Number of items.
@@ -96,8 +98,6 @@ pub struct LedgerSummary {
     pub items: MerkleRoot,
     /// Root of the draw table.
     pub draws: MerkleRoot,
-    /// Root over one [`HistoryEntry`](crate::HistoryEntry) for each block.
-    pub history: MerkleRoot,
     /// Commitment to the IDs of included, unexpired transactions.
     pub replay_set_hash: Hash,
     /// The coins that are bonded or forfeited.
@@ -109,6 +109,8 @@ pub struct LedgerSummary {
 pub struct StateSummary {
     /// Commitment to the ledger.
     pub ledger: LedgerSummary,
+    /// Root over one [`HistoryEntry`](crate::HistoryEntry) for each block.
+    pub history: MerkleRoot,
     /// Commitment to the active group keys of every height; see [`KeyChange`](crate::KeyChange).
     pub group_keys_hash: Hash,
     /// Commitment to validators and groups.

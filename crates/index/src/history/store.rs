@@ -8,7 +8,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use dervanta_ledger::Ledger;
-use dervanta_types::encoding::{decode_versioned, encode, encode_versioned};
+use dervanta_types::encoding::{Versioned, decode_versioned, encode, encode_versioned};
 use dervanta_types::{ChainId, Height, Item, ItemId, Owner};
 use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
@@ -33,6 +33,10 @@ struct Header {
     chain_id: ChainId,
     /// Height of the state after which the history starts.
     base_height: Height,
+}
+
+impl Versioned for Header {
+    const FORMAT_VERSION: u8 = 1;
 }
 
 pub(crate) struct HistoryStore {

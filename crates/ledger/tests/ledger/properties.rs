@@ -101,7 +101,6 @@ fn verify_table<R: Record + PartialEq + Debug>(
 
 #[test]
 fn proofs_verify_against_summary() {
-    let mut expected_entries = Vec::new();
     run_workload(9, |ledger, _, executed_block| {
         let summary = ledger.get_summary();
         verify_table(&summary, summary.account_count, |id| {
@@ -116,17 +115,6 @@ fn proofs_verify_against_summary() {
 
         assert_eq!(executed_block.receipt_tree, executed_block.results.build_receipt_tree());
         assert_eq!(executed_block.retired_tree, executed_block.results.build_retired_tree());
-        expected_entries.push(HistoryEntry {
-            receipt_root: executed_block.receipt_tree.get_root(),
-            retired_root: executed_block.retired_tree.get_root(),
-        });
-        for (expected_entry, index) in expected_entries.iter().zip(0..) {
-            let proof = ledger.prove_history(Height(index + 1)).unwrap();
-            assert_eq!((proof.leaf, proof.path.leaf_index), (*expected_entry, index));
-            assert!(proof.path.verify_leaf(hash_leaf_value(&proof.leaf), &summary.history));
-        }
-        assert_eq!(ledger.prove_history(Height(0)), None);
-        assert_eq!(ledger.prove_history(ledger.get_height().get_next()), None);
     });
 }
 

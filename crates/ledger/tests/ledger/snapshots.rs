@@ -1,7 +1,7 @@
 //! Snapshot framing, and the rejection of invalid snapshots and allocations.
 
-use dervanta_ledger::{Ledger, SnapshotError, StateError};
-use dervanta_types::encoding::{FORMAT_VERSION, append_encoding};
+use dervanta_ledger::{Ledger, SNAPSHOT_VERSION, SnapshotError, StateError};
+use dervanta_types::encoding::append_encoding;
 use dervanta_types::*;
 use serde::Serialize;
 
@@ -15,7 +15,6 @@ struct Sections {
     draws: Vec<Draw>,
     purchases: Vec<(DrawId, Purchase)>,
     replay_entries: Vec<(Height, TransactionId)>,
-    history: Vec<HistoryEntry>,
     summary: LedgerSummary,
 }
 
@@ -39,7 +38,6 @@ impl Sections {
             draws: vec![ledger.get_draw(DrawId(0)).unwrap()],
             purchases: purchases.iter().map(|&purchase| (DrawId(0), purchase)).collect(),
             replay_entries: receipts.iter().map(|leaf| (Height(9), leaf.transaction_id)).collect(),
-            history: vec![ledger.prove_history(Height(1)).unwrap().leaf],
             summary: ledger.get_summary(),
         };
         sections.replay_entries.sort();
@@ -48,13 +46,13 @@ impl Sections {
 
     fn encode_snapshot(&self) -> Vec<u8> {
         let sections = [
-            vec![FORMAT_VERSION],
+            vec![SNAPSHOT_VERSION],
             encode_section(&self.accounts),
             encode_section(&self.items),
             encode_section(&self.draws),
             encode_section(&self.purchases),
             encode_section(&self.replay_entries),
-            encode_section(&self.history),
+            encode_section(&[self.summary.height]),
             encode_section(&[self.summary.bonds]),
             encode_section(&[self.summary]),
         ];
@@ -106,7 +104,7 @@ fn rejects_every_truncation_and_bit_flip() {
 fn rejects_unknown_version_and_oversized_frame() {
     let result = Ledger::read_snapshot([9].as_slice());
     assert!(matches!(result, Err(SnapshotError::UnsupportedVersion(9))));
-    let result = Ledger::read_snapshot([FORMAT_VERSION, 255, 255, 255, 255].as_slice());
+    let result = Ledger::read_snapshot([SNAPSHOT_VERSION, 255, 255, 255, 255].as_slice());
     assert!(matches!(result, Err(SnapshotError::FrameTooLarge(_))));
 }
 

@@ -29,6 +29,7 @@ fn create_chain(evidence_period: u64) -> (TestChain, GenesisHeader) {
 
 fn summarize_state(chain: &TestChain) -> StateSummary {
     StateSummary {
+        history: dervanta_crypto::merkle::MerkleTree::default().get_root(),
         ledger: chain.ledger.get_summary(),
         group_keys_hash: chain.membership.get_key_log().get_group_keys_hash(),
         membership_hash: chain.membership.compute_hash(),

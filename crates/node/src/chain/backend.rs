@@ -190,12 +190,12 @@ impl Chain {
         state: &ChainState,
     ) -> Result<CertifiedState, ApiError> {
         let certificate = self.head.lock().get_certificate();
-        let certificate = certificate.ok_or_else(|| {
+        let (certificate, summary) = certificate.zip(state.summary).ok_or_else(|| {
             let message =
                 format!("the state certificate of height {} has not arrived", state.tip.height);
             self.create_error(ErrorCode::Unavailable, message)
         })?;
-        Ok(CertifiedState { certificate, summary: state.summary })
+        Ok(CertifiedState { certificate, summary })
     }
 
     fn read_record<Id: Copy + Display, R>(

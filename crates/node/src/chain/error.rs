@@ -3,9 +3,10 @@
 use std::io;
 use std::path::PathBuf;
 
+use dervanta_state::HeaderError;
 use dervanta_storage::StorageError;
 use dervanta_types::encoding::DecodeError;
-use dervanta_types::{ChainId, Height, ValidatorId};
+use dervanta_types::{ChainId, Height};
 
 use crate::genesis::GenesisError;
 
@@ -25,10 +26,8 @@ pub enum ChainError {
         "data_directory {directory} belongs to chain {actual}, but genesis has chain {expected}"
     )]
     WrongChain { directory: PathBuf, actual: ChainId, expected: ChainId },
-    #[error("block {height} has {field} {actual}, but the local chain expects {expected}")]
-    HeaderMismatch { height: Height, field: &'static str, actual: String, expected: String },
-    #[error("block {height} has proposer {proposer}, which is not a registered validator")]
-    UnknownProposer { height: Height, proposer: ValidatorId },
+    #[error(transparent)]
+    Header(#[from] HeaderError),
     #[error("the snapshot is not the parent state of final block {anchor_height}: {cause}")]
     InvalidSnapshot { anchor_height: Height, cause: String },
     #[error("cannot write the snapshot of height {height}: {cause}")]

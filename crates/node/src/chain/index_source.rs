@@ -7,12 +7,12 @@ use std::sync::atomic::Ordering;
 use dervanta_api::Access;
 use dervanta_index::{BlockAbsence, ChainSource};
 use dervanta_ledger::Ledger;
+use dervanta_state::State;
 use dervanta_types::{BlockResults, ChainId, Height, Transaction, TransactionId};
 use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
 
 use super::Chain;
 use super::recovery::is_connected;
-use super::snapshot::read_snapshot;
 
 impl ChainSource for Chain {
     fn get_chain_id(&self) -> ChainId {
@@ -75,6 +75,10 @@ impl Chain {
         if height == Height(0) {
             return Ok(self.genesis.load_state()?.0);
         }
-        Ok(read_snapshot(&self.genesis, self.store.snapshots.open_snapshot(height.0)?)?.ledger)
+        Ok(State::read_snapshot(
+            self.genesis.chain_id,
+            self.store.snapshots.open_snapshot(height.0)?,
+        )?
+        .ledger)
     }
 }

@@ -19,7 +19,6 @@ mod pending;
 mod receipts;
 mod recent;
 mod recovery;
-mod snapshot;
 mod state;
 mod store;
 mod tickets;
@@ -33,6 +32,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use dervanta_crypto::BlsSignature;
+pub use dervanta_state::Tip;
 use dervanta_types::{Height, StateCertificate, Transaction, TransactionId};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
@@ -40,7 +40,7 @@ pub use self::error::ChainError;
 use self::head::Head;
 use self::pending::PendingSet;
 pub use self::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT};
-pub use self::state::{AppliedBlock, ChainState, Tip};
+pub use self::state::{AppliedBlock, ChainState};
 use self::store::Store;
 use self::tickets::TicketListCache;
 pub use self::transfer::VerifiedSnapshot;

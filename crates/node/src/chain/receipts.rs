@@ -53,7 +53,7 @@ impl Chain {
         let state = self.read_state();
         let certified_state = self.get_certified_state(&state).ok();
         let prove_history =
-            |height| certified_state.and_then(|_| state.ledger.prove_history(height));
+            |height| certified_state.and_then(|_| state.history.prove_entry(height));
         let results: Vec<_> = (queries.iter().zip(findings))
             .map(|(query, finding)| build_result(query.id, finding, prove_history))
             .collect();

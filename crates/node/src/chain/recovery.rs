@@ -6,17 +6,17 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
+use dervanta_state::{SnapshotError, State};
 use dervanta_storage::HeightLog;
 use dervanta_types::Height;
 
 use super::recent::RECENT_BLOCK_COUNT;
-use super::snapshot::{SnapshotError, read_snapshot};
 use super::store::{Store, decode_block};
 use super::{ChainError, ChainState};
 use crate::genesis::Genesis;
 
 pub(super) fn recover_state(genesis: &Genesis, store: &Store) -> Result<ChainState, ChainError> {
-    let mut state = load_base_state(genesis, store)?;
+    let mut state = ChainState::from(load_base_state(genesis, store)?);
     let base_height = state.tip.height;
     if !is_connected(&store.blocks, base_height) {
         store.blocks.clear()?;
@@ -26,7 +26,7 @@ pub(super) fn recover_state(genesis: &Genesis, store: &Store) -> Result<ChainSta
         store.results.clear()?;
     }
     index_recent_results(store, &mut state);
-    replay_blocks(genesis, store, &mut state)?;
+    replay_blocks(store, &mut state)?;
 
     let height = state.tip.height;
     for snapshot_height in store.snapshots.list_heights() {
@@ -37,7 +37,7 @@ pub(super) fn recover_state(genesis: &Genesis, store: &Store) -> Result<ChainSta
     if state.tip.certificate.is_none() && height > Height(0) {
         let block = store.read_block(height);
         let block = block.filter(|block| block.block.header.compute_id() == state.tip.block_id);
-        state.tip.certificate = block.map(|block| block.certificate);
+        state.replicated.tip.certificate = block.map(|block| block.certificate);
         if state.tip.certificate.is_none() {
             store.mark_damaged(height);
         }
@@ -54,13 +54,13 @@ pub(super) fn is_connected(log: &HeightLog, height: Height) -> bool {
 
 /// Loads the newest usable state. One that the block log connects to takes precedence, because
 /// any other costs the node its whole history.
-fn load_base_state(genesis: &Genesis, store: &Store) -> Result<ChainState, ChainError> {
+fn load_base_state(genesis: &Genesis, store: &Store) -> Result<State, ChainError> {
     let mut heights: Vec<_> = store.snapshots.list_heights().into_iter().map(Height).collect();
     heights.push(Height(0));
     heights.sort_by_key(|&height| Reverse((is_connected(&store.blocks, height), height)));
     for height in heights.into_iter().take_while(|&height| height > Height(0)) {
         let result = match store.snapshots.open_snapshot(height.0) {
-            Ok(reader) => read_snapshot(genesis, reader),
+            Ok(reader) => State::read_snapshot(genesis.chain_id, reader),
             Err(error) if error.is_corruption() => Err(SnapshotError::Io(error.into())),
             Err(error) => return Err(error.into()),
         };
@@ -73,7 +73,8 @@ fn load_base_state(genesis: &Genesis, store: &Store) -> Result<ChainState, Chain
             }
         }
     }
-    ChainState::load_genesis(genesis)
+    let (ledger, membership) = genesis.load_state()?;
+    Ok(State::from_genesis(&genesis.header, ledger, membership))
 }
 
 fn index_recent_results(store: &Store, state: &mut ChainState) {
@@ -86,11 +87,7 @@ fn index_recent_results(store: &Store, state: &mut ChainState) {
 }
 
 /// Executes the log above the tip, and truncates it before the first unusable block.
-fn replay_blocks(
-    genesis: &Genesis,
-    store: &Store,
-    state: &mut ChainState,
-) -> Result<(), ChainError> {
+fn replay_blocks(store: &Store, state: &mut ChainState) -> Result<(), ChainError> {
     loop {
         let height = state.tip.height.get_next();
         let block = match store.blocks.read(height.0) {
@@ -107,6 +104,6 @@ fn replay_blocks(
             );
             return Ok(store.blocks.truncate_after(state.tip.height.0)?);
         };
-        store.append_results(&state.execute_block(&block, &genesis.header.parameters).results)?;
+        store.append_results(&state.execute_block(&block).results)?;
     }
 }

@@ -10,13 +10,17 @@ use dervanta_membership::MAX_BLOCK_BYTES;
 use dervanta_storage::{
     DirectoryLock, HeightLog, MAX_HEIGHT_RECORD_BYTES, SnapshotStore, write_file_atomically,
 };
-use dervanta_types::encoding::{decode_versioned, encode_versioned};
+use dervanta_types::encoding::{
+    decode_versioned, decode_with_version, encode_versioned, encode_with_version,
+};
 use dervanta_types::{BlockResults, ChainId, FinalBlock, Height};
 use parking_lot::Mutex;
 
 use super::ChainError;
 
-/// Holds the format version and the chain ID, followed by their SHA-256.
+/// Version of the layout of the data directory.
+const DIRECTORY_VERSION: u8 = 1;
+/// Holds [`DIRECTORY_VERSION`] and the chain ID, followed by their SHA-256.
 const MARKER_FILE_NAME: &str = "chain-id";
 /// Maximum number of damaged heights that await repair. Others are found again by later reads.
 const MAX_DAMAGED_HEIGHT_COUNT: usize = 4096;
@@ -130,7 +134,7 @@ fn claim_directory(directory: &Path, chain_id: &ChainId) -> Result<(), ChainErro
     if let Some((payload, checksum)) = bytes.split_last_chunk()
         && hash_bytes(&[payload]).0 == *checksum
     {
-        let actual = decode_versioned(payload)
+        let actual = decode_with_version(DIRECTORY_VERSION, payload)
             .map_err(|cause| ChainError::UnsupportedMarker { path, cause })?;
         if actual == *chain_id {
             return Ok(());
@@ -138,7 +142,7 @@ fn claim_directory(directory: &Path, chain_id: &ChainId) -> Result<(), ChainErro
         let directory = directory.to_owned();
         return Err(ChainError::WrongChain { directory, actual, expected: *chain_id });
     }
-    let mut marker = encode_versioned(chain_id);
+    let mut marker = encode_with_version(DIRECTORY_VERSION, chain_id);
     marker.extend(hash_bytes(&[&marker]).0);
     Ok(write_file_atomically(path, &marker, 0o644)?)
 }

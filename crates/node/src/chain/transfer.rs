@@ -1,9 +1,9 @@
 //! Serves snapshots to peers, and verifies and installs theirs.
 
+use dervanta_state::{SnapshotError, State};
 use dervanta_storage::{SnapshotDownload, SnapshotManifest, StorageError};
 use dervanta_types::{FinalBlock, Header, Height};
 
-use super::snapshot::read_snapshot;
 use super::{Chain, ChainError, ChainState};
 
 /// A staged snapshot that matches a final header, with the state that it holds.
@@ -63,11 +63,13 @@ impl Chain {
         anchor: &Header,
     ) -> Result<VerifiedSnapshot, ChainError> {
         let reject = |cause| ChainError::InvalidSnapshot { anchor_height: anchor.height, cause };
-        let mut state = read_snapshot(&self.genesis, download.open_reader()?)
-            .map_err(|error| error.into_storage_error().map_or_else(reject, ChainError::Storage))?;
+        let mut state = State::read_snapshot(self.genesis.chain_id, download.open_reader()?)
+            .map_err(|error| {
+                extract_storage_error(error).map_or_else(reject, ChainError::Storage)
+            })?;
         state.check_header(anchor).map_err(|error| reject(error.to_string()))?;
         state.tip.certificate = anchor.parent_certificate.clone();
-        Ok(VerifiedSnapshot { download, state })
+        Ok(VerifiedSnapshot { download, state: state.into() })
     }
 
     /// Replaces the stored chain and the state with `snapshot`, which is above the tip.
@@ -99,5 +101,16 @@ impl Chain {
             _ = self.store.snapshots.remove_snapshot(height.0);
         }
         result.ok()
+    }
+}
+
+/// Returns the failure of the local disk, or else the description of the invalid content.
+fn extract_storage_error(error: SnapshotError) -> Result<StorageError, String> {
+    match error {
+        SnapshotError::Io(error)
+        | SnapshotError::Ledger(dervanta_ledger::SnapshotError::Io(error)) => {
+            error.downcast().map_err(|error| error.to_string())
+        }
+        error => Err(error.to_string()),
     }
 }

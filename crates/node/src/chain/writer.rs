@@ -4,12 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 
+use dervanta_state::check_field;
 use dervanta_storage::SnapshotWriter;
 use dervanta_types::encoding::encode_versioned;
 use dervanta_types::{BlockResults, FinalBlock, Header, Height};
 
-use super::snapshot::write_snapshot;
-use super::state::check_field;
 use super::{AppliedBlock, Chain, ChainError, VerifiedSnapshot};
 
 /// The older snapshot is the fallback if the newer one is damaged.
@@ -44,7 +43,7 @@ impl ChainWriter {
         chain.store.blocks.sync()?;
 
         let mut state = chain.state.write();
-        let applied_block = state.execute_block(block, &chain.genesis.header.parameters);
+        let applied_block = state.execute_block(block);
         chain.pending.lock().remove_decided(&applied_block.results);
         chain.head.lock().advance_tip(&state);
         drop(state);
@@ -102,7 +101,13 @@ impl ChainWriter {
         let tip = chain.read_state().tip.clone();
         if height == tip.height {
             check_field(height, "block_id", block.block.header.compute_id(), tip.block_id)?;
-            chain.state.write().tip.certificate.get_or_insert_with(|| block.certificate.clone());
+            chain
+                .state
+                .write()
+                .replicated
+                .tip
+                .certificate
+                .get_or_insert_with(|| block.certificate.clone());
         }
         let blocks = &chain.store.blocks;
         match blocks.get_range() {
@@ -130,7 +135,7 @@ impl ChainWriter {
         let (chain, height) = (self.chain.clone(), header.height);
         let add_context = |cause| ChainError::SnapshotWrite { height, cause };
         let mut snapshot = chain.store.snapshots.begin_snapshot(height.0)?;
-        write_snapshot(&chain.read_state(), header, &mut snapshot).map_err(add_context)?;
+        chain.read_state().write_snapshot(&mut snapshot).map_err(add_context)?;
         let thread = (thread::Builder::new().name("snapshot".into()))
             .spawn(move || finish_snapshot(&chain, height, snapshot));
         self.snapshot_thread = Some(thread.map_err(add_context)?);

@@ -12,11 +12,12 @@ use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_membership::Group;
 use dervanta_membership::participant::GroupStore;
 use dervanta_types::GroupId;
-use dervanta_types::encoding::{decode_versioned, encode_versioned, hash_value};
+use dervanta_types::encoding::{decode_with_version, encode_with_version, hash_value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
 
+const FORMAT_VERSION: u8 = 1;
 const POLYNOMIAL_FILE_NAME: &str = "polynomial";
 
 #[derive(Clone)]
@@ -31,14 +32,14 @@ impl FileStore {
 
     fn read_file<T: DeserializeOwned>(&self, group_id: GroupId, file_name: &str) -> Option<T> {
         let path = self.directory.join(group_id.to_string()).join(file_name);
-        decode_versioned(&fs::read(path).ok()?).ok()
+        decode_with_version(FORMAT_VERSION, &fs::read(path).ok()?).ok()
     }
 
     fn write_file(&self, group_id: GroupId, file_name: &str, value: &impl Serialize) {
         let directory = self.directory.join(group_id.to_string());
         let path = directory.join(file_name);
-        let result =
-            fs::create_dir_all(directory).and_then(|()| fs::write(&path, encode_versioned(value)));
+        let result = fs::create_dir_all(directory)
+            .and_then(|()| fs::write(&path, encode_with_version(FORMAT_VERSION, value)));
         if let Err(error) = result {
             warn!(path = %path.display(), %error, "cannot write a group file");
         }

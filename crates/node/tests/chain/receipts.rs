@@ -19,13 +19,13 @@ fn verify_response(response: &ReceiptsResponse) -> Vec<TransactionStatus> {
         assert_eq!(receipt_proof.is_some(), matches!(status, Applied | Failed));
         assert_eq!(expiry_proof.is_some(), *status == Expired);
         if let Some(ReceiptProof { receipt, history }) = receipt_proof {
-            check_leaf(history, &response.state.unwrap().summary.ledger.history);
+            check_leaf(history, &response.state.unwrap().summary.history);
             check_leaf(receipt, &history.leaf.receipt_root);
             assert_eq!(receipt.leaf.transaction_id, *id);
         }
         if let Some(ExpiryProof { predecessor, successor, history }) = expiry_proof {
             let root = &history.leaf.retired_root;
-            check_leaf(history, &response.state.unwrap().summary.ledger.history);
+            check_leaf(history, &response.state.unwrap().summary.history);
             predecessor.iter().chain(successor).for_each(|proof| check_leaf(proof, root));
             assert!(predecessor.as_ref().is_none_or(|proof| proof.leaf < *id));
             assert!(successor.as_ref().is_none_or(|proof| proof.leaf > *id));

@@ -121,7 +121,7 @@ pub struct Node {
 
 impl Node {
     pub fn build_block(&self, transactions: &[Transaction], timestamp_ms: u64) -> FinalBlock {
-        let ChainState { tip, summary, .. } = &*self.chain.read_state();
+        let tip = &self.chain.read_state().tip;
         let batch = Batch { entries: transactions.iter().cloned().map(Entry::Account).collect() };
         let height = tip.height.get_next();
         let header = Header {
@@ -133,7 +133,7 @@ impl Node {
             proposer: ValidatorId(0),
             beacon: create_beacon(height.0),
             parent_certificate: tip.certificate.clone(),
-            parent_state_root: summary.compute_root(),
+            parent_state_root: tip.state_root,
             parent_state_signature: None,
             parent_receipt_root: tip.receipt_root,
             batches: vec![batch.compute_reference()],

@@ -8,19 +8,27 @@ use dervanta_crypto::Hash;
 use dervanta_crypto::dkg::{self, Complaint, Dealing, DecodedDealing, DecryptionKey, Verdict};
 use dervanta_ledger::Ledger;
 use dervanta_types::api::*;
-use dervanta_types::encoding::{decode_versioned, encode_versioned};
+use dervanta_types::encoding::{Versioned, decode_versioned, encode_versioned};
 use dervanta_types::*;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::Target;
 use super::fixture::{FIXTURE, execute_next_block};
 use super::replica::RECORDING;
 
+/// An input whose parts have no common format in the product.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Composite<T>(T);
+
+impl<T> Versioned for Composite<T> {
+    const FORMAT_VERSION: u8 = 1;
+}
+
 /// Decodes `input`, and checks that the canonical encoding is no longer and decodes the same.
 pub(super) fn decode_and_reencode<T>(input: &[u8]) -> Option<T>
 where
-    T: Serialize + DeserializeOwned + PartialEq + Debug,
+    T: Versioned + Serialize + DeserializeOwned + PartialEq + Debug,
 {
     let value: T = decode_versioned(input).ok()?;
     let canonical = encode_versioned(&value);
@@ -52,14 +60,18 @@ pub const FINAL_BLOCK: Target = Target {
 pub const SAFETY_RECORD: Target = Target {
     name: "safety_record",
     check_input: |input| {
-        let Some(records) = decode_and_reencode::<Vec<SafetyRecord>>(input) else { return false };
+        let Some(Composite::<Vec<SafetyRecord>>(records)) = decode_and_reencode(input) else {
+            return false;
+        };
         let state = SafetyState::from_records(records);
         let compacted = SafetyState::from_records(state.to_records());
         assert!(compacted.get_signed_height() >= state.get_signed_height());
         assert_eq!(compacted.is_incomplete(), state.is_incomplete());
         true
     },
-    create_seeds: || RECORDING.safety_logs.iter().map(encode_versioned).collect(),
+    create_seeds: || {
+        RECORDING.safety_logs.iter().map(|records| encode_versioned(&Composite(records))).collect()
+    },
 };
 
 /// A client's transaction, which is executed whatever its signature.
@@ -106,7 +118,9 @@ static MEMBER_KEY: LazyLock<DecryptionKey> = LazyLock::new(|| DecryptionKey::fro
 pub const DEALING: Target = Target {
     name: "dealing",
     check_input: |input| {
-        let Some((dealing, complaint)) = decode_and_reencode::<(Dealing, Complaint)>(input) else {
+        let Some(Composite::<(Dealing, Complaint)>((dealing, complaint))) =
+            decode_and_reencode(input)
+        else {
             return false;
         };
         let get_verdict = |complaint: Complaint| {
@@ -126,7 +140,7 @@ pub const DEALING: Target = Target {
         let member_keys = [MEMBER_KEY.get_encryption_key(); DKG.member_count as usize];
         let dealing = Dealing::create(&DKG, 0, &member_keys, &[5; 32]).expect("DKG is valid");
         let complaint = Complaint::create(&DKG, 0, &dealing, 0, &MEMBER_KEY);
-        vec![encode_versioned(&(dealing, complaint.expect("the dealing is valid")))]
+        vec![encode_versioned(&Composite((dealing, complaint.expect("the dealing is valid"))))]
     },
 };
 

@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use dervanta_client::Verifier;
 use dervanta_crypto::{Hash, bls, ed25519};
 use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger, LedgerBuilder};
+use dervanta_state::History;
 use dervanta_types::api::BeaconResponse;
 use dervanta_types::*;
 
@@ -20,6 +21,7 @@ pub(super) struct Fixture {
     pub ledger: Ledger,
     pub state: CertifiedState,
     pub beacon: BeaconResponse,
+    history: History,
 }
 
 impl Fixture {
@@ -32,18 +34,20 @@ impl Fixture {
 
         let group_secret = bls::SecretKey::from_seed(&[2; 32]);
         let group = GroupKey { group_id: GroupId(0), public_key: group_secret.get_public_key() };
-        let summarize_state = |ledger: &Ledger| StateSummary {
+        let summarize_state = |ledger: &Ledger, history: &History| StateSummary {
             ledger: ledger.get_summary(),
+            history: history.get_root(),
             group_keys_hash: hash_group_keys(&[group]),
             membership_hash: Hash::ZERO,
         };
+        let mut history = History::default();
         let verifier = Verifier::new(GenesisHeader {
             version: PROTOCOL_VERSION,
             parameters: Parameters::default(),
             timestamp_ms: 0,
             genesis_dealer_count: 1,
             group_keys: vec![group],
-            state: summarize_state(&ledger),
+            state: summarize_state(&ledger, &history),
         });
         let (chain_id, height) = (verifier.get_chain_id(), Height(1));
 
@@ -56,8 +60,9 @@ impl Fixture {
         let transactions: Vec<_> =
             (0..).zip(list_operations(account)).map(sign_operation).collect();
         let block = execute_next_block(&mut ledger, chain_id, &transactions);
+        history.append_block(&block);
 
-        let summary = summarize_state(&ledger);
+        let summary = summarize_state(&ledger, &history);
         let (block_id, state_root) = (BlockId([3; 32]), summary.compute_root());
         let statement = StateStatement { height, block_id, timestamp_ms: 1, state_root };
         let signature = group_secret.sign(&statement.compute_message(&chain_id).0);
@@ -73,7 +78,7 @@ impl Fixture {
             group_public_key: group.public_key,
         };
         let state = CertifiedState { certificate, summary };
-        Self { verifier, transactions, block, ledger, state, beacon }
+        Self { verifier, transactions, block, ledger, state, beacon, history }
     }
 
     /// Proves the receipt at `index` in block 1.
@@ -97,7 +102,7 @@ impl Fixture {
     }
 
     fn prove_history(&self) -> LeafProof<HistoryEntry> {
-        self.ledger.prove_history(Height(1)).expect("block 1 is executed")
+        self.history.prove_entry(Height(1)).expect("block 1 is executed")
     }
 }
 

@@ -2,7 +2,7 @@
 
 use dervanta_client::VerificationError;
 use dervanta_types::api::BeaconResponse;
-use dervanta_types::encoding::encode_versioned;
+use dervanta_types::encoding::{Versioned, encode_versioned};
 use dervanta_types::*;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,10 @@ enum Claim {
     Draw(DrawId, RecordProof<Draw>, Vec<Purchase>),
     Receipt(TransactionId, ReceiptProof),
     Expiry(TransactionId, Height, ExpiryProof),
+}
+
+impl Versioned for Claim {
+    const FORMAT_VERSION: u8 = 1;
 }
 
 fn verify_claim(claim: Claim) -> Result<(), VerificationError> {

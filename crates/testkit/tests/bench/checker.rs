@@ -45,7 +45,6 @@ impl TestHistory {
     }
 
     fn create_second_header(&self) -> Header {
-        let history_entry = self.chain.ledger.prove_history(Height(1)).unwrap().leaf;
         Header {
             height: Height(2),
             parent_id: self.header.compute_id(),
@@ -53,7 +52,7 @@ impl TestHistory {
             beacon: create_beacon(&self.chain, 2).signature,
             parent_state_root: Hash::ZERO,
             parent_state_signature: None,
-            parent_receipt_root: history_entry.receipt_root,
+            parent_receipt_root: self.chain.receipt_roots[0],
             ..self.header.clone()
         }
     }

@@ -1,7 +1,9 @@
 //! A chain without consensus, on which the ledger and the model execute the same blocks.
 
+use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::{BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, bls, hash_bytes};
 use dervanta_ledger::{BlockContext, Ledger, LedgerBuilder};
+use dervanta_state::History;
 use dervanta_testkit::replay::{BlockInput, Model, ReplayedBlock};
 use dervanta_types::*;
 
@@ -12,6 +14,8 @@ pub struct TestChain {
     pub group_key: bls::SecretKey,
     pub ledger: Ledger,
     pub model: Model,
+    /// Height `h` has index `h - 1`.
+    pub receipt_roots: Vec<MerkleRoot>,
 }
 
 impl TestChain {
@@ -38,12 +42,19 @@ impl TestChain {
             genesis_dealer_count: 1,
             state: StateSummary {
                 ledger: ledger.get_summary(),
+                history: History::default().get_root(),
                 group_keys_hash: hash_group_keys(&group_keys),
                 membership_hash: Hash::ZERO,
             },
             group_keys,
         };
-        Self { model: Model::new(&header, accounts, items), header, group_key, ledger }
+        Self {
+            model: Model::new(&header, accounts, items),
+            header,
+            group_key,
+            ledger,
+            receipt_roots: Vec::new(),
+        }
     }
 
     /// Executes a block on both implementations, and asserts that receipts and tables are equal.
@@ -64,11 +75,10 @@ impl TestChain {
             fee_recipient,
         };
         let transactions: Vec<_> = bodies.iter().cloned().map(add_signature).collect();
-        let expected_receipts = self
-            .ledger
-            .execute_block(&context, transactions.iter(), &mut EmptyRegistry)
-            .results
-            .receipts;
+        let results =
+            self.ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry).results;
+        self.receipt_roots.push(results.build_receipt_tree().get_root());
+        let expected_receipts = results.receipts;
         let block = self.model.apply_block(
             &BlockInput { timestamp_ms, randomness, fee_recipient },
             bodies,

@@ -9,6 +9,7 @@ use dervanta_crypto::bls::SecretKey;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger, LedgerBuilder};
+use dervanta_state::History;
 use dervanta_types::api::*;
 use dervanta_types::*;
 use parking_lot::Mutex;
@@ -39,6 +40,7 @@ pub struct MockChain {
     /// Replaces the clock, which makes the chain reproducible.
     pub fixed_timestamp_ms: Option<u64>,
     group_keys_hash: Hash,
+    history: History,
     blocks: Vec<ExecutedBlock>,
     receipt_positions: HashMap<TransactionId, (Height, usize)>,
 }
@@ -86,6 +88,7 @@ pub fn create_chain_with_delay(round_interval_ms: u64, network_delay_ms: u64) ->
         genesis_dealer_count: 1,
         state: StateSummary {
             ledger: ledger.get_summary(),
+            history: History::default().get_root(),
             group_keys_hash: hash_group_keys(&group_keys),
             membership_hash: Hash::ZERO,
         },
@@ -104,6 +107,7 @@ pub fn create_chain_with_delay(round_interval_ms: u64, network_delay_ms: u64) ->
         block_events: watch::Sender::new(()),
         clock_lag: Duration::ZERO,
         fixed_timestamp_ms: None,
+        history: History::default(),
         blocks: Vec::new(),
         receipt_positions: HashMap::new(),
     }
@@ -245,9 +249,11 @@ impl MockChain {
         for (index, receipt) in block.results.receipts.iter().enumerate() {
             self.receipt_positions.insert(receipt.transaction_id, (height, index));
         }
+        self.history.append_block(&block);
         self.blocks.push(block);
         let (ledger, group_keys_hash) = (self.ledger.get_summary(), self.group_keys_hash);
-        let summary = StateSummary { ledger, group_keys_hash, ..self.genesis.state };
+        let history = self.history.get_root();
+        let summary = StateSummary { ledger, history, group_keys_hash, ..self.genesis.state };
         let state_root = summary.compute_root();
         let statement =
             StateStatement { height, block_id: BlockId([0; 32]), timestamp_ms, state_root };
@@ -272,12 +278,12 @@ impl MockChain {
         let block = &self.blocks[height.to_index() - 1];
         let path = block.receipt_tree.prove_leaf(index)?;
         let receipt = LeafProof { leaf: block.results.receipts[index], path };
-        Some(ReceiptProof { receipt, history: self.ledger.prove_history(height)? })
+        Some(ReceiptProof { receipt, history: self.history.prove_entry(height)? })
     }
 
     /// Proves the IDs retired at `expiry` that surround `id`, whether or not it is itself retired.
     pub fn prove_expiry(&self, id: &TransactionId, expiry: Height) -> Option<ExpiryProof> {
-        let history = self.ledger.prove_history(expiry)?;
+        let history = self.history.prove_entry(expiry)?;
         let block = &self.blocks[expiry.to_index() - 1];
         let ids = &block.results.retired_ids;
         let prove_id = |index| {

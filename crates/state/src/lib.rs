@@ -1,0 +1,15 @@
+//! The replicated state and its transition, without I/O.
+//!
+//! [`State`] joins the ledger, the membership and the history under one state root.
+//! [`State::check_header`] and [`State::execute_block`] advance it by one final block, whose
+//! certificate and body the caller has verified.
+
+mod history;
+mod snapshot;
+mod state;
+mod transition;
+
+pub use history::History;
+pub use snapshot::SnapshotError;
+pub use state::{State, Tip, compute_summary};
+pub use transition::{BlockOutput, HeaderError, check_field};

@@ -1,0 +1,157 @@
+//! The parts of the state, and the commitment to them.
+
+use std::sync::Arc;
+
+use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
+use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_ledger::Ledger;
+use dervanta_membership::{Group, Membership};
+use dervanta_types::*;
+
+use crate::History;
+
+/// The newest final block.
+#[derive(Debug, Clone)]
+pub struct Tip {
+    /// Protocol version of the block, or of genesis at height 0.
+    pub version: u32,
+    /// Height of the block.
+    pub height: Height,
+    /// ID of the block; the bytes of the chain ID at height 0.
+    pub block_id: BlockId,
+    /// Timestamp of the block.
+    pub timestamp_ms: u64,
+    /// Beacon of the height; `None` at height 0.
+    pub beacon: Option<BlsSignature>,
+    /// Header of the block; `None` at height 0.
+    pub header: Option<Arc<Header>>,
+    /// A commit certificate of the block. Its signers differ between nodes, so neither the state
+    /// root nor a snapshot covers it.
+    pub certificate: Option<Certificate>,
+    /// Root of the block's receipts.
+    pub receipt_root: MerkleRoot,
+    /// State root after the block.
+    pub state_root: Hash,
+    /// The group that the randomness of the height selects.
+    pub group: Arc<Group>,
+}
+
+impl Tip {
+    pub(crate) fn from_genesis(genesis: &GenesisHeader, membership: &Membership) -> Self {
+        let chain_id = genesis.compute_chain_id();
+        Self {
+            version: genesis.version,
+            height: Height(0),
+            block_id: BlockId(chain_id.0),
+            timestamp_ms: genesis.timestamp_ms,
+            beacon: None,
+            header: None,
+            certificate: None,
+            receipt_root: MerkleTree::default().get_root(),
+            state_root: genesis.state.compute_root(),
+            group: membership.select_group(&compute_randomness(&chain_id, None)).clone(),
+        }
+    }
+
+    pub(crate) fn from_header(
+        header: Arc<Header>,
+        receipt_root: MerkleRoot,
+        state_root: Hash,
+        group: Arc<Group>,
+    ) -> Self {
+        Self {
+            version: header.version,
+            height: header.height,
+            block_id: header.compute_id(),
+            timestamp_ms: header.timestamp_ms,
+            beacon: Some(header.beacon),
+            header: Some(header),
+            certificate: None,
+            receipt_root,
+            state_root,
+            group,
+        }
+    }
+}
+
+/// The state after the tip.
+#[derive(Clone)]
+pub struct State {
+    /// The chain.
+    pub chain_id: ChainId,
+    /// Accounts, items and draws.
+    pub ledger: Ledger,
+    /// Validators and groups.
+    pub membership: Membership,
+    /// The commitment to every final block.
+    pub history: History,
+    /// The preimage of the state root; `None` while the root is that of protocol version 1.
+    pub summary: Option<StateSummary>,
+    /// The newest final block.
+    pub tip: Tip,
+}
+
+impl State {
+    /// Returns the state at height 0. The caller has checked the parts against `genesis`.
+    pub fn from_genesis(genesis: &GenesisHeader, ledger: Ledger, membership: Membership) -> Self {
+        let history = History::default();
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            summary: Some(compute_summary(&ledger, &membership, &history)),
+            tip: Tip::from_genesis(genesis, &membership),
+            ledger,
+            membership,
+            history,
+        }
+    }
+
+    /// Returns the parameters of the next block.
+    pub fn get_parameters(&self) -> &Parameters {
+        self.membership.get_parameters()
+    }
+
+    /// Returns the statement that the tip's group signs for this state.
+    pub fn get_statement(&self) -> StateStatement {
+        let Tip { height, block_id, timestamp_ms, state_root, .. } = self.tip;
+        StateStatement { height, block_id, timestamp_ms, state_root }
+    }
+
+    /// Returns [`Self::summary`] with the `signature` of the tip's group on it.
+    pub fn attach_signature(&self, signature: BlsSignature) -> Option<CertifiedState> {
+        let (statement, group_id) = (self.get_statement(), self.tip.group.id);
+        let certificate = StateCertificate { statement, group_id, signature };
+        Some(CertifiedState { certificate, summary: self.summary? })
+    }
+
+    /// Returns the active keys of this state as a root of trust.
+    pub fn create_checkpoint(&self) -> Checkpoint {
+        Checkpoint {
+            version: PROTOCOL_VERSION,
+            chain_id: self.chain_id,
+            height: self.tip.height,
+            timestamp_ms: self.tip.timestamp_ms,
+            change_height: self.membership.get_key_log().get_change_height(),
+            group_keys_hash: self.membership.get_key_log().get_group_keys_hash(),
+            group_keys: self.membership.get_group_keys(),
+        }
+    }
+
+    /// Returns the owner of the proposer of `header`, if that is a registered validator.
+    pub fn get_fee_recipient(&self, header: &Header) -> Option<AccountId> {
+        Some(self.membership.get_validators().get(header.proposer.to_index())?.owner)
+    }
+}
+
+/// Returns the preimage of the root of the state with these parts.
+pub fn compute_summary(
+    ledger: &Ledger,
+    membership: &Membership,
+    history: &History,
+) -> StateSummary {
+    StateSummary {
+        ledger: ledger.get_summary(),
+        history: history.get_root(),
+        group_keys_hash: membership.get_key_log().get_group_keys_hash(),
+        membership_hash: membership.compute_hash(),
+    }
+}

@@ -1,0 +1,92 @@
+//! The execution of one final block.
+
+use std::fmt::Debug;
+
+use dervanta_ledger::{BlockContext, ExecutedBlock};
+use dervanta_membership::{self as membership, Event, sum_penalties};
+use dervanta_types::*;
+
+use crate::{State, Tip, compute_summary};
+
+/// Reason that a block does not extend a state.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each message describes the fields of its variant")]
+pub enum HeaderError {
+    #[error("block {height} has {field} {actual}, but the local chain expects {expected}")]
+    Mismatch { height: Height, field: &'static str, actual: String, expected: String },
+    #[error("block {height} has proposer {proposer}, which is not a registered validator")]
+    UnknownProposer { height: Height, proposer: ValidatorId },
+}
+
+/// What executing a block produced besides the new state.
+#[derive(Debug, Clone)]
+pub struct BlockOutput {
+    /// The ledger's results, with their trees.
+    pub executed_block: ExecutedBlock,
+    /// The changes of validators and groups, in order.
+    pub events: Vec<Event>,
+}
+
+impl State {
+    /// Checks that the block of `header` extends this state.
+    pub fn check_header(&self, header: &Header) -> Result<(), HeaderError> {
+        let (&Header { height, proposer, .. }, tip) = (header, &self.tip);
+        check_field(height, "height", height.0, tip.height.get_next().0)?;
+        check_field(height, "parent_id", header.parent_id, tip.block_id)?;
+        check_field(height, "parent_state_root", header.parent_state_root, tip.state_root)?;
+        check_field(height, "parent_receipt_root", header.parent_receipt_root, tip.receipt_root)?;
+        match self.get_fee_recipient(header) {
+            Some(_) => Ok(()),
+            None => Err(HeaderError::UnknownProposer { height, proposer }),
+        }
+    }
+
+    /// Executes a block that has passed [`Self::check_header`].
+    pub fn execute_block(&mut self, FinalBlock { block, certificate }: &FinalBlock) -> BlockOutput {
+        let header = &block.header;
+        let context = BlockContext {
+            chain_id: self.chain_id,
+            height: header.height,
+            timestamp_ms: header.timestamp_ms,
+            parent_timestamp_ms: self.tip.timestamp_ms,
+            randomness: compute_randomness(&self.chain_id, Some(&header.beacon)),
+            fee_recipient: self.get_fee_recipient(header).expect("the proposer is registered"),
+            transaction_fee: self.get_parameters().transaction_fee,
+        };
+        if let Some(signature) = header.parent_state_signature
+            && let Some(parent_state) = self.attach_signature(signature)
+        {
+            self.membership.log_certified_state(parent_state);
+        }
+        // The selection is among the groups that were active before this block.
+        let group = self.membership.select_group(&context.randomness).clone();
+        let membership_context = membership::BlockContext::from_header(self.chain_id, header);
+        let mut execution = self.membership.begin_block(&membership_context);
+        let executed_block =
+            self.ledger.execute_block(&context, block.iter_transactions(), &mut execution);
+        let events = execution.finish_block(block.iter_validator_transactions());
+        self.ledger.forfeit_bonds(sum_penalties(&events));
+        self.history.append_block(&executed_block);
+
+        let summary = compute_summary(&self.ledger, &self.membership, &self.history);
+        let receipt_root = executed_block.receipt_tree.get_root();
+        self.tip = Tip::from_header(header.clone(), receipt_root, summary.compute_root(), group);
+        self.tip.certificate = Some(certificate.clone());
+        self.summary = Some(summary);
+        BlockOutput { executed_block, events }
+    }
+}
+
+/// Fails unless `field` of the block at `height` has the `expected` value.
+pub fn check_field<T: PartialEq + Debug>(
+    height: Height,
+    field: &'static str,
+    actual: T,
+    expected: T,
+) -> Result<(), HeaderError> {
+    if actual == expected {
+        return Ok(());
+    }
+    let (actual, expected) = (format!("{actual:?}"), format!("{expected:?}"));
+    Err(HeaderError::Mismatch { height, field, actual, expected })
+}
