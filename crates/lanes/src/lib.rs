@@ -1,5 +1,22 @@
 //! The path of a transaction from its entry node into a lane, and of a lane's batches to all nodes.
+//!
+//! [`DataPath`] is one node's part in the protocol of `docs/lanes.md`. It has no sockets, threads or
+//! clock: its host passes [`Input`]s and the time, and carries out [`Action`]s. It joins two state
+//! machines: `mempool` moves entries into batches, and `dissemination` moves batches between nodes.
+//! Neither waits for a height, and the safety of consensus depends on neither.
 
 mod consensus_interface;
+mod data_path;
+mod dissemination;
+mod environment;
+mod interface;
+mod limits;
+mod mempool;
+mod message;
+mod topology;
 
 pub use consensus_interface::{LaneEvent, LaneRequest};
+pub use data_path::DataPath;
+pub use interface::{Action, Admission, ChainTip, EntryVerdict, Input, LaneKeys, Payer};
+pub use message::{Content, Message, Stripe, Tip};
+pub use topology::Topology;

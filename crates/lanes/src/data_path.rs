@@ -1,0 +1,138 @@
+//! Dispatches inputs to the mempool and to dissemination, and connects the two.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use dervanta_crypto::Hash;
+use dervanta_overlay::Now;
+use dervanta_types::{ChainId, ValidatorId};
+
+use crate::dissemination::{Dissemination, Report};
+use crate::environment::Environment;
+use crate::mempool::Mempool;
+use crate::{Action, ChainTip, Content, Input, LaneEvent, LaneRequest, Message};
+
+/// One node's mempool and dissemination.
+///
+/// The host calls [`handle_input`](Self::handle_input) for each event, and then
+/// [`poll_actions`](Self::poll_actions). It also polls at
+/// [`get_next_deadline`](Self::get_next_deadline).
+pub struct DataPath {
+    env: Environment,
+    mempool: Mempool,
+    dissemination: Dissemination,
+    links: BTreeSet<ValidatorId>,
+}
+
+impl DataPath {
+    /// Starts at `tip`. `seed` is the source of random choices.
+    pub fn new(chain_id: ChainId, tip: ChainTip, seed: Hash) -> Self {
+        let env = Environment::new(chain_id, tip, seed);
+        let (mempool, dissemination) = (Mempool::new(&env), Dissemination::new(&env));
+        let mut data_path = Self { env, mempool, dissemination, links: BTreeSet::new() };
+        data_path.publish_links();
+        data_path
+    }
+
+    /// Returns the newest state that the host has reported.
+    pub fn get_tip(&self) -> &ChainTip {
+        &self.env.tip
+    }
+
+    /// Applies an event. Its effects come from the next poll.
+    pub fn handle_input(&mut self, now: Now, input: Input) {
+        let Self { env, mempool, dissemination, .. } = self;
+        env.clock.set_time(now);
+        match input {
+            Input::Message(
+                peer,
+                Message { content: Content::Forward { target, relay_count, entries }, .. },
+            ) => mempool.handle_forward(env, peer, target, relay_count, entries),
+            Input::Message(peer, message) => dissemination.handle_message(env, peer, message),
+            Input::LinkChanged { peer, is_connected: true } => _ = env.connected_peers.insert(peer),
+            Input::LinkChanged { peer, is_connected: false } => {
+                env.connected_peers.remove(&peer);
+                dissemination.remove_peer(peer);
+                mempool.remove_peer(peer);
+            }
+            Input::Request(request) => self.handle_request(request),
+            Input::BatchVerified { term, id, entry_ids } => {
+                dissemination.finish_verification(term, id, entry_ids);
+            }
+            Input::EntriesChecked(verdicts) => mempool.finish_check(env, verdicts),
+            Input::Executed { tip, included_ids } => {
+                env.set_tip(*tip);
+                dissemination.follow_tip(env);
+                mempool.follow_tip(env, &included_ids);
+                self.publish_links();
+            }
+        }
+    }
+
+    /// Evaluates every rule, and returns the effects since the last poll.
+    #[must_use]
+    pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
+        let Self { env, mempool, dissemination, .. } = self;
+        env.clock.set_time(now);
+        env.clock.clear_deadlines();
+        for (batch, entry_ids) in mempool.produce_batches(env) {
+            dissemination.publish_batch(env, batch, entry_ids);
+        }
+        for report in dissemination.poll_reports(env) {
+            let event = match report {
+                Report::Verified { id, batch, entry_ids } => {
+                    mempool.record_batch(env, &batch.header, entry_ids);
+                    LaneEvent::BatchVerified(id, batch)
+                }
+                Report::Equivocated(term) => {
+                    mempool.record_equivocation(term);
+                    LaneEvent::Equivocated(term)
+                }
+            };
+            env.actions.push(Action::Notify(event));
+        }
+        mempool.move_entries(env);
+        std::mem::take(&mut env.actions)
+    }
+
+    /// Returns the monotonic time of the next poll.
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        self.env.clock.get_next_deadline()
+    }
+
+    fn handle_request(&mut self, request: LaneRequest) {
+        let Self { env, mempool, dissemination, .. } = self;
+        match request {
+            LaneRequest::Submit(entries) => mempool.submit_entries(env, entries),
+            LaneRequest::Withdraw(ids) => mempool.withdraw_entries(&ids),
+            LaneRequest::FetchSegments { segments, holders } => {
+                for segment in segments {
+                    dissemination.fetch_segment(env, segment, &holders);
+                }
+            }
+            LaneRequest::RestoreBatches(batches) => dissemination.restore_batches(env, batches),
+            LaneRequest::SetProposers { height, proposers } => {
+                mempool.set_proposers(env, height, proposers);
+            }
+            LaneRequest::SetFenceHeight(height) => mempool.set_fence_height(height),
+            LaneRequest::SetSources(sources) => env.sources = sources,
+        }
+    }
+
+    /// Keeps open the mesh, the links between a region's gateways, and a producer's links to its
+    /// gateways. A successor thus dials before its term.
+    fn publish_links(&mut self) {
+        let ChainTip { height, local_id, ref schedule, ref topology, .. } = self.env.tip;
+        let mut links = self.env.mesh_peers.clone();
+        for term in schedule.get_terms().iter().filter(|term| height < term.end_height) {
+            let gateway_lists = topology.get_gateways(term.id.lane).values();
+            let is_needed = |ids: &&Vec<_>| term.producer == local_id || ids.contains(&local_id);
+            links.extend(gateway_lists.filter(is_needed).flatten());
+        }
+        links.remove(&local_id);
+        if links != self.links {
+            self.env.actions.push(Action::SetLinks(links.iter().copied().collect()));
+            self.links = links;
+        }
+    }
+}

@@ -1,0 +1,347 @@
+//! Moves each lane's batches to every node: pushed along trees, and pulled where a push is late.
+
+mod branches;
+mod pull;
+mod regions;
+mod stripes;
+mod term_log;
+mod tree;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_overlay::{RequestBudget, Retry, UNREGISTERED_ID, is_guest};
+use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId, TransactionId, ValidatorId};
+
+use self::branches::Fetch;
+use self::pull::{Position, Puller};
+pub(crate) use self::stripes::STRIPE_COUNT;
+use self::stripes::StripeCollector;
+use self::term_log::TermLog;
+use self::tree::Trees;
+use crate::environment::Environment;
+use crate::{Content, Message, Tip};
+
+/// A node requests or decodes at most this many batches beyond those that it has announced.
+const MAX_LOOKAHEAD_COUNT: u32 = 16;
+/// Time between statuses, each to one neighbour.
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// Number of neighbours that learn at once of a pulled batch, which their push has missed too.
+const PULL_STATUS_COUNT: usize = 4;
+/// Least that a request costs in the budget of its peer.
+const MIN_REQUEST_BYTES: usize = 2048;
+
+/// What the rest of the node learns from dissemination.
+pub(crate) enum Report {
+    Verified { id: LaneBatchId, batch: Arc<LaneBatch>, entry_ids: Vec<TransactionId> },
+    Equivocated(TermId),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Delivery {
+    Push,
+    Response,
+}
+
+pub(crate) struct Dissemination {
+    /// One for each term of the schedule.
+    logs: BTreeMap<TermId, TermLog>,
+    trees: Trees,
+    puller: Puller,
+    stripes: StripeCollector,
+    fetches: BTreeMap<LaneSegment, Fetch>,
+    budget: RequestBudget,
+    status_timer: Retry,
+    has_pulled_batch: bool,
+    reports: Vec<Report>,
+}
+
+impl Dissemination {
+    pub fn new(env: &Environment) -> Self {
+        let terms = env.tip.schedule.get_terms().iter();
+        Self {
+            logs: terms.map(|&term| (term.id, TermLog::new(term))).collect(),
+            trees: Trees::new(),
+            puller: Puller::default(),
+            stripes: StripeCollector::default(),
+            fetches: BTreeMap::new(),
+            budget: RequestBudget::new(env.limits.delay),
+            status_timer: Retry::default(),
+            has_pulled_batch: false,
+            reports: Vec::new(),
+        }
+    }
+
+    /// Applies the schedule of a new tip.
+    pub fn follow_tip(&mut self, env: &Environment) {
+        self.logs.retain(|&id, _| env.tip.schedule.get_term(id).is_some());
+        self.fetches.clear();
+        for &term in env.tip.schedule.get_terms() {
+            let log = self.logs.entry(term.id).or_insert_with(|| TermLog::new(term));
+            log.advance_term(term);
+            if log.conflicts_with_final_tip() {
+                self.end_main_branch(term.id);
+            }
+        }
+        let is_pending = |(term, sequence): &Position| {
+            self.logs.get(term).is_some_and(|log| *sequence >= log.term.final_batch_count)
+        };
+        self.puller.retain_positions(env, is_pending);
+        self.stripes.retain_positions(is_pending);
+    }
+
+    pub fn remove_peer(&mut self, peer: ValidatorId) {
+        self.trees.remove_peer(peer);
+        if is_guest(peer) {
+            self.budget.remove_peer(peer);
+        }
+    }
+
+    /// Spreads a batch of the local producer, which has verified the entries.
+    pub fn publish_batch(
+        &mut self,
+        env: &mut Environment,
+        batch: Arc<LaneBatch>,
+        entry_ids: Vec<TransactionId>,
+    ) {
+        let header = batch.header;
+        if let Some(log) = self.logs.get_mut(&header.term) {
+            log.insert_batch(header.compute_id(), batch, Some(entry_ids));
+            self.announce_batches(env, header.term, None);
+        }
+    }
+
+    pub fn finish_verification(
+        &mut self,
+        term: TermId,
+        id: LaneBatchId,
+        entry_ids: Option<Vec<TransactionId>>,
+    ) {
+        if let Some(log) = self.logs.get_mut(&term) {
+            log.finish_verification(id, entry_ids);
+        }
+    }
+
+    pub fn handle_message(&mut self, env: &mut Environment, peer: ValidatorId, message: Message) {
+        match message.content {
+            Content::Push(batch) => self.handle_batch(env, peer, batch, Delivery::Push),
+            Content::Response(batch) => self.handle_batch(env, peer, batch, Delivery::Response),
+            Content::Stripe(stripe) => self.relay_stripe(env, peer, stripe),
+            Content::RelayedStripe(stripe) => self.collect_stripe(env, peer, stripe),
+            Content::Subscription(lanes) => self.trees.handle_subscription(env, peer, lanes),
+            Content::BatchRequest(term, sequence) => {
+                let batch = self.logs.get(&term).and_then(|log| log.get_main_batch(sequence));
+                self.serve_batches(env, peer, batch.cloned().into_iter().collect());
+            }
+            Content::BranchRequest { term, tip_id, batch_count } => {
+                let branch =
+                    self.logs.get(&term).into_iter().flat_map(|log| log.iter_branch(tip_id));
+                self.serve_batches(env, peer, branch.take(batch_count as usize).cloned().collect());
+            }
+            Content::StatusRequest if self.charge_peer(env, peer, 0) => {
+                self.send_message(env, &[peer], Content::Status);
+            }
+            Content::Equivocation(batches) if env.is_neighbour(peer) => {
+                self.handle_equivocation(env, peer, *batches);
+            }
+            _ => {}
+        }
+        if env.is_neighbour(peer) {
+            for tip in message.tips.into_iter().take(2 * self.logs.len()) {
+                self.handle_tip(env, peer, tip);
+            }
+        }
+    }
+
+    /// Evaluates every rule, and returns what has become known since the last poll.
+    pub fn poll_reports(&mut self, env: &mut Environment) -> Vec<Report> {
+        for index in 0..env.tip.schedule.get_terms().len() {
+            self.announce_batches(env, env.tip.schedule.get_terms()[index].id, None);
+        }
+        self.poll_fetches(env);
+        for (peer, (term, sequence)) in self.puller.poll_requests(env) {
+            self.send_message(env, &[peer], Content::BatchRequest(term, sequence));
+        }
+        self.send_statuses(env);
+        self.logs.values_mut().for_each(|log| log.poll_reports(env, &mut self.reports));
+        std::mem::take(&mut self.reports)
+    }
+
+    fn handle_tip(&mut self, env: &mut Environment, peer: ValidatorId, tip: Tip) {
+        let Some(log) = self.logs.get(&tip.term).filter(|log| !log.has_evidence) else { return };
+        let is_other_branch =
+            log.get_main_id(tip.sequence).is_some_and(|id| !id.0.starts_with(&tip.id_prefix));
+        if is_other_branch && self.charge_peer(env, peer, 0) {
+            self.send_message(env, &[peer], Content::BatchRequest(tip.term, tip.sequence));
+        }
+        // The batch is probably on its way into this region too.
+        let extra_delay = if env.is_remote(peer) { env.limits.delay / 2 } else { Duration::ZERO };
+        self.add_holder(env, peer, tip.term, tip.sequence, extra_delay);
+    }
+
+    /// Records that `peer` holds `term` up to `last_sequence`.
+    fn add_holder(
+        &mut self,
+        env: &Environment,
+        peer: ValidatorId,
+        term: TermId,
+        last_sequence: u32,
+        extra_delay: Duration,
+    ) {
+        let log = &self.logs[&term];
+        let sequences =
+            (log.get_announced_count()..=last_sequence).take(MAX_LOOKAHEAD_COUNT as usize);
+        for sequence in sequences.filter(|&sequence| log.needs_sequence(env, sequence)) {
+            self.puller.add_holder(env, (term, sequence), peer, extra_delay);
+        }
+    }
+
+    fn handle_batch(
+        &mut self,
+        env: &mut Environment,
+        peer: ValidatorId,
+        batch: Arc<LaneBatch>,
+        delivery: Delivery,
+    ) {
+        let (term, sequence) = (batch.header.term, batch.header.sequence);
+        let Some(producer) = self.logs.get(&term).map(|log| log.term.producer) else { return };
+        let is_first = self.accept_batch(env, peer, batch);
+        if !is_first {
+            self.puller.record_duplicate(env, (term, sequence));
+        }
+        match delivery {
+            Delivery::Push if peer != producer => {
+                self.trees.record_push(env, term.lane, peer, is_first)
+            }
+            Delivery::Push if is_first => self.trees.record_direct_delivery(env, term.lane, peer),
+            Delivery::Response if is_first => {
+                self.has_pulled_batch = true;
+                if env.is_neighbour(peer) {
+                    self.trees.record_pull(env, term.lane, peer);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Stores a batch of a known term if it is new, needed and signed, and returns whether it is.
+    fn accept_batch(
+        &mut self,
+        env: &mut Environment,
+        peer: ValidatorId,
+        batch: Arc<LaneBatch>,
+    ) -> bool {
+        let (header, id) = (batch.header, batch.header.compute_id());
+        let log = &self.logs[&header.term];
+        if is_guest(peer) || log.get_batch(&id).is_some() {
+            return false;
+        }
+        let rival = log.get_main_batch(header.sequence).filter(|_| !log.has_evidence).cloned();
+        let is_needed =
+            log.needs_sequence(env, header.sequence) || self.is_fetching(env, header.term, id);
+        if !is_needed && rival.is_none() {
+            return false;
+        }
+        if !env.verify_batch_signature(log.term.producer, id, &batch.signature)
+            || !batch.is_payload_consistent()
+        {
+            env.ban_peer(peer, "lane batch that its producer did not sign");
+            return false;
+        }
+        if let Some(rival) = rival {
+            self.report_equivocation(
+                env,
+                [(rival.header, rival.signature), (header, batch.signature)],
+            );
+        }
+        if is_needed {
+            self.store_batch(env, peer, id, batch);
+        }
+        is_needed
+    }
+
+    fn store_batch(
+        &mut self,
+        env: &mut Environment,
+        peer: ValidatorId,
+        id: LaneBatchId,
+        batch: Arc<LaneBatch>,
+    ) {
+        let position @ (term, _) = (batch.header.term, batch.header.sequence);
+        let Some(log) = self.logs.get_mut(&term) else { return };
+        log.insert_batch(id, batch, None);
+        self.puller.record_arrival(env, position, peer);
+        self.stripes.remove_position(&position);
+        self.announce_batches(env, term, Some(peer));
+    }
+
+    /// Pushes the batches that extend the main branch of `term`. `sender` holds them already.
+    fn announce_batches(
+        &mut self,
+        env: &mut Environment,
+        term: TermId,
+        sender: Option<ValidatorId>,
+    ) {
+        let producer = self.logs[&term].term.producer;
+        while let Some(batch) = self.logs.get_mut(&term).and_then(|log| log.announce_batch(env)) {
+            if producer == env.tip.local_id {
+                self.send_to_regions(env, &batch);
+                continue;
+            }
+            let mut subscribers = self.trees.list_subscribers(term.lane);
+            subscribers.retain(|&peer| peer != producer && Some(peer) != sender);
+            self.send_message(env, &subscribers, Content::Push(batch));
+        }
+        let log = &self.logs[&term];
+        if let Some(tip_id) = log.find_conflicting_predecessor().filter(|_| !log.has_equivocated) {
+            self.end_main_branch(term);
+            let request = Content::BranchRequest { term, tip_id, batch_count: 1 };
+            self.send_message(env, sender.as_slice(), request);
+        }
+    }
+
+    fn serve_batches(
+        &mut self,
+        env: &mut Environment,
+        peer: ValidatorId,
+        batches: Vec<Arc<LaneBatch>>,
+    ) {
+        // Registered peers outside the mesh also share one budget, since thousands may be faulty.
+        let is_outsider = !is_guest(peer) && !env.mesh_peers.contains(&peer);
+        for batch in batches {
+            let size_bytes = batch.header.get_size_bytes() as usize;
+            if !self.charge_peer(env, peer, size_bytes)
+                || (is_outsider && !self.charge_peer(env, UNREGISTERED_ID, size_bytes / 2))
+            {
+                return;
+            }
+            self.send_message(env, &[peer], Content::Response(batch));
+        }
+    }
+
+    /// Returns whether `peer` is within its budget, which is the rate of two lanes.
+    fn charge_peer(&mut self, env: &Environment, peer: ValidatorId, size_bytes: usize) -> bool {
+        let cost = env.limits.compute_lane_time(size_bytes.max(MIN_REQUEST_BYTES)) / 2;
+        self.budget.charge_peer(peer, cost, env.get_time())
+    }
+
+    fn send_statuses(&mut self, env: &mut Environment) {
+        let is_due = self.status_timer.poll_attempt(&mut env.clock, STATUS_INTERVAL).is_some();
+        let has_pulled_batch = std::mem::take(&mut self.has_pulled_batch);
+        let count = if has_pulled_batch { PULL_STATUS_COUNT } else { usize::from(is_due) };
+        if count > 0 {
+            let recipients = env.sample_peers(&env.list_neighbours(), count);
+            let content =
+                if env.mesh_peers.is_empty() { Content::StatusRequest } else { Content::Status };
+            self.send_message(env, &recipients, content);
+        }
+    }
+
+    fn send_message(&self, env: &mut Environment, recipients: &[ValidatorId], content: Content) {
+        if !recipients.is_empty() {
+            let tips = self.logs.values().filter_map(TermLog::get_tip).collect();
+            env.send_message(recipients, tips, content);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Decides when, and from whom, to request a batch that a peer has and no push has delivered.
+//!
+//! One request is outstanding for each batch. Timeouts follow each peer's response time, and all
+//! waits grow while requests produce duplicates, so slowness does not multiply traffic.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use dervanta_types::{TermId, ValidatorId};
+
+use crate::environment::Environment;
+
+/// A term and a sequence number.
+pub(super) type Position = (TermId, u32);
+
+/// The two factors balance when one batch in eight arrives twice.
+const DELAY_GROWTH: f64 = 1.2;
+const DELAY_DECAY: f64 = 0.977;
+/// Upper bound on the pull delay and on a peer's estimated response time, in network delays.
+const MAX_DELAY_COUNT: u32 = 8;
+
+#[derive(Default)]
+struct MissingBatch {
+    /// The peers that hold it, each with the time from which the pull delay runs.
+    holders: BTreeMap<ValidatorId, Duration>,
+    /// The peer that was asked, and when.
+    request: Option<(ValidatorId, Duration)>,
+}
+
+#[derive(Default)]
+pub(super) struct Puller {
+    missing_batches: BTreeMap<Position, MissingBatch>,
+    /// Requested batches that have not arrived twice.
+    requested_positions: BTreeSet<Position>,
+    /// Smoothed response times. A timeout doubles one, so it is also the peer's record.
+    response_times: BTreeMap<ValidatorId, Duration>,
+    /// Zero stands for the minimum.
+    delay: Duration,
+}
+
+impl Puller {
+    /// Returns how long a push may trail the first tip that names its batch.
+    pub fn get_delay(&self, env: &Environment) -> Duration {
+        self.delay.clamp(env.limits.delay / 6, MAX_DELAY_COUNT * env.limits.delay)
+    }
+
+    /// Records that `peer` holds the batch at `position`, and may be asked `extra_delay` later than
+    /// usual.
+    pub fn add_holder(
+        &mut self,
+        env: &Environment,
+        position: Position,
+        peer: ValidatorId,
+        extra_delay: Duration,
+    ) {
+        let holders = &mut self.missing_batches.entry(position).or_default().holders;
+        let time = env.get_time() + extra_delay;
+        holders.entry(peer).and_modify(|earlier| *earlier = time.min(*earlier)).or_insert(time);
+    }
+
+    /// Records the first copy of a batch.
+    pub fn record_arrival(&mut self, env: &Environment, position: Position, peer: ValidatorId) {
+        self.delay = self.get_delay(env).mul_f64(DELAY_DECAY);
+        let request = self.missing_batches.remove(&position).and_then(|missing| missing.request);
+        if let Some((_, request_time)) = request.filter(|&(asked_peer, _)| asked_peer == peer) {
+            let estimate = estimate_response_time(&self.response_times, env, peer);
+            self.response_times.insert(peer, (estimate + (env.get_time() - request_time)) / 2);
+        }
+    }
+
+    /// Records a further copy. Only one that a request caused counts, so peers cannot add others.
+    pub fn record_duplicate(&mut self, env: &Environment, position: Position) {
+        if self.requested_positions.remove(&position) {
+            self.delay = self.get_delay(env).mul_f64(DELAY_GROWTH);
+        }
+    }
+
+    /// Returns the requests that are due.
+    pub fn poll_requests(&mut self, env: &mut Environment) -> Vec<(ValidatorId, Position)> {
+        let (delay, now) = (self.get_delay(env), env.get_time());
+        let mut requests = Vec::new();
+        for (&position, missing) in &mut self.missing_batches {
+            missing.holders.retain(|&peer, _| env.is_reachable(peer));
+            let mut best = None;
+            for (&peer, &start_time) in &missing.holders {
+                let estimate = estimate_response_time(&self.response_times, env, peer);
+                if env.clock.has_reached(start_time + delay) {
+                    best = best.into_iter().chain([(estimate, peer)]).min();
+                }
+            }
+            if let Some((peer, request_time)) = missing.request {
+                // A peer with a bad record cannot make the node wait for longer than a good one.
+                let estimate = estimate_response_time(&self.response_times, env, peer);
+                let expected_time = best.map_or(estimate, |(other, _)| estimate.min(2 * other));
+                let deadline = request_time + 2 * expected_time + delay;
+                if env.is_reachable(peer) && !env.clock.has_reached(deadline) {
+                    continue;
+                }
+                let estimate = (2 * estimate + delay).min(MAX_DELAY_COUNT * env.limits.delay);
+                self.response_times.insert(peer, estimate);
+            }
+            missing.request = best.map(|(_, peer)| (peer, now));
+            if let Some((_, peer)) = best {
+                missing.holders.remove(&peer);
+                self.requested_positions.insert(position);
+                requests.push((peer, position));
+            }
+        }
+        (self.missing_batches)
+            .retain(|_, batch| batch.request.is_some() || !batch.holders.is_empty());
+        requests
+    }
+
+    /// Forgets the positions that fail `is_pending`, and the peers that are not connected.
+    pub fn retain_positions(&mut self, env: &Environment, is_pending: impl Fn(&Position) -> bool) {
+        self.missing_batches.retain(|position, _| is_pending(position));
+        self.requested_positions.retain(is_pending);
+        self.response_times.retain(|&peer, _| env.is_neighbour(peer) || env.is_reachable(peer));
+    }
+}
+
+fn estimate_response_time(
+    response_times: &BTreeMap<ValidatorId, Duration>,
+    env: &Environment,
+    peer: ValidatorId,
+) -> Duration {
+    let get_default = || env.limits.delay / if env.is_remote(peer) { 2 } else { 8 };
+    response_times.get(&peer).copied().unwrap_or_else(get_default)
+}

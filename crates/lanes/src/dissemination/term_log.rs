@@ -1,0 +1,240 @@
+//! The batches of one term, from their arrival until a block after the one that makes them final.
+//!
+//! A batch is *stored* once its signature is checked, *announced* once it extends the main branch,
+//! and *reported* once its entries and those of its predecessors are verified.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, Term, TransactionId};
+
+use super::Report;
+use crate::environment::Environment;
+use crate::limits::{ACCEPTED_WINDOW_COUNT, WINDOW_BATCH_COUNT};
+use crate::{Action, Tip};
+
+/// A node announces a lane at up to this multiple of a correct producer's rate.
+const RATE_FACTOR: u32 = 2;
+
+enum Verification {
+    Due,
+    InProgress,
+    /// The verdict can change with the state, so the next block makes it due again.
+    Failed,
+    Passed(Vec<TransactionId>),
+    Reported,
+}
+
+struct StoredBatch {
+    batch: Arc<LaneBatch>,
+    verification: Verification,
+}
+
+/// What [`TermLog::trace_segment`] finds.
+pub(super) enum Trace {
+    /// The IDs of all batches, ascending.
+    Complete(Vec<LaneBatchId>),
+    /// The newest batch that is not stored.
+    Missing { id: LaneBatchId, sequence: u32 },
+}
+
+pub(super) struct TermLog {
+    pub term: Term,
+    /// Whether the producer has signed batches that are not one chain. The main branch then ends.
+    pub has_equivocated: bool,
+    /// Whether the node has passed on a proof of that.
+    pub has_evidence: bool,
+    batches: HashMap<LaneBatchId, StoredBatch>,
+    /// The first batch that arrived for each sequence number.
+    main_branch: BTreeMap<u32, LaneBatchId>,
+    /// The number of announced or final batches, and the ID of the last.
+    announced: (u32, LaneBatchId),
+    /// Announced or fetched batches that are not reported. Predecessors come first.
+    unreported_ids: Vec<LaneBatchId>,
+    /// Size of the stored batches that are not final.
+    pending_bytes: usize,
+    /// When the announced bytes are paid off at the lane's rate.
+    rate_debt: Duration,
+}
+
+impl TermLog {
+    pub fn new(term: Term) -> Self {
+        Self {
+            term,
+            has_equivocated: false,
+            has_evidence: false,
+            batches: HashMap::new(),
+            main_branch: BTreeMap::new(),
+            announced: (term.final_batch_count, term.final_tip_id),
+            unreported_ids: Vec::new(),
+            pending_bytes: 0,
+            rate_debt: Duration::ZERO,
+        }
+    }
+
+    pub fn get_announced_count(&self) -> u32 {
+        self.announced.0
+    }
+
+    pub fn get_tip(&self) -> Option<Tip> {
+        let (batch_count, id) = self.announced;
+        (batch_count > self.term.final_batch_count).then(|| Tip {
+            term: self.term.id,
+            sequence: batch_count - 1,
+            id_prefix: *id.0.first_chunk().expect("an ID has 32 bytes"),
+        })
+    }
+
+    pub fn get_batch(&self, id: &LaneBatchId) -> Option<&Arc<LaneBatch>> {
+        self.batches.get(id).map(|stored| &stored.batch)
+    }
+
+    pub fn get_main_id(&self, sequence: u32) -> Option<LaneBatchId> {
+        self.main_branch.get(&sequence).copied()
+    }
+
+    pub fn get_main_batch(&self, sequence: u32) -> Option<&Arc<LaneBatch>> {
+        self.get_batch(self.main_branch.get(&sequence)?)
+    }
+
+    /// Returns the stored batch `tip_id` and its stored predecessors, newest first.
+    pub fn iter_branch(&self, tip_id: LaneBatchId) -> impl Iterator<Item = &Arc<LaneBatch>> {
+        std::iter::successors(self.get_batch(&tip_id), |batch| {
+            self.get_batch(&batch.header.previous_id)
+        })
+    }
+
+    /// Returns whether the main branch lacks `sequence`, and the window has room for it.
+    pub fn needs_sequence(&self, env: &Environment, sequence: u32) -> bool {
+        let max_bytes = ACCEPTED_WINDOW_COUNT as usize * env.limits.window_bytes;
+        !self.has_equivocated
+            && sequence >= self.announced.0
+            && sequence - self.term.final_batch_count < ACCEPTED_WINDOW_COUNT * WINDOW_BATCH_COUNT
+            && self.pending_bytes < max_bytes
+            && !self.main_branch.contains_key(&sequence)
+    }
+
+    /// Returns whether there is room for a batch that a proposal names. Any one block fits.
+    pub fn can_store_fetched_batch(&self, env: &Environment) -> bool {
+        self.pending_bytes < 2 * env.tip.parameters.max_block_bytes as usize
+    }
+
+    /// Stores a signed batch. `entry_ids` are present if its entries are verified already.
+    pub fn insert_batch(
+        &mut self,
+        id: LaneBatchId,
+        batch: Arc<LaneBatch>,
+        entry_ids: Option<Vec<TransactionId>>,
+    ) {
+        if batch.header.sequence >= self.term.final_batch_count && !self.batches.contains_key(&id) {
+            self.main_branch.entry(batch.header.sequence).or_insert(id);
+            self.pending_bytes += batch.header.get_size_bytes() as usize;
+            let verification = entry_ids.map_or(Verification::Due, Verification::Passed);
+            self.batches.insert(id, StoredBatch { batch, verification });
+        }
+    }
+
+    /// Returns the predecessor that the next batch names, if that is not the last announced one.
+    pub fn find_conflicting_predecessor(&self) -> Option<LaneBatchId> {
+        let previous_id = self.get_main_batch(self.announced.0)?.header.previous_id;
+        (previous_id != self.announced.1).then_some(previous_id)
+    }
+
+    /// Returns the next batch of the main branch, if it is stored and the lane's rate allows it.
+    pub fn announce_batch(&mut self, env: &mut Environment) -> Option<Arc<LaneBatch>> {
+        let id = self.get_main_id(self.announced.0).filter(|_| !self.has_equivocated)?;
+        let batch = self.batches[&id].batch.clone();
+        if batch.header.previous_id != self.announced.1
+            || !env.clock.has_reached(self.rate_debt.saturating_sub(env.limits.round_interval))
+        {
+            return None;
+        }
+        let cost = env.limits.compute_lane_time(batch.header.get_size_bytes() as usize);
+        self.rate_debt = self.rate_debt.max(env.get_time()) + cost / RATE_FACTOR;
+        self.announced = (self.announced.0 + 1, id);
+        self.queue_report(id);
+        Some(batch)
+    }
+
+    /// Follows the hashes from the tip of `segment` down to the final batches.
+    pub fn trace_segment(&self, segment: &LaneSegment) -> Trace {
+        let (mut ids, mut id) = (Vec::new(), segment.tip_id);
+        for sequence in (self.term.final_batch_count..segment.get_end_sequence()).rev() {
+            let Some(batch) = self.get_batch(&id) else { return Trace::Missing { id, sequence } };
+            ids.push(std::mem::replace(&mut id, batch.header.previous_id));
+        }
+        ids.reverse();
+        Trace::Complete(ids)
+    }
+
+    /// Has the stored batch `id` verified and reported, unless that is done or under way.
+    pub fn queue_report(&mut self, id: LaneBatchId) {
+        let is_reported = matches!(self.batches[&id].verification, Verification::Reported);
+        if !is_reported && !self.unreported_ids.contains(&id) {
+            self.unreported_ids.push(id);
+        }
+    }
+
+    pub fn finish_verification(&mut self, id: LaneBatchId, entry_ids: Option<Vec<TransactionId>>) {
+        if let Some(stored) = self.batches.get_mut(&id) {
+            stored.verification = entry_ids.map_or(Verification::Failed, Verification::Passed);
+        }
+    }
+
+    /// Verifies and reports each branch in order, so an invalid batch ends the work on its branch.
+    pub fn poll_reports(&mut self, env: &mut Environment, reports: &mut Vec<Report>) {
+        let Self { batches, term, .. } = self;
+        self.unreported_ids.retain(|&id| {
+            let header = batches[&id].batch.header;
+            let previous = batches.get(&header.previous_id).map(|stored| &stored.verification);
+            let is_next = header.previous_id == term.final_tip_id
+                || matches!(previous, Some(Verification::Reported));
+            if !is_next || header.check_height > env.tip.height {
+                return true;
+            }
+            let StoredBatch { batch, verification } =
+                batches.get_mut(&id).expect("an unreported batch is stored");
+            let entry_ids = match verification {
+                Verification::Passed(entry_ids) => std::mem::take(entry_ids),
+                Verification::Due if batch.payload.entries.is_empty() => Vec::new(),
+                Verification::Due => {
+                    *verification = Verification::InProgress;
+                    env.actions.push(Action::VerifyBatch(id, batch.clone()));
+                    return true;
+                }
+                _ => return true,
+            };
+            *verification = Verification::Reported;
+            reports.push(Report::Verified { id, batch: batch.clone(), entry_ids });
+            false
+        });
+    }
+
+    /// Applies a new final position. The newest block's batches stay, for peers that lack them.
+    pub fn advance_term(&mut self, term: Term) {
+        let first_retained = std::mem::replace(&mut self.term, term).final_batch_count;
+        self.batches.retain(|_, stored| stored.batch.header.sequence >= first_retained);
+        self.main_branch = self.main_branch.split_off(&first_retained);
+        if self.announced.0 <= term.final_batch_count {
+            self.announced = (term.final_batch_count, term.final_tip_id);
+        }
+        let is_pending =
+            |stored: &StoredBatch| stored.batch.header.sequence >= term.final_batch_count;
+        self.unreported_ids.retain(|id| self.batches.get(id).is_some_and(is_pending));
+        self.pending_bytes = 0;
+        for stored in self.batches.values_mut().filter(|stored| is_pending(stored)) {
+            self.pending_bytes += stored.batch.header.get_size_bytes() as usize;
+            if matches!(stored.verification, Verification::Failed) {
+                stored.verification = Verification::Due;
+            }
+        }
+    }
+
+    /// Returns whether a final block holds another batch than the main branch does.
+    pub fn conflicts_with_final_tip(&self) -> bool {
+        let sequence = self.term.final_batch_count.checked_sub(1);
+        let id = sequence.and_then(|sequence| self.get_main_id(sequence));
+        id.is_some_and(|id| id != self.term.final_tip_id)
+    }
+}

@@ -1,0 +1,145 @@
+//! The boundary between the data path and its host.
+
+use std::sync::Arc;
+
+use dervanta_crypto::{Ed25519Signature, Hash};
+use dervanta_types::{
+    Entry, Evidence, GroupId, Height, LaneBatch, LaneBatchId, LaneSchedule, Parameters, TermId,
+    TransactionId, ValidatorId,
+};
+
+use crate::{LaneEvent, LaneRequest, Message, Topology};
+
+/// Identity keys. A simulator substitutes a cheap signature scheme.
+pub trait LaneKeys: Send + Sync {
+    /// Signs with the local identity key.
+    fn sign_payload(&self, namespace: &[u8], payload: &Hash) -> Ed25519Signature;
+
+    /// Verifies a signature of `producer`, which has a term in the schedule.
+    fn verify_payload(
+        &self,
+        producer: ValidatorId,
+        namespace: &[u8],
+        payload: &Hash,
+        signature: &Ed25519Signature,
+    ) -> bool;
+}
+
+/// What the data path needs from the state after the newest final block.
+#[derive(Clone)]
+pub struct ChainTip {
+    /// Height of the block.
+    pub height: Height,
+    /// Timestamp of the block.
+    pub timestamp_ms: u64,
+    /// The protocol constants of the next height.
+    pub parameters: Parameters,
+    /// The local validator, or [`UNREGISTERED_ID`](dervanta_overlay::UNREGISTERED_ID).
+    pub local_id: ValidatorId,
+    /// The producers.
+    pub schedule: LaneSchedule,
+    /// The validators of the next height. Consecutive tips share it while it is unchanged.
+    pub topology: Arc<Topology>,
+    /// The local key, and those of the producers.
+    pub keys: Arc<dyn LaneKeys>,
+}
+
+/// The party whose entries share one allowance and one turn at a producer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Payer {
+    /// 0 for accounts, and another value for each kind of validator transaction. Each class has
+    /// its own share of a lane.
+    pub class: u8,
+    /// Index of the account or validator.
+    pub index: u32,
+    /// The group of a key-setup transaction.
+    pub group_id: Option<GroupId>,
+}
+
+/// The terms on which a producer takes a valid entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Admission {
+    /// Who answers for the entry.
+    pub payer: Payer,
+    /// What the entry uses of `allowance`: its fee, or 1 for a validator transaction.
+    pub cost: u64,
+    /// Maximum total `cost` of the payer's entries that are not final.
+    pub allowance: u64,
+    /// Within a class, lower values go first.
+    pub priority: u64,
+}
+
+/// The result of checking a forwarded entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum EntryVerdict {
+    /// The next block can execute it.
+    Valid(Admission),
+    /// It is of no use in the local state, which may differ from the sender's.
+    Unusable,
+    /// No correct node can have passed it on, whatever its height.
+    Forged,
+}
+
+/// An event that the host reports.
+pub enum Input {
+    /// An authenticated peer sent a message.
+    Message(ValidatorId, Message),
+    /// The connection to a peer came up or went down.
+    LinkChanged {
+        /// The peer.
+        peer: ValidatorId,
+        /// Whether it is connected now.
+        is_connected: bool,
+    },
+    /// A request of the replica or of the host.
+    Request(LaneRequest),
+    /// Answers [`Action::VerifyBatch`].
+    BatchVerified {
+        /// Term of the batch.
+        term: TermId,
+        /// The batch.
+        id: LaneBatchId,
+        /// IDs of its entries, or `None` if it is invalid.
+        entry_ids: Option<Vec<TransactionId>>,
+    },
+    /// Answers [`Action::CheckEntries`], with one verdict for each entry.
+    EntriesChecked(Vec<EntryVerdict>),
+    /// The host's state has advanced, by one block or from a snapshot.
+    Executed {
+        /// The new state.
+        tip: Box<ChainTip>,
+        /// Transactions that got a receipt, and the validator transactions of the block.
+        included_ids: Vec<TransactionId>,
+    },
+}
+
+/// An effect that the host carries out. It must answer every action that has an answer.
+#[derive(Debug, Clone)]
+pub enum Action {
+    /// Sends a message, with no guarantee of delivery.
+    Send {
+        /// Peers other than the local validator.
+        recipients: Vec<ValidatorId>,
+        /// The message.
+        message: Message,
+    },
+    /// Replaces the set of peers that stay connected for the data path.
+    SetLinks(Vec<ValidatorId>),
+    /// Cuts off a peer that sent what no correct node sends.
+    BanPeer {
+        /// The peer.
+        peer: ValidatorId,
+        /// What the peer sent.
+        cause: &'static str,
+    },
+    /// Checks the form and signatures of a batch's entries against the newest state.
+    VerifyBatch(LaneBatchId, Arc<LaneBatch>),
+    /// Checks entries that peers forwarded. At most one check is in progress.
+    CheckEntries(Arc<Vec<(TransactionId, Entry)>>),
+    /// Passes an event to the replica.
+    Notify(LaneEvent),
+    /// Submits verified evidence against a producer.
+    ReportEvidence(Box<Evidence>),
+    /// Tells admission whether the lanes are so far behind that it should refuse new transactions.
+    SetOverloaded(bool),
+}

@@ -1,0 +1,67 @@
+//! The intervals and sizes that follow from the chain's parameters.
+
+use std::time::Duration;
+
+use dervanta_types::{
+    LANE_BATCH_OVERHEAD_BYTES, LANE_COUNT, MAX_BATCH_BYTES, MAX_LANE_BATCH_COUNT, Parameters,
+};
+
+/// Maximum number of a correct producer's batches that are not final.
+pub(crate) const WINDOW_BATCH_COUNT: u32 = (MAX_LANE_BATCH_COUNT / LANE_COUNT / 2) as u32;
+/// A node accepts this many windows, because the producer may have executed one block more.
+pub(crate) const ACCEPTED_WINDOW_COUNT: u32 = 2;
+
+/// Shorter network delays would only add messages.
+const MIN_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Limits {
+    /// The network delay, which is the unit of the timers.
+    pub delay: Duration,
+    pub round_interval: Duration,
+    /// Minimum time between the batches of a lane.
+    pub batch_interval: Duration,
+    /// Time after which a producer without entries publishes an empty batch.
+    pub idle_interval: Duration,
+    /// Time without a batch after which a lane gets no entries.
+    pub silence_timeout: Duration,
+    /// A lane's share of a full block, and the most that a correct producer has outside final ones.
+    pub window_bytes: usize,
+    /// Maximum size of a batch's payload.
+    pub max_payload_bytes: usize,
+    /// Key-setup bytes that a lane takes for each class and height.
+    pub key_setup_bytes: usize,
+}
+
+impl Limits {
+    pub fn new(parameters: &Parameters) -> Self {
+        let delay = Duration::from_millis(parameters.network_delay_ms).max(MIN_DELAY);
+        let round_interval = Duration::from_millis(parameters.round_interval_ms);
+        let idle_interval = delay.max(2 * MIN_DELAY);
+        let block_bytes = parameters.max_block_bytes as usize;
+        let overhead_bytes = LANE_BATCH_OVERHEAD_BYTES as usize;
+        let max_payload_bytes = MAX_BATCH_BYTES.min(block_bytes.saturating_sub(overhead_bytes));
+        // Long rounds must not use up the window's batches.
+        let min_interval = round_interval * 4 / WINDOW_BATCH_COUNT;
+        Self {
+            delay,
+            round_interval,
+            batch_interval: (delay * 2 / 5).min(round_interval / 4).max(min_interval),
+            idle_interval: idle_interval.max(min_interval),
+            silence_timeout: idle_interval.max(min_interval) * 5 / 2,
+            window_bytes: (block_bytes / LANE_COUNT).max(max_payload_bytes + overhead_bytes),
+            max_payload_bytes,
+            key_setup_bytes: parameters.get_key_setup_budget() as usize / 4,
+        }
+    }
+
+    /// Returns the time in which a lane carries `size_bytes`, at one window in each round.
+    pub fn compute_lane_time(&self, size_bytes: usize) -> Duration {
+        self.round_interval.mul_f64(size_bytes as f64 / self.window_bytes as f64)
+    }
+
+    /// Returns the bytes that a lane carries in `duration`.
+    pub fn compute_lane_bytes(&self, duration: Duration) -> usize {
+        (self.window_bytes as f64 * duration.div_duration_f64(self.round_interval)) as usize
+    }
+}

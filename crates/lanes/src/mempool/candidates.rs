@@ -1,0 +1,153 @@
+//! The checked entries that wait at a producer or a proposer for a batch.
+
+use std::collections::{BTreeMap, HashMap};
+
+use dervanta_types::encoding::get_encoded_size;
+use dervanta_types::{Entry, Height, TransactionId};
+
+use super::coverage::Coverage;
+use super::fair_queue::{FairQueue, Ticket};
+use crate::environment::Environment;
+use crate::{Admission, Payer};
+
+/// An entry's check is out of date after this many blocks. Its entry node then sends it again.
+const RETAINED_HEIGHT_COUNT: u64 = 3;
+
+/// An entry that is queued, or published and not final.
+struct Record {
+    admission: Admission,
+    ticket: Ticket,
+    check_height: Height,
+}
+
+#[derive(Default)]
+struct Class {
+    queue: FairQueue<Payer, (TransactionId, Entry)>,
+    /// Bytes published since the last block.
+    published_bytes: usize,
+    is_key_setup: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Candidates {
+    classes: BTreeMap<u8, Class>,
+    records: HashMap<TransactionId, Record>,
+    /// Total cost of each payer's records.
+    costs: HashMap<Payer, u64>,
+    /// Whether an entry was added since the flag was last cleared.
+    pub has_new_entries: bool,
+}
+
+impl Candidates {
+    pub fn contains_entry(&self, id: &TransactionId) -> bool {
+        self.records.contains_key(id)
+    }
+
+    /// Queues an entry, unless its payer's entries that are not final use up the allowance.
+    pub fn add_entry(
+        &mut self,
+        env: &Environment,
+        id: TransactionId,
+        entry: Entry,
+        admission: Admission,
+    ) {
+        let Admission { payer, cost, allowance, priority } = admission;
+        let total_cost = self.costs.get(&payer).unwrap_or(&0).checked_add(cost);
+        let Some(total_cost) =
+            total_cost.filter(|&total| total <= allowance && !self.contains_entry(&id))
+        else {
+            return;
+        };
+        self.costs.insert(payer, total_cost);
+        let class = self.classes.entry(payer.class).or_default();
+        class.is_key_setup = payer.group_id.is_some();
+        let ticket = class.queue.push_value(payer, priority, get_encoded_size(&entry), (id, entry));
+        self.records.insert(id, Record { admission, ticket, check_height: env.tip.height });
+        self.has_new_entries = true;
+
+        let evicted: Vec<_> =
+            std::iter::from_fn(|| class.queue.evict_value(env.limits.window_bytes)).collect();
+        evicted.iter().for_each(|(id, _)| self.remove_entry(id));
+    }
+
+    /// Returns whether [`Self::take_entry`] has something to return.
+    pub fn has_entries(&self, env: &Environment) -> bool {
+        self.classes.values().any(|class| is_next_entry_within(env, class, usize::MAX))
+    }
+
+    /// Removes the next entry of at most `max_bytes` that no lane covers, and returns it with its
+    /// size. It comes from the class that has published least since the last block.
+    pub fn take_entry(
+        &mut self,
+        env: &Environment,
+        coverage: &Coverage,
+        max_bytes: usize,
+    ) -> Option<(usize, TransactionId, Entry)> {
+        loop {
+            let classes = self
+                .classes
+                .values_mut()
+                .filter(|class| is_next_entry_within(env, class, max_bytes));
+            let class = classes.min_by_key(|class| class.published_bytes)?;
+            let (size_bytes, (id, entry)) = class.queue.pop_value()?;
+            if !coverage.covers_entry(env, &id) && entry.get_expiry() > env.tip.height {
+                class.published_bytes += size_bytes;
+                return Some((size_bytes, id, entry));
+            }
+        }
+    }
+
+    /// Returns queued entries for a proposal, with an equal part of `max_bytes` for each class.
+    /// They stay queued, since another proposal may win.
+    pub fn list_entries(
+        &self,
+        env: &Environment,
+        coverage: &Coverage,
+        max_bytes: usize,
+    ) -> Vec<Entry> {
+        let mut queues: Vec<_> = self.classes.values().map(|class| &class.queue).collect();
+        queues.sort_by_key(|queue| queue.get_size_bytes());
+        let (mut entries, mut total_bytes) = (Vec::new(), 0);
+        for (index, queue) in queues.iter().enumerate() {
+            let end_bytes = total_bytes + (max_bytes - total_bytes) / (queues.len() - index);
+            let values = queue.iter_values().filter(|(_, (id, _))| !coverage.covers_entry(env, id));
+            for (size_bytes, (_, entry)) in values {
+                if total_bytes >= end_bytes || total_bytes + size_bytes > max_bytes {
+                    break;
+                }
+                total_bytes += size_bytes;
+                entries.push(entry.clone());
+            }
+        }
+        entries
+    }
+
+    pub fn follow_tip(&mut self, env: &Environment, included_ids: &[TransactionId]) {
+        self.classes.values_mut().for_each(|class| class.published_bytes = 0);
+        if self.records.is_empty() {
+            return *self = Self::default();
+        }
+        let is_stale =
+            |record: &Record| record.check_height.0 + RETAINED_HEIGHT_COUNT <= env.tip.height.0;
+        let stale_records = self.records.iter().filter(|(_, record)| is_stale(record));
+        let mut stale_ids: Vec<_> = stale_records.map(|(&id, _)| id).collect();
+        stale_ids.sort_unstable();
+        included_ids.iter().chain(&stale_ids).for_each(|id| self.remove_entry(id));
+    }
+
+    fn remove_entry(&mut self, id: &TransactionId) {
+        let Some(Record { admission, ticket, .. }) = self.records.remove(id) else { return };
+        let Admission { payer, cost, .. } = admission;
+        self.classes.entry(payer.class).or_default().queue.remove_value(ticket);
+        if let Some(total_cost) = self.costs.remove(&payer).filter(|&total_cost| total_cost > cost)
+        {
+            self.costs.insert(payer, total_cost - cost);
+        }
+    }
+}
+
+fn is_next_entry_within(env: &Environment, class: &Class, max_bytes: usize) -> bool {
+    // A block executes only its budget of key setup, so more would be sent again.
+    (!class.is_key_setup || class.published_bytes <= env.limits.key_setup_bytes)
+        && class.queue.iter_values().next().is_some_and(|(size_bytes, _)| size_bytes <= max_bytes)
+}

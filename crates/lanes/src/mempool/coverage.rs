@@ -1,0 +1,140 @@
+//! What the verified batches show: which entries are on their way into a block, and which lanes run.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::time::Duration;
+
+use dervanta_types::{Height, LANE_COUNT, LaneBatchHeader, Term, TermId, TransactionId};
+
+use crate::environment::Environment;
+use crate::limits::WINDOW_BATCH_COUNT;
+
+/// The block in progress may be sealed already, but the one after it must hold a verified batch.
+const COVERED_HEIGHT_COUNT: u64 = 2;
+
+/// Where an entry is in a lane.
+#[derive(Clone, Copy)]
+struct Location {
+    term: TermId,
+    /// The [`Progress::end_offset`] after its batch.
+    end_offset: u64,
+    /// Height of the tip when the batch was verified.
+    height: Height,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The sequence number and end offset of each batch that is not final.
+    batches: VecDeque<(u32, u64)>,
+    /// Total size of the batches seen, and of those among them that are final.
+    end_offset: u64,
+    final_offset: u64,
+    last_batch_time: Duration,
+    last_batch_bytes: usize,
+    has_equivocated: bool,
+}
+
+impl Progress {
+    /// Returns whether the producer is, or soon will be, waiting for a block.
+    fn is_window_full(&self, env: &Environment) -> bool {
+        let pending_bytes = (self.end_offset - self.final_offset) as usize;
+        pending_bytes > env.limits.window_bytes * 7 / 8
+            || self.batches.len() >= WINDOW_BATCH_COUNT as usize / 2
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Coverage {
+    locations: HashMap<TransactionId, Location>,
+    terms: BTreeMap<TermId, Progress>,
+}
+
+impl Coverage {
+    pub fn record_batch(
+        &mut self,
+        env: &Environment,
+        header: &LaneBatchHeader,
+        ids: &[TransactionId],
+    ) {
+        let progress = self.terms.entry(header.term).or_default();
+        if progress.has_equivocated {
+            return;
+        }
+        progress.last_batch_time = env.get_time();
+        progress.last_batch_bytes = header.get_size_bytes() as usize;
+        progress.end_offset += u64::from(header.get_size_bytes());
+        progress.batches.push_back((header.sequence, progress.end_offset));
+        let (term, end_offset, height) = (header.term, progress.end_offset, env.tip.height);
+        for &id in ids {
+            if let Some(earlier) = self.locations.insert(id, Location { term, end_offset, height })
+                && self.is_reliable(env, &earlier)
+            {
+                self.locations.insert(id, earlier);
+            }
+        }
+    }
+
+    pub fn record_equivocation(&mut self, term: TermId) {
+        self.terms.entry(term).or_default().has_equivocated = true;
+    }
+
+    /// Returns whether a coming block must hold `id`, so that nobody needs to send it again.
+    pub fn covers_entry(&self, env: &Environment, id: &TransactionId) -> bool {
+        self.locations.get(id).is_some_and(|location| self.is_reliable(env, location))
+    }
+
+    /// Returns the active terms whose producers are publishing, ascending by lane.
+    pub fn list_live_terms(&self, env: &Environment) -> Vec<Term> {
+        let is_live = |progress: &Progress| {
+            let is_recent = env.get_time() < progress.last_batch_time + env.limits.silence_timeout;
+            !progress.has_equivocated && (is_recent || progress.is_window_full(env))
+        };
+        self.iter_active_terms(env)
+            .filter(|(_, progress)| is_live(progress))
+            .map(|(term, _)| term)
+            .collect()
+    }
+
+    /// Returns whether more than half of the lanes carry all that they can, so that a retry on more
+    /// paths would only add load. Faulty producers alone rarely have that many.
+    pub fn is_saturated(&self, env: &Environment) -> bool {
+        let full_bytes = env.limits.compute_lane_bytes(env.limits.batch_interval);
+        let full_terms = self.iter_active_terms(env).filter(|(_, progress)| {
+            progress.is_window_full(env)
+                || progress.last_batch_bytes > full_bytes.min(env.limits.max_payload_bytes) * 7 / 8
+        });
+        full_terms.count() > LANE_COUNT / 2
+    }
+
+    pub fn follow_tip(&mut self, env: &Environment) {
+        self.terms.retain(|&id, progress| {
+            let Some(term) = env.tip.schedule.get_term(id) else { return false };
+            let is_final = |(sequence, _): &mut (u32, u64)| *sequence < term.final_batch_count;
+            while let Some((_, end_offset)) = progress.batches.pop_front_if(is_final) {
+                progress.final_offset = end_offset;
+            }
+            true
+        });
+        self.locations.retain(|_, location| {
+            let progress = self.terms.get(&location.term);
+            progress.is_some_and(|progress| location.end_offset > progress.final_offset)
+        });
+        self.locations.shrink_to(8 * self.locations.len());
+    }
+
+    /// A faulty producer could otherwise hide an entry behind padding or an equivocation.
+    fn is_reliable(&self, env: &Environment, location: &Location) -> bool {
+        let progress = &self.terms[&location.term];
+        !progress.has_equivocated
+            && location.end_offset - progress.final_offset <= env.limits.window_bytes as u64
+            && env.tip.height.0 < location.height.0 + COVERED_HEIGHT_COUNT
+    }
+
+    fn iter_active_terms<'a>(
+        &'a self,
+        env: &'a Environment,
+    ) -> impl Iterator<Item = (Term, &'a Progress)> {
+        let terms =
+            env.tip.schedule.get_terms().iter().filter(|term| term.is_active(env.tip.height));
+        terms.filter_map(|&term| Some((term, self.terms.get(&term.id)?)))
+    }
+}

@@ -1,0 +1,216 @@
+//! Moves entries from their entry nodes into batches.
+//!
+//! The `router` of an entry node chooses the producers, `forwarding` carries an entry there, the
+//! producer queues it among its `candidates`, and `coverage` tells all of them when to stop.
+
+mod candidates;
+mod coverage;
+mod fair_queue;
+mod forwarding;
+mod producer;
+mod router;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_overlay::{RequestBudget, is_guest};
+use dervanta_types::encoding::get_encoded_size;
+use dervanta_types::{Batch, Entry, Height, LaneBatchHeader, TermId, TransactionId, ValidatorId};
+
+use self::candidates::Candidates;
+use self::coverage::Coverage;
+use self::forwarding::{Intake, MAX_RELAY_COUNT, Origin, Outbox, Route};
+use self::producer::{ProducedBatch, Producer};
+use self::router::Router;
+use crate::environment::Environment;
+use crate::{Action, EntryVerdict, LaneEvent};
+
+/// Upper bound on the encoded length of a batch's entry count.
+const LIST_PREFIX_BYTES: usize = 3;
+
+pub(crate) struct Mempool {
+    router: Router,
+    intake: Intake,
+    outbox: Outbox,
+    candidates: Candidates,
+    producer: Producer,
+    coverage: Coverage,
+    budget: RequestBudget,
+    /// The height in progress at the replica, and the best ranks of its view.
+    proposers: (Height, Vec<ValidatorId>),
+    next_proposer_batch_time: Duration,
+    is_overloaded: bool,
+}
+
+impl Mempool {
+    pub fn new(env: &Environment) -> Self {
+        Self {
+            router: Router::default(),
+            intake: Intake::default(),
+            outbox: Outbox::default(),
+            candidates: Candidates::default(),
+            producer: Producer::default(),
+            coverage: Coverage::default(),
+            budget: RequestBudget::new(env.limits.delay),
+            proposers: Default::default(),
+            next_proposer_batch_time: Duration::ZERO,
+            is_overloaded: false,
+        }
+    }
+
+    pub fn submit_entries(&mut self, env: &Environment, entries: Vec<(TransactionId, Entry)>) {
+        for (id, entry) in entries {
+            if entry.get_expiry() > env.tip.height {
+                self.router.hold_entry(id, entry);
+            }
+        }
+    }
+
+    pub fn withdraw_entries(&mut self, ids: &[TransactionId]) {
+        self.router.remove_entries(ids);
+    }
+
+    pub fn set_fence_height(&mut self, height: Height) {
+        self.producer.fence_height = Some(height);
+    }
+
+    pub fn set_proposers(
+        &mut self,
+        env: &Environment,
+        height: Height,
+        proposers: Vec<ValidatorId>,
+    ) {
+        self.proposers = (height, proposers);
+        self.candidates.has_new_entries = true;
+        if self.coverage.list_live_terms(env).is_empty() {
+            self.router.restart_attempts();
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: ValidatorId) {
+        if is_guest(peer) {
+            self.budget.remove_peer(peer);
+        }
+    }
+
+    pub fn record_batch(
+        &mut self,
+        env: &Environment,
+        header: &LaneBatchHeader,
+        ids: Vec<TransactionId>,
+    ) {
+        self.coverage.record_batch(env, header, &ids);
+        self.router.record_batch(env, header.term, &ids);
+    }
+
+    pub fn record_equivocation(&mut self, term: TermId) {
+        self.coverage.record_equivocation(term);
+    }
+
+    pub fn follow_tip(&mut self, env: &mut Environment, included_ids: &[TransactionId]) {
+        let is_overloaded =
+            self.coverage.is_saturated(env) && self.router.is_backlogged(env, &self.coverage);
+        if std::mem::replace(&mut self.is_overloaded, is_overloaded) != is_overloaded {
+            env.actions.push(Action::SetOverloaded(is_overloaded));
+        }
+        self.router.remove_entries(included_ids);
+        self.router.remove_expired_entries(env);
+        self.candidates.follow_tip(env, included_ids);
+        self.coverage.follow_tip(env);
+    }
+
+    /// Takes entries from `peer`, which may forward at the rate of two lanes.
+    pub fn handle_forward(
+        &mut self,
+        env: &Environment,
+        peer: ValidatorId,
+        target: ValidatorId,
+        relay_count: u8,
+        entries: Vec<Entry>,
+    ) {
+        let is_local = target == env.tip.local_id;
+        let cost = env.limits.compute_lane_time(get_encoded_size(&entries)) / 2;
+        if (!is_local && relay_count == 0) || !self.budget.charge_peer(peer, cost, env.get_time()) {
+            return;
+        }
+        let relay_count = relay_count.min(MAX_RELAY_COUNT).saturating_sub(1);
+        let origin = Origin { peer, route: Route { target, relay_count, path_count: 1 } };
+        for entry in entries {
+            // Retries peak when the node is slowest, so a repeat costs only a hash and a lookup.
+            let id = entry.compute_id(&env.chain_id);
+            let is_queued = is_local && self.candidates.contains_entry(&id);
+            if !is_queued && !self.coverage.covers_entry(env, &id) {
+                self.intake.add_entry(origin, id, entry);
+            }
+        }
+    }
+
+    pub fn finish_check(&mut self, env: &mut Environment, verdicts: Vec<EntryVerdict>) {
+        let mut forgers = Vec::new();
+        for ((Origin { peer, route }, (id, entry)), verdict) in
+            self.intake.finish_check().zip(verdicts)
+        {
+            match verdict {
+                EntryVerdict::Valid(admission) if route.target == env.tip.local_id => {
+                    self.candidates.add_entry(env, id, entry, admission);
+                }
+                EntryVerdict::Valid(_) => self.outbox.add_entry(route, entry),
+                EntryVerdict::Forged if !forgers.contains(&peer) => forgers.push(peer),
+                EntryVerdict::Forged | EntryVerdict::Unusable => {}
+            }
+        }
+        forgers.into_iter().for_each(|peer| env.ban_peer(peer, "forged transaction"));
+    }
+
+    /// Returns the batches that the local producer signs now.
+    pub fn produce_batches(&mut self, env: &mut Environment) -> Vec<ProducedBatch> {
+        self.producer.poll_batches(env, &mut self.candidates, &self.coverage)
+    }
+
+    /// Moves every entry that is due one step toward a batch.
+    pub fn move_entries(&mut self, env: &mut Environment) {
+        let local_id = env.tip.local_id;
+        let (height, proposers) = &self.proposers;
+        let proposers = if *height > env.tip.height { proposers.as_slice() } else { &[] };
+        for (route, id, entry) in self.router.poll_attempts(env, &self.coverage, proposers) {
+            if route.target == local_id {
+                self.intake.add_entry(Origin { peer: local_id, route }, id, entry);
+            } else {
+                self.outbox.add_entry(route, entry);
+            }
+        }
+        if !self.producer.is_producing(env) {
+            if proposers.contains(&local_id) {
+                self.update_proposer_batch(env);
+            }
+            self.pass_to_successor(env);
+        }
+        self.intake.start_check(env);
+        self.outbox.send_entries(env);
+    }
+
+    /// Passes on what arrives just after the local term's end, which saves those entries a retry.
+    fn pass_to_successor(&mut self, env: &Environment) {
+        let Some(target) = self.producer.find_successor(env) else { return };
+        let route = Route { target, relay_count: MAX_RELAY_COUNT, path_count: 1 };
+        while let Some((_, _, entry)) = self.candidates.take_entry(env, &self.coverage, usize::MAX)
+        {
+            self.outbox.add_entry(route, entry);
+        }
+    }
+
+    fn update_proposer_batch(&mut self, env: &mut Environment) {
+        if !self.candidates.has_new_entries || !env.clock.has_reached(self.next_proposer_batch_time)
+        {
+            return;
+        }
+        self.candidates.has_new_entries = false;
+        let max_bytes = env.limits.max_payload_bytes.saturating_sub(LIST_PREFIX_BYTES);
+        let entries = self.candidates.list_entries(env, &self.coverage, max_bytes);
+        if !entries.is_empty() {
+            self.next_proposer_batch_time = env.get_time() + env.limits.batch_interval / 4;
+            let event = LaneEvent::ProposerBatch(self.proposers.0, Arc::new(Batch { entries }));
+            env.actions.push(Action::Notify(event));
+        }
+    }
+}

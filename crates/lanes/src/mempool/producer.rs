@@ -1,0 +1,142 @@
+//! Signs the batches of the local validator's terms.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_types::{
+    Batch, Height, LANE_BATCH_NAMESPACE, LANE_BATCH_OVERHEAD_BYTES, LaneBatch, LaneBatchHeader,
+    LaneBatchId, Term, TermId, TransactionId, ValidatorId,
+};
+
+use super::LIST_PREFIX_BYTES;
+use super::candidates::Candidates;
+use super::coverage::Coverage;
+use crate::environment::Environment;
+use crate::limits::WINDOW_BATCH_COUNT;
+
+/// A signed batch with the IDs of its entries.
+pub(crate) type ProducedBatch = (Arc<LaneBatch>, Vec<TransactionId>);
+
+/// One term in progress.
+struct Lane {
+    batch_count: u32,
+    tip_id: LaneBatchId,
+    /// Sizes of the batches that are not final.
+    pending_sizes: VecDeque<usize>,
+    last_batch_time: Option<Duration>,
+}
+
+impl Lane {
+    fn new() -> Self {
+        Self {
+            batch_count: 0,
+            tip_id: LaneBatchId::ZERO,
+            pending_sizes: VecDeque::new(),
+            last_batch_time: None,
+        }
+    }
+
+    /// Returns whether the time for the next batch has come.
+    fn poll_interval(&self, env: &mut Environment, has_entries: bool) -> bool {
+        // In a pause, the second half of the window is kept for few and large batches.
+        let is_paused = self.pending_sizes.len() >= WINDOW_BATCH_COUNT as usize / 2;
+        if self.pending_sizes.len() >= WINDOW_BATCH_COUNT as usize || (is_paused && !has_entries) {
+            return false;
+        }
+        let limits = env.limits;
+        let interval =
+            if has_entries && !is_paused { limits.batch_interval } else { limits.idle_interval };
+        let rate_interval = limits.compute_lane_time(*self.pending_sizes.back().unwrap_or(&0));
+        self.last_batch_time
+            .is_none_or(|time| env.clock.has_reached(time + interval.max(rate_interval)))
+    }
+
+    fn poll_batch(
+        &mut self,
+        env: &mut Environment,
+        term: &Term,
+        candidates: &mut Candidates,
+        coverage: &Coverage,
+    ) -> Option<ProducedBatch> {
+        let pending_count = self.batch_count.checked_sub(term.final_batch_count)? as usize;
+        self.pending_sizes.drain(..self.pending_sizes.len() - pending_count);
+        let used_bytes =
+            self.pending_sizes.iter().sum::<usize>() + LANE_BATCH_OVERHEAD_BYTES as usize;
+        let payload_bytes =
+            env.limits.window_bytes.checked_sub(used_bytes)?.min(env.limits.max_payload_bytes);
+        let mut free_bytes = payload_bytes.checked_sub(LIST_PREFIX_BYTES)?;
+        if !self.poll_interval(env, candidates.has_entries(env)) {
+            return None;
+        }
+        let (mut payload, mut entry_ids) = (Batch::default(), Vec::new());
+        while let Some((size_bytes, id, entry)) = candidates.take_entry(env, coverage, free_bytes) {
+            free_bytes -= size_bytes;
+            entry_ids.push(id);
+            payload.entries.push(entry);
+        }
+        let header = LaneBatchHeader {
+            term: term.id,
+            sequence: self.batch_count,
+            previous_id: self.tip_id,
+            check_height: env.tip.height,
+            payload: payload.compute_reference(),
+        };
+        (self.batch_count, self.tip_id) = (self.batch_count + 1, header.compute_id());
+        self.pending_sizes.push_back(header.get_size_bytes() as usize);
+        self.last_batch_time = Some(env.get_time());
+        env.clock.schedule_after(env.limits.batch_interval);
+        let signature = env
+            .tip
+            .keys
+            .sign_payload(LANE_BATCH_NAMESPACE, &self.tip_id.compute_payload(&env.chain_id));
+        Some((Arc::new(LaneBatch { header, signature, payload }), entry_ids))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Producer {
+    /// Height of the block that holds the restart fence. That block was built after the start, so
+    /// no earlier run can have published in a term that starts at or after it.
+    pub fence_height: Option<Height>,
+    lanes: BTreeMap<TermId, Lane>,
+}
+
+impl Producer {
+    pub fn is_producing(&self, env: &Environment) -> bool {
+        self.iter_terms(env).any(|term| term.is_active(env.tip.height))
+    }
+
+    /// Returns the producer that took over from the local validator with the newest block.
+    pub fn find_successor(&self, env: &Environment) -> Option<ValidatorId> {
+        let term = self.iter_terms(env).find(|term| term.end_height == env.tip.height)?;
+        let id = TermId { lane: term.id.lane, start_height: term.end_height };
+        Some(env.tip.schedule.get_term(id)?.producer)
+    }
+
+    pub fn poll_batches(
+        &mut self,
+        env: &mut Environment,
+        candidates: &mut Candidates,
+        coverage: &Coverage,
+    ) -> Vec<ProducedBatch> {
+        let terms: Vec<_> =
+            self.iter_terms(env).filter(|term| term.is_active(env.tip.height)).collect();
+        self.lanes.retain(|&id, _| terms.iter().any(|term| term.id == id));
+        let poll_term = |term: &Term| {
+            self.lanes
+                .entry(term.id)
+                .or_insert_with(Lane::new)
+                .poll_batch(env, term, candidates, coverage)
+        };
+        terms.iter().filter_map(poll_term).collect()
+    }
+
+    /// Returns the terms in which this run of the node may publish.
+    fn iter_terms(&self, env: &Environment) -> impl Iterator<Item = Term> {
+        env.tip.schedule.get_terms().iter().copied().filter(|term| {
+            term.producer == env.tip.local_id
+                && self.fence_height.is_some_and(|height| height <= term.id.start_height)
+        })
+    }
+}

@@ -1,0 +1,116 @@
+//! Messages between data paths. They share one traffic class, so each link delivers them in order.
+
+use std::sync::Arc;
+
+use dervanta_crypto::{Ed25519Signature, Hash, hash_parts};
+use dervanta_types::encoding::{encode, serde_bytes};
+use dervanta_types::{
+    ChainId, Entry, LaneBatch, LaneBatchHeader, LaneBatchId, TermId, ValidatorId,
+};
+use serde::{Deserialize, Serialize};
+
+/// How much of a term a node holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip {
+    /// The term.
+    pub term: TermId,
+    /// Sequence number of the last batch that the node holds without a gap.
+    pub sequence: u32,
+    /// The start of that batch's ID, by which nodes on different branches notice each other.
+    pub id_prefix: [u8; 8],
+}
+
+/// One erasure-coded part of an encoded batch.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stripe {
+    /// Term of the batch.
+    pub term: TermId,
+    /// Its sequence number.
+    pub sequence: u32,
+    /// Length of its encoding.
+    pub batch_bytes: u32,
+    /// Index of the stripe.
+    pub index: u8,
+    /// The coded bytes.
+    #[serde(with = "serde_bytes")]
+    pub data: Vec<u8>,
+    /// The producer's signature on [`Stripe::compute_payload`].
+    pub signature: Ed25519Signature,
+}
+
+impl Stripe {
+    /// Ed25519 namespace of stripes.
+    pub const NAMESPACE: &[u8] = b"dervanta/stripe";
+
+    /// Returns what the producer signs.
+    pub fn compute_payload(&self, chain_id: &ChainId) -> Hash {
+        let fields = (chain_id, self.term, self.sequence, self.batch_bytes, self.index);
+        hash_parts("dervanta/stripe", &[&encode(&fields), &self.data])
+    }
+}
+
+/// What a [`Message`] carries besides the tips.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    /// Nothing.
+    Status,
+    /// Asks a peer outside the mesh for [`Content::Status`].
+    StatusRequest,
+    /// Replaces the lanes that the recipient pushes to the sender. Bit `i` stands for lane `i`.
+    Subscription(u8),
+    /// A batch from a parent or from its producer.
+    Push(Arc<LaneBatch>),
+    /// Asks for a batch by its sequence number.
+    BatchRequest(TermId, u32),
+    /// Asks for a batch and its predecessors, newest first.
+    BranchRequest {
+        /// The term.
+        term: TermId,
+        /// The newest batch.
+        tip_id: LaneBatchId,
+        /// Number of batches.
+        batch_count: u32,
+    },
+    /// Answers either request.
+    Response(Arc<LaneBatch>),
+    /// A stripe from its producer, which the recipient passes to the roots of its region.
+    Stripe(Arc<Stripe>),
+    /// A stripe from a gateway, for a root.
+    RelayedStripe(Arc<Stripe>),
+    /// Two batches with one term and sequence number.
+    Equivocation(Box<[(LaneBatchHeader, Ed25519Signature); 2]>),
+    /// Entries on their way to a producer or a proposer.
+    Forward {
+        /// The destination.
+        target: ValidatorId,
+        /// Number of relays that may still pass the entries on.
+        relay_count: u8,
+        /// Entries whose signatures the sender has verified.
+        entries: Vec<Entry>,
+    },
+}
+
+impl Content {
+    /// Returns the label of the message in metrics and logs.
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Self::Status | Self::StatusRequest => "lane_status",
+            Self::Subscription(_) => "lane_subscription",
+            Self::Push(_) => "lane_push",
+            Self::BatchRequest(..) | Self::BranchRequest { .. } => "lane_request",
+            Self::Response(_) => "lane_response",
+            Self::Stripe(_) | Self::RelayedStripe(_) => "lane_stripe",
+            Self::Equivocation(_) => "lane_equivocation",
+            Self::Forward { .. } => "forward",
+        }
+    }
+}
+
+/// A message on an authenticated link.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    /// What the sender holds beyond the final blocks. Stripes and forwarded entries carry none.
+    pub tips: Vec<Tip>,
+    /// The rest.
+    pub content: Content,
+}

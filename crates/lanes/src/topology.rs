@@ -1,0 +1,134 @@
+//! The standing links of the data path, as a function of the validator set and its regions.
+//!
+//! Every choice is a hash of a position in the set. The beacon assigns positions after a
+//! validator's keys are final, so nobody chooses its neighbours, and a join or exit moves few links.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use dervanta_overlay::Grid;
+use dervanta_types::{LANE_COUNT, Region, ValidatorId};
+
+use crate::dissemination::STRIPE_COUNT;
+
+/// Each ring gives a node two mesh links.
+const REGIONAL_RING_COUNT: u64 = 8;
+const GLOBAL_RING_COUNT: u64 = 4;
+const RING_COUNT: u64 = REGIONAL_RING_COUNT + GLOBAL_RING_COUNT;
+
+/// Returns the sort key of `position` in the ordering `salt`: the SplitMix64 output function.
+fn hash_position(position: usize, salt: u64) -> u64 {
+    let mut value =
+        (salt << 32 | position as u64).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+/// A validator set with its declared regions.
+#[derive(Debug)]
+pub struct Topology {
+    members: Vec<(ValidatorId, Region)>,
+    positions: HashMap<ValidatorId, usize>,
+    gateways: [BTreeMap<Region, Vec<ValidatorId>>; LANE_COUNT],
+}
+
+impl Topology {
+    /// `members` are in position order.
+    pub fn new(members: Vec<(ValidatorId, Region)>) -> Self {
+        let gateways = std::array::from_fn(|lane| {
+            let mut positions: Vec<_> = (0..members.len()).collect();
+            positions.sort_by_cached_key(|&index| hash_position(index, RING_COUNT + lane as u64));
+            let mut gateways = BTreeMap::<_, Vec<_>>::new();
+            for (id, region) in positions.into_iter().map(|position| members[position]) {
+                let ids = gateways.entry(region).or_default();
+                if ids.len() < STRIPE_COUNT {
+                    ids.push(id);
+                }
+            }
+            gateways
+        });
+        let positions = members.iter().map(|&(id, _)| id).zip(0..).collect();
+        Self { members, positions, gateways }
+    }
+
+    /// Returns the argument of [`Self::new`].
+    pub fn get_members(&self) -> &[(ValidatorId, Region)] {
+        &self.members
+    }
+
+    /// Returns the region of `id`, or `None` if it is not in the set.
+    pub fn get_region(&self, id: ValidatorId) -> Option<Region> {
+        Some(self.members[*self.positions.get(&id)?].1)
+    }
+
+    /// Returns, for each region, the validators through which `lane` enters it, in order.
+    pub fn get_gateways(&self, lane: u8) -> &BTreeMap<Region, Vec<ValidatorId>> {
+        &self.gateways[usize::from(lane) % LANE_COUNT]
+    }
+
+    /// Returns the gateways of `lane` in the region of `id`.
+    pub fn get_regional_gateways(&self, lane: u8, id: ValidatorId) -> &[ValidatorId] {
+        self.get_region(id).map_or(&[], |region| &self.get_gateways(lane)[&region])
+    }
+
+    /// Returns the peers with which `id` exchanges batches. The relation is symmetric.
+    pub fn list_mesh_peers(&self, id: ValidatorId) -> BTreeSet<ValidatorId> {
+        let mut peers = BTreeSet::new();
+        let Some(&own_position) = self.positions.get(&id) else { return peers };
+        let own_region = self.members[own_position].1;
+        for ring in 0..RING_COUNT {
+            let own_key = hash_position(own_position, ring);
+            let distances = (self.members.iter().enumerate())
+                .filter(|&(position, &(_, region))| {
+                    position != own_position
+                        && (ring >= REGIONAL_RING_COUNT || region == own_region)
+                })
+                .map(|(index, &(peer, _))| {
+                    (hash_position(index, ring).wrapping_sub(own_key), peer)
+                });
+            let nearest = [distances.clone().min(), distances.max()];
+            peers.extend(nearest.into_iter().flatten().map(|(_, peer)| peer));
+        }
+        peers
+    }
+
+    /// Returns the validators that share a grid line with both `source` and `target`: up to two.
+    pub fn list_relays(&self, source: ValidatorId, target: ValidatorId) -> Vec<ValidatorId> {
+        let (Some(&from), Some(&to)) = (self.positions.get(&source), self.positions.get(&target))
+        else {
+            return Vec::new();
+        };
+        let grid = Grid::new(self.members.len());
+        [(from, to), (to, from)]
+            .into_iter()
+            .filter_map(|(row, column)| {
+                grid.get_position(grid.get_row(row), grid.get_column(column))
+            })
+            .filter(|&position| position != from && position != to)
+            .map(|position| self.members[position].0)
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_topology(validator_count: u32) -> Topology {
+        let members = (0..validator_count).map(|id| (ValidatorId(id), Region((id % 8) as u8)));
+        Topology::new(members.collect())
+    }
+
+    #[test]
+    fn links_are_symmetric_and_a_join_moves_few() {
+        let (topology, next_topology) = (create_topology(400), create_topology(401));
+        let mut changed_count = 0;
+        for id in (0..400).map(ValidatorId) {
+            let peers = topology.list_mesh_peers(id);
+            assert!((16..=24).contains(&peers.len()), "{id} has {} peers", peers.len());
+            assert!(peers.iter().all(|&peer| topology.list_mesh_peers(peer).contains(&id)));
+            changed_count += usize::from(peers != next_topology.list_mesh_peers(id));
+        }
+        assert!((1..=24).contains(&changed_count), "{changed_count} meshes changed");
+    }
+}
