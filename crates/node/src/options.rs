@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use clap::{Arg, ArgAction};
 use dervanta_membership::{RegistrationError, is_valid_address};
 use dervanta_network::Peer;
+use dervanta_types::REGION_COUNT;
 
 use crate::{Checkpoint, LogFormat};
 
@@ -29,6 +30,9 @@ pub struct NodeOptions {
     /// Address at which peers reach the node. A validator submits it if the chain holds another.
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub advertise: Option<String>,
+    /// Number of the validator's region, shared by validators within about 40 ms. It affects routing.
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u8).range(..REGION_COUNT as i64))]
+    pub region: Option<u8>,
     /// A node through which to reach the chain while the known validators do not answer. Repeatable.
     #[arg(long = "seed", value_name = "KEY@HOST:PORT")]
     pub seeds: Vec<Peer>,

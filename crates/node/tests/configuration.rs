@@ -43,6 +43,7 @@ fn example_has_every_option_with_its_default() {
     let complete = resolve_options(directory.path(), &text, &[]).unwrap();
     let without_examples = NodeOptions {
         advertise: None,
+        region: None,
         seeds: Vec::new(),
         threads: None,
         checkpoint: None,
