@@ -1,0 +1,138 @@
+//! Entries reach a batch despite censors and floods, and every queue and rate is bounded.
+
+use dervanta_lanes::{Content, LaneRequest};
+use dervanta_types::*;
+
+use crate::network::{BLOCK_BYTES, Network, ROUND_INTERVAL, SECOND};
+use crate::node::{CHAIN_ID, FIRST_VALIDATOR_SENDER, FORGED_SIGNATURE, POOR_SENDER, create_entry};
+
+/// Delivers `entries` to the first lane's producer. Returns the sender and the producer.
+fn forward_to_producer(network: &mut Network, entries: Vec<Entry>) -> (ValidatorId, ValidatorId) {
+    let target = network.schedule.get_terms()[0].producer;
+    let sender = ValidatorId((target.0 + 1) % network.nodes.len() as u32);
+    network.inject_message(sender, target, Content::Forward { target, relay_count: 0, entries });
+    (sender, target)
+}
+
+#[test]
+fn includes_each_entry_once_across_term_changes() {
+    let mut network = Network::start(64);
+    let ids = network.offer_load(50, 80, 130 * SECOND);
+    network.run_for(2 * ROUND_INTERVAL);
+    assert!(network.schedule.get_terms().iter().all(|term| term.id.start_height > Height(1)));
+    assert!(network.compute_p99_latency(&ids) < ROUND_INTERVAL + SECOND / 2);
+    assert_eq!(network.latencies.len(), ids.len());
+    assert!(network.final_entry_count <= ids.len() * 101 / 100);
+}
+
+#[test]
+fn routes_around_silent_relays_and_producers() {
+    let mut network = Network::start(200);
+    network.silence_faulty_nodes();
+    let ids = network.offer_load(200, 80, 15 * SECOND);
+    network.run_for(3 * ROUND_INTERVAL);
+    let latency = network.compute_p99_latency(&ids);
+    assert!(latency < ROUND_INTERVAL + 2 * SECOND, "latency {latency:?}");
+    assert!(network.final_entry_count < ids.len() * 3 / 2);
+}
+
+#[test]
+fn carries_the_whole_load_of_one_entry_node() {
+    let mut network = Network::start(40);
+    let mut ids = Vec::new();
+    for sender in 0..2300 {
+        ids.push(network.submit_entry(ValidatorId(0), sender, 1000));
+        network.run_for(SECOND / 230);
+    }
+    network.run_for(2 * ROUND_INTERVAL);
+    assert!(network.compute_p99_latency(&ids) < ROUND_INTERVAL + SECOND / 2);
+    assert_eq!(network.final_entry_count, ids.len());
+}
+
+#[test]
+fn serves_players_while_one_account_fills_every_lane() {
+    let mut network = Network::start(20);
+    let mut ids = Vec::new();
+    for _ in 0..15 {
+        for index in 0..2000 {
+            network.submit_entry(ValidatorId(index % 20), 999_999, 3000);
+        }
+        ids.extend(network.offer_load(50, 80, SECOND));
+        assert!(network.nodes.values().all(|node| !node.is_overloaded));
+    }
+    network.run_for(2 * ROUND_INTERVAL);
+    let latency = network.compute_p99_latency(&ids);
+    assert!(network.final_bytes > 2 * BLOCK_BYTES, "final_bytes {}", network.final_bytes);
+    assert!(latency < ROUND_INTERVAL + SECOND * 3 / 2, "latency {latency:?}");
+}
+
+#[test]
+fn keeps_goodput_and_pushes_back_at_twice_the_capacity() {
+    let mut network = Network::start(20);
+    network.offer_load(2800, 3000, 15 * SECOND);
+    let (start_count, id) = (
+        network.latencies.len(),
+        network.submit_entry(ValidatorId(0), FIRST_VALIDATOR_SENDER, 3000),
+    );
+    network.offer_load(2800, 3000, 2 * ROUND_INTERVAL);
+
+    let goodput_bytes = (network.latencies.len() - start_count) * 3000 / 2;
+    assert!(goodput_bytes > BLOCK_BYTES * 3 / 4, "goodput_bytes {goodput_bytes}");
+    assert!(network.nodes.values().all(|node| node.is_overloaded));
+    assert!(network.latencies[&id] < ROUND_INTERVAL, "another class does not wait for the backlog");
+}
+
+#[test]
+fn counts_the_fees_of_a_sender_over_separate_messages() {
+    let mut network = Network::start(20);
+    for salt in 0..300 {
+        forward_to_producer(&mut network, vec![create_entry(POOR_SENDER, salt, 3000)]);
+        network.run_for(SECOND / 200);
+    }
+    network.run_for(ROUND_INTERVAL);
+    assert_eq!(network.final_entry_count, 1);
+}
+
+#[test]
+fn limits_the_bytes_that_one_peer_forwards() {
+    let mut network = Network::start(20);
+    for step in 0..1000 {
+        let entries = (0..10).map(|index| create_entry(index, step, 3000)).collect();
+        forward_to_producer(&mut network, entries);
+        network.run_for(SECOND / 1000);
+    }
+    let checked_count: usize = network.nodes.values().map(|node| node.checked_entry_count).sum();
+    assert!((1..2000).contains(&checked_count), "checked {checked_count} of 10,000 entries");
+}
+
+#[test]
+fn bans_a_peer_that_forwards_a_forgery() {
+    let mut network = Network::start(20);
+    let Entry::Validator(mut transaction) = create_entry(1, 0, 80) else { unreachable!() };
+    transaction.signature = FORGED_SIGNATURE;
+    let (sender, producer) = forward_to_producer(&mut network, vec![Entry::Validator(transaction)]);
+    network.run_for(ROUND_INTERVAL);
+    assert_eq!(network.nodes[&producer].banned_peers, [sender].into());
+    assert_eq!(network.final_entry_count, 0);
+}
+
+/// An earlier run may have published in a term that started before the fence.
+#[test]
+fn sends_entries_to_proposers_while_no_producer_may_publish() {
+    let mut network = Network::create_unfenced(40);
+    let proposers = vec![ValidatorId(7), ValidatorId(20)];
+    let id = network.submit_entry(ValidatorId(3), 1, 80);
+    for node in (0..40).map(ValidatorId) {
+        network.send_request(node, LaneRequest::SetFenceHeight(Height(2)));
+        network.send_request(
+            node,
+            LaneRequest::SetProposers { height: Height(2), proposers: proposers.clone() },
+        );
+    }
+    network.run_for(SECOND / 2);
+    assert!(network.nodes.values().all(|node| node.batches.is_empty()));
+    for proposer in proposers {
+        let entries = &network.nodes[&proposer].proposer_batch.as_ref().unwrap().entries;
+        assert!(entries.iter().map(|entry| entry.compute_id(&CHAIN_ID)).eq([id]));
+    }
+}

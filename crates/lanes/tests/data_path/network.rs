@@ -1,0 +1,327 @@
+//! Eight regions with 100 Mbit/s uplinks. Each round, one node's verified batches become final.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_crypto::{Hash, Sampler};
+use dervanta_lanes::*;
+use dervanta_overlay::{Grid, Now};
+use dervanta_types::encoding::get_encoded_size;
+use dervanta_types::*;
+
+use crate::node::{CHAIN_ID, Node, PlainKeys, check_entry, create_entry};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const ROUND_INTERVAL: Duration = Duration::from_secs(5);
+pub const BLOCK_BYTES: usize = 20 << 20;
+const UPLINK_TIME_PER_BYTE: Duration = Duration::from_nanos(80);
+
+enum Event {
+    Input(ValidatorId, Input),
+    Timer(ValidatorId),
+    Seal,
+    Execute(Vec<Vec<Arc<LaneBatch>>>),
+}
+
+pub struct Network {
+    pub nodes: BTreeMap<ValidatorId, Node>,
+    pub schedule: LaneSchedule,
+    pub topology: Arc<Topology>,
+    pub time: Duration,
+    pub height: Height,
+    /// Added to the delay of each pushed batch.
+    pub push_delay: Duration,
+    /// Number of bytes and of entries in final blocks, duplicates included.
+    pub final_bytes: usize,
+    pub final_entry_count: usize,
+    /// For each final entry, the time from its submission to the block's seal.
+    pub latencies: HashMap<TransactionId, Duration>,
+    submit_times: HashMap<TransactionId, Duration>,
+    parameters: Parameters,
+    sampler: Sampler,
+    events: BTreeMap<(Duration, u64), Event>,
+    event_count: u64,
+}
+
+impl Network {
+    /// Returns a network after block 1, in which no node has its restart fence.
+    pub fn create_unfenced(node_count: u32) -> Self {
+        let members = (0..node_count).map(|id| (ValidatorId(id), Region((id % 8) as u8)));
+        let mut network = Self {
+            nodes: BTreeMap::new(),
+            schedule: LaneSchedule::default(),
+            topology: Arc::new(Topology::new(members.collect())),
+            time: Duration::ZERO,
+            height: Height(0),
+            push_delay: Duration::ZERO,
+            final_bytes: 0,
+            final_entry_count: 0,
+            latencies: HashMap::new(),
+            submit_times: HashMap::new(),
+            parameters: Parameters { max_block_bytes: BLOCK_BYTES as u32, ..Parameters::default() },
+            sampler: Sampler::new(Hash([3; 32])),
+            events: BTreeMap::new(),
+            event_count: 0,
+        };
+        network.execute_block(Vec::new());
+        (0..node_count).for_each(|id| network.start_node(ValidatorId(id)));
+        let grid = Grid::new(node_count as usize);
+        for position in 0..node_count as usize {
+            let row = grid.iter_row(grid.get_row(position));
+            for other in row
+                .chain(grid.iter_column(grid.get_column(position)))
+                .filter(|&other| other < position)
+            {
+                network.connect_nodes(ValidatorId(position as u32), ValidatorId(other as u32));
+            }
+        }
+        network.schedule_event(ROUND_INTERVAL, Event::Seal);
+        network
+    }
+
+    /// Returns a network whose lanes have run idle for 2 s.
+    pub fn start(node_count: u32) -> Self {
+        let mut network = Self::create_unfenced(node_count);
+        for id in (0..node_count).map(ValidatorId) {
+            network.send_request(id, LaneRequest::SetFenceHeight(Height(1)));
+        }
+        network.run_for(2 * SECOND);
+        network
+    }
+
+    /// Starts the node `id` with no state and no connections.
+    pub fn start_node(&mut self, id: ValidatorId) {
+        self.nodes.insert(id, Node::new(self.create_tip(id)));
+    }
+
+    pub fn connect_nodes(&mut self, first: ValidatorId, second: ValidatorId) {
+        for (id, peer) in [(first, second), (second, first)] {
+            self.schedule_event(
+                self.time,
+                Event::Input(id, Input::LinkChanged { peer, is_connected: true }),
+            );
+        }
+    }
+
+    /// Silences 30% of the nodes, and returns them.
+    pub fn silence_faulty_nodes(&mut self) -> Vec<ValidatorId> {
+        let indices =
+            self.sampler.sample_distinct(self.nodes.len() as u64, self.nodes.len() * 3 / 10);
+        let ids: Vec<_> = indices.into_iter().map(|index| ValidatorId(index as u32)).collect();
+        ids.iter().for_each(|id| self.nodes.get_mut(id).unwrap().is_silent = true);
+        ids
+    }
+
+    pub fn sample_correct_node(&mut self) -> ValidatorId {
+        loop {
+            let id = ValidatorId(
+                self.sampler.sample_below(self.topology.get_members().len() as u64) as u32,
+            );
+            if !self.nodes[&id].is_silent {
+                return id;
+            }
+        }
+    }
+
+    pub fn send_request(&mut self, id: ValidatorId, request: LaneRequest) {
+        self.schedule_event(self.time, Event::Input(id, Input::Request(request)));
+    }
+
+    /// Delivers `content` to `recipient` as if `sender` had sent it.
+    pub fn inject_message(
+        &mut self,
+        sender: ValidatorId,
+        recipient: ValidatorId,
+        content: Content,
+    ) {
+        let input = Input::Message(sender, Message { tips: Vec::new(), content });
+        self.schedule_event(self.time, Event::Input(recipient, input));
+    }
+
+    pub fn submit_entry(
+        &mut self,
+        node: ValidatorId,
+        sender: u32,
+        size_bytes: usize,
+    ) -> TransactionId {
+        let entry = create_entry(sender, self.submit_times.len(), size_bytes);
+        let id = entry.compute_id(&CHAIN_ID);
+        self.submit_times.insert(id, self.time);
+        self.send_request(node, LaneRequest::Submit(vec![(id, entry)]));
+        id
+    }
+
+    /// Submits `rate` entries a second, from distinct senders through random correct nodes.
+    pub fn offer_load(
+        &mut self,
+        rate: u32,
+        size_bytes: usize,
+        duration: Duration,
+    ) -> Vec<TransactionId> {
+        let submit_next = |_| {
+            let node = self.sample_correct_node();
+            let id = self.submit_entry(node, self.submit_times.len() as u32, size_bytes);
+            self.run_for(SECOND / rate);
+            id
+        };
+        (0..rate * duration.as_secs() as u32).map(submit_next).collect()
+    }
+
+    /// Returns the p99 time from submission to the seal. An entry that is not final counts as late.
+    pub fn compute_p99_latency(&self, ids: &[TransactionId]) -> Duration {
+        compute_p99(ids.iter().map(|id| *self.latencies.get(id).unwrap_or(&Duration::MAX)))
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end_time = self.time + duration;
+        while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= end_time)
+        {
+            self.time = entry.key().0;
+            match entry.remove() {
+                Event::Input(id, input) => self.poll_node(id, Some(input)),
+                Event::Timer(id) if self.nodes[&id].deadline == Some(self.time) => {
+                    self.poll_node(id, None)
+                }
+                Event::Timer(_) => {}
+                Event::Seal => self.seal_block(),
+                Event::Execute(segments) => self.execute_block(segments),
+            }
+        }
+        self.time = end_time;
+    }
+
+    fn create_tip(&self, local_id: ValidatorId) -> ChainTip {
+        ChainTip {
+            height: self.height,
+            timestamp_ms: (self.height.0 - 1) * self.parameters.round_interval_ms,
+            parameters: self.parameters.clone(),
+            local_id,
+            schedule: self.schedule.clone(),
+            topology: self.topology.clone(),
+            keys: Arc::new(PlainKeys(local_id)),
+        }
+    }
+
+    fn seal_block(&mut self) {
+        let proposer = self.sample_correct_node();
+        let terms = self.schedule.get_terms().iter();
+        let segments = terms.map(|term| self.nodes[&proposer].list_pending_batches(term));
+        let segments =
+            segments.filter(|batches| LaneSegment::from_batches(batches).is_some()).collect();
+        self.schedule_event(self.time + SECOND, Event::Execute(segments));
+        self.schedule_event(self.time + ROUND_INTERVAL, Event::Seal);
+    }
+
+    fn execute_block(&mut self, batches: Vec<Vec<Arc<LaneBatch>>>) {
+        let segments: Vec<_> =
+            batches.iter().filter_map(|list| LaneSegment::from_batches(list)).collect();
+        let entries = batches.iter().flatten().flat_map(|batch| &batch.payload.entries);
+        let included_ids: Vec<_> = entries.map(|entry| entry.compute_id(&CHAIN_ID)).collect();
+        self.final_bytes +=
+            segments.iter().map(|segment| segment.size_bytes as usize).sum::<usize>();
+        self.final_entry_count += included_ids.len();
+        for (id, submit_time) in
+            included_ids.iter().filter_map(|id| self.submit_times.get_key_value(id))
+        {
+            self.latencies.entry(*id).or_insert(self.time - SECOND - *submit_time);
+        }
+        self.height = self.height.get_next();
+        let node_count = self.topology.get_members().len() as u64;
+        let mut producers =
+            self.sampler.sample_distinct(node_count, LANE_COUNT).into_iter().cycle();
+        self.schedule.execute_block(&self.parameters, self.height, &segments, || {
+            ValidatorId(producers.next().unwrap() as u32)
+        });
+        for id in self.nodes.keys().copied().collect::<Vec<_>>() {
+            let input = Input::Executed {
+                tip: Box::new(self.create_tip(id)),
+                included_ids: included_ids.clone(),
+            };
+            self.schedule_event(self.time, Event::Input(id, input));
+        }
+    }
+
+    fn poll_node(&mut self, id: ValidatorId, input: Option<Input>) {
+        let now = Now { monotonic: self.time, unix_ms: self.time.as_millis() as u64 };
+        let node = self.nodes.get_mut(&id).unwrap();
+        input.into_iter().for_each(|input| node.data_path.handle_input(now, input));
+        let (actions, deadline) =
+            (node.data_path.poll_actions(now), node.data_path.get_next_deadline());
+        if std::mem::replace(&mut node.deadline, deadline) != deadline {
+            self.schedule_event(deadline.expect("the status timer always runs"), Event::Timer(id));
+        }
+        actions.into_iter().for_each(|action| self.perform_action(id, action));
+    }
+
+    fn perform_action(&mut self, id: ValidatorId, action: Action) {
+        let (node, answer_time) = (self.nodes.get_mut(&id).unwrap(), self.time + SECOND / 1000);
+        match action {
+            Action::Send { .. } if node.is_silent => {}
+            Action::Send { recipients, message } => {
+                recipients
+                    .into_iter()
+                    .for_each(|recipient| self.send_message(id, recipient, &message));
+            }
+            Action::SetLinks(peers) => {
+                peers.into_iter().for_each(|peer| self.connect_nodes(id, peer))
+            }
+            Action::BanPeer { peer, .. } => _ = node.banned_peers.insert(peer),
+            Action::VerifyBatch(batch_id, batch) => {
+                let verify_entry = |entry| {
+                    (check_entry(entry) != EntryVerdict::Forged)
+                        .then(|| entry.compute_id(&CHAIN_ID))
+                };
+                let entry_ids = batch.payload.entries.iter().map(verify_entry).collect();
+                let input =
+                    Input::BatchVerified { term: batch.header.term, id: batch_id, entry_ids };
+                self.schedule_event(answer_time, Event::Input(id, input));
+            }
+            Action::CheckEntries(entries) => {
+                node.checked_entry_count += entries.len();
+                let verdicts = entries.iter().map(|(_, entry)| check_entry(entry)).collect();
+                self.schedule_event(answer_time, Event::Input(id, Input::EntriesChecked(verdicts)));
+            }
+            Action::Notify(LaneEvent::BatchVerified(batch_id, batch)) => {
+                assert!(
+                    node.batches.insert(batch_id, (self.time, batch)).is_none(),
+                    "reported twice"
+                );
+            }
+            Action::Notify(LaneEvent::Equivocated(term)) => _ = node.equivocated_terms.insert(term),
+            Action::Notify(LaneEvent::ProposerBatch(_, batch)) => node.proposer_batch = Some(batch),
+            Action::ReportEvidence(evidence) => node.evidence.push(*evidence),
+            Action::SetOverloaded(is_overloaded) => node.is_overloaded = is_overloaded,
+        }
+    }
+
+    fn send_message(&mut self, sender: ValidatorId, recipient: ValidatorId, message: &Message) {
+        let size_bytes = get_encoded_size(message);
+        let uplink = &mut self.nodes.get_mut(&sender).unwrap().uplink_free_time;
+        *uplink = self.time.max(*uplink) + UPLINK_TIME_PER_BYTE * size_bytes as u32;
+        // The regions lie on a circle: 10 ms within one, and up to 138 ms between two.
+        let distance = (sender.0 % 8).abs_diff(recipient.0 % 8);
+        let mut arrival_time = *uplink + SECOND / 1000 * (10 + 32 * distance.min(8 - distance));
+        if matches!(message.content, Content::Push(_)) {
+            arrival_time += self.push_delay;
+        }
+        if !matches!(message.content, Content::Forward { .. }) {
+            self.nodes.get_mut(&recipient).unwrap().received_bytes += size_bytes;
+        }
+        self.schedule_event(
+            arrival_time,
+            Event::Input(recipient, Input::Message(sender, message.clone())),
+        );
+    }
+
+    fn schedule_event(&mut self, time: Duration, event: Event) {
+        self.event_count += 1;
+        self.events.insert((time, self.event_count), event);
+    }
+}
+
+pub fn compute_p99(values: impl Iterator<Item = Duration>) -> Duration {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values[values.len() * 99 / 100]
+}

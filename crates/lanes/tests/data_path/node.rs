@@ -1,0 +1,128 @@
+//! One data path, with cheap keys and a record of what it reports.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_crypto::{Ed25519Signature, Hash};
+use dervanta_lanes::{Admission, ChainTip, DataPath, EntryVerdict, LaneKeys, Payer};
+use dervanta_types::*;
+
+pub const CHAIN_ID: ChainId = ChainId([7; 32]);
+pub const FORGED_SIGNATURE: Ed25519Signature = Ed25519Signature([1; 64]);
+
+/// A signature is the payload followed by the signer's ID.
+pub struct PlainKeys(pub ValidatorId);
+
+impl LaneKeys for PlainKeys {
+    fn sign_payload(&self, _: &[u8], payload: &Hash) -> Ed25519Signature {
+        let mut bytes = [0; 64];
+        bytes[..32].copy_from_slice(&payload.0);
+        bytes[32..36].copy_from_slice(&self.0.0.to_le_bytes());
+        Ed25519Signature(bytes)
+    }
+
+    fn verify_payload(
+        &self,
+        producer: ValidatorId,
+        namespace: &[u8],
+        payload: &Hash,
+        signature: &Ed25519Signature,
+    ) -> bool {
+        Self(producer).sign_payload(namespace, payload) == *signature
+    }
+}
+
+/// Returns an entry of about `size_bytes`. The data path does not look at its operation.
+pub fn create_entry(sender: u32, salt: usize, size_bytes: usize) -> Entry {
+    let address = format!("{salt:0width$}", width = size_bytes - 70);
+    let operation = ValidatorOperation::SetAddress { address };
+    let body = ValidatorTransactionBody {
+        validator: ValidatorId(sender),
+        signed_height: Height(1),
+        operation,
+    };
+    Entry::Validator(Box::new(ValidatorTransaction { body, signature: Ed25519Signature([0; 64]) }))
+}
+
+/// This sender can pay for one entry.
+pub const POOR_SENDER: u32 = 1_000_000;
+/// Senders from this one on belong to a second class.
+pub const FIRST_VALIDATOR_SENDER: u32 = 2_000_000;
+
+pub fn check_entry(entry: &Entry) -> EntryVerdict {
+    let Entry::Validator(transaction) = entry else { return EntryVerdict::Unusable };
+    if transaction.signature == FORGED_SIGNATURE {
+        return EntryVerdict::Forged;
+    }
+    let index = transaction.body.validator.0;
+    let payer = Payer { class: u8::from(index >= FIRST_VALIDATOR_SENDER), index, group_id: None };
+    let allowance = if index == POOR_SENDER { 1 } else { u64::MAX };
+    EntryVerdict::Valid(Admission { payer, cost: 1, allowance, priority: 0 })
+}
+
+pub fn sign_batch(
+    term: &Term,
+    sequence: u32,
+    previous_id: LaneBatchId,
+    entries: Vec<Entry>,
+) -> Arc<LaneBatch> {
+    let payload = Batch { entries };
+    let header = LaneBatchHeader {
+        term: term.id,
+        sequence,
+        previous_id,
+        check_height: Height(1),
+        payload: payload.compute_reference(),
+    };
+    let signature =
+        PlainKeys(term.producer).sign_payload(&[], &header.compute_id().compute_payload(&CHAIN_ID));
+    Arc::new(LaneBatch { header, signature, payload })
+}
+
+pub struct Node {
+    pub data_path: DataPath,
+    /// Whether the node keeps its connections and sends nothing.
+    pub is_silent: bool,
+    pub deadline: Option<Duration>,
+    pub uplink_free_time: Duration,
+    pub received_bytes: usize,
+    pub checked_entry_count: usize,
+    /// Each verified batch, with the time of its report.
+    pub batches: BTreeMap<LaneBatchId, (Duration, Arc<LaneBatch>)>,
+    pub equivocated_terms: BTreeSet<TermId>,
+    pub proposer_batch: Option<Arc<Batch>>,
+    pub evidence: Vec<Evidence>,
+    pub banned_peers: BTreeSet<ValidatorId>,
+    pub is_overloaded: bool,
+}
+
+impl Node {
+    pub fn new(tip: ChainTip) -> Self {
+        let seed = encoding::hash_value("seed", &tip.local_id);
+        Self {
+            data_path: DataPath::new(CHAIN_ID, tip, seed),
+            is_silent: false,
+            deadline: None,
+            uplink_free_time: Duration::ZERO,
+            received_bytes: 0,
+            checked_entry_count: 0,
+            batches: BTreeMap::new(),
+            equivocated_terms: BTreeSet::new(),
+            proposer_batch: None,
+            evidence: Vec::new(),
+            banned_peers: BTreeSet::new(),
+            is_overloaded: false,
+        }
+    }
+
+    /// Returns the verified batches of `term` that are not final, ascending.
+    pub fn list_pending_batches(&self, term: &Term) -> Vec<Arc<LaneBatch>> {
+        let batches = self.batches.values().map(|(_, batch)| batch).filter(|batch| {
+            batch.header.term == term.id && batch.header.sequence >= term.final_batch_count
+        });
+        let mut batches: Vec<_> = batches.cloned().collect();
+        batches.sort_by_key(|batch| batch.header.sequence);
+        batches
+    }
+}
