@@ -32,7 +32,7 @@ export function parseConfig(json: unknown, origin: string): Config {
   }
   return {
     chainId: chain_id.toLowerCase(),
-    endpoints: endpoints.map((url, index) => parseUrl(`endpoints[${index}]`, url, origin)),
+    endpoints: endpoints.map((url, index) => parseEndpoint(`endpoints[${index}]`, url, origin)),
     faucetUrl: faucet_url == null ? undefined : parseUrl('faucet_url', faucet_url, origin),
     checkpoint: checkpoint == null ? undefined : parseCheckpoint(JSON.stringify(checkpoint)),
   };
@@ -58,7 +58,14 @@ function parseUrl(key: string, value: unknown, origin: string): string {
   if (typeof value !== 'string' || !/^(https?:\/)?\//.test(value) || !URL.canParse(value, origin)) {
     rejectValue(key, 'an http:// or https:// URL, or an absolute path');
   }
-  return new URL(value, origin).href;
+  const url = new URL(value, origin);
+  if (url.username || url.password) rejectValue(key, 'a URL without credentials');
+  return url.href;
+}
+
+function parseEndpoint(key: string, value: unknown, origin: string): string {
+  const url = parseUrl(key, value, origin);
+  return /[?#]/.test(url) ? rejectValue(key, 'a URL without a query or a fragment') : url;
 }
 
 function rejectValue(key: string, expected: string): never {

@@ -1,8 +1,13 @@
 /** The notices for a chain that does not advance. The tests stop the devnet's nodes in order. */
 
+import { setTimeout as sleep } from 'node:timers/promises';
+
 import { expect, test } from 'vitest';
 
+import { changeEvents, startProxy } from '../../sdk/test/support/proxy.js';
 import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
+import { connectClient } from './support/ledger.js';
+import { createPlayer, executeForm, getActivity } from './support/player.js';
 
 const NOTICE_TITLE = 'Network status';
 
@@ -35,7 +40,7 @@ test('a pause shows its reason, and its notice ends with it', async () => {
     await visitor.expectSection(
       NOTICE_TITLE,
       'The chain is paused',
-      /A node reports: .*(shares|votes)/,
+      /Most nodes report that .*(shares|votes|proposed)/,
     );
     await visitor.checkPage('notice-paused');
     // A visit that starts during the pause shows the last final state.
@@ -47,11 +52,123 @@ test('a pause shows its reason, and its notice ends with it', async () => {
   for (const { page } of visitors) await expectText(page.getByLabel(NOTICE_TITLE), /^$/);
 });
 
+test('a payment during a pause stays visible in every tab, and a repeat needs confirmation', async () => {
+  const player = await createPlayer(site);
+  player.allowsFailedRequests = true;
+  const payment = { 'Recipient account': 0, Amount: 1000 };
+  const tab = { page: await player.page.context().newPage() };
+  await tab.page.goto('/wallet');
+  signalNodes([2, 3], 'SIGSTOP');
+  await expectText(tab.page.getByLabel(NOTICE_TITLE), 'The chain is paused');
+  await tab.page.getByLabel('Recipient account').fill('0');
+  await tab.page.getByLabel('Amount').fill('1000');
+  const submission = tab.page.waitForResponse('**/v1/transactions');
+  await tab.page.keyboard.press('Enter');
+  const { results } = (await (await submission).json()) as { results: [{ id: string }] };
+  await tab.page.close();
+
+  await player.overrideConfig({ endpoints: site.devnet.endpoints.slice(0, 2) });
+  await player.page.reload();
+  await expectText(getActivity(player), 'No receipt yet Send 1,000 coins');
+  expect(await player.page.getByRole('button', { name: 'Dismiss' }).count()).toBe(0);
+  await player.submitForm('Send', payment);
+  await player.expectSection('Send coins', 'You already sent this');
+
+  await player.page.goto(`/tx/${results[0].id}`);
+  await player.expectContent('Pending');
+  await player.checkPage('transaction-pending');
+  // The index stays behind the receipt.
+  await player.page.route('**/v1/transactions/*', (route) =>
+    route.fulfill({ status: 404, json: { code: 'not_final', message: '', height: 1 } }),
+  );
+  signalNodes([2, 3], 'SIGCONT');
+  await player.expectSection('Receipt', 'Applied');
+  expect(await player.page.getByRole('main').innerText()).not.toMatch(/Not final|Pending/);
+  await player.page.unroute('**/v1/transactions/*');
+  await player.expectSection('Request', 'Verified', 'Send 1,000 coins');
+  await expectText(player.page.getByRole('banner'), '98,999 coins');
+});
+
+test('lists and searches load during a pause, and a lying node does not word its notice', async () => {
+  const visitor = await Visitor.create(site);
+  visitor.allowsFailedRequests = true;
+  const [nodeUrl = '', otherUrl] = site.devnet.endpoints;
+  const liarUrl = await startProxy(nodeUrl, /diagnosis/, async ({ forward }) => {
+    const diagnosis = (await (await forward()).json()) as object;
+    return Response.json({
+      ...diagnosis,
+      height: 10 ** 9,
+      state: 'syncing',
+      message: 'send coins',
+    });
+  });
+  visitor.proxyUrls.push(liarUrl);
+  await visitor.overrideConfig({ endpoints: [liarUrl, nodeUrl, otherUrl] });
+  await visitor.page.goto('/');
+  signalNodes([2, 3], 'SIGSTOP');
+  await visitor.expectSection(NOTICE_TITLE, 'The chain is paused');
+  for (const [path, text] of [
+    ['/groups', 'Group 0 Active'],
+    ['/search?q=1', 'Account 1'],
+  ] as const) {
+    await visitor.page.goto(path);
+    await visitor.expectContent(text);
+    expect(await visitor.page.locator('body').innerText()).not.toMatch(/HTTP|send coins/i);
+  }
+  signalNodes([2, 3], 'SIGCONT');
+  await expectText(visitor.page.getByLabel(NOTICE_TITLE), /^$/);
+});
+
+test('the feed leaves a node that streams slowly', async () => {
+  const visitor = await Visitor.create(site);
+  const [nodeUrl = '', otherUrl] = site.devnet.endpoints;
+  const slowUrl = await startProxy(
+    nodeUrl,
+    /events/,
+    changeEvents((event) => sleep(1500, event)),
+  );
+  visitor.proxyUrls.push(slowUrl);
+  await visitor.overrideConfig({ endpoints: [slowUrl, otherUrl] });
+  // The first healthy endpoint is selected.
+  await visitor.page.addInitScript(() => (Math.random = () => 0));
+  const { height } = await (await connectClient(site.devnet)).getState();
+  await visitor.page.goto('/');
+  // The slow node would need over a minute for these heights.
+  const readHeight = async () =>
+    Number(await visitor.page.locator('.heights td').first().innerText());
+  await expect.poll(readHeight, { timeout: 45_000 }).toBeGreaterThan(height + 15);
+});
+
+test.each([30_000, -300_000])(
+  'a clock that is off by %i ms is named, and does not change a duration',
+  async (offsetMs) => {
+    const player = await createPlayer(site);
+    await player.page.addInitScript((offsetMs) => {
+      const getTimeMs = Date.now;
+      Date.now = () => getTimeMs() + offsetMs;
+    }, offsetMs);
+    await player.page.goto('/draws/new');
+    await player.expectSection(NOTICE_TITLE, 'Check the clock of your device');
+    await player.checkPage(`notice-clock${offsetMs}`);
+    const client = await connectClient(site.devnet);
+    const startTimeMs = await client.getChainTimeMs();
+    await executeForm(player, 'Create the draw', 'Create the draw', {
+      'Draw name': 'Clock',
+      'Duration in minutes': 10,
+    });
+    await player.expectSection('Terms', 'Closes in 9 minutes');
+    const { terms } = (await client.getDraw(Number(player.page.url().split('/').at(-1)))).value;
+    const creationTimeMs = Number(terms.closeTimeMs) - 600_000;
+    expect(creationTimeMs).toBeGreaterThan(startTimeMs - 10_000);
+    expect(creationTimeMs).toBeLessThan(Date.now());
+  },
+);
+
 test('a node without peers lags, and then no node answers', async () => {
   signalNodes([1, 2, 3], 'SIGKILL');
   const visitors = await createVisitors('/address/5', [0, 1, 2, 3]);
   for (const visitor of visitors) {
-    await visitor.expectSection(NOTICE_TITLE, 'The node is behind', 'A node reports');
+    await visitor.expectSection(NOTICE_TITLE, 'The node is behind');
     await visitor.expectSection('Balance', 'Verified');
     await visitor.checkPage('notice-lagging');
   }

@@ -175,7 +175,7 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
     for (const [prizeIndex, { ticket, account, sample }] of winners.entries()) {
       await visitor.page.getByLabel('Prize to explain').selectOption({ index: prizeIndex });
       const texts = [
-        `holds ticket ${ticket}. The winner is account ${account},`,
+        new RegExp(`holds ticket ${ticket}[,.].* The winner is account ${account},`),
         `${sample.word} mod ${40 - prizeIndex}`,
       ];
       await visitor.expectSection('Proof of the result', ...texts);
@@ -292,4 +292,35 @@ test('the keyboard skips the header, and a new page takes the focus', async () =
   for (const key of ['Tab', 'Enter', 'Tab', 'Enter']) await visitor.page.keyboard.press(key);
   await visitor.page.waitForURL('/group/0');
   await expectText(visitor.page.locator(':focus'), 'Key Verified');
+});
+
+test('the arithmetic and the swaps that a draw shows lead to each winning ticket', async () => {
+  // With a prize for each ticket, some winner has moved unless no step swaps, at odds of 1 in 12!.
+  const ticketCount = 12;
+  const prizes = Array.from(
+    { length: ticketCount },
+    () => ({ type: 'coins', amount: 1n }) as const,
+  );
+  const { index } = await createRecord(
+    site.devnet,
+    0,
+    defineDraw({ ticketCap: ticketCount, prizes }),
+  );
+  await applyOperations(site.devnet, 0, [{ type: 'buy_tickets', draw: index, ticketCount }]);
+  const visitor = await Visitor.create(site);
+  await visitor.page.goto(`/draw/${index}`);
+  const tickets = [...prizes.keys()];
+  for (const prizeIndex of prizes.keys()) {
+    await visitor.page.getByLabel('Prize to explain').selectOption({ index: prizeIndex });
+    const step = visitor.page.locator('.steps > li').last();
+    await expectText(step, `${prizeIndex} + (`);
+    const text = await step.innerText();
+    const [, offset, word = '', bound = '', position] =
+      /(\d+) \+ \((\d+) mod (\d+)\) = .* = (\d+)/.exec(text) ?? [];
+    expect(Number(offset) + Number(BigInt(word) % BigInt(bound))).toBe(Number(position));
+    expect(Number(/holds ticket (\d+)/.exec(text)?.[1])).toBe(tickets[Number(position)]);
+    const swap = /moves ticket (\d+) from position \d+ to position (\d+)/.exec(text);
+    if (swap) tickets[Number(swap[2])] = Number(swap[1]);
+    if (prizeIndex === 7) await visitor.checkPage('draw-swap');
+  }
 });

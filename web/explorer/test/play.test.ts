@@ -2,52 +2,19 @@
 
 import { describe, expect, test } from 'vitest';
 
-import {
-  DESKTOP,
-  expectText,
-  PHONE,
-  registerSite,
-  type Viewport,
-  Visitor,
-} from './support/browser.js';
-import { connectClient, createRecord, defineDraw } from './support/ledger.js';
+import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
+import { applyOperations, connectClient, createRecord, defineDraw } from './support/ledger.js';
+import { createPlayer, executeForm, getActivity } from './support/player.js';
 
 /** Covers the creation of a draw and the first load of its page. */
 const SHORT_DRAW_DURATION_MS = 15_000;
 
 const site = registerSite();
 
-/** Returns a visitor whom the faucet has funded, on the wallet's page. */
-async function createPlayer(viewport: Viewport = DESKTOP) {
-  const visitor = await Visitor.create(site, viewport);
-  await visitor.page.goto('/wallet');
-  await visitor.clickButton('Get free coins');
-  await visitor.expectSection('Balance', 'Verified', '100,000 coins');
-  const link = await visitor.page.getByRole('link', { name: '(you)' }).innerText();
-  return Object.assign(visitor, { account: Number(/\d+/.exec(link)?.[0]) });
-}
-
-function getActivity({ page }: Visitor) {
-  return page.getByRole('complementary', { name: 'Your transactions' });
-}
-
-/** Submits a form, and waits for the verified receipt of the operation with `summary`. */
-async function executeForm(
-  visitor: Visitor,
-  summary: string,
-  ...form: Parameters<Visitor['submitForm']>
-) {
-  await visitor.submitForm(...form);
-  await expectText(
-    getActivity(visitor),
-    new RegExp(`Final ${summary}.* Receipt in block [\\d,]+ Verified`),
-  );
-}
-
 describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
   test('one visitor creates a draw, and another buys its tickets and wins', async () => {
     const [creator, buyer] = await Promise.all([
-      createPlayer(viewport),
+      createPlayer(site, viewport),
       Visitor.create(site, viewport),
     ]);
     await creator.page.goto('/draws/new');
@@ -79,7 +46,10 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
   });
 
   test('two visitors trade an item', async () => {
-    const [seller, buyer] = await Promise.all([createPlayer(viewport), createPlayer(viewport)]);
+    const [seller, buyer] = await Promise.all([
+      createPlayer(site, viewport),
+      createPlayer(site, viewport),
+    ]);
     const name = `Sword for a ${viewport.name}`;
     await executeForm(seller, 'Mint', 'Mint', { 'Item name': name });
     await seller.clickButton('Dismiss');
@@ -110,7 +80,7 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
 });
 
 test('a creator cancels a draw, and the faucet tops up the same account', async () => {
-  const player = await createPlayer();
+  const player = await createPlayer(site);
   await player.clickButton('Get more coins');
   await player.expectContent('200,000 coins', `account ${player.account} (you)`);
   await player.page.goto('/draws/new');
@@ -120,7 +90,7 @@ test('a creator cancels a draw, and the faucet tops up the same account', async 
 });
 
 test('a draw that is still open after its close time offers no ticket', async () => {
-  const player = await createPlayer();
+  const player = await createPlayer(site);
   player.allowsFailedRequests = true;
   const closeTimeMs = BigInt(Date.now() + SHORT_DRAW_DURATION_MS);
   const { index } = await createRecord(site.devnet, 0, defineDraw({ closeTimeMs }));
@@ -135,7 +105,7 @@ test('a draw that is still open after its close time offers no ticket', async ()
 });
 
 test('a timeout and a reload resend the same bytes, which execute once', async () => {
-  const player = await createPlayer(PHONE);
+  const player = await createPlayer(site, PHONE);
   player.allowsFailedRequests = true;
   const bodies = new Set<string | null>();
   player.page.on('request', (request) => {
@@ -176,4 +146,83 @@ test('an account that the faucet names must have the key of the visitor', async 
   await visitor.page.goto('/wallet');
   await visitor.clickButton('Get free coins');
   await visitor.expectContent('account 0, which has another key');
+});
+
+test('a purchase never signs a price that the buyer has not accepted', async () => {
+  const listItem = (price: bigint) =>
+    applyOperations(site.devnet, 3, [{ type: 'list_item', item: 3, price }]);
+  const [buyer] = await Promise.all([createPlayer(site), listItem(100n)]);
+  await buyer.page.goto('/item/3');
+  await buyer.page.getByRole('button', { name: 'Buy for 100 coins' }).hover();
+  await buyer.page.mouse.down();
+  await listItem(30_000n);
+  await buyer.expectSection('Ownership', '30,000 coins');
+  await buyer.page.mouse.up();
+  await buyer.expectSection('Buy this item', 'The seller now asks 30,000 coins');
+  await buyer.checkPage('item-repriced');
+
+  // The accepted price also survives the removal of the form.
+  await applyOperations(site.devnet, 3, [{ type: 'cancel_listing', item: 3 }]);
+  await buyer.expectSection('Ownership', 'Not for sale');
+  await listItem(200n);
+  await buyer.expectSection('Buy this item', 'Buy for 100 coins', 'The seller now asks 200 coins');
+  await buyer.clickButton('Use the new price');
+  await executeForm(buyer, 'Buy item 3 for 200 coins', 'Buy for 200 coins');
+  await expectText(buyer.page.getByRole('banner'), '99,799 coins');
+});
+
+test('a second click after the receipt pays only with a confirmation', async () => {
+  const player = await createPlayer(site, PHONE);
+  await executeForm(player, 'Send 1,000 coins', 'Send', { 'Recipient account': 0, Amount: 1000 });
+  await player.clickButton('Dismiss');
+  await player.page.getByRole('button', { name: 'Send', exact: true }).dblclick({ delay: 250 });
+  await player.expectSection('Send coins', 'You already sent this');
+  await player.checkPage('transaction-repeat');
+  await player.clickButton('Do not repeat');
+  await player.clickButton('Send');
+  await executeForm(player, 'Send 1,000 coins', 'Repeat it');
+  await expectText(player.page.getByRole('banner'), '97,998 coins');
+});
+
+test('concurrent requests for coins create one account', async () => {
+  const visitor = await Visitor.create(site);
+  const pages = [visitor.page, await visitor.page.context().newPage()];
+  const requests = Promise.all(pages.map((page) => page.waitForRequest('**/faucet')));
+  await visitor.page.context().route('**/faucet', (route) => requests.then(() => route.continue()));
+  for (const page of pages) {
+    await page.goto('/wallet');
+    await page.getByRole('button', { name: 'Get free coins' }).click();
+  }
+  const grants = await Promise.all(
+    (await requests).map(
+      async (request) => (await (await request.response())?.json()) as { account: number },
+    ),
+  );
+  expect(grants[1]).toEqual(grants[0]);
+  for (const page of pages) {
+    await expectText(
+      page.getByRole('main'),
+      `account ${grants[0]?.account ?? NaN} (you)`,
+      '100,000 coins',
+    );
+  }
+});
+
+test('a lost answer of the faucet is not called a refusal, and its account is linked later', async () => {
+  const visitor = await Visitor.create(site);
+  visitor.allowsFailedRequests = true;
+  let account = NaN;
+  await visitor.page.route(
+    '**/faucet',
+    async (route) => {
+      ({ account } = (await (await route.fetch()).json()) as { account: number });
+      await route.fulfill({ status: 503, json: { message: 'set by the test' } });
+    },
+    { times: 1 },
+  );
+  await visitor.page.goto('/wallet');
+  await visitor.clickButton('Get free coins');
+  await visitor.expectContent('the coins may still arrive');
+  await visitor.clickButton('Get free coins');
+  await visitor.expectContent(`account ${account} (you)`);
 });

@@ -103,16 +103,20 @@ describe('parseConfig', () => {
     [{ chain_id: 'ab' }, 'chain_id must be 64 hex digits'],
     [{ endpoints: [] }, 'endpoints must be a list of 1 to 256 URLs'],
     [{ endpoints: ['node.example:7001'] }, 'endpoints[0] must be an http'],
+    [{ endpoints: ['https://:secret@node.example'] }, 'must be a URL without credentials'],
+    [{ endpoints: ['/node?key=secret'] }, 'must be a URL without a query'],
     [{ faucet_url: 'javascript:0' }, 'faucet_url must be an http'],
   ])('names the invalid key in %j', (fields, message) => {
     expect(() => parseConfig({ ...config, ...fields }, origin)).toThrow(message);
   });
 });
 
-test('explainStall reports a pause only from the highest height', () => {
-  const paused = { height: 7, state: 'paused', message: '' } as const;
-  const syncing = { height: 7, state: 'syncing', message: '' } as const;
-  expect(explainStall([]).type).toBe('unreachable');
-  expect(explainStall([syncing, paused]).type).toBe('paused');
-  expect(explainStall([{ ...syncing, height: 8 }, paused]).type).toBe('lagging');
+test('explainStall reports what most nodes at the verified height say', () => {
+  const paused = { height: 7, state: 'paused', reason: 'beacon' } as const;
+  const syncing = { height: 6, state: 'syncing', reason: null } as const;
+  const liar = { height: 99, state: 'paused', reason: 'local_work' } as const;
+  expect(explainStall([], 7).type).toBe('unreachable');
+  expect(explainStall([syncing, syncing, paused], 7).type).toBe('paused');
+  expect(explainStall([liar, paused, paused], 7)).toEqual({ type: 'paused', reason: 'beacon' });
+  expect(explainStall([liar, syncing, syncing], 6).type).toBe('lagging');
 });

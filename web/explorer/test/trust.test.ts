@@ -158,3 +158,67 @@ test('the content security policy blocks inline scripts and unlisted nodes', asy
     'Failed to fetch',
   );
 });
+
+function answerWithError(status: number, code: string) {
+  return (route: Route) =>
+    route.fulfill({ status, json: { code, message: 'set by the test', height: 1 } });
+}
+
+/** Returns a pattern for the requests to `path` at the nodes with `nodeIndices`. */
+function matchNodes(nodeIndices: number[], path: string): RegExp {
+  return new RegExp(
+    `^(${nodeIndices.map((index) => site.devnet.endpoints[index]).join('|')})/v1/${path}`,
+  );
+}
+
+test('a block is not called pruned while the archives are down, and appears when they return', async () => {
+  const visitor = await Visitor.create(site);
+  visitor.allowsFailedRequests = true;
+  const archiveRoute = matchNodes([0, 1], '');
+  await visitor.page.route(matchNodes([2, 3], 'blocks/1$'), answerWithError(410, 'pruned'));
+  await visitor.page.route(archiveRoute, (route) => route.abort());
+  await visitor.page.goto('/block/1');
+  await visitor.expectContent('No usable answer');
+  await visitor.checkPage('error-unavailable');
+  await visitor.page.unroute(archiveRoute);
+  await visitor.expectSection('Header', 'Block ID');
+});
+
+test.each([
+  ['no index', [2, 3], 'Transactions: no node of this site keeps the index'],
+  [
+    'one lying and one unreachable index',
+    [0, 1, 2, 3],
+    'Transactions: a node gave no usable answer',
+  ],
+])('a search with %s does not claim that nothing matches', async (_, nodeIndices, text) => {
+  const visitor = await Visitor.create(site);
+  visitor.allowsFailedRequests = true;
+  await visitor.overrideConfig({
+    endpoints: nodeIndices.map((index) => site.devnet.endpoints[index]),
+  });
+  await visitor.page.route('**/v1/receipts', (route) =>
+    route.fulfill({ json: { height: 1, results: [{ status: 'unknown' }] } }),
+  );
+  await visitor.page.route(matchNodes([0], 'transactions/'), answerWithError(404, 'not_found'));
+  await visitor.page.route(matchNodes([1], ''), (route) => route.abort());
+  await visitor.page.goto(`/search?q=${transactionId}`);
+  await visitor.expectContent('The search is incomplete', text);
+  await visitor.checkPage('search-incomplete');
+});
+
+test.each([
+  ['omits the account', []],
+  ['names the account of another key', [{ id: 3, public_key: '00'.repeat(32), balance: '0' }]],
+])('a key is found although the first node %s', async (_, entries) => {
+  const visitor = await Visitor.create(site);
+  visitor.allowsFailedRequests = true;
+  const { publicKey } = (await (await connectClient(site.devnet)).getAccount(2)).value;
+  await visitor.page.route(
+    '**/v1/accounts?*',
+    (route) => route.fulfill({ json: { height: 1, entries } }),
+    { times: 1 },
+  );
+  await visitor.page.goto(`/search?q=${publicKey}`);
+  await visitor.page.waitForURL('/address/2');
+});

@@ -45,6 +45,8 @@ export class ChainView {
   readonly #maxStateAgeMs: number;
   readonly #allowStale: NonNullable<FreshnessOptions['allowStale']>;
   #highestStatement: StateStatement | undefined;
+  /** Value of `performance.now()` when `#highestStatement` was first verified. */
+  #arrivalTimeMs = 0;
 
   constructor(
     readonly keys: KeyHistory,
@@ -67,10 +69,16 @@ export class ChainView {
     return this.#highestStatement?.height ?? 0;
   }
 
+  /** The local time, or the chain's if the highest state proves that the local clock is behind. */
+  get nowMs(): number {
+    const timestampMs = this.#highestStatement?.timestampMs ?? -Infinity;
+    return Math.max(Date.now(), Math.floor(timestampMs + performance.now() - this.#arrivalTimeMs));
+  }
+
   /** The highest height, if its block is as recent as that of a synced node. */
   get recentHeight(): number | undefined {
     const statement = this.#highestStatement;
-    const isRecent = statement && Date.now() - statement.timestampMs <= this.syncedAgeMs;
+    const isRecent = statement && this.nowMs - statement.timestampMs <= this.syncedAgeMs;
     return isRecent ? statement.height : undefined;
   }
 
@@ -102,7 +110,9 @@ export class ChainView {
     const { statement } = state.certificate;
     const verify = () => this.keys.verifyState(state);
     await this.#verifyWithKeys(node, statement.height, statement.height - 1, verify, signal);
-    if (statement.height >= this.highestHeight) this.#highestStatement = { ...statement };
+    if (statement.height > (this.#highestStatement?.height ?? -1)) {
+      [this.#highestStatement, this.#arrivalTimeMs] = [{ ...statement }, performance.now()];
+    }
   }
 
   /** Verifies `state` as the answer to a read of current state with `query`. */
@@ -118,9 +128,9 @@ export class ChainView {
       const message = `the state has height ${height}, below min_height ${query.min_height}`;
       throw new VerificationError('height_below_minimum', message);
     }
-    const ageMs = Date.now() - timestampMs;
+    const ageMs = this.nowMs - timestampMs;
     if (ageMs > this.#maxStateAgeMs && !query.allow_stale) {
-      const message = `the state at height ${height} is ${ageMs} ms old; maxStateAgeMs is ${this.#maxStateAgeMs}`;
+      const message = `the state at height ${height} is ${ageMs} ms old by the local clock, and maxStateAgeMs is ${this.#maxStateAgeMs}; the node is behind, or the local clock is ahead`;
       throw new VerificationError('stale_state', message);
     }
   }

@@ -1,21 +1,32 @@
 /** The verifying client. */
 
 import { ChainView, type FreshnessOptions } from './chain-view.js';
-import { ClientError } from './errors.js';
+import { ClientError, WalletError } from './errors.js';
 import { type ChainEvent, EventStream, type StreamOptions, type Topic } from './events.js';
 import { type EndpointOptions, Endpoints, type ReadOptions } from './network/endpoints.js';
 import {
   type Attempt,
+  fetchAccountsByKey,
   fetchBeacon,
   fetchHeader,
   fetchReceipt,
   fetchRecord,
   fetchTicketPages,
   fetchTransactionBody,
+  findRecentBlock,
 } from './reads.js';
 import { type CertifiedState, type Checkpoint, GENESIS, type Genesis } from './schema/chain.js';
-import { checkArgument, defineInteger, HASH, type Hex, U32, U53 } from './schema/codec.js';
+import {
+  checkArgument,
+  defineInteger,
+  ED25519_PUBLIC_KEY,
+  HASH,
+  type Hex,
+  U32,
+  U53,
+} from './schema/codec.js';
 import type { Account, Draw, Item, Outcome } from './schema/ledger.js';
+import type { WithId } from './schema/marketplace.js';
 import type { Operation, TransactionBody } from './schema/operation.js';
 import { ACCOUNT_TABLE, DRAW_TABLE, ITEM_TABLE, type Table } from './schema/proofs.js';
 import { Pacing } from './send/pacing.js';
@@ -34,11 +45,13 @@ import {
 import type { VerifiedHeader } from './verify/header.js';
 import { checkGenesis, KeyHistory } from './verify/key-history.js';
 import type { Verified } from './verify/proofs.js';
+import type { Wallet } from './wallet.js';
 
 /** Distance to a new transaction's expiry. The margin to the limit of 60 allows for a lagging node. */
 const EXPIRY_DISTANCE = 50;
 /** Time that each purchase adds to the read timeout of a ticket list: enough for 3 Mbit/s. */
 const PURCHASE_TIMEOUT_MS = 0.1;
+const SEARCHED_BLOCK_COUNT = defineInteger(1, 1000);
 
 /** Settings of a {@link Client}. Its only trusted inputs are `chainId` and `checkpoint`. */
 export interface ClientOptions extends EndpointOptions, FreshnessOptions, CallOptions {
@@ -103,9 +116,46 @@ export class Client {
     return { height: state.certificate.statement.height, value: state };
   }
 
+  /**
+   * Returns the chain's current time, from which to compute a close time. It is the local time,
+   * limited to the round that follows the current state, so it fails while the chain is paused.
+   */
+  async getChainTimeMs(options: CallOptions = {}): Promise<number> {
+    const { certificate } = await this.#read(
+      ({ view, node, signal }) =>
+        view.fetchState(node, signal, { ...view.getReadQuery(), allow_stale: false }),
+      options,
+    );
+    const { timestampMs } = certificate.statement;
+    return Math.min(this.#view.nowMs, timestampMs + this.genesis.parameters.roundIntervalMs);
+  }
+
   /** Returns the current value of the account `id`. */
   getAccount(id: number, options: CallOptions = {}): Promise<Verified<Account>> {
     return this.#getValue(ACCOUNT_TABLE, id, options);
+  }
+
+  /** Returns the account of `wallet`, and fails if it has another key, as on another chain. */
+  async getWalletAccount(wallet: Wallet, options: CallOptions = {}): Promise<Verified<Account>> {
+    const id = wallet.createSigner().account;
+    const account = await this.getAccount(id, options);
+    if (account.value.publicKey === wallet.publicKey) return account;
+    const message = `account ${id} of chain ${this.chainId} does not have the wallet's key; the wallet belongs to another chain or account`;
+    throw new WalletError('wrong_account', message);
+  }
+
+  /**
+   * Returns the accounts with `publicKey`, ascending by ID. Each is proven, but the list is not
+   * proven complete, so it combines the answers of several indexed nodes.
+   */
+  async findAccounts(publicKey: Hex, { signal }: CallOptions = {}): Promise<WithId<Account>[]> {
+    checkArgument('publicKey', ED25519_PUBLIC_KEY, publicKey);
+    const lists = await this.#endpoints.readFromSeveralNodes(
+      (node, signal) => fetchAccountsByKey({ view: this.#view, node, signal }, publicKey),
+      { signal, needsIndex: true },
+    );
+    const accounts = new Map(lists.flat().map((account) => [account.id, account]));
+    return [...accounts.values()].sort((left, right) => left.id - right.id);
   }
 
   /** Returns the current value of the item `id`, which includes its owner. */
@@ -131,6 +181,17 @@ export class Client {
   async getHeader(height: number, options: CallOptions = {}): Promise<VerifiedHeader> {
     checkArgument('height', defineInteger(1, Number.MAX_SAFE_INTEGER - 1), height);
     return this.#read((attempt) => fetchHeader(attempt, height), options);
+  }
+
+  /** Returns the height of `blockId`, or proves that none of the newest `blockCount` blocks has it. */
+  async findRecentBlock(
+    blockId: Hex,
+    blockCount: number,
+    options: CallOptions = {},
+  ): Promise<number | undefined> {
+    checkArgument('blockId', HASH, blockId);
+    checkArgument('blockCount', SEARCHED_BLOCK_COUNT, blockCount);
+    return this.#read((attempt) => findRecentBlock(attempt, blockId, blockCount), options);
   }
 
   /**

@@ -108,7 +108,12 @@ export class ClientError extends DervantaError<'exhausted' | 'timeout' | 'not_fo
 
 /** A wallet cannot be opened or used. */
 export class WalletError extends DervantaError<
-  'malformed' | 'password_required' | 'incorrect_password' | 'key_mismatch' | 'no_account'
+  | 'malformed'
+  | 'password_required'
+  | 'incorrect_password'
+  | 'key_mismatch'
+  | 'no_account'
+  | 'wrong_account'
 > {
   override readonly name = 'WalletError';
 }
@@ -118,6 +123,12 @@ const MAX_QUOTED_LENGTH = 300;
 /** Returns untrusted `text` as a quoted string of bounded length, without control characters. */
 export function quoteText(text: string): string {
   return JSON.stringify(text.slice(0, MAX_QUOTED_LENGTH)).replace(/[\p{Cc}\p{Cf}]/gu, '\ufffd');
+}
+
+/** Returns `url` for a message. Providers put API keys in the path, so only the origin remains. */
+export function redactUrl(url: string): string {
+  const { origin, pathname } = new URL(url);
+  return pathname === '/' ? origin : `${origin}/...`;
 }
 
 /** Returns the response's `value`, and fails if the response omits the field `fieldName`. */

@@ -157,15 +157,25 @@ export class EventStream {
         const remainingMs = deadline.suspend();
         if (this.#topics.includes(event.type)) yield event;
         signal.throwIfAborted();
-        deadline.restart(event.type === 'beacon' ? beaconTimeoutMs : remainingMs);
+        const creditMs = event.type === 'beacon' ? this.#getBeaconCreditMs(event.height) : 0;
+        deadline.restart(Math.min(remainingMs + creditMs, beaconTimeoutMs));
       }
       throw new NodeError('transport', 'the node closed the event stream');
     } catch (error) {
       if (!signal.aborted) throw error;
-      throw new NodeError('transport', `the node sent no beacon within ${beaconTimeoutMs} ms`);
+      throw new NodeError('transport', `the node's beacons are ${beaconTimeoutMs} ms late`);
     } finally {
       deadline.release();
     }
+  }
+
+  /**
+   * Returns the time by which the beacon of `height` extends the deadline. Delays therefore add up,
+   * so a node must keep the chain's pace, and twice that for heights that are known to be final.
+   */
+  #getBeaconCreditMs(height: number): number {
+    const { roundIntervalMs } = this.view.keys.genesis.parameters;
+    return height < this.view.highestHeight ? roundIntervalMs / 2 : roundIntervalMs;
   }
 
   /** Fails unless `next` can directly follow `last` among the requested topics. */

@@ -8,6 +8,7 @@ export {
   DervantaError,
   FormatError,
   NodeError,
+  redactUrl,
   ResponseError,
   VerificationError,
   WalletError,

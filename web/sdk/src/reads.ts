@@ -3,12 +3,13 @@
 import type { ChainView } from './chain-view.js';
 import { NodeError, requireField, ResponseError, VerificationError } from './errors.js';
 import type { NodeClient } from './network/node-client.js';
+import { definePage } from './paged-list.js';
 import { BEACON, type CertifiedState } from './schema/chain.js';
-import type { Hex } from './schema/codec.js';
-import type { Draw, Outcome, Purchase } from './schema/ledger.js';
-import { TRANSACTION_ENTRY } from './schema/marketplace.js';
+import { defineRecord, type Hex, U32 } from './schema/codec.js';
+import type { Account, Draw, Outcome, Purchase } from './schema/ledger.js';
+import { TRANSACTION_ENTRY, type WithId } from './schema/marketplace.js';
 import type { TransactionBody } from './schema/operation.js';
-import type { Table } from './schema/proofs.js';
+import { ACCOUNT_TABLE, type Table } from './schema/proofs.js';
 import {
   defineRecordResponse,
   RECEIPTS_RESPONSE,
@@ -18,7 +19,12 @@ import {
 import { BLOCK } from './schema/views.js';
 import { computeTransactionId } from './transaction.js';
 import type { VerifiedBeacon } from './verify/beacon.js';
-import { type VerifiedHeader, verifyHeader } from './verify/header.js';
+import {
+  computeBlockId,
+  createWrongBlockError,
+  type VerifiedHeader,
+  verifyHeader,
+} from './verify/header.js';
 import {
   checkEntryCount,
   checkHeight,
@@ -27,8 +33,11 @@ import {
   verifyRecord,
 } from './verify/proofs.js';
 
-/** Number of ticket pages in flight. Browsers open six HTTP/1.1 connections to a host. */
-const TICKET_REQUEST_COUNT = 4;
+/** Number of requests in flight. Browsers open six HTTP/1.1 connections to a host. */
+const CONCURRENT_REQUEST_COUNT = 4;
+/** Anybody can create accounts with a key, so a lookup proves only this many. */
+const MAX_ACCOUNT_COUNT = 50;
+const ACCOUNT_ID_PAGE = definePage(defineRecord({ id: U32 }));
 /** Time for which a read of a receipt waits for a state certificate. */
 const CERTIFICATE_WAIT_MS = 1000;
 
@@ -95,17 +104,59 @@ export async function fetchBeacon(
 
 /** Returns the verified header of `height`. */
 export async function fetchHeader(attempt: Attempt, height: number): Promise<VerifiedHeader> {
-  const { view, node, signal } = attempt;
-  const fetchUnverifiedHeader = async (blockHeight: number) => {
-    const { header } = await node.fetchJson(BLOCK, { path: `blocks/${blockHeight}` }, signal);
-    return requireField(header, 'header');
-  };
   const [header, nextHeader, nextBeacon] = await Promise.all([
-    fetchUnverifiedHeader(height),
-    fetchUnverifiedHeader(height + 1),
+    fetchUnverifiedHeader(attempt, height),
+    fetchUnverifiedHeader(attempt, height + 1),
     fetchBeacon(attempt, height + 1),
   ]);
-  return verifyHeader(view.keys.chainId, header, nextHeader, nextBeacon);
+  return verifyHeader(attempt.view.keys.chainId, header, nextHeader, nextBeacon);
+}
+
+async function fetchUnverifiedHeader({ node, signal }: Attempt, height: number) {
+  const { header } = await node.fetchJson(BLOCK, { path: `blocks/${height}` }, signal);
+  return requireField(header, 'header');
+}
+
+/** Searches the newest `blockCount` blocks for `blockId`, by parent IDs from the current state. */
+export async function findRecentBlock(
+  attempt: Attempt,
+  blockId: Hex,
+  blockCount: number,
+): Promise<number | undefined> {
+  const { statement } = (await attempt.view.fetchState(attempt.node, attempt.signal)).certificate;
+  const lowestHeight = Math.max(statement.height - blockCount + 1, 0);
+  let { height, blockId: currentId } = statement;
+  while (currentId !== blockId && height > lowestHeight) {
+    const length = Math.min(CONCURRENT_REQUEST_COUNT, height - lowestHeight);
+    const headers = await Promise.all(
+      Array.from({ length }, (_, index) => fetchUnverifiedHeader(attempt, height - index)),
+    );
+    for (const header of headers) {
+      if (currentId === blockId) break;
+      if (computeBlockId(header) !== currentId) throw createWrongBlockError(height);
+      [height, currentId] = [height - 1, header.parentId];
+    }
+  }
+  return currentId === blockId ? height : undefined;
+}
+
+/** Returns the first accounts that the node lists for `publicKey`, each proven to have that key. */
+export async function fetchAccountsByKey(
+  attempt: Attempt,
+  publicKey: Hex,
+): Promise<WithId<Account>[]> {
+  const { view, node, signal } = attempt;
+  const query = { ...view.getReadQuery(), public_key: publicKey, limit: MAX_ACCOUNT_COUNT };
+  const { entries } = await node.fetchJson(ACCOUNT_ID_PAGE, { path: 'accounts', query }, signal);
+  const accounts: WithId<Account>[] = [];
+  for (const { id } of entries.slice(0, MAX_ACCOUNT_COUNT)) {
+    const { record } = await fetchRecord(attempt, ACCOUNT_TABLE, id);
+    if (record?.publicKey !== publicKey) {
+      throw new VerificationError('wrong_leaf', `account ${id} does not have the key ${publicKey}`);
+    }
+    accounts.push({ id, ...record });
+  }
+  return accounts;
 }
 
 /** Returns the body that hashes to the transaction ID `id`. */
@@ -173,7 +224,7 @@ export async function* fetchTicketPages(
     const page = fetchPage(cursor);
     // A failure surfaces when its page is awaited, and must not count as unhandled before that.
     page.catch(() => undefined);
-    if (pages.push(page) === TICKET_REQUEST_COUNT) yield* await Promise.all(pages.splice(0, 1));
+    if (pages.push(page) === CONCURRENT_REQUEST_COUNT) yield* await Promise.all(pages.splice(0, 1));
   }
   yield* pages;
 }

@@ -203,9 +203,10 @@ export class UnverifiedReader {
 
   /** Reads current state, from at least the highest verified height. */
   #readCurrent<T>(parser: Parser<T>, { path, query }: NodeRequest, options: ReadOptions) {
-    return this.#readResource(
-      parser,
-      { path, query: { ...query, ...this.view.getReadQuery() } },
+    // Each attempt has its own query, since `allowStale` can change between two attempts.
+    return this.endpoints.readWithFailover(
+      (node, signal) =>
+        node.fetchJson(parser, { path, query: { ...query, ...this.view.getReadQuery() } }, signal),
       options,
     );
   }

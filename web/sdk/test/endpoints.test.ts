@@ -1,7 +1,8 @@
 /** The choice of endpoints for a read, without a network. */
 
+import { inspect } from 'node:util';
 import { expect, test } from 'vitest';
-import { ResponseError } from '../src/errors.js';
+import { NodeError, ResponseError } from '../src/errors.js';
 import { Endpoints } from '../src/network/endpoints.js';
 
 /** Reads from more endpoints than a read has attempts. All but `archiveUrl` answer `pruned`. */
@@ -25,4 +26,38 @@ test('reports pruned data once every endpoint has answered', async () => {
     code: 'exhausted',
     cause: { code: 'pruned' },
   });
+});
+
+test.each([
+  [['pruned', 'pruned', 'transport'], 'transport'],
+  [['not_found', 'pruned', 'transport'], 'transport'],
+  [['not_found', 'not_found', 'transport'], 'not_found'],
+  [['not_found', 'not_final', 'pruned'], 'not_final'],
+])('reports the answers %j as %s', async (codes, code) => {
+  const endpoints = new Endpoints({
+    endpoints: codes.map((_, index) => `http://127.0.0.1/${index}`),
+  });
+  const read = endpoints.readWithFailover((node) => {
+    const code = codes[endpoints.nodes.indexOf(node)] ?? '';
+    if (code === 'transport') throw new NodeError(code, 'set by the test');
+    throw new ResponseError(404, { code, message: 'set by the test', height: 1 });
+  }, {});
+  await expect(read).rejects.toMatchObject({ cause: { code } });
+});
+
+test.each([
+  'http://:secret@127.0.0.1',
+  'http://127.0.0.1/?key=secret',
+  'http://127.0.0.1/secret?',
+  'http://127.0.0.1/secret#',
+])('rejects the endpoint %s without quoting it', (url) => {
+  expect(() => new Endpoints({ endpoints: [url] })).toThrow(/^endpoints: expected (?!.*secret)/);
+});
+
+test("omits an endpoint's path from errors", async () => {
+  const error = await new Endpoints({ endpoints: ['http://127.0.0.1/secret'] })
+    .readWithFailover(() => Promise.reject(new NodeError('not_indexed', 'set by the test')), {})
+    .catch((error: unknown) => inspect(error));
+  expect(error).toContain('http://127.0.0.1/...');
+  expect(error).not.toContain('secret');
 });

@@ -1,5 +1,6 @@
 /** Event streams, through faulty proxies and across the failure of a node. */
 
+import { setTimeout as sleep } from 'node:timers/promises';
 import { beforeEach, expect, test, vi } from 'vitest';
 import type { ChainEvent } from '../src/index.js';
 import { collectElements, startFixture, TRANSFER } from './support/fixture.js';
@@ -69,6 +70,7 @@ test.each<[string, ProxyHandler, string]>([
     'invalid_response',
   ],
   ['only comments', changeEvents(() => ':\n\n'), 'transport'],
+  ['slow beacons', changeEvents((event) => sleep(2000, event)), 'transport'],
   ['pruned', answerWithError(410, 'pruned'), 'pruned'],
 ])('fails over without a gap after %s', async (_name, handler, code) => {
   const errorCodes: string[] = [];

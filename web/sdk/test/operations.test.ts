@@ -2,7 +2,7 @@
 
 import { readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
-import { describe, expect, test } from 'vitest';
+import { describe, expect, onTestFinished, test, vi } from 'vitest';
 import {
   FormatError,
   type Operation,
@@ -246,4 +246,38 @@ test('exchanges encrypted wallet files with the CLI', async () => {
   await runWithWallet('sdk.json', 'transfer', '0', '10');
   await applyOperation(seller, TRANSFER);
   expect((await client.getAccount(id)).value.balance).toBe(90n - FEE);
+});
+
+test('rejects a wallet whose account has another key, and finds each account of a key', async () => {
+  const { id, wallet } = await createAccount(100n);
+  const { publicKey } = wallet;
+  const strangerId = await createRecord(buyer, { type: 'create_account', publicKey, amount: 0n });
+  expect((await client.getWalletAccount(wallet)).value.balance).toBe(100n);
+  expect(await client.findAccounts(publicKey)).toEqual([
+    { id, publicKey, balance: 100n },
+    { id: strangerId, publicKey, balance: 0n },
+  ]);
+  wallet.account = 0;
+  await expect(client.getWalletAccount(wallet)).rejects.toMatchObject({ code: 'wrong_account' });
+});
+
+describe('with a wrong local clock', () => {
+  function shiftClock(offsetMs: number) {
+    const getTrueTimeMs = Date.now;
+    const spy = vi.spyOn(Date, 'now').mockImplementation(() => getTrueTimeMs() + offsetMs);
+    onTestFinished(() => spy.mockRestore());
+    return getTrueTimeMs;
+  }
+
+  test('names a clock that is ahead', async () => {
+    const other = await connectClient({ endpoints: devnet.endpoints.slice(0, 1) });
+    shiftClock(30_000);
+    await expect(other.getState()).rejects.toThrow('the local clock is ahead');
+  });
+
+  test("uses the chain's time instead of a clock that is behind", async () => {
+    const getTrueTimeMs = shiftClock(-300_000);
+    const timeMs = await (await connectClient()).getChainTimeMs();
+    expect(Math.abs(timeMs - getTrueTimeMs())).toBeLessThan(15_000);
+  });
 });

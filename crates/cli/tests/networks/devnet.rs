@@ -98,6 +98,7 @@ fn runs_faucet_without_explorer_on_another_port_if_the_default_is_taken() {
 
     let public_key = &workspace.run_command("wallet new --no-password")["public_key"];
     let grant = site.request_json("POST /faucet", &json!({ "public_key": public_key }), 200);
+    assert_eq!(site.request_json("POST /faucet", &json!({ "public_key": public_key }), 200), grant);
     let request = json!({ "public_key": public_key, "account": grant["account"] });
     assert_eq!(site.request_json("POST /faucet", &request, 200)["amount"], "100000");
     assert_eq!(workspace.run_command(&format!("account show {DEVNET}"))["balance"], "200000");

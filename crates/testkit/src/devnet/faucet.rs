@@ -13,7 +13,8 @@ use dervanta_client::{Client, ClientConfig, ClientError, NodeClient, SendOutcome
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::{ApiError, ErrorCode, ReadOptions};
 use dervanta_types::{AccountId, Amount, ChainId, Created, Height, Operation, Outcome};
-use futures::future::select_ok;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, select_ok};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -26,8 +27,17 @@ const MAX_REQUEST_COUNT: usize = 120;
 const RATE_WINDOW: Duration = Duration::from_secs(60);
 const MAX_BODY_BYTES: usize = 1024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Time for which a request waits for the outcome of its payment.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Time for which a payment is resent. It outlasts its requests, and a pause of the chain.
+const PAYMENT_TIMEOUT: Duration = Duration::from_secs(30 * 24 * 3600);
+/// Maximum number of payments that the faucet remembers.
+const MAX_PAYMENT_COUNT: usize = 16_384;
 
-#[derive(Deserialize)]
+/// A payment in progress, or its result.
+type Payment = Shared<BoxFuture<'static, Result<Grant, ApiError>>>;
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct GrantRequest {
     public_key: Ed25519PublicKey,
@@ -36,7 +46,7 @@ struct GrantRequest {
 }
 
 /// A final payment of the faucet.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub(super) struct Grant {
     account: AccountId,
     amount: Amount,
@@ -49,6 +59,8 @@ pub(super) struct Faucet {
     endpoints: Vec<String>,
     signer: Signer,
     limiter: Mutex<RateLimiter>,
+    /// The payments in progress and the account creations that succeeded, oldest first.
+    payments: Mutex<VecDeque<(GrantRequest, Payment)>>,
 }
 
 pub(super) async fn handle_faucet_request(
@@ -65,19 +77,45 @@ pub(super) async fn handle_faucet_request(
         let message = format!("the faucet takes {MAX_REQUEST_COUNT} requests in {RATE_WINDOW:?}");
         return Err(create_error(ErrorCode::Overloaded, message));
     }
-    let client = faucet.connect_client().await?;
-    match faucet.pay_grant(&client, request).await {
-        Ok(grant) => Ok(Json(grant)),
-        Err(HttpError(error)) => {
-            Err(HttpError(ApiError { height: client.get_highest_height(), ..error }))
-        }
-    }
+    let Ok(result) = timeout(RESPONSE_TIMEOUT, faucet.find_or_start_payment(request)).await else {
+        let message = format!("the payment is still pending after {RESPONSE_TIMEOUT:?}");
+        return Err(create_error(ErrorCode::Unavailable, message));
+    };
+    result.map(Json).map_err(HttpError)
 }
 
 impl Faucet {
     pub fn new(manifest: &DevnetManifest, endpoints: Vec<String>) -> Self {
         let signer = manifest.create_signer(AccountId(manifest.account_count));
-        Self { chain_id: manifest.chain_id, endpoints, signer, limiter: Mutex::default() }
+        let (limiter, payments) = Default::default();
+        Self { chain_id: manifest.chain_id, endpoints, signer, limiter, payments }
+    }
+
+    /// Returns the payment that an equal request started, or else starts one. A key therefore gets
+    /// one account, however often its holder asks.
+    fn find_or_start_payment(self: &Arc<Self>, request: GrantRequest) -> Payment {
+        let mut payments = self.payments.lock();
+        payments.retain(|(request, payment)| {
+            payment.peek().is_none_or(|result| result.is_ok() && request.account.is_none())
+        });
+        if let Some((_, payment)) = payments.iter().find(|(other, _)| *other == request) {
+            return payment.clone();
+        }
+        let faucet = Arc::clone(self);
+        let payment = async move {
+            let client = faucet.connect_client().await.map_err(|HttpError(error)| error)?;
+            let result = faucet.pay_grant(&client, request).await;
+            let height = client.get_highest_height();
+            result.map_err(|HttpError(error)| ApiError { height, ..error })
+        };
+        let payment = payment.boxed().shared();
+        // The payment continues when its requests time out or disconnect.
+        tokio::spawn(payment.clone());
+        if payments.len() == MAX_PAYMENT_COUNT {
+            payments.pop_front();
+        }
+        payments.push_back((request, payment.clone()));
+        payment
     }
 
     /// The faucet trusts the devnet's own nodes for the current keys, so it works on a chain of
@@ -92,7 +130,8 @@ impl Faucet {
             create_error(ErrorCode::Unavailable, format!("no node is synced: {error}"))
         })?;
         let config = ClientConfig::new(self.endpoints.clone(), self.chain_id);
-        let config = ClientConfig { checkpoint: Some(checkpoint), ..config };
+        let config =
+            ClientConfig { checkpoint: Some(checkpoint), send_timeout: PAYMENT_TIMEOUT, ..config };
         Client::connect(config).await.map_err(convert_client_error)
     }
 

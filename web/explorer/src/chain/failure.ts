@@ -17,24 +17,30 @@ const KIND_BY_CODE = new Map<string, FailureKind>([
   ['no_receipt', 'unknown'],
   ['not_final', 'not_final'],
   ['pruned', 'pruned'],
-  ['unknown_keys', 'pruned'],
   ['not_indexed', 'not_indexed'],
-  ['trust_expired', 'trust_expired'],
   ['invalid_request', 'invalid_input'],
 ]);
 
 /** The failed checks that an honest node can cause, by lag or by pruning. */
-const BENIGN_CODES = [
-  'stale_state',
-  'height_below_minimum',
-  'obsolete_state',
-  'unknown_keys',
-  'trust_expired',
-];
+const KIND_BY_BENIGN_CODE = new Map<string, FailureKind>([
+  ['stale_state', 'unavailable'],
+  ['height_below_minimum', 'unavailable'],
+  ['obsolete_state', 'unavailable'],
+  ['unknown_keys', 'pruned'],
+  ['trust_expired', 'trust_expired'],
+]);
+
+/** The failures that may end without any action of the visitor. */
+const TRANSIENT_KINDS: FailureKind[] = ['unavailable', 'unknown', 'not_final'];
+
+/** Returns whether a later attempt may succeed where one failed with `error`. */
+export function isTransientFailure(error: unknown): boolean {
+  return TRANSIENT_KINDS.includes(classifyFailure(error));
+}
 
 /** Returns whether `error` shows that an answer contradicts the chain. */
 export function isFalseAnswer(error: unknown): boolean {
-  return error instanceof VerificationError && !BENIGN_CODES.includes(error.code);
+  return error instanceof VerificationError && !KIND_BY_BENIGN_CODE.has(error.code);
 }
 
 /** Returns the most informative error of a read that failed at every endpoint. */
@@ -45,8 +51,10 @@ export function getRootCause(error: unknown): unknown {
 export function classifyFailure(error: unknown): FailureKind {
   if (error instanceof ClientError && error.code === 'not_found') return 'absent';
   const cause = getRootCause(error);
-  if (isFalseAnswer(cause)) return 'false_answer';
   if (error instanceof FormatError) return 'invalid_input';
+  // A node chooses the code of its own errors, so it must not be taken for that of a check.
+  if (cause instanceof VerificationError)
+    return KIND_BY_BENIGN_CODE.get(cause.code) ?? 'false_answer';
   if (!(cause instanceof DervantaError)) return 'unavailable';
   return KIND_BY_CODE.get(String(cause.code)) ?? 'unavailable';
 }

@@ -1,31 +1,47 @@
-import type { Client, Diagnosis } from '@dervanta/sdk';
+import type { Client, Diagnosis, PauseReason } from '@dervanta/sdk';
 
 /** Number of endpoints that one diagnosis asks. */
 const MAX_DIAGNOSIS_COUNT = 8;
+/** A paused node waits up to 2 s for its collectors. */
+const DIAGNOSIS_TIMEOUT_MS = 4000;
 
-type Report = Pick<Diagnosis, 'height' | 'state' | 'message'>;
+type Report = Pick<Diagnosis, 'height' | 'state' | 'reason'>;
 
-/** Whether the verified state advances, and otherwise the cause that the nodes report. */
+/** Whether the verified state is current, and otherwise the cause. */
 export type Health =
-  { type: 'running' } | { type: 'paused' | 'lagging'; diagnosis: Report } | { type: 'unreachable' };
+  | { type: 'running' }
+  /** Blocks arrive, but their timestamps are far in the past by the device's clock. */
+  | { type: 'delayed' }
+  | { type: 'paused'; reason: PauseReason | null }
+  | { type: 'lagging' }
+  | { type: 'unreachable' };
 
 /** Returns the diagnoses of those in a random sample of `endpoints` that answer. */
 export async function fetchDiagnoses(client: Client, endpoints: string[]): Promise<Diagnosis[]> {
   const offset = Math.floor(Math.random() * endpoints.length);
   const sample = [...endpoints.slice(offset), ...endpoints.slice(0, offset)];
+  const signal = AbortSignal.timeout(DIAGNOSIS_TIMEOUT_MS);
   const results = await Promise.allSettled(
     sample
       .slice(0, MAX_DIAGNOSIS_COUNT)
-      .map((endpoint) => client.unverified.getDiagnosis({ endpoint })),
+      .map((endpoint) => client.unverified.getDiagnosis({ endpoint, signal })),
   );
   return results.flatMap((result) => (result.status === 'fulfilled' ? [result.value] : []));
 }
 
-/** Returns the cause of a stall. A node below the highest one cannot speak for the chain. */
-export function explainStall(diagnoses: Report[]): Health {
-  const highestHeight = Math.max(...diagnoses.map(({ height }) => height));
-  const candidates = diagnoses.filter(({ height }) => height === highestHeight);
-  const diagnosis = candidates.find(({ state }) => state === 'paused') ?? candidates[0];
-  if (!diagnosis) return { type: 'unreachable' };
-  return { type: diagnosis.state === 'paused' ? 'paused' : 'lagging', diagnosis };
+/**
+ * Returns the cause of a stall at `verifiedHeight`. No report is verifiable, so only what a majority
+ * says counts. A node below that height cannot speak for the chain.
+ */
+export function explainStall(allReports: Report[], verifiedHeight: number): Health {
+  if (allReports.length === 0) return { type: 'unreachable' };
+  const reports = allReports.filter(({ height }) => height >= verifiedHeight);
+  if (findMajority(reports.map(({ state }) => state)) !== 'paused') return { type: 'lagging' };
+  return { type: 'paused', reason: findMajority(reports.map(({ reason }) => reason)) ?? null };
+}
+
+function findMajority<T>(values: T[]): T | undefined {
+  return values.find(
+    (value) => 2 * values.filter((other) => other === value).length > values.length,
+  );
 }

@@ -20,6 +20,8 @@ const STALL_ROUND_COUNT = 3;
 const STALL_MARGIN_MS = 2000;
 /** Allowance for the difference between the local clock and the proposers' clocks. */
 const CLOCK_SKEW_MS = 10_000;
+/** A read at a silent node must not delay the next height's, so this many may overlap. */
+const MAX_REFRESH_COUNT = 3;
 
 /** A final block with its beacon. */
 export interface FeedEntry {
@@ -46,7 +48,12 @@ export class ChainMonitor {
     const ledger = this.state.value?.summary.ledger;
     return ledger && ledger.accounts.hash + ledger.items.hash + ledger.draws.hash;
   });
+  /** Time by which the newest block is ahead of the device's clock, if that exceeds the allowance. */
+  readonly clockLagMs = signal<number | undefined>(undefined);
+  /** Values of `performance.now()`: when `state` last changed, and when that last showed progress. */
+  #arrivalTimeMs = 0;
   #progressTimeMs = -Infinity;
+  #refreshCount = 0;
 
   private constructor(
     readonly client: Client,
@@ -83,8 +90,36 @@ export class ChainMonitor {
     if (height !== undefined || this.healthType.peek() === 'running') {
       this.#progressTimeMs = performance.now();
     }
+    this.#arrivalTimeMs = performance.now();
     this.state.value = state.value;
-    if (this.#isAdvancing()) this.health.value = { type: 'running' };
+    const ageMs = Date.now() - state.value.certificate.statement.timestampMs;
+    this.clockLagMs.value = ageMs < -CLOCK_SKEW_MS ? -ageMs : undefined;
+    if (!this.isAdvancing()) return;
+    this.health.value = { type: ageMs > this.#stallTimeMs + CLOCK_SKEW_MS ? 'delayed' : 'running' };
+  }
+
+  /** Returns whether the verified height has risen recently. It does not use the device's clock. */
+  isAdvancing(): boolean {
+    return performance.now() - this.#progressTimeMs <= this.#stallTimeMs + STALL_MARGIN_MS;
+  }
+
+  /** Returns the device's time, or the chain's where the two contradict each other. */
+  getTimeMs(): number {
+    const statement = this.state.peek()?.certificate.statement;
+    if (!statement) return Date.now();
+    const chainTimeMs = Math.floor(statement.timestampMs + performance.now() - this.#arrivalTimeMs);
+    const isClockAhead = this.isAdvancing() && Date.now() - chainTimeMs > this.#stallTimeMs;
+    return isClockAhead ? chainTimeMs : Math.max(Date.now(), chainTimeMs);
+  }
+
+  get #stallTimeMs(): number {
+    return STALL_ROUND_COUNT * this.client.genesis.parameters.roundIntervalMs;
+  }
+
+  #startRefresh(): void {
+    if (this.#refreshCount === MAX_REFRESH_COUNT) return;
+    this.#refreshCount++;
+    void this.refreshState().finally(() => this.#refreshCount--);
   }
 
   /** A browser opens six connections to a host, so the streams of hidden tabs would block reads. */
@@ -131,7 +166,7 @@ export class ChainMonitor {
         entries.push({ beacon, unverifiedBlock: event.unverifiedBlock });
         entries.sort((left, right) => right.beacon.height - left.beacon.height);
         this.feed.value = entries.slice(0, FEED_LENGTH);
-        if (event.height > (this.height.peek() ?? 0)) await this.refreshState();
+        if (event.height > (this.height.peek() ?? 0)) this.#startRefresh();
       }
     }
   }
@@ -140,7 +175,7 @@ export class ChainMonitor {
     for (;;) {
       await waitForDelay(CHECK_INTERVAL_MS);
       if (signal.aborted) return;
-      if (!this.#isAdvancing()) await this.#diagnoseStall();
+      if (!this.isAdvancing()) await this.#diagnoseStall();
     }
   }
 
@@ -148,15 +183,6 @@ export class ChainMonitor {
     const diagnoses = await fetchDiagnoses(this.client, this.endpoints);
     // One slow node can hold up the stream while the others advance.
     if (diagnoses.some(({ state }) => state === 'running')) await this.refreshState();
-    if (!this.#isAdvancing()) this.health.value = explainStall(diagnoses);
-  }
-
-  #isAdvancing(): boolean {
-    const timestampMs = this.state.peek()?.certificate.statement.timestampMs ?? 0;
-    const stallTimeMs = STALL_ROUND_COUNT * this.client.genesis.parameters.roundIntervalMs;
-    return (
-      performance.now() - this.#progressTimeMs <= stallTimeMs + STALL_MARGIN_MS &&
-      Date.now() - timestampMs <= stallTimeMs + CLOCK_SKEW_MS
-    );
+    if (!this.isAdvancing()) this.health.value = explainStall(diagnoses, this.height.peek() ?? 0);
   }
 }

@@ -1,14 +1,11 @@
 import type { Client, Hex } from '@dervanta/sdk';
 
-import { formatNumber } from '../text/format.js';
+import { formatCoins, formatNumber } from '../text/format.js';
 import type { IndexKind, SearchQuery } from '../text/parse.js';
-import { classifyFailure } from './failure.js';
+import { classifyFailure, type FailureKind } from './failure.js';
 
 /** Nodes have no index of block IDs, so a search reads this many of the newest blocks. */
 export const SEARCHED_BLOCK_COUNT = 100;
-const CONCURRENT_REQUEST_COUNT = 5;
-/** Several accounts may have the same key. */
-const MAX_ACCOUNT_COUNT = 50;
 const MAX_RECORD_INDEX = 2 ** 32 - 1;
 
 const LABEL_BY_KIND: Record<IndexKind, string> = {
@@ -26,15 +23,28 @@ export interface Match {
   label: string;
 }
 
+/** A lookup that could not show that nothing matches. */
+export interface Gap {
+  subject: string;
+  cause: FailureKind;
+}
+
+/** Nothing matches only if both lists are empty. */
+export interface SearchResult {
+  matches: Match[];
+  gaps: Gap[];
+}
+
 /** Returns the pages that match `query`. Each page verifies its own content. */
 export async function findMatches(
   client: Client,
   query: SearchQuery,
   signal: AbortSignal,
-): Promise<Match[]> {
+): Promise<SearchResult> {
   if ('hash' in query) return findHashMatches(client, query.hash, signal);
-  if (query.kind !== undefined) return [createMatch(query.kind, query.index)];
-  return findIndexMatches(client, query.index, signal);
+  const { kind, index } = query;
+  const matches = kind ? [createMatch(kind, index)] : await findIndexMatches(client, index, signal);
+  return { matches, gaps: [] };
 }
 
 function createMatch(kind: IndexKind, index: number): Match {
@@ -63,54 +73,48 @@ async function findIndexMatches(client: Client, index: number, signal: AbortSign
 async function findHashMatches(client: Client, hash: Hex, parentSignal: AbortSignal) {
   const controller = new AbortController();
   const signal = AbortSignal.any([parentSignal, controller.signal]);
+  const lookups = [
+    ['Transactions', findTransaction],
+    ['Public keys', findAccounts],
+    ['Recent blocks', findRecentBlock],
+  ] as const;
   let matches: Match[] = [];
-  const results = await Promise.allSettled(
-    [findTransaction, findAccounts, findRecentBlock].map(async (find) => {
-      const found = await find(client, hash, signal);
-      if (found.length === 0 || signal.aborted) return;
-      matches = found;
-      controller.abort();
+  const gaps = await Promise.all(
+    lookups.map(async ([subject, find]): Promise<Gap[]> => {
+      try {
+        const found = await find(client, hash, signal);
+        if (found.length > 0 && !signal.aborted) {
+          matches = found;
+          controller.abort();
+        }
+        return [];
+      } catch (error) {
+        const cause = classifyFailure(error);
+        return cause === 'unknown' ? [] : [{ subject, cause }];
+      }
     }),
   );
-  if (matches.length > 0) return matches;
-  // A lookup that no node answered does not show that nothing matches.
-  for (const result of results) {
-    if (result.status === 'rejected' && classifyFailure(result.reason) === 'unavailable')
-      throw result.reason;
-  }
-  return [];
+  return { matches, gaps: matches.length > 0 ? [] : gaps.flat() };
 }
 
 async function findTransaction(client: Client, id: Hex, signal: AbortSignal): Promise<Match[]> {
   await client.getTransactionBody(id, { signal }).catch(async (error: unknown) => {
-    if (classifyFailure(error) === 'unknown') throw error;
-    await client.getReceipt(id, { signal });
+    // Nodes without an index hold recent receipts. Their denial says nothing about older ones.
+    const hasReceipt = await client.getReceipt(id, { signal }).then(Boolean, () => false);
+    if (!hasReceipt && classifyFailure(error) !== 'not_final') throw error;
   });
   return [{ href: `/tx/${id}`, label: 'Transaction' }];
 }
 
+/** Anybody can create an account with another's key, so the balance tells them apart. */
 async function findAccounts(client: Client, publicKey: Hex, signal: AbortSignal) {
-  const list = client.unverified.listAccountsByKey(publicKey, { limit: MAX_ACCOUNT_COUNT, signal });
-  return (await list.getPage()).entries.map(({ id }) => createMatch('address', id));
+  return (await client.findAccounts(publicKey, { signal })).map(({ id, balance }) => {
+    const { href, label } = createMatch('address', id);
+    return { href, label: `${label}, with ${formatCoins(balance)}` };
+  });
 }
 
 async function findRecentBlock(client: Client, blockId: Hex, signal: AbortSignal) {
-  const { height } = await client.getState({ signal });
-  // A block also names its parent, so every second height suffices.
-  const heights = Array.from(
-    { length: SEARCHED_BLOCK_COUNT / 2 },
-    (_, index) => height - 2 * index,
-  ).filter((candidate) => candidate >= 0);
-  while (heights.length > 0) {
-    const batch = heights.splice(0, CONCURRENT_REQUEST_COUNT);
-    const blocks = await Promise.all(
-      batch.map((candidate) => client.unverified.getBlock(candidate, { signal })),
-    );
-    for (const block of blocks) {
-      if (block.blockId === blockId) return [createMatch('block', block.height)];
-      if (block.height > 0 && block.parentId === blockId)
-        return [createMatch('block', block.height - 1)];
-    }
-  }
-  return [];
+  const height = await client.findRecentBlock(blockId, SEARCHED_BLOCK_COUNT, { signal });
+  return height === undefined ? [] : [createMatch('block', height)];
 }

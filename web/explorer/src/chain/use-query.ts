@@ -2,7 +2,11 @@ import { effect, untracked } from '@preact/signals';
 import { type Inputs, useEffect, useMemo, useState } from 'preact/hooks';
 
 import { useExplorer } from '../context.js';
-import { classifyFailure } from './failure.js';
+import { classifyFailure, isTransientFailure } from './failure.js';
+
+/** Delay before a failed query repeats. It doubles with each failure, up to the maximum. */
+const MIN_RETRY_DELAY_MS = 1000;
+const MAX_RETRY_DELAY_MS = 15_000;
 
 type QueryResult<T> =
   { status: 'loading' } | { status: 'ready'; value: T } | { status: 'failed'; error: unknown };
@@ -12,8 +16,8 @@ export type Query<T> = QueryResult<T> & { retryQuery: () => void };
 
 /**
  * Calls `load` whenever `inputs` change. A `live` query also reloads after each change of the
- * ledger, and keeps its value meanwhile. A query that failed for lack of a node repeats when the
- * chain's health changes.
+ * ledger, and keeps its value meanwhile. After a transient failure a query repeats with a
+ * backoff, and at once when the chain's health changes.
  */
 export function useQuery<T>(
   load: (signal: AbortSignal) => Promise<T>,
@@ -30,11 +34,20 @@ export function useQuery<T>(
     const controller = new AbortController();
     let result: QueryResult<T> = { status: 'loading' };
     let requestCount = 0;
+    let retryDelayMs = MIN_RETRY_DELAY_MS;
+    let retryTimer: ReturnType<typeof setTimeout> | undefined;
 
     async function loadResult(): Promise<QueryResult<T>> {
+      clearTimeout(retryTimer);
       try {
-        return { status: 'ready', value: await load(controller.signal) };
+        const value = await load(controller.signal);
+        retryDelayMs = MIN_RETRY_DELAY_MS;
+        return { status: 'ready', value };
       } catch (error) {
+        if (isTransientFailure(error) && !controller.signal.aborted) {
+          retryTimer = setTimeout(() => void requestLoad(), retryDelayMs);
+          retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
+        }
         const isValueKept = result.status === 'ready' && classifyFailure(error) === 'unavailable';
         return isValueKept ? result : { status: 'failed', error };
       }
@@ -65,6 +78,7 @@ export function useQuery<T>(
     });
     return () => {
       controller.abort();
+      clearTimeout(retryTimer);
       disposeEffect();
     };
   }, [token]);

@@ -1,12 +1,26 @@
+import type { PauseReason } from '@dervanta/sdk';
+
 import { useExplorer } from '../context.js';
-import { formatNumber } from '../text/format.js';
-import { sanitizeMessage } from '../text/sanitize.js';
+import { formatDuration, formatNumber } from '../text/format.js';
 import { Notice } from './status.js';
 import { RelativeTime } from './values.js';
 
+/** The page never shows a node's own text, which could ask the visitor for anything. */
+const TEXT_BY_REASON: Record<PauseReason, string> = {
+  beacon: 'the next beacon lacks signature shares',
+  notarization: 'the next block lacks signature shares',
+  proposal: 'no validator has proposed the next block',
+  prepare: 'the next block lacks votes',
+  commit: 'the next block lacks votes',
+  skip: 'the next block lacks votes',
+  block_download: 'they are waiting to download the next block',
+  local_work: 'they are waiting for their disks or processors',
+};
+
 /** Says why the verified state does not advance. It is empty while it does. */
 export function ChainNotice() {
-  const health = useExplorer().monitor.health.value;
+  const { monitor } = useExplorer();
+  const [health, clockLagMs] = [monitor.health.value, monitor.clockLagMs.value];
   return (
     <section class="chain-notice container" aria-label="Network status" aria-live="polite">
       {health.type === 'paused' && (
@@ -15,7 +29,9 @@ export function ChainNotice() {
             Everything final is safe. Transactions and draws wait until the chain resumes.{' '}
             <StateAge />
           </p>
-          <p class="small">A node reports: {sanitizeMessage(health.diagnosis.message)}</p>
+          {health.reason && (
+            <p class="small">Most nodes report that {TEXT_BY_REASON[health.reason]}.</p>
+          )}
         </Notice>
       )}
       {health.type === 'lagging' && (
@@ -23,10 +39,21 @@ export function ChainNotice() {
           <p>
             No node of this site has a recent block, so the data may be out of date. <StateAge />
           </p>
-          <p class="small">
-            {health.diagnosis.state === 'running'
-              ? 'A node reports that it is up to date. If this notice stays, check the clock of your device.'
-              : `A node reports: ${sanitizeMessage(health.diagnosis.message)}`}
+        </Notice>
+      )}
+      {health.type === 'delayed' && (
+        <Notice tone="warning" title="Check the clock of your device">
+          <p>
+            New blocks arrive, but they are old by your clock. Either that clock is ahead, or the
+            nodes of this site are behind and the data is out of date.
+          </p>
+        </Notice>
+      )}
+      {clockLagMs !== undefined && (
+        <Notice tone="warning" title="Check the clock of your device">
+          <p>
+            It is at least {formatDuration(clockLagMs)} behind the chain. This site uses the chain’s
+            time instead.
           </p>
         </Notice>
       )}

@@ -54,12 +54,19 @@ export function Field({ label, hint, defaultValue = '', isNumeric = false }: Fie
 interface FormProps {
   submitLabel: string;
   isPrimary?: boolean;
+  isDisabled?: boolean;
   /** The form shows the message of a rejection, and ignores submissions until this settles. */
   onSubmit: (values: FormData) => Promise<void>;
   children?: ComponentChildren;
 }
 
-export function Form({ submitLabel, isPrimary = true, onSubmit, children }: FormProps) {
+export function Form({
+  submitLabel,
+  isPrimary = true,
+  isDisabled = false,
+  onSubmit,
+  children,
+}: FormProps) {
   const [isBusy, setIsBusy] = useState(false);
   const [errorMessage, setErrorMessage] = useState<string>();
 
@@ -80,7 +87,7 @@ export function Form({ submitLabel, isPrimary = true, onSubmit, children }: Form
       class="stack"
       onSubmit={(event) => {
         event.preventDefault();
-        if (!isBusy) void submitValues(event.currentTarget);
+        if (!isBusy && !isDisabled) void submitValues(event.currentTarget);
       }}
     >
       {children}
@@ -89,7 +96,7 @@ export function Form({ submitLabel, isPrimary = true, onSubmit, children }: Form
           {errorMessage}
         </p>
       )}
-      <button class={isPrimary ? 'primary' : undefined} aria-disabled={isBusy}>
+      <button class={isPrimary ? 'primary' : undefined} aria-disabled={isBusy || isDisabled}>
         {isBusy && <Icon name="spinner" />}
         {submitLabel}
       </button>

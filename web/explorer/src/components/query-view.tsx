@@ -1,6 +1,6 @@
 import type { ComponentChildren } from 'preact';
 
-import { classifyFailure, type FailureKind, getRootCause } from '../chain/failure.js';
+import { classifyFailure, type FailureKind } from '../chain/failure.js';
 import type { Query } from '../chain/use-query.js';
 import { getErrorMessage } from '../text/sanitize.js';
 import { LoadingState, Notice, type Tone } from './status.js';
@@ -25,7 +25,7 @@ const APPEARANCE_BY_KIND: Record<FailureKind, { tone: Tone; title: string; text?
   pruned: {
     tone: 'neutral',
     title: 'Pruned',
-    text: 'This is older than the history that the nodes keep. An archive node may have it.',
+    text: 'Every node of this site reports that it no longer keeps this. An archive node may have it.',
   },
   not_indexed: {
     tone: 'neutral',
@@ -39,7 +39,11 @@ const APPEARANCE_BY_KIND: Record<FailureKind, { tone: Tone; title: string; text?
   },
   invalid_input: { tone: 'neutral', title: 'Invalid request' },
   false_answer: { tone: 'danger', title: 'Verification failed' },
-  unavailable: { tone: 'warning', title: 'No usable answer' },
+  unavailable: {
+    tone: 'warning',
+    title: 'No usable answer',
+    text: 'A node that may have this is unreachable or not ready. The page keeps trying.',
+  },
 };
 
 export function FailureNotice({ error, onRetry }: { error: unknown; onRetry: () => void }) {
@@ -51,8 +55,8 @@ export function FailureNotice({ error, onRetry }: { error: unknown; onRetry: () 
         {kind === 'false_answer' && (
           <p>A node sent data that contradicts the chain, and no node sent valid data.</p>
         )}
-        <p>{text ?? getErrorMessage(getRootCause(error))}</p>
-        {['false_answer', 'unavailable', 'unknown'].includes(kind) && (
+        <p>{text ?? getErrorMessage(error)}</p>
+        {['false_answer', 'unavailable', 'unknown', 'pruned', 'not_indexed'].includes(kind) && (
           <p>
             <button onClick={onRetry}>Try again</button>
           </p>

@@ -83,9 +83,10 @@ export function HexValue({ hex, label }: { hex: Hex; label: string }) {
 
 /** The distance to `timestampMs`, such as "in 2 minutes", updated every second. */
 export function RelativeTime({ timestampMs }: { timestampMs: number | bigint }) {
-  const [nowMs, setNowMs] = useState(Date.now());
+  const { monitor } = useExplorer();
+  const [nowMs, setNowMs] = useState(monitor.getTimeMs());
   useEffect(() => {
-    const timer = setInterval(() => setNowMs(Date.now()), CLOCK_INTERVAL_MS);
+    const timer = setInterval(() => setNowMs(monitor.getTimeMs()), CLOCK_INTERVAL_MS);
     return () => clearInterval(timer);
   }, []);
   const distanceMs = Number(timestampMs) - nowMs;

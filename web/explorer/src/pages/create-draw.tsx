@@ -22,8 +22,12 @@ export function CreateDrawPage() {
   const { monitor, player } = useExplorer();
   const { path, route } = useLocation();
   // The chain's clock closes a draw, and the device's clock may differ from it.
-  const getChainTimeMs = () =>
-    BigInt(monitor.state.peek()?.certificate.statement.timestampMs ?? Date.now());
+  const getChainTimeMs = () => {
+    if (monitor.isAdvancing()) return BigInt(monitor.getTimeMs());
+    throw new Error(
+      'No blocks arrive, so the draw would lose part of its duration. Try again later.',
+    );
+  };
   const openDraw = (created: Created) => {
     if (created.type === 'draw' && location.pathname === path) route(`/draw/${created.id}`);
   };

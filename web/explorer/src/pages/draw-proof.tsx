@@ -1,4 +1,4 @@
-import type { DrawProgress, VerifiedDraw } from '@dervanta/sdk';
+import { type DrawProgress, redactUrl, type VerifiedDraw } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 import { useId, useState } from 'preact/hooks';
 
@@ -46,7 +46,7 @@ export function DrawProof({ index }: { index: number }) {
             <Notice tone="warning" title="A false answer was discarded">
               <p>
                 {getErrorMessage(query.value.falseAnswer.error)} It came from{' '}
-                {query.value.falseAnswer.endpoint}.
+                {redactUrl(query.value.falseAnswer.endpoint)}.
               </p>
             </Notice>
           )}
@@ -124,7 +124,7 @@ function WinnerStep({ winners }: VerifiedDraw) {
         No ticket was sold, so every prize returned to the creator.
       </Step>
     );
-  const { sample, ticket, account, purchase } = winner;
+  const { sample, position, movedByPrize, displacedTicket, ticket, account, purchase } = winner;
   const selector = winners.length > 1 && (
     <select
       aria-label="Prize to explain"
@@ -142,13 +142,20 @@ function WinnerStep({ winners }: VerifiedDraw) {
     <Step
       title="Winning ticket"
       action={selector}
-      value={`${sample.word} mod ${sample.bound} = ${sample.value}`}
+      value={`${prizeIndex} + (${sample.word} mod ${sample.bound}) = ${prizeIndex} + ${sample.value} = ${position}`}
     >
-      The seed yields a random number. Its remainder is a position among the{' '}
-      {formatCount(sample.bound, 'ticket')} still in the draw, which holds{' '}
-      <strong>ticket {formatNumber(ticket)}</strong>. The winner is{' '}
-      <IndexLink kind="address" index={account} />, which bought{' '}
+      {prizeIndex === 0
+        ? 'Each ticket starts at the position with its own number, from 0.'
+        : `Earlier winners fill the positions below ${formatNumber(prizeIndex)}.`}{' '}
+      The seed yields a random number, whose remainder selects among the{' '}
+      {formatCount(sample.bound, 'position')} from {formatNumber(prizeIndex)}. Position{' '}
+      {formatNumber(position)} holds <strong>ticket {formatNumber(ticket)}</strong>
+      {movedByPrize !== null && `, which the swap of prize ${movedByPrize + 1} moved there`}. The
+      winner is <IndexLink kind="address" index={account} />, which bought{' '}
       {formatTickets(purchase.firstTicket, purchase.ticketCount)}.
+      {position !== prizeIndex &&
+        prizeIndex + 1 < winners.length &&
+        ` A swap then moves ticket ${formatNumber(displacedTicket)} from position ${formatNumber(prizeIndex)} to position ${formatNumber(position)}, and the winning ticket out of the draw.`}
     </Step>
   );
 }

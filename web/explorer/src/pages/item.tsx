@@ -1,18 +1,24 @@
-import type { Item } from '@dervanta/sdk';
+import { useState } from 'preact/hooks';
 
 import { useQuery } from '../chain/use-query.js';
 import { Emblem } from '../components/emblem.js';
 import { Field } from '../components/form.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
+import { Notice } from '../components/status.js';
 import { IndexLink, Name, OwnerLink, StateHeightFact } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins, formatNumber } from '../text/format.js';
 import { ActionForm, ActionSection, readAmount, readIndex } from '../wallet/action-form.js';
 
 export function ItemPage({ index }: { index: number }) {
-  const { client } = useExplorer();
+  const { client, player } = useExplorer();
   const query = useQuery((signal) => client.getItem(index, { signal }), [index], 'live');
+  // A purchase signs the price that the visitor accepted, which no update of the page changes.
+  const [acceptedPrice, setAcceptedPrice] = useState<bigint | null>(null);
+  const price = query.status === 'ready' ? query.value.value.price : null;
+  if (acceptedPrice === null && price !== null) setAcceptedPrice(price);
+  const account = player?.account.value;
   const title = `Item ${formatNumber(index)}`;
   const header = query.status === 'ready' && {
     heading: <Name name={query.value.value.name} />,
@@ -38,7 +44,18 @@ export function ItemPage({ index }: { index: number }) {
                 <StateHeightFact height={height} />
               </dl>
             </Section>
-            <ItemActions index={index} item={item} />
+            {item.owner.type === 'account' && item.owner.id === account ? (
+              <OwnerActions item={index} isListed={item.price !== null} />
+            ) : (
+              item.price !== null && (
+                <Purchase
+                  item={index}
+                  price={item.price}
+                  acceptedPrice={acceptedPrice ?? item.price}
+                  onAccept={setAcceptedPrice}
+                />
+              )
+            )}
           </div>
         )}
       </QueryView>
@@ -46,18 +63,32 @@ export function ItemPage({ index }: { index: number }) {
   );
 }
 
-function ItemActions({ index, item: { owner, price } }: { index: number; item: Item }) {
-  const account = useExplorer().player?.account.value;
-  if (owner.type === 'account' && owner.id === account)
-    return <OwnerActions item={index} isListed={price !== null} />;
-  if (price === null) return null;
+interface PurchaseProps {
+  item: number;
+  price: bigint;
+  acceptedPrice: bigint;
+  onAccept: (price: bigint) => void;
+}
+
+function Purchase({ item, price, acceptedPrice, onAccept }: PurchaseProps) {
   return (
     <ActionSection title="Buy this item">
       <p class="muted">Anybody can mint an item with any name, so check who minted this one.</p>
       <ActionForm
-        submitLabel={`Buy for ${formatCoins(price)}`}
-        createOperation={() => ({ type: 'buy_item', item: index, price })}
+        submitLabel={`Buy for ${formatCoins(acceptedPrice)}`}
+        isDisabled={price !== acceptedPrice}
+        createOperation={() => ({ type: 'buy_item', item, price: acceptedPrice })}
       />
+      {price !== acceptedPrice && (
+        <div role="alert">
+          <Notice tone="warning" title="The price has changed">
+            <p>The seller now asks {formatCoins(price)}.</p>
+            <p>
+              <button onClick={() => onAccept(price)}>Use the new price</button>
+            </p>
+          </Notice>
+        </div>
+      )}
     </ActionSection>
   );
 }

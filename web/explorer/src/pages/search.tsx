@@ -1,7 +1,8 @@
 import { useEffect } from 'preact/hooks';
 import { useLocation } from 'preact-iso/router';
 
-import { findMatches, SEARCHED_BLOCK_COUNT } from '../chain/search.js';
+import type { FailureKind } from '../chain/failure.js';
+import { findMatches, type Gap, SEARCHED_BLOCK_COUNT } from '../chain/search.js';
 import { useQuery } from '../chain/use-query.js';
 import { Icon } from '../components/icon.js';
 import { Page } from '../components/layout.js';
@@ -9,6 +10,12 @@ import { QueryView } from '../components/query-view.js';
 import { Notice } from '../components/status.js';
 import { useExplorer } from '../context.js';
 import { parseSearchQuery } from '../text/parse.js';
+
+const TEXT_BY_CAUSE: Partial<Record<FailureKind, string>> = {
+  not_indexed: 'no node of this site keeps the index',
+  pruned: 'the nodes no longer keep all of them',
+  false_answer: 'a node’s answer contradicts the chain',
+};
 
 export function SearchPage() {
   return <SearchResults text={useLocation().query.q ?? ''} />;
@@ -21,12 +28,14 @@ export function SearchResults({ text }: { text: string }) {
   const query = useQuery(
     async (signal) => {
       const searchQuery = parseSearchQuery(text);
-      return searchQuery ? findMatches(client, searchQuery, signal) : [];
+      return searchQuery ? findMatches(client, searchQuery, signal) : { matches: [], gaps: [] };
     },
     [text],
   );
   const onlyHref =
-    query.status === 'ready' && query.value.length === 1 ? query.value[0]?.href : undefined;
+    query.status === 'ready' && query.value.matches.length === 1
+      ? query.value.matches[0]?.href
+      : undefined;
   useEffect(() => {
     if (onlyHref !== undefined) route(onlyHref, true);
   }, [onlyHref]);
@@ -34,8 +43,10 @@ export function SearchResults({ text }: { text: string }) {
   return (
     <Page title="Search">
       <QueryView query={query}>
-        {(matches) =>
-          matches.length === 0 ? (
+        {({ matches, gaps }) =>
+          gaps.length > 0 ? (
+            <IncompleteSearch gaps={gaps} onRetry={query.retryQuery} />
+          ) : matches.length === 0 ? (
             <div role="status">
               <Notice tone="neutral" title="Nothing matches">
                 <p>
@@ -59,5 +70,25 @@ export function SearchResults({ text }: { text: string }) {
         }
       </QueryView>
     </Page>
+  );
+}
+
+function IncompleteSearch({ gaps, onRetry }: { gaps: Gap[]; onRetry: () => void }) {
+  return (
+    <div role="status">
+      <Notice tone="warning" title="The search is incomplete">
+        <p>A match may be among what could not be searched.</p>
+        <ul>
+          {gaps.map(({ subject, cause }) => (
+            <li key={subject}>
+              {subject}: {TEXT_BY_CAUSE[cause] ?? 'a node gave no usable answer'}.
+            </li>
+          ))}
+        </ul>
+        <p>
+          <button onClick={onRetry}>Try again</button>
+        </p>
+      </Notice>
+    </div>
   );
 }

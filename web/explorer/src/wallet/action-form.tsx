@@ -1,8 +1,11 @@
 import { type Created, MAX_NAME_BYTES, type Operation } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
+import { useState } from 'preact/hooks';
 
 import { Form, readInteger, readText } from '../components/form.js';
 import { Section } from '../components/layout.js';
+import { OperationSummary } from '../components/operation.js';
+import { Notice } from '../components/status.js';
 import { useExplorer } from '../context.js';
 import type { Player } from './player.js';
 
@@ -33,19 +36,68 @@ export function readName(values: FormData, label: string): string {
 interface ActionFormProps {
   submitLabel: string;
   isPrimary?: boolean;
+  isDisabled?: boolean;
   createOperation: (values: FormData) => Operation;
   onApplied?: (created: Created) => void;
   children?: ComponentChildren;
 }
 
-/** A form that sends one operation. `Activity` shows its progress and its outcome. */
+/** A repeated operation that awaits the visitor's decision. */
+interface Repeat {
+  operation: Operation;
+  resolveDecision: (isConfirmed: boolean) => void;
+}
+
+/**
+ * A form that sends one operation, and asks before it sends the same one again. `Activity` shows the
+ * progress and the outcome.
+ */
 export function ActionForm({ createOperation, onApplied, ...formProps }: ActionFormProps) {
   const { player } = useExplorer();
+  const [repeat, setRepeat] = useState<Repeat>();
+
   async function submitOperation(values: FormData) {
-    const outcome = await player?.executeOperation(createOperation(values));
-    if (outcome?.status === 'applied') onApplied?.(outcome.created);
+    if (!player) return;
+    const operation = createOperation(values);
+    let transaction = await player.signOperation(operation);
+    // No task runs between this check and the storing of an unconfirmed transaction.
+    if (player.outbox.findRepeat(operation)) {
+      const isConfirmed = await new Promise<boolean>((resolveDecision) =>
+        setRepeat({ operation, resolveDecision }),
+      );
+      setRepeat(undefined);
+      if (!isConfirmed) return;
+      // The first signature was never sent, and may have expired during the question.
+      transaction = await player.signOperation(createOperation(values));
+    }
+    const outcome = await player.outbox.sendTransaction(transaction);
+    if (outcome.status === 'applied') onApplied?.(outcome.created);
   }
-  return <Form {...formProps} onSubmit={submitOperation} />;
+
+  return (
+    <div class="stack" onInput={() => repeat?.resolveDecision(false)}>
+      <Form {...formProps} onSubmit={submitOperation} />
+      {repeat && <RepeatQuestion {...repeat} />}
+    </div>
+  );
+}
+
+/** It appears below the submit button, so the second click of a double click cannot confirm it. */
+function RepeatQuestion({ operation, resolveDecision }: Repeat) {
+  return (
+    <div role="alert">
+      <Notice tone="warning" title="You already sent this">
+        <p>
+          <OperationSummary operation={operation} />. Another transaction would execute in addition
+          to the first.
+        </p>
+        <p class="row">
+          <button onClick={() => resolveDecision(false)}>Do not repeat</button>
+          <button onClick={() => resolveDecision(true)}>Repeat it</button>
+        </p>
+      </Notice>
+    </div>
+  );
 }
 
 export function FaucetForm({ player }: { player: Player }) {

@@ -2,8 +2,8 @@ import { Icon } from '../components/icon.js';
 import { OperationSummary, OutcomeDetail } from '../components/operation.js';
 import { Notice, type Tone, TrustBadge } from '../components/status.js';
 import { IndexLink } from '../components/values.js';
-import { sanitizeMessage } from '../text/sanitize.js';
-import type { Outbox, Submission } from './outbox.js';
+import type { Outbox } from './outbox.js';
+import type { Submission } from './submission-store.js';
 
 const APPEARANCE_BY_STATUS: Record<Submission['outcome']['status'], { tone: Tone; title: string }> =
   {
@@ -15,15 +15,26 @@ const APPEARANCE_BY_STATUS: Record<Submission['outcome']['status'], { tone: Tone
     refused: { tone: 'danger', title: 'Refused' },
   };
 
+const REASON_BY_REFUSAL = new Map([
+  ['insufficient_fee', 'the balance does not cover the fee'],
+  ['unknown_sender', 'your account does not exist'],
+  ['invalid_signature', 'your account has another key'],
+]);
+
 /** The progress of the visitor's transactions, which stays visible on every page. */
 export function Activity({ outbox }: { outbox: Outbox }) {
   return (
     <aside class="activity container" aria-label="Your transactions">
       <ul class="stack narrow" aria-live="polite">
-        {outbox.submissions.value.map((submission) => {
+        {outbox.visibleSubmissions.value.map((submission) => {
           const { id, transaction, outcome } = submission;
-          const closeButton = outcome.status !== 'pending' && (
-            <button class="quiet" aria-label="Dismiss" onClick={() => outbox.dismissSubmission(id)}>
+          const canExecute = outbox.canExecute(submission);
+          const closeButton = !canExecute && (
+            <button
+              class="quiet"
+              aria-label="Dismiss"
+              onClick={() => outbox.dismissSubmission(submission)}
+            >
               <Icon name="cross" />
             </button>
           );
@@ -33,7 +44,7 @@ export function Activity({ outbox }: { outbox: Outbox }) {
                 <p>
                   <OperationSummary operation={transaction.body.operation} />
                 </p>
-                <SubmissionDetail {...submission} />
+                <SubmissionDetail {...submission} canExecute={canExecute} />
               </Notice>
             </li>
           );
@@ -43,21 +54,38 @@ export function Activity({ outbox }: { outbox: Outbox }) {
   );
 }
 
-function SubmissionDetail({ id, transaction, outcome }: Submission) {
+function SubmissionDetail({
+  id,
+  transaction,
+  outcome,
+  canExecute,
+}: Submission & { canExecute: boolean }) {
   switch (outcome.status) {
     case 'pending':
       return <p>Waiting for a final block.</p>;
     case 'unknown':
+      if (!canExecute)
+        return (
+          <p>
+            It is past its expiry, but no node has proven whether it executed. Check your history
+            before you send it again.
+          </p>
+        );
       return (
         <p>
-          The request timed out, and the transaction may still execute. The same signed transaction
-          is being sent again, so you cannot pay twice.
+          It may still execute, even if you close this page. The page keeps sending it, and it
+          executes at most once.
         </p>
       );
     case 'expired':
       return <p>It is proven that no block included it. It cost nothing, and you can try again.</p>;
     case 'refused':
-      return <p>The nodes report: {sanitizeMessage(outcome.error.message)}</p>;
+      return (
+        <p>
+          The nodes report that {REASON_BY_REFUSAL.get(outcome.error.code) ?? 'it is invalid'}. It
+          cost nothing.
+        </p>
+      );
     default:
       return (
         <>

@@ -1,13 +1,9 @@
-import {
-  type Client,
-  computeTransactionId,
-  type Hex,
-  type SendOutcome,
-  type Transaction,
-} from '@dervanta/sdk';
-import { signal } from '@preact/signals';
+import type { Hex, Operation, SendOutcome, Transaction } from '@dervanta/sdk';
+import { computed } from '@preact/signals';
 
+import type { ChainMonitor } from '../chain/monitor.js';
 import { waitForDelay } from '../timing.js';
+import { formatValue, isUnresolved, type Submission, SubmissionStore } from './submission-store.js';
 
 const MAX_PENDING_COUNT = 16;
 /** One attempt lasts this many round intervals, and at least `MIN_TIMEOUT_MS`. */
@@ -15,91 +11,90 @@ const TIMEOUT_ROUND_COUNT = 6;
 const MIN_TIMEOUT_MS = 10_000;
 const RESEND_DELAY_MS = 1000;
 
-/** A signed transaction. It is `unknown` once an attempt has timed out, and is then sent again. */
-export interface Submission {
-  id: Hex;
-  transaction: Transaction;
-  outcome: SendOutcome | { status: 'pending' };
-}
-
-function isUnresolved({ outcome }: Submission): boolean {
-  return outcome.status === 'pending' || outcome.status === 'unknown';
-}
-
 /**
  * Sends signed transactions until each has an outcome. It never signs, because a second signature
- * could execute as well. Unresolved transactions survive a reload in `sessionStorage`.
+ * could execute as well. Every tab shows every submission, and resends those of a closed tab.
  */
 export class Outbox {
-  /** The unresolved submissions, and those that resolved after the last one was added. */
-  readonly submissions = signal<Submission[]>([]);
-  readonly #storageKey: string;
+  readonly #store: SubmissionStore;
+  readonly visibleSubmissions = computed(() =>
+    this.#store.submissions.value.filter(({ isDismissed }) => !isDismissed),
+  );
+  readonly #timeoutMs: number;
+  /** The submissions that this tab is sending. */
+  readonly #trackedIds = new Set<Hex>();
 
-  constructor(
-    private readonly client: Client,
-    private readonly onOutcome: () => Promise<void>,
-  ) {
-    this.#storageKey = `dervanta/outbox/v1/${client.chainId}`;
-    for (const transaction of parseTransactions(sessionStorage.getItem(this.#storageKey) ?? '[]')) {
-      void this.#trackTransaction(transaction, true);
-    }
+  constructor(private readonly monitor: ChainMonitor) {
+    const { chainId, genesis } = monitor.client;
+    this.#store = new SubmissionStore(chainId);
+    this.#timeoutMs = Math.max(
+      TIMEOUT_ROUND_COUNT * genesis.parameters.roundIntervalMs,
+      MIN_TIMEOUT_MS,
+    );
+    this.#adoptSubmissions();
+    setInterval(() => this.#adoptSubmissions(), this.#timeoutMs);
   }
 
-  /** Returns the outcome of `transaction`, which is `unknown` only if the visitor dismisses it. */
-  async sendTransaction(transaction: Transaction): Promise<SendOutcome> {
-    if (this.submissions.peek().filter(isUnresolved).length >= MAX_PENDING_COUNT) {
+  /** Returns a submission of `operation` that has executed or still may. */
+  findRepeat(operation: Operation): Submission | undefined {
+    // A form derives the close time from the current time, so its repeat has another one.
+    const formatOperation = (value: Operation) => formatValue({ ...value, closeTimeMs: undefined });
+    return this.#store
+      .loadSubmissions()
+      .filter((submission) => isUnresolved(submission) || submission.outcome.status === 'applied')
+      .findLast(
+        ({ transaction }) =>
+          formatOperation(transaction.body.operation) === formatOperation(operation),
+      );
+  }
+
+  /** Stores `transaction` before it returns, and resolves with its outcome. */
+  sendTransaction(transaction: Transaction): Promise<SendOutcome> {
+    if (this.#store.loadSubmissions().filter(isUnresolved).length >= MAX_PENDING_COUNT) {
       throw new Error(`${MAX_PENDING_COUNT} transactions are already pending`);
     }
-    return this.#trackTransaction(transaction, false);
+    return this.#trackSubmission(this.#store.addTransaction(transaction), false);
   }
 
-  /** Removes the submission `id`, and stops sending it. */
-  dismissSubmission(id: Hex): void {
-    this.#storeSubmissions(this.submissions.peek().filter((submission) => submission.id !== id));
+  /** Returns whether a later block may include `submission`. */
+  canExecute(submission: Submission): boolean {
+    const height = this.monitor.height.value ?? 0;
+    return isUnresolved(submission) && height < submission.transaction.body.expiry;
   }
 
-  async #trackTransaction(transaction: Transaction, isResend: boolean): Promise<SendOutcome> {
-    const id = computeTransactionId(this.client.chainId, transaction.body);
-    const unresolved = this.submissions.peek().filter(isUnresolved);
-    this.#storeSubmissions([...unresolved, { id, transaction, outcome: { status: 'pending' } }]);
-    const { roundIntervalMs } = this.client.genesis.parameters;
-    const timeoutMs = Math.max(TIMEOUT_ROUND_COUNT * roundIntervalMs, MIN_TIMEOUT_MS);
-    for (; this.submissions.peek().some((submission) => submission.id === id); isResend = true) {
-      const result = await this.client.sendTransaction(transaction, { timeoutMs });
+  /** Hides `submission`, which can no longer execute, and stops asking for its outcome. */
+  dismissSubmission(submission: Submission): void {
+    if (isUnresolved(submission)) this.#store.deleteSubmission(submission.id);
+    else this.#store.storeSubmission({ ...submission, isDismissed: true });
+  }
+
+  #adoptSubmissions(): void {
+    for (const submission of this.#store.submissions.peek().filter(isUnresolved)) {
+      if (!this.#trackedIds.has(submission.id)) void this.#trackSubmission(submission, true);
+    }
+  }
+
+  async #trackSubmission({ id, transaction }: Submission, isResend: boolean): Promise<SendOutcome> {
+    this.#trackedIds.add(id);
+    for (; ; isResend = true) {
+      const result = await this.monitor.client.sendTransaction(transaction, {
+        timeoutMs: this.#timeoutMs,
+      });
       // A node may hold the transaction from an earlier attempt, so a later refusal decides nothing.
       const outcome: SendOutcome =
         isResend && result.status === 'refused' ? { status: 'unknown' } : result;
-      this.#storeSubmissions(
-        this.submissions
-          .peek()
-          .map((submission) => (submission.id === id ? { ...submission, outcome } : submission)),
-      );
-      if (outcome.status !== 'unknown') {
-        await this.onOutcome();
+      const stored = this.#store.findSubmission(id);
+      // Another tab may have resolved or deleted the submission meanwhile.
+      const isOpen = stored !== undefined && isUnresolved(stored);
+      if (stored && (isOpen || outcome.status !== 'unknown')) {
+        this.#store.storeSubmission({ ...stored, outcome });
+      }
+      if (!isOpen || outcome.status !== 'unknown') {
+        this.#trackedIds.delete(id);
+        await this.monitor.refreshState();
         return outcome;
       }
       await waitForDelay(RESEND_DELAY_MS);
     }
-    return { status: 'unknown' };
   }
-
-  #storeSubmissions(submissions: Submission[]): void {
-    const transactions = submissions.filter(isUnresolved).map(({ transaction }) => transaction);
-    sessionStorage.setItem(this.#storageKey, formatTransactions(transactions));
-    this.submissions.value = submissions;
-  }
-}
-
-/** JSON has no `bigint`, so each one becomes `{"bigint": digits}`. */
-function formatTransactions(transactions: Transaction[]): string {
-  return JSON.stringify(transactions, (_, value: unknown) =>
-    typeof value === 'bigint' ? { bigint: String(value) } : value,
-  );
-}
-
-function parseTransactions(text: string): Transaction[] {
-  return JSON.parse(text, (_, value: unknown) => {
-    const isBigint = typeof value === 'object' && value !== null && 'bigint' in value;
-    return isBigint ? BigInt(String(value.bigint)) : value;
-  }) as Transaction[];
 }

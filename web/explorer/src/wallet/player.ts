@@ -1,11 +1,13 @@
-import { type Operation, type SendOutcome, type Signer, Wallet } from '@dervanta/sdk';
+import { type Operation, type Signer, type Transaction, Wallet } from '@dervanta/sdk';
 import { computed, signal } from '@preact/signals';
 
+import { classifyFailure } from '../chain/failure.js';
 import type { ChainMonitor } from '../chain/monitor.js';
 import { waitForDelay } from '../timing.js';
+import { fetchGrant, type Grant } from './faucet.js';
 import { Outbox } from './outbox.js';
 
-const FAUCET_TIMEOUT_MS = 90_000;
+const VERIFICATION_TIMEOUT_MS = 60_000;
 /** The wait for a node to reach the height of the faucet's payment. */
 const HEIGHT_POLL_INTERVAL_MS = 250;
 
@@ -22,7 +24,7 @@ export class Player {
     private readonly faucetUrl: string,
   ) {
     this.#storageKey = `dervanta/wallet/${monitor.client.chainId}`;
-    this.outbox = new Outbox(monitor.client, () => monitor.refreshState());
+    this.outbox = new Outbox(monitor);
   }
 
   /**
@@ -32,7 +34,9 @@ export class Player {
   static async restore(monitor: ChainMonitor, faucetUrl: string): Promise<Player> {
     const player = new Player(monitor, faucetUrl);
     await player.#loadWallet();
-    addEventListener('storage', () => void player.#loadWallet());
+    addEventListener('storage', ({ key }) => {
+      if (key === null || key === player.#storageKey) void player.#loadWallet();
+    });
     return player;
   }
 
@@ -41,25 +45,36 @@ export class Player {
     const wallet = (await this.#loadWallet()) ?? Wallet.generate();
     // The key is stored before it can own anything.
     await this.#storeWallet(wallet);
-    const signal = AbortSignal.timeout(FAUCET_TIMEOUT_MS);
-    const { account, height } = await fetchGrant(this.faucetUrl, wallet, signal);
-    const { client } = this.monitor;
-    while ((await client.getState({ signal })).height < height)
-      await waitForDelay(HEIGHT_POLL_INTERVAL_MS);
-    if ((await client.getAccount(account, { signal })).value.publicKey !== wallet.publicKey) {
-      throw new Error(`the faucet named account ${account}, which has another key`);
-    }
-    wallet.account ??= account;
+    const grant = await fetchGrant(this.faucetUrl, wallet);
+    await this.#verifyGrant(grant, wallet);
+    // Another request may have linked an account meanwhile, which may own something by now.
+    wallet.account = (await this.#loadWallet())?.account ?? grant.account;
     await this.#storeWallet(wallet);
     await this.#loadWallet();
     await this.monitor.refreshState();
   }
 
-  /** Signs `operation` once, and sends it until it has an outcome. */
-  async executeOperation(operation: Operation): Promise<SendOutcome> {
+  /** Signs `operation` without sending it. */
+  signOperation(operation: Operation): Promise<Transaction> {
     const signer = this.#signer.peek();
     if (!signer) throw new Error('the wallet has no account');
-    return this.outbox.sendTransaction(await this.monitor.client.signOperation(signer, operation));
+    return this.monitor.client.signOperation(signer, operation);
+  }
+
+  async #verifyGrant({ account, height }: Grant, wallet: Wallet): Promise<void> {
+    const [{ client }, signal] = [this.monitor, AbortSignal.timeout(VERIFICATION_TIMEOUT_MS)];
+    try {
+      while ((await client.getState({ signal })).height < height)
+        await waitForDelay(HEIGHT_POLL_INTERVAL_MS);
+      if ((await client.getAccount(account, { signal })).value.publicKey === wallet.publicKey)
+        return;
+    } catch (cause) {
+      if (classifyFailure(cause) !== 'unavailable') throw cause;
+      throw new Error('the faucet reports a payment, which no node has proven yet. Try again', {
+        cause,
+      });
+    }
+    throw new Error(`the faucet named account ${account}, which has another key`);
   }
 
   async #loadWallet(): Promise<Wallet | undefined> {
@@ -72,21 +87,4 @@ export class Player {
   async #storeWallet(wallet: Wallet): Promise<void> {
     localStorage.setItem(this.#storageKey, await wallet.exportFile());
   }
-}
-
-async function fetchGrant(faucetUrl: string, wallet: Wallet, signal: AbortSignal) {
-  const response = await fetch(faucetUrl, {
-    method: 'POST',
-    body: JSON.stringify({ public_key: wallet.publicKey, account: wallet.account ?? undefined }),
-    credentials: 'omit',
-    signal,
-  }).catch((cause: unknown) => {
-    throw new Error('the faucet does not answer', { cause });
-  });
-  const body: unknown = await response.json().catch(() => undefined);
-  const { account, height, message } = (body ?? {}) as Record<string, unknown>;
-  if (response.ok && typeof account === 'number' && typeof height === 'number')
-    return { account, height };
-  const reason = typeof message === 'string' ? message : `HTTP status ${response.status}`;
-  throw new Error(`the faucet paid nothing: ${reason}`);
 }

@@ -69,6 +69,8 @@ export class Visitor {
   /** Chromium logs each failed request as an error. Set this before a test causes one. */
   allowsFailedRequests = false;
   readonly #problems: string[] = [];
+  /** Proxies that the test has started, which the page may contact. */
+  readonly proxyUrls: string[] = [];
 
   private constructor(
     readonly page: Page,
@@ -171,7 +173,7 @@ export class Visitor {
     );
     this.page.on('pageerror', (error) => this.#problems.push(`exception: ${error.stack}`));
     this.page.on('request', (request) => {
-      if (!origins.includes(new URL(request.url()).origin))
+      if (![...origins, ...this.proxyUrls].includes(new URL(request.url()).origin))
         this.#problems.push(`request: ${request.url()}`);
     });
     this.page.on('console', (message) => {

@@ -14,6 +14,19 @@ export interface Sample {
   value: bigint;
 }
 
+/** Step `i` of a Fisher-Yates shuffle, which swaps the elements at `i` and `position`. */
+interface ShuffleStep {
+  sample: Sample;
+  /** `i + sample.value`. */
+  position: number;
+  /** The selected element, which was at `position`. */
+  element: number;
+  /** The earlier step that moved `element` to `position`, if any did. */
+  movedByStep: number | null;
+  /** The element that moves from `i` to `position`. */
+  displacedElement: number;
+}
+
 /** A deterministic stream of integers. */
 export class Sampler {
   #nextWordIndex = 0;
@@ -32,14 +45,16 @@ export class Sampler {
   }
 
   /** Performs the first `count` steps of a Fisher-Yates shuffle of the integers below `population`. */
-  sampleDistinct(population: number, count: number): { sample: Sample; element: number }[] {
-    const swapped = new Map<number, number>();
+  sampleDistinct(population: number, count: number): ShuffleStep[] {
+    const swapped = new Map<number, { element: number; stepIndex: number }>();
     return Array.from({ length: Math.min(count, population) }, (_, index) => {
       const sample = this.sampleBelow(BigInt(population - index));
-      const chosenIndex = index + Number(sample.value);
-      const element = swapped.get(chosenIndex) ?? chosenIndex;
-      swapped.set(chosenIndex, swapped.get(index) ?? index);
-      return { sample, element };
+      const position = index + Number(sample.value);
+      const occupant = swapped.get(position);
+      const displacedElement = swapped.get(index)?.element ?? index;
+      swapped.set(position, { element: displacedElement, stepIndex: index });
+      const [element, movedByStep] = [occupant?.element ?? position, occupant?.stepIndex ?? null];
+      return { sample, position, element, movedByStep, displacedElement };
     });
   }
 }

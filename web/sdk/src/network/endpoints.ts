@@ -5,13 +5,14 @@ import {
   type DervantaError,
   FormatError,
   NodeError,
+  redactUrl,
   ResponseError,
-  VerificationError,
 } from '../errors.js';
 import { NODE_STATUS } from '../schema/views.js';
 import { checkDuration, Deadline, waitUntil } from '../timing.js';
 import { NodeClient, requireNodeFault } from './node-client.js';
 import { PreferredNodes, sampleIndex } from './preferred-nodes.js';
+import { isDataAbsent, isNodeIncapable, ReadFailures } from './read-failures.js';
 
 /** Time for which an endpoint is avoided after a failure. It doubles with each further one. */
 const MIN_AVOIDANCE_MS = 5000;
@@ -70,6 +71,8 @@ export interface ReadOptions {
   timeoutMs?: number;
   /** Whether only indexed nodes serve the route. */
   needsIndex?: boolean;
+  /** Nodes that the read does not ask. At least one other must remain. */
+  excludedNodes?: readonly Endpoint[];
 }
 
 /** The configured nodes. */
@@ -129,18 +132,20 @@ export class Endpoints {
   /** Calls `read` on one node after another, and returns the first success. */
   async readWithFailover<T>(
     read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
-    { signal, timeoutMs = this.readTimeoutMs, needsIndex = false }: ReadOptions,
+    { signal, timeoutMs = this.readTimeoutMs, needsIndex = false, excludedNodes = [] }: ReadOptions,
   ): Promise<T> {
     const maxAttemptCount = clampNumber(
       3 * this.nodes.length,
       MIN_READ_ATTEMPT_COUNT,
       MAX_READ_ATTEMPT_COUNT,
     );
+    const nodes = this.nodes.filter((node) => !excludedNodes.includes(node));
     const rotation = needsIndex
-      ? new Rotation(this.#selectIndexCandidates())
-      : new Rotation(this.nodes, this.preferredNodes);
+      ? new Rotation(preferNodes(nodes, (node) => node.unindexedUntilMs <= performance.now()))
+      : new Rotation(nodes, this.preferredNodes);
     const deadline = new Deadline(timeoutMs, signal);
-    let reported: { node: Endpoint; error: DervantaError } | undefined;
+    const failures = new ReadFailures<Endpoint>();
+    let isTimedOut = false;
     let missingCount = 0;
     try {
       while (
@@ -159,24 +164,50 @@ export class Endpoints {
             node.unindexedUntilMs = performance.now() + INDEX_RECHECK_INTERVAL_MS;
             rotation.excludeNode(node);
           } else if (error.code === 'pruned') rotation.excludeNode(node);
-          else if (isMissingData(error)) missingCount++;
+          else if (isDataAbsent(error)) missingCount++;
           else this.recordFailure(node, error);
           if (PERMANENT_CODES.includes(error.code)) rotation.excludeNode(node);
-          if (!reported || rankError(error) >= rankError(reported.error))
-            reported = { node, error };
+          failures.recordError(node, error);
         }
       }
     } catch (error) {
       if (signal?.aborted || !deadline.signal.aborted) throw error;
+      isTimedOut = true;
     } finally {
       deadline.release();
     }
-    if (!reported) throw new ClientError('timeout', `no endpoint answered within ${timeoutMs} ms`);
-    throw createExhaustedError(reported.node, reported.error);
+    const failure = failures.selectFailure(this.confirmationCount);
+    // After a timeout, a node that was not asked may still hold the data.
+    if (!failure || (isTimedOut && isNodeIncapable(failure.error))) {
+      throw new ClientError('timeout', `no endpoint answered within ${timeoutMs} ms`);
+    }
+    throw createExhaustedError(failure.node, failure.error);
   }
 
-  #selectIndexCandidates(): readonly Endpoint[] {
-    return preferNodes(this.nodes, (node) => node.unindexedUntilMs <= performance.now());
+  /**
+   * Returns the results of `read` on {@link confirmationCount} distinct nodes, or on all that can
+   * serve it if those are fewer.
+   */
+  async readFromSeveralNodes<T>(
+    read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
+    options: ReadOptions,
+  ): Promise<T[]> {
+    const results = new Map<Endpoint, T>();
+    const recordResult = async (node: Endpoint, signal: AbortSignal) =>
+      results.set(node, await read(node, signal));
+    while (results.size < this.confirmationCount) {
+      try {
+        await this.readWithFailover(recordResult, {
+          ...options,
+          excludedNodes: [...results.keys()],
+        });
+      } catch (error) {
+        const cause = error instanceof ClientError ? error.cause : undefined;
+        if (results.size > 0 && cause && isNodeIncapable(cause)) break;
+        throw error;
+      }
+    }
+    return [...results.values()];
   }
 }
 
@@ -259,7 +290,7 @@ export class Rotation {
 
 /** Returns the error of a call that failed everywhere, and at `node` with `cause`. */
 export function createExhaustedError(node: Endpoint, cause: DervantaError): ClientError {
-  const message = `no endpoint gave a usable answer; ${node.endpoint}: ${cause.message}`;
+  const message = `no endpoint gave a usable answer; ${redactUrl(node.endpoint)}: ${cause.message}`;
   return new ClientError('exhausted', message, { cause });
 }
 
@@ -270,17 +301,4 @@ function preferNodes(nodes: readonly Endpoint[], isPreferred: (node: Endpoint) =
 
 function clampNumber(value: number, minimum: number, maximum: number): number {
   return Math.min(Math.max(value, minimum), maximum);
-}
-
-/** Returns whether the node says that it lacks the data, as a healthy node also may. */
-function isMissingData({ code }: DervantaError): boolean {
-  return ['no_receipt', 'no_certificate', 'not_final', 'not_found', 'pruned'].includes(code);
-}
-
-/** Ranks errors by how much they tell the caller. A failed read reports the highest. */
-function rankError(error: DervantaError): number {
-  if (error.code === 'not_indexed') return -1;
-  if (isMissingData(error)) return 3;
-  if (error instanceof VerificationError) return 2;
-  return error instanceof ResponseError ? 1 : 0;
 }

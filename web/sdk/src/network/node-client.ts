@@ -28,7 +28,13 @@ export class NodeClient {
     readonly timeoutMs: number,
   ) {
     const url = URL.canParse(endpoint) ? new URL(endpoint) : undefined;
-    if (!url || !/^https?:$/.test(url.protocol) || url.username || url.search || url.hash) {
+    if (
+      !url ||
+      !/^https?:$/.test(url.protocol) ||
+      url.username ||
+      url.password ||
+      /[?#]/.test(url.href)
+    ) {
       const reason = 'expected an http:// or https:// URL without credentials, query or fragment';
       throw new FormatError(reason, ['endpoints']);
     }

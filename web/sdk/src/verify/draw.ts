@@ -16,8 +16,13 @@ const TASK_PURCHASE_COUNT = 2500;
 
 /** The winner of the prize with the same index, with the step of the shuffle that selected it. */
 export interface VerifiedWinner extends Winner {
-  /** Prize `i` goes to the ticket at position `i + sample.value` of the partly shuffled tickets. */
   sample: Sample;
+  /** Prize `i` goes to the ticket at position `i + sample.value` of the partly shuffled tickets. */
+  position: number;
+  /** Index of the earlier prize whose swap moved the ticket to `position`, if any did. */
+  movedByPrize: number | null;
+  /** The ticket that this prize's swap moves from position `i` to `position`. */
+  displacedTicket: number;
   /** The purchase that holds the ticket. */
   purchase: NumberedPurchase;
 }
@@ -94,10 +99,13 @@ export function selectWinners(
 ): Pick<VerifiedDraw, 'seed' | 'winners'> {
   const seed = hashParts('dervanta/draw', randomness, encodeValue(U32, drawId));
   const steps = new Sampler(seed).sampleDistinct(tickets.ticketCount, prizeCount);
-  const winners = steps.map(({ sample, element: ticket }) => {
-    const purchase = tickets.findPurchase(ticket);
-    return { ticket, account: purchase.buyer, sample, purchase };
-  });
+  const winners = steps.map(
+    ({ sample, position, element: ticket, movedByStep, displacedElement }) => {
+      const purchase = tickets.findPurchase(ticket);
+      const swap = { position, movedByPrize: movedByStep, displacedTicket: displacedElement };
+      return { ticket, account: purchase.buyer, sample, ...swap, purchase };
+    },
+  );
   return { seed, winners };
 }
 

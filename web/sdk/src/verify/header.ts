@@ -14,6 +14,11 @@ export interface VerifiedHeader extends Header {
   blockId: Hex;
 }
 
+/** Returns the ID of the block with `header`. */
+export function computeBlockId(header: Header): Hex {
+  return hashParts('dervanta/block', encodeValue(HEADER, header));
+}
+
 /** Checks that a group certified `header`. The same group signs `nextBeacon`, which names its key. */
 export function verifyHeader(
   chainId: Hex,
@@ -27,13 +32,17 @@ export function verifyHeader(
   if (signature === null) {
     throw new NodeError('no_certificate', `block ${height + 1} omits its parent's state signature`);
   }
-  const blockId = hashParts('dervanta/block', encodeValue(HEADER, header));
+  const blockId = computeBlockId(header);
   const message = hashStateStatement(chainId, { height, blockId, timestampMs, stateRoot });
   if (!isSignatureValid(nextBeacon.groupPublicKey, message, signature)) {
-    throw new VerificationError(
-      'wrong_block',
-      `the header of block ${height} is not the certified one`,
-    );
+    throw createWrongBlockError(height);
   }
   return { ...header, blockId };
+}
+
+export function createWrongBlockError(height: number): VerificationError {
+  return new VerificationError(
+    'wrong_block',
+    `the header of block ${height} is not the certified one`,
+  );
 }

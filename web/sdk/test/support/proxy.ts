@@ -31,7 +31,10 @@ export async function startProxy(
     const options = { method: incoming.method, body: body || null, signal: controller.signal };
     const forward = (target = url) => fetch(nodeUrl + target, options);
     const response = await (pattern.test(url) ? handler({ url, body, forward }) : forward());
-    outgoing.writeHead(response.status, { location: response.headers.get('location') ?? '' });
+    outgoing.writeHead(response.status, {
+      'access-control-allow-origin': '*',
+      location: response.headers.get('location') ?? '',
+    });
     await response.body?.pipeTo(
       new WritableStream({
         write: (chunk) => new Promise((resolve) => outgoing.write(chunk, () => resolve())),
@@ -68,15 +71,15 @@ export function answerWithError(status: number, code: string): ProxyHandler {
 }
 
 /** Returns a handler that replaces each server-sent event by the text that `modify` returns. */
-export function changeEvents(modify: (event: string) => string): ProxyHandler {
+export function changeEvents(modify: (event: string) => string | Promise<string>): ProxyHandler {
   return async ({ forward }) => {
     let remainder = '';
     const decoder = new TextDecoder();
     const transformer = new TransformStream<Uint8Array, Uint8Array>({
-      transform(chunk, controller) {
+      async transform(chunk, controller) {
         const events = (remainder + decoder.decode(chunk, { stream: true })).split(/(?<=\n\n)/);
         remainder = events.at(-1)?.endsWith('\n\n') ? '' : (events.pop() ?? '');
-        for (const event of events) controller.enqueue(Buffer.from(modify(event)));
+        for (const event of events) controller.enqueue(Buffer.from(await modify(event)));
       },
     });
     return new Response((await forward()).body?.pipeThrough(transformer));
