@@ -81,7 +81,7 @@ impl Client {
         verifier.check_trust_age(get_unix_time_ms())?;
         let round_interval_ms = verifier.get_genesis().parameters.round_interval_ms;
         match verifier.get_genesis().version {
-            PROTOCOL_VERSION => Ok(Self {
+            1..=PROTOCOL_VERSION => Ok(Self {
                 config: Arc::new(config),
                 endpoints: Arc::new(endpoints),
                 verifier: Arc::new(verifier),

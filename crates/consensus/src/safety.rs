@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use dervanta_types::encoding::Versioned;
-use dervanta_types::{Block, BlockId, Certificate, Height, View, Vote, VoteKind};
+use dervanta_types::encoding::{DecodeError, Versioned, decode};
+use dervanta_types::{Block, BlockId, Certificate, Height, View, Vote, VoteKind, version1};
 use serde::{Deserialize, Serialize};
 
 use crate::Finality;
@@ -32,6 +32,21 @@ pub enum SafetyRecord {
 
 impl Versioned for SafetyRecord {
     const FORMAT_VERSION: u8 = 2;
+
+    /// Format 1 differs only in the encoding of a block.
+    fn decode_other_version(version: u8, payload: &[u8]) -> Result<Self, DecodeError> {
+        const BLOCK_VARIANT_INDEX: u8 = 6;
+        match (version, payload) {
+            (1, [BLOCK_VARIANT_INDEX, fields @ ..]) => {
+                let (view, block): (_, version1::Block) = decode(fields)?;
+                Ok(Self::Block(view, block.into()))
+            }
+            (1, _) => decode(payload),
+            (actual, _) => {
+                Err(DecodeError::UnsupportedVersion { actual, expected: Self::FORMAT_VERSION })
+            }
+        }
+    }
 }
 
 #[derive(Debug, Clone)]

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use dervanta_types::{Account, Amount, BondTotals, Draw, Height, Item};
+use dervanta_types::{
+    Account, Amount, BondTotals, Draw, DrawId, Height, Item, Purchase, TransactionId,
+};
 
 use crate::draws::{Draws, TicketLists};
 use crate::items::ItemStore;
@@ -38,6 +40,24 @@ impl LedgerBuilder {
     /// Appends `item`. Its owner and issuer must be accounts by the time of [`Self::build`].
     pub fn add_item(&mut self, item: Item) {
         self.items.push_record(item);
+    }
+
+    /// Appends `draw`, with its `purchases` if it is open or closed.
+    pub fn add_draw(&mut self, draw: Draw, purchases: Option<Vec<Purchase>>) {
+        self.ticket_lists.extend(purchases.map(|list| (DrawId(self.draws.len() as u32), list)));
+        self.draws.push_record(draw);
+    }
+
+    /// Continues a chain at `height`. `replay_entries` ascend by expiry and ID.
+    pub fn resume_at(
+        &mut self,
+        height: Height,
+        bonds: BondTotals,
+        replay_entries: impl Iterator<Item = (Height, TransactionId)>,
+    ) {
+        (self.height, self.bonds) = (height, bonds);
+        replay_entries
+            .for_each(|(expiry, id)| self.replay_ids.entry(expiry).or_default().push(id.0));
     }
 
     /// Sets the sum of the genesis validators' bonds. No account pays for them.

@@ -16,13 +16,13 @@ use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_ledger::Ledger;
 use dervanta_membership::ceremony::CeremonyOutput;
 use dervanta_membership::{Membership, hash_polynomial, validate_parameters};
-use dervanta_state::{History, compute_summary};
+use dervanta_state::{History, State, compute_summary, migration};
 use dervanta_storage::{DirectoryLock, StorageError, write_file_atomically};
 use dervanta_types::encoding::{
     Versioned, decode_with_version, encode_versioned, encode_with_version,
 };
 use dervanta_types::{
-    AccountId, Amount, ChainId, GenesisHeader, GroupId, PROTOCOL_VERSION, hash_group_keys,
+    AccountId, Amount, ChainId, GenesisHeader, GenesisState, GroupId, PROTOCOL_VERSION,
 };
 use serde::de::DeserializeOwned;
 
@@ -136,7 +136,7 @@ impl Genesis {
             parameters: ceremony.parameters.clone(),
             timestamp_ms,
             genesis_dealer_count: ceremony.dealer_count,
-            state: compute_summary(ledger, membership, &History::default()),
+            state: GenesisState::Version2(compute_summary(ledger, membership, &History::default())),
             group_keys,
         }
     }
@@ -146,15 +146,8 @@ impl Genesis {
         let header_path = directory.join(HEADER_FILE_NAME);
         let header: GenesisHeader = serde_json::from_slice(&read_file(&header_path)?)
             .map_err(|cause| GenesisError::new_invalid(&header_path, cause))?;
-        if header.version != PROTOCOL_VERSION {
-            let cause = format!("version is {}; expected {PROTOCOL_VERSION}", header.version);
-            return Err(GenesisError::new_invalid(&header_path, cause));
-        }
         validate_parameters(&header.parameters)
             .map_err(|cause| GenesisError::new_invalid(&header_path, cause))?;
-        let has_committed_keys =
-            hash_group_keys(&header.group_keys) == header.state.group_keys_hash;
-        check_commitment(has_committed_keys, &header_path, "state.group_keys_hash")?;
 
         let polynomial_hashes = (read_membership(directory, &header)?.get_active_groups().iter())
             .filter_map(|group| Some((group.id, group.polynomial_hash?)))
@@ -176,18 +169,36 @@ impl Genesis {
     /// Durably writes a rebuilt `ledger` to the ledger file. Calls must not overlap.
     pub fn restore_ledger(&self, ledger: &Ledger) -> Result<(), GenesisError> {
         let path = self.get_ledger_path();
-        check_commitment(ledger.get_summary() == self.header.state.ledger, &path, "state.ledger")?;
+        self.check_ledger(ledger)?;
         write_ledger(&path, ledger)
     }
 
     /// Loads the state at height 0.
-    pub fn load_state(&self) -> Result<(Ledger, Membership), GenesisError> {
+    pub fn load_state(&self) -> Result<State, GenesisError> {
         let path = self.get_ledger_path();
         let file = File::open(&path).map_err(|cause| GenesisError::new_io(&path, cause))?;
-        let ledger = Ledger::read_snapshot(BufReader::with_capacity(BUFFER_BYTES, file))
+        let reader = BufReader::with_capacity(BUFFER_BYTES, file);
+        if self.header.version == 1 {
+            let membership_bytes = read_file(&self.directory.join(MEMBERSHIP_FILE_NAME))?;
+            return migration::read_genesis_state(&self.header, &membership_bytes, reader)
+                .map_err(|cause| GenesisError::new_invalid(&path, cause));
+        }
+        let ledger = Ledger::read_snapshot(reader)
             .map_err(|cause| GenesisError::new_invalid(&path, cause))?;
-        check_commitment(ledger.get_summary() == self.header.state.ledger, &path, "state.ledger")?;
-        Ok((ledger, self.load_membership()?))
+        self.check_ledger(&ledger)?;
+        let state = State::from_genesis(&self.header, ledger, self.load_membership()?);
+        let is_committed = state.summary == self.header.state.get_summary();
+        check_commitment(is_committed, &self.directory, "state")?;
+        Ok(state)
+    }
+
+    fn check_ledger(&self, ledger: &Ledger) -> Result<(), GenesisError> {
+        let expected = self.header.state.get_summary().map(|summary| summary.ledger);
+        check_commitment(
+            Some(ledger.get_summary()) == expected,
+            &self.get_ledger_path(),
+            "state.ledger",
+        )
     }
 
     /// Loads the public polynomial of the genesis group `group_id`, constant term first.
@@ -204,8 +215,12 @@ impl Genesis {
 
 fn read_membership(directory: &Path, header: &GenesisHeader) -> Result<Membership, GenesisError> {
     let path = directory.join(MEMBERSHIP_FILE_NAME);
+    if header.version == 1 {
+        return migration::read_genesis_membership(header, &read_file(&path)?)
+            .map_err(|cause| GenesisError::new_invalid(&path, cause));
+    }
     let membership: Membership = read_versioned_file(&path, Membership::FORMAT_VERSION)?;
-    let is_committed = membership.compute_hash() == header.state.membership_hash;
+    let is_committed = membership.compute_hash() == header.state.get_membership_hash();
     check_commitment(is_committed, &path, "state.membership_hash")?;
     check_commitment(*membership.get_parameters() == header.parameters, &path, "parameters")?;
     check_commitment(membership.get_group_keys() == header.group_keys, &path, "group_keys")?;

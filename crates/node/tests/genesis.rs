@@ -9,6 +9,7 @@ use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::local_ceremony::run_local_ceremony;
 use dervanta_network::derive_peer_key;
 use dervanta_node::genesis::{Genesis, GenesisError};
+use dervanta_state::State;
 use dervanta_types::{Account, AccountId, Amount, GroupId, Parameters};
 use tempfile::tempdir;
 
@@ -39,7 +40,7 @@ fn loads_the_written_state() {
     let chain_id = write_genesis(directory.path(), 1, AccountId(0)).unwrap().chain_id;
     let genesis = Genesis::open(directory.path()).unwrap();
     assert_eq!(genesis.chain_id, chain_id);
-    let (ledger, membership) = genesis.load_state().unwrap();
+    let State { ledger, membership, .. } = genesis.load_state().unwrap();
     assert_eq!(ledger.get_account(AccountId(0)).unwrap().balance, Amount(5));
     let peer_key = derive_peer_key(&Identity::from_seed(&[1; 32]).network_secret);
     assert_eq!(membership.get_validators()[0].network_key.0, peer_key.0);

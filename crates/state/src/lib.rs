@@ -5,6 +5,7 @@
 //! certificate and body the caller has verified.
 
 mod history;
+pub mod migration;
 mod snapshot;
 mod state;
 mod transition;

@@ -45,8 +45,22 @@ pub enum SnapshotError {
     Preamble(#[from] DecodeError),
     #[error(transparent)]
     Ledger(#[from] dervanta_ledger::SnapshotError),
+    #[error(transparent)]
+    Version1(#[from] dervanta_version1::LoadError),
     #[error("the snapshot's {0} does not match")]
     Mismatch(&'static str),
+}
+
+impl SnapshotError {
+    /// Returns the failure of the reader, or else the error itself.
+    pub fn into_io_error(self) -> Result<io::Error, Self> {
+        match self {
+            Self::Io(error)
+            | Self::Ledger(dervanta_ledger::SnapshotError::Io(error))
+            | Self::Version1(dervanta_version1::LoadError::Io(error)) => Ok(error),
+            error => Err(error),
+        }
+    }
 }
 
 impl State {
@@ -75,8 +89,14 @@ impl State {
         expected_id: ChainId,
         mut reader: impl Read,
     ) -> Result<Self, SnapshotError> {
+        let preamble = read_preamble(&mut reader)?;
+        if preamble.first() == Some(&dervanta_version1::FORMAT_VERSION) {
+            let source = dervanta_version1::State::read_snapshot(&preamble, reader)?;
+            check_match(source.chain_id == expected_id, "chain_id")?;
+            return Ok(Self::from_version1(source));
+        }
         let Preamble { chain_id, header, receipt_root, state_root, membership, history } =
-            read_preamble(&mut reader)?;
+            decode_versioned(&preamble)?;
         check_match(chain_id == expected_id, "chain_id")?;
         let ledger = Ledger::read_snapshot(&mut reader)?;
         check_match(reader.read(&mut [0])? == 0, "length")?;
@@ -86,7 +106,15 @@ impl State {
         check_match(summary.compute_root() == state_root, "state_root")?;
         let group = membership.get_tip_group().ok_or(SnapshotError::Mismatch("tip group"))?;
         let tip = Tip::from_header(header, receipt_root, state_root, group.clone());
-        Ok(Self { chain_id, ledger, membership, history, summary: Some(summary), tip })
+        Ok(Self {
+            chain_id,
+            ledger: ledger.into(),
+            membership,
+            history,
+            summary: Some(summary),
+            tip,
+            version1: None,
+        })
     }
 }
 
@@ -94,7 +122,7 @@ fn check_match(is_equal: bool, field: &'static str) -> Result<(), SnapshotError>
     is_equal.then_some(()).ok_or(SnapshotError::Mismatch(field))
 }
 
-fn read_preamble(reader: &mut impl Read) -> Result<Preamble, SnapshotError> {
+fn read_preamble(reader: &mut impl Read) -> Result<Vec<u8>, SnapshotError> {
     let mut size_field = [0; 8];
     reader.read_exact(&mut size_field)?;
     let size_bytes = u64::from_le_bytes(size_field);
@@ -103,5 +131,5 @@ fn read_preamble(reader: &mut impl Read) -> Result<Preamble, SnapshotError> {
     }
     let mut bytes = Vec::new();
     reader.take(size_bytes).read_to_end(&mut bytes)?;
-    Ok(decode_versioned(&bytes)?)
+    Ok(bytes)
 }

@@ -9,6 +9,7 @@ use dervanta_membership::{Group, Membership};
 use dervanta_types::*;
 
 use crate::History;
+use crate::migration::LazyLedger;
 
 /// The newest final block.
 #[derive(Debug, Clone)]
@@ -80,15 +81,17 @@ pub struct State {
     /// The chain.
     pub chain_id: ChainId,
     /// Accounts, items and draws.
-    pub ledger: Ledger,
+    pub ledger: LazyLedger,
     /// Validators and groups.
     pub membership: Membership,
-    /// The commitment to every final block.
+    /// The commitment to every final block. It is empty while the tip has version 1.
     pub history: History,
     /// The preimage of the state root; `None` while the root is that of protocol version 1.
     pub summary: Option<StateSummary>,
     /// The newest final block.
     pub tip: Tip,
+    /// The state that the root commits to while the tip has version 1.
+    pub(crate) version1: Option<Arc<dervanta_version1::State>>,
 }
 
 impl State {
@@ -99,10 +102,16 @@ impl State {
             chain_id: genesis.compute_chain_id(),
             summary: Some(compute_summary(&ledger, &membership, &history)),
             tip: Tip::from_genesis(genesis, &membership),
-            ledger,
+            ledger: ledger.into(),
             membership,
             history,
+            version1: None,
         }
+    }
+
+    /// Returns the protocol version of a fresh block at the next height.
+    pub fn get_next_version(&self) -> u32 {
+        PROTOCOL_VERSION
     }
 
     /// Returns the parameters of the next block.

@@ -35,6 +35,10 @@ impl State {
         check_field(height, "parent_id", header.parent_id, tip.block_id)?;
         check_field(height, "parent_state_root", header.parent_state_root, tip.state_root)?;
         check_field(height, "parent_receipt_root", header.parent_receipt_root, tip.receipt_root)?;
+        // A block that was prepared under version 1 must be finished under it.
+        if (tip.version, header.version) != (1, 1) {
+            check_field(height, "version", header.version, self.get_next_version())?;
+        }
         match self.get_fee_recipient(header) {
             Some(_) => Ok(()),
             None => Err(HeaderError::UnknownProposer { height, proposer }),
@@ -43,6 +47,16 @@ impl State {
 
     /// Executes a block that has passed [`Self::check_header`].
     pub fn execute_block(&mut self, FinalBlock { block, certificate }: &FinalBlock) -> BlockOutput {
+        let output = match block.header.version {
+            1 => self.execute_version1_block(block),
+            _ => self.apply_rules(block),
+        };
+        self.tip.certificate = Some(certificate.clone());
+        output
+    }
+
+    fn apply_rules(&mut self, block: &Block) -> BlockOutput {
+        self.finish_version1();
         let header = &block.header;
         let context = BlockContext {
             chain_id: self.chain_id,
@@ -60,7 +74,9 @@ impl State {
         }
         // The selection is among the groups that were active before this block.
         let group = self.membership.select_group(&context.randomness).clone();
-        let membership_context = membership::BlockContext::from_header(self.chain_id, header);
+        let mut membership_context = membership::BlockContext::from_header(self.chain_id, header);
+        // The signature on the last state of version 1 does not enter the key log.
+        membership_context.is_parent_certified &= self.summary.is_some();
         let mut execution = self.membership.begin_block(&membership_context);
         let executed_block =
             self.ledger.execute_block(&context, block.iter_transactions(), &mut execution);
@@ -71,7 +87,6 @@ impl State {
         let summary = compute_summary(&self.ledger, &self.membership, &self.history);
         let receipt_root = executed_block.receipt_tree.get_root();
         self.tip = Tip::from_header(header.clone(), receipt_root, summary.compute_root(), group);
-        self.tip.certificate = Some(certificate.clone());
         self.summary = Some(summary);
         BlockOutput { executed_block, events }
     }

@@ -12,6 +12,7 @@ use dervanta_crypto::Hash;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_node::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
+use dervanta_state::State;
 use dervanta_testkit::devnet::{
     ChainFlags, Devnet, DevnetManifest, DevnetOptions, derive_account_seed, find_free_base_port,
 };
@@ -82,7 +83,7 @@ async fn genesis_matches_manifest_keys_and_wallets() {
     let devnet = Devnet::open(&create_options(directory.path())).await.unwrap();
     let manifest = devnet.get_manifest();
     let genesis = Genesis::open(&manifest.genesis_directory).unwrap();
-    let (ledger, membership) = genesis.load_state().unwrap();
+    let State { ledger, membership, .. } = genesis.load_state().unwrap();
     assert_eq!(ledger.get_summary().account_count, 14);
     assert_eq!(ledger.get_item(ItemId(23)).unwrap().owner, Owner::Account(AccountId(3)));
 

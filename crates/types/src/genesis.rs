@@ -2,14 +2,16 @@
 
 use dervanta_crypto::bls::VerifyingKey;
 use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash};
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::encoding::hash_value;
-use crate::{Amount, ChainId, GroupId, StateSummary};
+use crate::{Amount, ChainId, GroupId, StateSummary, version1};
 
-/// Version of the protocol rules and of the genesis format.
-pub const PROTOCOL_VERSION: u32 = 1;
+/// The protocol version with which a new chain starts.
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// Protocol constants of one chain. Lengths, lifetimes and delays without a unit are in heights.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -102,13 +104,49 @@ pub fn hash_group_keys(group_keys: &[GroupKey]) -> Hash {
     hash_value("dervanta/group-keys", group_keys)
 }
 
+/// The commitment to the initial state, in the format of the version with which the chain started.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, expecting = "state is not a summary of protocol version 1 or 2")]
+pub enum GenesisState {
+    /// The chain started with version 2.
+    Version2(StateSummary),
+    /// The chain started with version 1.
+    Version1(version1::StateSummary),
+}
+
+impl GenesisState {
+    /// Returns the state root of height 0.
+    pub fn compute_root(&self) -> Hash {
+        match self {
+            Self::Version2(summary) => summary.compute_root(),
+            Self::Version1(summary) => summary.compute_root(),
+        }
+    }
+
+    /// Returns the summary, unless the chain started with version 1.
+    pub fn get_summary(&self) -> Option<StateSummary> {
+        match self {
+            Self::Version2(summary) => Some(*summary),
+            Self::Version1(_) => None,
+        }
+    }
+
+    /// Returns the commitment to the initial validators and groups.
+    pub fn get_membership_hash(&self) -> Hash {
+        match self {
+            Self::Version2(summary) => summary.membership_hash,
+            Self::Version1(summary) => summary.membership_hash,
+        }
+    }
+}
+
 /// The root of trust of a chain.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, remote = "Self")]
 pub struct GenesisHeader {
-    /// Equals [`PROTOCOL_VERSION`].
+    /// The protocol version of height 0.
     pub version: u32,
-    /// Protocol constants.
+    /// The initial parameters. A header of version 1 omits the later fields.
     pub parameters: Parameters,
     /// Timestamp of height 0.
     pub timestamp_ms: u64,
@@ -117,12 +155,49 @@ pub struct GenesisHeader {
     /// Keys of the genesis groups, ascending by ID.
     pub group_keys: Vec<GroupKey>,
     /// Commitment to the initial state.
-    pub state: StateSummary,
+    pub state: GenesisState,
 }
 
 impl GenesisHeader {
     /// Returns the chain ID.
     pub fn compute_chain_id(&self) -> ChainId {
         ChainId(hash_value("dervanta/genesis", self).0)
+    }
+}
+
+/// A header of version 1 keeps its original encoding, and thereby its chain ID.
+impl Serialize for GenesisHeader {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut fields = serializer.serialize_struct("GenesisHeader", 6)?;
+        fields.serialize_field("version", &self.version)?;
+        match self.version {
+            1 => fields
+                .serialize_field("parameters", &version1::Parameters::from(&self.parameters))?,
+            _ => fields.serialize_field("parameters", &self.parameters)?,
+        }
+        fields.serialize_field("timestamp_ms", &self.timestamp_ms)?;
+        fields.serialize_field("genesis_dealer_count", &self.genesis_dealer_count)?;
+        fields.serialize_field("group_keys", &self.group_keys)?;
+        fields.serialize_field("state", &self.state)?;
+        fields.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for GenesisHeader {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut header = Self::deserialize(deserializer)?;
+        match (header.version, header.state) {
+            (2, GenesisState::Version2(_)) => {}
+            // The chain ID does not cover the later parameters, so the input must not set them.
+            (1, GenesisState::Version1(_)) => {
+                header.parameters = (&version1::Parameters::from(&header.parameters)).into();
+            }
+            (version, _) => {
+                let message =
+                    format!("version is {version}; expected 1 or 2, matching the format of state");
+                return Err(D::Error::custom(message));
+            }
+        }
+        Ok(header)
     }
 }

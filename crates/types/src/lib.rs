@@ -27,6 +27,7 @@ mod schema;
 mod state;
 mod transaction;
 mod validator_transaction;
+pub mod version1;
 mod views;
 
 pub use block::*;

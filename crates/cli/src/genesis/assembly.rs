@@ -144,7 +144,7 @@ impl Assembly {
             "timestamp_ms": header.timestamp_ms,
             "validator_count": ceremony.membership.get_validators().len(),
             "group_count": ceremony.polynomials.len(),
-            "account_count": header.state.ledger.account_count,
+            "account_count": ledger.get_summary().account_count,
         }))
     }
 }

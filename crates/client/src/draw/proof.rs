@@ -94,7 +94,7 @@ pub(super) fn follow_keys(
     updates: &[KeyUpdate],
     on_progress: ProgressObserver,
 ) -> Result<Verifier, Error> {
-    if genesis.version != PROTOCOL_VERSION {
+    if genesis.version > PROTOCOL_VERSION {
         return Err(Error::UnsupportedVersion(genesis.version));
     }
     check_key_count(&genesis, updates)?;

@@ -22,7 +22,7 @@ fn create_chain(evidence_period: u64) -> (TestChain, GenesisHeader) {
         timestamp_ms: 0,
         genesis_dealer_count: 1,
         group_keys: chain.membership.get_group_keys(),
-        state: summarize_state(&chain),
+        state: GenesisState::Version2(summarize_state(&chain)),
     };
     (chain, genesis)
 }

@@ -1,6 +1,7 @@
 //! The chain as the source of the marketplace index.
 
 use std::iter;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -28,7 +29,7 @@ impl ChainSource for Chain {
     }
 
     fn read_ledger(&self) -> MappedRwLockReadGuard<'_, Ledger> {
-        RwLockReadGuard::map(self.read_state(), |state| &state.ledger)
+        RwLockReadGuard::map(self.read_state(), |state| &*state.ledger)
     }
 
     fn load_block(
@@ -73,12 +74,14 @@ impl ChainSource for Chain {
 impl Chain {
     fn load_stored_ledger(&self, height: Height) -> anyhow::Result<Ledger> {
         if height == Height(0) {
-            return Ok(self.genesis.load_state()?.0);
+            return Ok(self.genesis.load_state()?.ledger.deref().clone());
         }
         Ok(State::read_snapshot(
             self.genesis.chain_id,
             self.store.snapshots.open_snapshot(height.0)?,
         )?
-        .ledger)
+        .ledger
+        .deref()
+        .clone())
     }
 }

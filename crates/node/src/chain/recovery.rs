@@ -73,8 +73,7 @@ fn load_base_state(genesis: &Genesis, store: &Store) -> Result<State, ChainError
             }
         }
     }
-    let (ledger, membership) = genesis.load_state()?;
-    Ok(State::from_genesis(&genesis.header, ledger, membership))
+    Ok(genesis.load_state()?)
 }
 
 fn index_recent_results(store: &Store, state: &mut ChainState) {

@@ -106,11 +106,6 @@ impl Chain {
 
 /// Returns the failure of the local disk, or else the description of the invalid content.
 fn extract_storage_error(error: SnapshotError) -> Result<StorageError, String> {
-    match error {
-        SnapshotError::Io(error)
-        | SnapshotError::Ledger(dervanta_ledger::SnapshotError::Io(error)) => {
-            error.downcast().map_err(|error| error.to_string())
-        }
-        error => Err(error.to_string()),
-    }
+    let error = error.into_io_error().map_err(|error| error.to_string())?;
+    error.downcast().map_err(|error| error.to_string())
 }

@@ -52,7 +52,8 @@ impl ChainWriter {
             tracing::info!(height = header.height.0, "{event}");
         }
         self.unwritten_results = Some(applied_block.results.clone());
-        let is_snapshot_due = header.height.0.is_multiple_of(chain.options.snapshot_interval);
+        let is_snapshot_due =
+            header.version > 1 && header.height.0.is_multiple_of(chain.options.snapshot_interval);
         self.snapshot_header = is_snapshot_due.then(|| header.clone());
         Ok(applied_block)
     }

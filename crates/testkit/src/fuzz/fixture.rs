@@ -47,7 +47,7 @@ impl Fixture {
             timestamp_ms: 0,
             genesis_dealer_count: 1,
             group_keys: vec![group],
-            state: summarize_state(&ledger, &history),
+            state: GenesisState::Version2(summarize_state(&ledger, &history)),
         });
         let (chain_id, height) = (verifier.get_chain_id(), Height(1));
 

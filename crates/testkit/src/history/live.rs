@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use dervanta_membership::{BlockContext, Membership, sum_penalties};
 use dervanta_node::genesis::Genesis;
+use dervanta_state::State;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
@@ -35,7 +36,12 @@ impl History {
         genesis: &Genesis,
         untrusted_nodes: BTreeSet<usize>,
     ) -> Result<(Arc<Self>, BlockVerifier)> {
-        let (ledger, membership) = genesis.load_state().context("cannot load the genesis state")?;
+        ensure!(
+            genesis.header.version > 1,
+            "the checker cannot replay a chain that started with protocol version 1"
+        );
+        let State { ledger, membership, .. } =
+            genesis.load_state().context("cannot load the genesis state")?;
         let accounts = (0..).map_while(|index| ledger.get_account(AccountId(index))).collect();
         let items = (0..).map_while(|index| ledger.get_item(ItemId(index))).collect();
         let model = Model::new(&genesis.header, accounts, items);

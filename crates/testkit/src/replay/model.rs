@@ -53,7 +53,7 @@ impl Model {
             accounts: Table::new(accounts),
             items: Table::new(items),
             draws: Table::new(Vec::new()),
-            bonds: header.state.ledger.bonds,
+            bonds: header.state.get_summary().expect("genesis has version 2").ledger.bonds,
             ticket_lists: BTreeMap::new(),
             sold_out_cost: 0,
             receipts: HashMap::new(),

@@ -31,7 +31,8 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
     builder.add_account(account);
     builder.set_bonded_coins(ceremony.compute_bonded_coins());
     let mut ledger = builder.build().unwrap();
-    header.state.ledger = ledger.get_summary();
+    let summary = header.state.get_summary().unwrap();
+    header.state = GenesisState::Version2(StateSummary { ledger: ledger.get_summary(), ..summary });
     let mut model = Model::new(&header, vec![account], Vec::new());
     let mut state = run_local_ceremony(ceremony, &identities, drop).unwrap().membership;
 

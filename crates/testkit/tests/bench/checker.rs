@@ -289,7 +289,7 @@ fn flags_wrong_records() {
         history.record_answer(Observation::Item(Height(1), ItemId(0), item));
     });
     assert_violations(&[RecordMismatch], |history| {
-        history.record_state(history.chain.header.state.ledger)
+        history.record_state(history.chain.header.state.get_summary().unwrap().ledger)
     });
     assert_violations(&[CoinsNotConserved], |history| {
         history.chain = TestChain::new(3, 1, 1001);

@@ -40,12 +40,12 @@ impl TestChain {
             parameters: Parameters { transaction_fee: Amount(2), ..Parameters::default() },
             timestamp_ms: GENESIS_TIME_MS,
             genesis_dealer_count: 1,
-            state: StateSummary {
+            state: GenesisState::Version2(StateSummary {
                 ledger: ledger.get_summary(),
                 history: History::default().get_root(),
                 group_keys_hash: hash_group_keys(&group_keys),
                 membership_hash: Hash::ZERO,
-            },
+            }),
             group_keys,
         };
         Self {

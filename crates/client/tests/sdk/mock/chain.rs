@@ -86,17 +86,17 @@ pub fn create_chain_with_delay(round_interval_ms: u64, network_delay_ms: u64) ->
         parameters: Parameters { round_interval_ms, network_delay_ms, ..Default::default() },
         timestamp_ms: 0,
         genesis_dealer_count: 1,
-        state: StateSummary {
+        state: GenesisState::Version2(StateSummary {
             ledger: ledger.get_summary(),
             history: History::default().get_root(),
             group_keys_hash: hash_group_keys(&group_keys),
             membership_hash: Hash::ZERO,
-        },
+        }),
         group_keys,
     };
     MockChain {
         chain_id: genesis.compute_chain_id(),
-        group_keys_hash: genesis.state.group_keys_hash,
+        group_keys_hash: hash_group_keys(&genesis.group_keys),
         genesis,
         ledger,
         states: Vec::new(),
@@ -253,7 +253,12 @@ impl MockChain {
         self.blocks.push(block);
         let (ledger, group_keys_hash) = (self.ledger.get_summary(), self.group_keys_hash);
         let history = self.history.get_root();
-        let summary = StateSummary { ledger, history, group_keys_hash, ..self.genesis.state };
+        let summary = StateSummary {
+            ledger,
+            history,
+            group_keys_hash,
+            ..self.genesis.state.get_summary().unwrap()
+        };
         let state_root = summary.compute_root();
         let statement =
             StateStatement { height, block_id: BlockId([0; 32]), timestamp_ms, state_root };

@@ -1,0 +1,126 @@
+//! Chains that started with protocol version 1.
+//!
+//! While the tip has version 1, the frozen crate executes each block and computes the state root.
+//! The [`State`]'s ledger and membership are then conversions of its state, for readers only. They
+//! become the state in the first block of version 2. The final chain names that block, so nodes
+//! migrate at the same height even if they stopped at different ones.
+
+mod history;
+mod ledger;
+mod membership;
+mod results;
+
+use std::io::Read;
+use std::ops::{Deref, DerefMut};
+use std::sync::{Arc, OnceLock};
+
+use dervanta_ledger::Ledger;
+use dervanta_membership::Membership;
+use dervanta_types::{Block, GenesisHeader};
+use dervanta_version1 as version1;
+
+pub use self::results::decode_results;
+use crate::{BlockOutput, History, SnapshotError, State, Tip};
+
+/// Dereferences to the [`Ledger`].
+///
+/// Converting a ledger of version 1 takes linear time. It happens at the first access, so that
+/// replaying blocks of that version does not pay for it.
+#[derive(Clone)]
+pub struct LazyLedger {
+    ledger: OnceLock<Ledger>,
+    source: Option<Arc<version1::State>>,
+}
+
+impl From<Ledger> for LazyLedger {
+    fn from(ledger: Ledger) -> Self {
+        Self { ledger: ledger.into(), source: None }
+    }
+}
+
+impl Deref for LazyLedger {
+    type Target = Ledger;
+
+    fn deref(&self) -> &Ledger {
+        self.ledger.get_or_init(|| {
+            ledger::migrate_ledger(self.source.as_ref().expect("ledger or source is set"))
+        })
+    }
+}
+
+impl DerefMut for LazyLedger {
+    fn deref_mut(&mut self) -> &mut Ledger {
+        _ = Self::deref(self);
+        self.source = None;
+        self.ledger.get_mut().expect("deref has set ledger")
+    }
+}
+
+/// Converts the membership file of a `genesis` of version 1.
+pub fn read_genesis_membership(
+    genesis: &GenesisHeader,
+    bytes: &[u8],
+) -> Result<Membership, SnapshotError> {
+    let source = version1::membership::Membership::read_genesis(genesis, bytes)?;
+    Ok(membership::migrate_membership(&source, genesis.timestamp_ms))
+}
+
+/// Loads the state at height 0 from the files of a `genesis` of version 1.
+pub fn read_genesis_state(
+    genesis: &GenesisHeader,
+    membership_bytes: &[u8],
+    ledger_reader: impl Read,
+) -> Result<State, SnapshotError> {
+    let source = version1::State::read_genesis(genesis, membership_bytes, ledger_reader)?;
+    Ok(State::wrap_version1(source, |membership| Tip::from_genesis(genesis, membership)))
+}
+
+impl State {
+    /// Returns the state of a `source` above height 0.
+    pub(crate) fn from_version1(source: version1::State) -> Self {
+        const HAS_BLOCK: &str = "the height is above 0";
+        let header = source.header.clone().expect(HAS_BLOCK);
+        let receipt_root = source.ledger.get_history().last().expect(HAS_BLOCK).receipt_root;
+        let state_root = source.compute_summary().compute_root();
+        Self::wrap_version1(source, |membership| {
+            let group = membership.get_tip_group().expect(HAS_BLOCK).clone();
+            Tip::from_header(header, receipt_root, state_root, group)
+        })
+    }
+
+    fn wrap_version1(source: version1::State, create_tip: impl FnOnce(&Membership) -> Tip) -> Self {
+        let source = Arc::new(source);
+        let membership = membership::migrate_membership(&source.membership, source.timestamp_ms);
+        Self {
+            chain_id: source.chain_id,
+            tip: create_tip(&membership),
+            ledger: LazyLedger { ledger: OnceLock::new(), source: Some(source.clone()) },
+            membership,
+            history: History::default(),
+            summary: None,
+            version1: Some(source),
+        }
+    }
+
+    pub(crate) fn execute_version1_block(&mut self, block: &Block) -> BlockOutput {
+        self.ledger.source = None;
+        let source = self.version1.take().expect("check_header has found a parent of version 1");
+        let mut source = Arc::unwrap_or_clone(source);
+        let executed_block = results::migrate_executed_block(source.execute_block(block));
+        *self = Self::from_version1(source);
+        BlockOutput { executed_block, events: Vec::new() }
+    }
+
+    /// Ends version 1, if the tip has it. The first block of version 2 starts with this.
+    pub(crate) fn finish_version1(&mut self) {
+        if let Some(source) = self.version1.take() {
+            self.history = history::migrate_history(&source);
+        }
+    }
+}
+
+/// Converts `value` to a type of version 2 that has the same encoding.
+fn reencode<T: serde::de::DeserializeOwned>(value: &impl serde::Serialize) -> T {
+    use dervanta_types::encoding::{decode, encode};
+    decode(&encode(value)).expect("version 2 decodes the encoding of version 1")
+}

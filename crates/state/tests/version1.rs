@@ -1,0 +1,163 @@
+//! Replays and migrates the chain that the release of version 1 stored in `fixtures/version-1`.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+
+use dervanta_crypto::BlsSignature;
+use dervanta_state::migration::{decode_results, read_genesis_state};
+use dervanta_state::{HeaderError, State};
+use dervanta_storage::{HeightLog, SnapshotStore};
+use dervanta_types::encoding::decode_versioned;
+use dervanta_types::*;
+use serde_json::Value;
+use tempfile::TempDir;
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/version-1");
+const TIP_HEIGHT: u64 = 55;
+
+struct StoredChain(TempDir);
+
+impl StoredChain {
+    fn unpack_fixture() -> Self {
+        let directory = TempDir::new().unwrap();
+        let archive_path = format!("{FIXTURE_DIRECTORY}/devnet.tar.gz");
+        let status =
+            Command::new("tar").args(["-xf", &archive_path]).current_dir(&directory).status();
+        assert!(status.unwrap().success());
+        Self(directory)
+    }
+
+    fn get_path(&self, relative_path: &str) -> PathBuf {
+        self.0.path().join("devnet").join(relative_path)
+    }
+
+    fn read_file(&self, relative_path: &str) -> Vec<u8> {
+        fs::read(self.get_path(relative_path)).unwrap()
+    }
+
+    fn read_record(&self, log_name: &str, height: Height) -> Vec<u8> {
+        let log = HeightLog::open(self.get_path("nodes/0/data").join(log_name)).unwrap();
+        log.read(height.0).unwrap().unwrap()
+    }
+
+    fn load_genesis(&self) -> State {
+        let header = serde_json::from_slice(&self.read_file("genesis/genesis.json")).unwrap();
+        let ledger_file = File::open(self.get_path("genesis/ledger.bin")).unwrap();
+        read_genesis_state(&header, &self.read_file("genesis/membership.bin"), ledger_file).unwrap()
+    }
+
+    fn load_snapshot(&self, height: u64) -> State {
+        let snapshots = SnapshotStore::open(self.get_path("nodes/0/data/snapshots")).unwrap();
+        let reader = snapshots.open_snapshot(height).unwrap();
+        State::read_snapshot(self.load_genesis().chain_id, reader).unwrap()
+    }
+
+    /// Each header holds the roots that the release computed for its parent.
+    fn replay_blocks(&self, mut state: State) -> State {
+        for height in (state.tip.height.0 + 1..=TIP_HEIGHT).map(Height) {
+            let block: FinalBlock = decode_versioned(&self.read_record("blocks", height)).unwrap();
+            assert!(block.block.is_body_consistent(), "height {height}");
+            state.check_header(&block.block.header).unwrap();
+            let results = state.execute_block(&block).executed_block.results;
+            let expected = decode_results(&self.read_record("results", height)).unwrap();
+            assert_eq!(results, expected);
+            assert_eq!(results.build_receipt_tree().get_root(), state.tip.receipt_root);
+        }
+        state
+    }
+}
+
+fn create_empty_block(state: &State, version: u32) -> FinalBlock {
+    let (tip, height) = (&state.tip, state.tip.height.get_next());
+    let header = Header {
+        version,
+        height,
+        parent_id: tip.block_id,
+        timestamp_ms: tip.timestamp_ms + 1000,
+        proposer: ValidatorId(0),
+        beacon: BlsSignature([height.0 as u8; 48]),
+        parent_certificate: tip.certificate.clone(),
+        parent_state_root: tip.state_root,
+        parent_state_signature: Some(BlsSignature([0; 48])),
+        parent_receipt_root: tip.receipt_root,
+        batches: Vec::new(),
+        lanes: Vec::new(),
+    };
+    let vote = Vote { height, view: View(0), kind: VoteKind::Commit(header.compute_id()) };
+    let certificate = Certificate { vote, signers: (0..4).collect(), signature: header.beacon };
+    let block = Block { header: Arc::new(header), batches: Vec::new(), lane_batches: Vec::new() };
+    FinalBlock { block, certificate }
+}
+
+fn execute_empty_block(state: &mut State) {
+    let block = create_empty_block(state, 2);
+    state.check_header(&block.block.header).unwrap();
+    state.execute_block(&block);
+}
+
+#[test]
+fn keeps_the_chain_id_and_the_json_of_the_genesis() {
+    let bytes = StoredChain::unpack_fixture().read_file("genesis/genesis.json");
+    let header: GenesisHeader = serde_json::from_slice(&bytes).unwrap();
+    let checkpoint = fs::read(format!("{FIXTURE_DIRECTORY}/checkpoint.json")).unwrap();
+    let checkpoint: Value = serde_json::from_slice(&checkpoint).unwrap();
+    assert_eq!(header.compute_chain_id().to_string(), checkpoint["chain_id"]);
+    assert_eq!(serde_json::to_vec_pretty(&header).unwrap(), bytes);
+}
+
+#[test]
+fn migrates_to_one_root_from_genesis_and_from_each_snapshot() {
+    let chain = StoredChain::unpack_fixture();
+    let bases = [chain.load_genesis(), chain.load_snapshot(32), chain.load_snapshot(48)];
+    let statements = bases.map(|base| {
+        // The read converts the ledger at the base, which must not affect the migration.
+        let total_coins = base.ledger.compute_total_coins();
+        let mut state = chain.replay_blocks(base);
+        assert_eq!(state.summary, None);
+        execute_empty_block(&mut state);
+        assert_eq!(state.summary.unwrap().compute_root(), state.tip.state_root);
+        assert_eq!(state.ledger.compute_total_coins(), total_coins);
+        state.get_statement()
+    });
+    assert_eq!(statements, [statements[0]; 3]);
+}
+
+#[test]
+fn keeps_the_records_and_continues_from_a_snapshot_of_the_migrated_state() {
+    let chain = StoredChain::unpack_fixture();
+    let mut state = chain.replay_blocks(chain.load_snapshot(48));
+    execute_empty_block(&mut state);
+    let ledger = &state.ledger;
+    assert_eq!(ledger.get_account(AccountId(5)).unwrap().balance, Amount(500_000_000_200));
+    assert_eq!(ledger.get_item(ItemId(1)).unwrap().price, Some(Amount(25)));
+    assert_eq!(ledger.get_item(ItemId(32)).unwrap().name, "Sword");
+    let draw = ledger.get_draw(DrawId(1)).unwrap();
+    assert_eq!((draw.status, draw.ticket_count), (DrawStatus::Open, 2));
+    assert_eq!(state.history.get_root().leaf_count, TIP_HEIGHT + 1);
+
+    let mut snapshot = Vec::new();
+    state.write_snapshot(&mut snapshot).unwrap();
+    let mut restored_state = State::read_snapshot(state.chain_id, &snapshot[..]).unwrap();
+    restored_state.tip.certificate = state.tip.certificate.clone();
+    for _ in 0..50 {
+        execute_empty_block(&mut state);
+        execute_empty_block(&mut restored_state);
+        assert_eq!(restored_state.get_statement(), state.get_statement());
+    }
+}
+
+#[test]
+fn refuses_a_version_that_falls_or_is_not_scheduled() {
+    let list_valid_versions = |state: &State| {
+        Vec::from_iter((0..4).filter(|&version| {
+            let result = state.check_header(&create_empty_block(state, version).block.header);
+            !matches!(result, Err(HeaderError::Mismatch { field: "version", .. }))
+        }))
+    };
+    let mut state = StoredChain::unpack_fixture().load_genesis();
+    assert_eq!(list_valid_versions(&state), [1, 2]);
+    execute_empty_block(&mut state);
+    assert_eq!(list_valid_versions(&state), [2]);
+}

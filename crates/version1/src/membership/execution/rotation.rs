@@ -1,0 +1,222 @@
+//! The rotation of groups: activation, retirement, and the start of their replacements.
+
+use std::cmp::Reverse;
+
+use crate::types::encoding::hash_value;
+use crate::types::{Bitmap, GroupKey, Height, ValidatorId};
+
+use super::{BlockExecution, collect_ids};
+use crate::membership::hashed::Hashed;
+use crate::membership::pacing::Pace;
+use crate::membership::state::Membership;
+use crate::membership::{GroupEntry, KeySetup, MAX_DEALER_COUNT, Phase, compute_departure_limit};
+use crate::membership::{GroupPlan, Tally};
+
+/// The rate of departures is measured over this many lead times.
+const FORECAST_WINDOW_LEAD_TIMES: u64 = 2;
+/// Departures are random, so the forecast uses only this percentage of the mean time to the limit.
+const FORECAST_PERCENT: u64 = 70;
+
+/// The reason that a group retires, in order of precedence.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum RemovalCause {
+    BadDealing,
+    Departures,
+    Lifetime,
+    Replaced,
+}
+
+impl BlockExecution<'_> {
+    /// Updates the counts of departed and exiting members, and discards the pending groups that are
+    /// unfit, once their complaints are judged. It visits every member of every group, so it
+    /// runs only after a change.
+    pub(super) fn recount_departures(&mut self) {
+        if !std::mem::take(&mut self.is_recount_due) {
+            return;
+        }
+        let exiting_ids = collect_ids(self.state.list_exiting_validators());
+        let remaining_ids = collect_ids(self.state.iter_remaining_validators());
+        let count_members = |members: &[ValidatorId], ids: &Bitmap| {
+            members.iter().filter(|id| ids.contains(id.to_index())).count()
+        };
+        let candidate_count = remaining_ids.count_positions() - exiting_ids.count_positions();
+        let group_size = candidate_count.min(self.state.parameters.group_size.into());
+        self.state.schedule.group_size = group_size as u16;
+
+        for GroupEntry { group, status } in self.state.groups.iter_entries_mut() {
+            let members = &group.members;
+            status.departed_count = members.len() - count_members(members, &remaining_ids);
+            status.exiting_count = count_members(members, &exiting_ids);
+        }
+        let is_unfit = |setup: &mut KeySetup| {
+            let members = setup.plan.get_members();
+            let departed_count = members.len() - count_members(members, &remaining_ids);
+            departed_count >= compute_departure_limit(members.len())
+                && !setup.tally.has_unjudged_complaints()
+        };
+        for setup in self.state.key_setups.extract_if(.., is_unfit).collect::<Vec<_>>() {
+            self.discard_key_setup(&setup);
+        }
+        let Membership { groups, registry, .. } = &mut *self.state;
+        groups.qualified.retain(|entry| {
+            if find_defect(entry).is_none() {
+                return true;
+            }
+            registry.release_bonds(&entry.group.members, self.height);
+            false
+        });
+    }
+
+    pub(super) fn activate_groups(&mut self) {
+        let groups = &mut self.state.groups;
+        let is_ready = |entry: &mut GroupEntry| entry.status.activation_height <= self.height;
+        for entry in groups.qualified.extract_if(.., is_ready).collect::<Vec<_>>() {
+            groups.activate_group(entry);
+        }
+    }
+
+    /// Retires groups, the least fit first, down to the minimum count.
+    ///
+    /// The order keeps the exit rule's invariant: while a group is over the departure limit, no
+    /// group under it retires. The minimum also applies to the logged groups alone, since no other
+    /// group can certify their successors.
+    pub(super) fn retire_groups(&mut self) {
+        let minimum_count = self.state.parameters.get_minimum_group_count();
+        while self.state.groups.active.len() > minimum_count {
+            let candidates =
+                (self.state.groups.active.iter().enumerate()).filter_map(|(index, entry)| {
+                    let cause = self.find_retirement_cause(entry)?;
+                    Some((cause, Reverse(entry.status.departed_count), index))
+                });
+            let Some((_, _, index)) = candidates.min() else { return };
+            let groups = &self.state.groups;
+            if groups.is_logged(&groups.active[index])
+                && groups.iter_logged_entries().count() <= minimum_count
+            {
+                return;
+            }
+            let group = self.state.groups.retire_group(index, self.height);
+            self.state.registry.release_bonds(&group.members, self.height);
+        }
+    }
+
+    /// Records how the active keys differ from `parent_keys`, and prunes the key log.
+    pub(super) fn record_key_change(&mut self, parent_keys: &[GroupKey]) {
+        let Membership { groups, parameters, .. } = &mut *self.state;
+        let keys = groups.list_active_keys();
+        groups.key_log.record_change(self.height, parent_keys, &keys);
+        let oldest_height = Height(self.height.0.saturating_sub(parameters.evidence_period));
+        groups.key_log.prune_before(oldest_height);
+    }
+
+    fn find_retirement_cause(&self, entry: &GroupEntry) -> Option<RemovalCause> {
+        let has_surplus =
+            self.state.groups.active.len() > self.state.parameters.group_count as usize;
+        find_defect(entry)
+            .or((entry.status.expiry_height <= self.height).then_some(RemovalCause::Lifetime))
+            .or((has_surplus && self.needs_replacement(entry)).then_some(RemovalCause::Replaced))
+    }
+
+    /// Returns whether the group is unfit, blocks an exit, or has under 2/3 of the current size.
+    fn needs_replacement(&self, entry: &GroupEntry) -> bool {
+        entry.get_departure_allowance() <= entry.status.exiting_count
+            || 3 * entry.group.members.len() < 2 * usize::from(self.state.schedule.group_size)
+    }
+
+    /// Starts DKGs while pending groups plus active groups that are not due are fewer than
+    /// `group_count`, and the byte budget has capacity.
+    pub(super) fn start_key_setups(&mut self) {
+        let Membership { parameters, schedule, churn, .. } = &mut *self.state;
+        let pace = Pace::new(parameters, schedule.group_size.into());
+        let window_length = FORECAST_WINDOW_LEAD_TIMES * pace.lead_time;
+        churn.departure_heights.retain(|height| self.height.0 - height.0 < window_length);
+        schedule.reserved_bytes = schedule.reserved_bytes.saturating_sub(pace.drain_bytes);
+
+        while self.state.schedule.group_size > 0
+            && self.state.schedule.reserved_bytes < pace.budget_bytes
+            && self.needs_key_setup(&pace)
+        {
+            self.start_key_setup(&pace);
+        }
+    }
+
+    /// A group is due if it is expected to retire before its replacement could be active.
+    ///
+    /// Replacements queue for the byte budget, so the horizon grows with a group's index in the
+    /// order of retirement. A burst of retirements is thereby prepared for early enough.
+    fn needs_key_setup(&self, pace: &Pace) -> bool {
+        let Membership { groups, key_setups, parameters, .. } = &*self.state;
+        let group_count = parameters.group_count as usize;
+        let total_count = groups.active.len() + groups.qualified.len() + key_setups.len();
+        let Some(surplus_count) = total_count.checked_sub(group_count) else { return true };
+        // The limit bounds the state even if every group is always due.
+        if surplus_count >= group_count {
+            return false;
+        }
+        let mut remaining_times: Vec<_> =
+            groups.active.iter().map(|entry| self.estimate_remaining_time(entry, pace)).collect();
+        remaining_times.sort_unstable();
+        let unreplaced_times = remaining_times.into_iter().skip(surplus_count);
+        (unreplaced_times.enumerate())
+            .any(|(index, time)| time <= pace.lead_time + pace.compute_duration(index))
+    }
+
+    /// Returns the expected number of heights until the group's lifetime ends or, at the recent
+    /// rate of departures in the whole set, it reaches the departure limit.
+    fn estimate_remaining_time(&self, entry: &GroupEntry, pace: &Pace) -> u64 {
+        if self.needs_replacement(entry) {
+            return 0;
+        }
+        let Membership { churn, validator_sets: [_, current_set, _], .. } = &*self.state;
+        let allowance = entry.get_departure_allowance() - entry.status.exiting_count;
+        let window_length = FORECAST_WINDOW_LEAD_TIMES * pace.lead_time;
+        let departure_time = (window_length * (allowance * current_set.len()) as u64)
+            .checked_div((entry.group.members.len() * churn.departure_heights.len()) as u64);
+        let lifetime = entry.status.expiry_height.0.saturating_sub(self.height.0);
+        departure_time.map_or(lifetime, |time| lifetime.min(time * FORECAST_PERCENT / 100))
+    }
+
+    fn start_key_setup(&mut self, pace: &Pace) {
+        let exiting_ids = collect_ids(self.state.list_exiting_validators());
+        let mut candidate_ids: Vec<_> = (self.state.iter_remaining_validators())
+            .filter(|id| !exiting_ids.contains(id.to_index()))
+            .collect();
+        candidate_ids.sort_unstable();
+
+        let Membership { parameters, registry, schedule, key_setups, .. } = &mut *self.state;
+        let candidates: Vec<_> =
+            candidate_ids.into_iter().map(|id| (id, &registry.validators[id.to_index()])).collect();
+        let group_id = schedule.next_group_id;
+        let context = hash_value("dervanta/dkg", &(self.chain_id, group_id, self.randomness));
+        let plan = GroupPlan::sample(
+            group_id,
+            context,
+            &candidates,
+            parameters.group_size,
+            MAX_DEALER_COUNT,
+        );
+        registry.lock_bonds(plan.get_members());
+        schedule.next_group_id = group_id.get_next();
+        schedule.reserved_bytes += pace.dkg_bytes;
+
+        // The deal phase also covers the blocks that the budget needs to carry the dealings.
+        let transfer_time = schedule.reserved_bytes / pace.budget_bytes;
+        let deal_deadline = Height(self.height.0 + transfer_time + parameters.dkg_phase_length);
+        key_setups.push(KeySetup {
+            plan: Hashed::new(plan),
+            tally: Tally::default(),
+            phase: Phase::Deal,
+            start_height: self.height,
+            deal_deadline,
+            report_deadline: Height(deal_deadline.0 + parameters.dkg_phase_length),
+        });
+    }
+}
+
+/// Returns the reason that a group is unfit, if it is.
+fn find_defect(entry: &GroupEntry) -> Option<RemovalCause> {
+    if entry.status.has_bad_dealing {
+        return Some(RemovalCause::BadDealing);
+    }
+    (entry.get_departure_allowance() == 0).then_some(RemovalCause::Departures)
+}
