@@ -8,42 +8,24 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{HttpError, HttpResult};
 use crate::events::EventSource;
+use crate::quota::{Connection, POOL_COUNT, Permit, Pool, QuotaError, Resource, acquire_permit};
 use crate::{Access, ApiLimits, Backend, IndexBackend, ReadError, ReadResult};
 
 const MEMORY_READ_THREAD_COUNT: usize = 2;
 const DISK_READ_THREAD_COUNT: usize = 2;
 const ADMISSION_THREAD_COUNT: usize = 2;
-
-/// A counted resource whose exhaustion is reported as `overloaded`.
-pub(crate) struct Quota {
-    description: &'static str,
-    capacity: usize,
-    semaphore: Arc<Semaphore>,
-}
-
-impl Quota {
-    fn new(description: &'static str, capacity: usize) -> Self {
-        Self { description, capacity, semaphore: Arc::new(Semaphore::new(capacity)) }
-    }
-}
+/// A message can quote the request, with escapes that multiply its size.
+const MAX_ERROR_MESSAGE_BYTES: usize = 512;
 
 pub(crate) struct Context {
     pub backend: Arc<dyn Backend>,
     pub index: Option<Arc<dyn IndexBackend>>,
     pub limits: ApiLimits,
-    pub requests: Quota,
-    pub long_polls: Quota,
-    pub body_bytes: Quota,
-    pub event_streams: Quota,
     pub events: EventSource,
     /// The OpenAPI document, from its first request.
     pub document: OnceLock<Bytes>,
-    queued_transactions: Quota,
-    queued_disk_reads: Quota,
-    memory_read_threads: Arc<Semaphore>,
-    disk_read_threads: Arc<Semaphore>,
-    admission_threads: Arc<Semaphore>,
-    replay_reads: Arc<Semaphore>,
+    /// The calls that may run at once, indexed by [`Pool`].
+    pools: [Arc<Semaphore>; POOL_COUNT],
 }
 
 impl Context {
@@ -52,22 +34,16 @@ impl Context {
         index: Option<Arc<dyn IndexBackend>>,
         limits: ApiLimits,
     ) -> Self {
+        let pool_sizes = [
+            MEMORY_READ_THREAD_COUNT,
+            DISK_READ_THREAD_COUNT,
+            ADMISSION_THREAD_COUNT,
+            limits.max_replay_read_count,
+        ];
         Self {
-            requests: Quota::new("concurrent requests", limits.max_request_count),
-            long_polls: Quota::new("waiting requests", limits.max_long_poll_count),
-            body_bytes: Quota::new("buffered request bytes", limits.max_buffered_body_bytes),
-            event_streams: Quota::new("event streams", limits.max_event_stream_count),
             events: EventSource::default(),
             document: OnceLock::new(),
-            queued_transactions: Quota::new(
-                "transactions awaiting verification",
-                limits.max_queued_transaction_count,
-            ),
-            queued_disk_reads: Quota::new("queued disk reads", limits.max_queued_disk_read_count),
-            memory_read_threads: Arc::new(Semaphore::new(MEMORY_READ_THREAD_COUNT)),
-            disk_read_threads: Arc::new(Semaphore::new(DISK_READ_THREAD_COUNT)),
-            admission_threads: Arc::new(Semaphore::new(ADMISSION_THREAD_COUNT)),
-            replay_reads: Arc::new(Semaphore::new(limits.max_replay_read_count)),
+            pools: pool_sizes.map(|size| Arc::new(Semaphore::new(size))),
             backend,
             index,
             limits,
@@ -75,22 +51,24 @@ impl Context {
     }
 
     pub fn create_error(&self, code: ErrorCode, message: impl Into<String>) -> HttpError {
-        let height = self.backend.get_status().height;
-        HttpError(ApiError { code, message: message.into(), height })
+        let (height, mut message) = (self.backend.get_status().height, message.into());
+        if message.len() > MAX_ERROR_MESSAGE_BYTES {
+            // A parser states what it expected, and where, after the quotation.
+            let head_end = message.floor_char_boundary(MAX_ERROR_MESSAGE_BYTES / 2);
+            let tail_start = message.ceil_char_boundary(message.len() - head_end);
+            message = format!("{}...{}", &message[..head_end], &message[tail_start..]);
+        }
+        HttpError(ApiError { code, message, height })
     }
 
-    /// Takes `unit_count` units of `quota` until the permit is dropped.
-    pub fn reserve_quota(
-        &self,
-        quota: &Quota,
-        unit_count: usize,
-    ) -> HttpResult<OwnedSemaphorePermit> {
-        let unit_count = u32::try_from(unit_count).unwrap_or(u32::MAX);
-        quota.semaphore.clone().try_acquire_many_owned(unit_count).map_err(|_| {
-            let Quota { capacity, description, .. } = quota;
-            let message = format!("the node is at its limit of {capacity} {description}");
-            self.create_error(ErrorCode::Overloaded, message)
-        })
+    pub fn report_overload(&self, error: &QuotaError) -> HttpError {
+        self.create_error(ErrorCode::Overloaded, error.to_string())
+    }
+
+    /// Charges `unit_count` units of `resource` to the calling client until the permit is dropped.
+    pub fn reserve_quota(&self, resource: Resource, unit_count: usize) -> HttpResult<Permit> {
+        let permit = Connection::get_current().reserve_units(resource, unit_count);
+        permit.map_err(|error| self.report_overload(&error))
     }
 
     /// Runs `read` against memory, and again with the disk if it requires that.
@@ -98,7 +76,7 @@ impl Context {
         &self,
         read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
-        self.run_read_on(&self.memory_read_threads, self.enter_disk_queue(), read).await
+        self.run_read_on(Pool::MemoryRead, self.enter_disk_queue(), read).await
     }
 
     /// Like [`Self::run_read`], but waits for its turn at the disk instead of failing, and leaves
@@ -107,8 +85,8 @@ impl Context {
         &self,
         read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
-        let disk_permit = async { Ok(acquire_permit(&self.replay_reads).await) };
-        self.run_read_on(&self.memory_read_threads, disk_permit, read).await
+        let disk_permit = async { Ok(self.enter_pool(Pool::Replay).await) };
+        self.run_read_on(Pool::MemoryRead, disk_permit, read).await
     }
 
     /// Runs `read` on the current thread, and like [`Self::run_read`] if it would block.
@@ -123,24 +101,24 @@ impl Context {
         }
     }
 
-    async fn enter_disk_queue(&self) -> HttpResult<OwnedSemaphorePermit> {
-        self.reserve_quota(&self.queued_disk_reads, 1)
+    async fn enter_disk_queue(&self) -> HttpResult<Permit> {
+        self.reserve_quota(Resource::QueuedDiskReads, 1)
     }
 
     /// Awaits `disk_permit` only if `read` requires the disk.
     async fn run_read_on<T: Send + 'static>(
         &self,
-        memory_threads: &Arc<Semaphore>,
-        disk_permit: impl Future<Output = HttpResult<OwnedSemaphorePermit>>,
+        memory_pool: Pool,
+        disk_permit: impl Future<Output = HttpResult<impl Sized>>,
         read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
         let memory_read = read.clone();
         let memory_read = move |backend: &dyn Backend| memory_read(backend, Access::MemoryOnly);
-        let mut result = self.run_blocking(memory_threads, memory_read).await?;
+        let mut result = self.run_blocking(memory_pool, memory_read).await?;
         if matches!(result, Err(ReadError::RequiresDisk)) {
             let _permit = disk_permit.await?;
             let disk_read = move |backend: &dyn Backend| read(backend, Access::Disk);
-            result = self.run_blocking(&self.disk_read_threads, disk_read).await?;
+            result = self.run_blocking(Pool::DiskRead, disk_read).await?;
         }
         result.map_err(|error| match error {
             ReadError::Api(error) => HttpError(error),
@@ -154,18 +132,23 @@ impl Context {
         &self,
         transactions: Arc<[EncodedTransaction]>,
     ) -> HttpResult<SubmitResponse> {
-        let _permit = self.reserve_quota(&self.queued_transactions, transactions.len())?;
+        let _permit = self.reserve_quota(Resource::QueuedTransactions, transactions.len())?;
         let submit =
             move |backend: &dyn Backend, access| backend.submit_transactions(&transactions, access);
-        self.run_read_on(&self.admission_threads, self.enter_disk_queue(), submit).await
+        self.run_read_on(Pool::Admission, self.enter_disk_queue(), submit).await
+    }
+
+    async fn enter_pool(&self, pool: Pool) -> [OwnedSemaphorePermit; 2] {
+        let turn = Connection::get_current().wait_for_turn(pool).await;
+        [turn, acquire_permit(&self.pools[pool as usize]).await]
     }
 
     async fn run_blocking<T: Send + 'static>(
         &self,
-        threads: &Arc<Semaphore>,
+        pool: Pool,
         call: impl FnOnce(&dyn Backend) -> T + Send + 'static,
     ) -> HttpResult<T> {
-        let permit = acquire_permit(threads).await;
+        let permit = self.enter_pool(pool).await;
         let backend = self.backend.clone();
         // The task owns the permit, because it keeps running if the client disconnects.
         let task = tokio::task::spawn_blocking(move || {
@@ -176,8 +159,4 @@ impl Context {
             self.create_error(ErrorCode::Unavailable, format!("the request was aborted: {error}"))
         })
     }
-}
-
-async fn acquire_permit(semaphore: &Arc<Semaphore>) -> OwnedSemaphorePermit {
-    semaphore.clone().acquire_owned().await.expect("the semaphore is never closed")
 }

@@ -11,6 +11,8 @@ use serde::de::DeserializeOwned;
 
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
+use crate::limits::UNCHARGED_BYTES;
+use crate::quota::{Permit, Resource};
 
 /// The route's one path parameter.
 pub(crate) struct PathValue<T>(pub T);
@@ -40,21 +42,22 @@ impl<T: DeserializeOwned> FromRequestParts<Arc<Context>> for QueryValue<T> {
     }
 }
 
-/// A JSON request body, whatever its `Content-Type`.
-pub(crate) struct JsonBody<T>(pub T);
+/// A JSON request body, whatever its `Content-Type`, and the charge for its size.
+pub(crate) struct JsonBody<T>(pub T, pub Permit);
 
 impl<T: DeserializeOwned> FromRequest<Arc<Context>> for JsonBody<T> {
     type Rejection = HttpError;
 
     async fn from_request(request: Request, context: &Arc<Context>) -> HttpResult<Self> {
         let timeout = context.limits.body_timeout;
-        let bytes = tokio::time::timeout(timeout, receive_body(context, request.into_body()))
-            .await
-            .map_err(|_| {
-                let message = format!("the request body did not arrive within {timeout:?}");
-                context.create_error(ErrorCode::InvalidRequest, message)
-            })??;
-        parse_json(&bytes).map(Self).map_err(|cause| {
+        let (bytes, permit) =
+            tokio::time::timeout(timeout, receive_body(context, request.into_body()))
+                .await
+                .map_err(|_| {
+                    let message = format!("the request body did not arrive within {timeout:?}");
+                    context.create_error(ErrorCode::InvalidRequest, message)
+                })??;
+        parse_json(&bytes).map(|value| Self(value, permit)).map_err(|cause| {
             context.create_error(ErrorCode::InvalidRequest, format!("invalid JSON body: {cause}"))
         })
     }
@@ -68,9 +71,9 @@ fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Box<dyn std::error
 }
 
 /// Charges bytes as they arrive, so that a declared length alone cannot exhaust the quota.
-async fn receive_body(context: &Context, body: Body) -> HttpResult<Vec<u8>> {
+async fn receive_body(context: &Context, body: Body) -> HttpResult<(Vec<u8>, Permit)> {
     let max_body_bytes = context.limits.max_body_bytes;
-    let mut permit = context.reserve_quota(&context.body_bytes, 0)?;
+    let mut permit = context.reserve_quota(Resource::BodyBytes, 0)?;
     let mut chunks = body.into_data_stream();
     let mut bytes = Vec::new();
     while let Some(chunk) = chunks.next().await {
@@ -82,8 +85,9 @@ async fn receive_body(context: &Context, body: Body) -> HttpResult<Vec<u8>> {
             let message = format!("the request body exceeds {max_body_bytes} bytes");
             return Err(context.create_error(ErrorCode::BodyTooLarge, message));
         }
-        permit.merge(context.reserve_quota(&context.body_bytes, chunk.len())?);
+        let charged_bytes = (bytes.len() + chunk.len()).saturating_sub(UNCHARGED_BYTES);
+        permit.grow_to(charged_bytes).map_err(|error| context.report_overload(&error))?;
         bytes.extend_from_slice(&chunk);
     }
-    Ok(bytes)
+    Ok((bytes, permit))
 }

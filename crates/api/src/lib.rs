@@ -11,6 +11,8 @@ mod extract;
 mod index_backend;
 mod limits;
 mod openapi;
+mod quota;
+mod response_budget;
 mod routes;
 mod server;
 mod wait;

@@ -1,22 +1,30 @@
 //! The accept loop.
 
 use std::io;
-use std::sync::Arc;
+use std::os::fd::AsFd;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpStream};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::context::Context;
+use crate::quota::{Quotas, Resource};
 use crate::routes::build_router;
 use crate::{ApiLimits, Backend, IndexBackend};
 
 /// Maximum size of a connection's read buffer, and so of a request's headers.
-const MAX_CONNECTION_BUFFER_BYTES: usize = 64 * 1024;
+const MAX_CONNECTION_BUFFER_BYTES: usize = 16 * 1024;
+/// The kernel lowers it to `net.core.somaxconn`.
+const LISTEN_BACKLOG: i32 = 4096;
+/// Evicted connections whose tasks have yet to close their sockets.
+const MAX_CLOSING_CONNECTION_COUNT: usize = 16;
 /// Delay after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Time after which the kernel closes a connection whose peer does not read its response.
@@ -43,14 +51,14 @@ pub async fn serve_api_with_limits(
     limits: ApiLimits,
 ) -> io::Result<()> {
     tracing::info!(address = %listener.local_addr()?, "serving the HTTP API");
-    let ApiLimits { max_connection_count, header_timeout, .. } = limits;
+    let (quotas, header_timeout) = (limits.create_quotas(), limits.header_timeout);
     let context = Arc::new(Context::new(backend, index, limits));
     let router = build_router(context.clone());
     tokio::select! {
         () = context.events.relay_notifications(&*context.backend) => {
             Err(io::Error::other("the backend has stopped"))
         }
-        result = serve_router(listener, router, max_connection_count, header_timeout) => result,
+        result = accept_connections(listener, router, quotas, header_timeout) => result,
     }
 }
 
@@ -62,18 +70,34 @@ pub async fn serve_router(
     max_connection_count: usize,
     header_timeout: Duration,
 ) -> io::Result<()> {
+    let quotas = Quotas::new([(Resource::Connections, max_connection_count)]);
+    accept_connections(listener, router, quotas, header_timeout).await
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    router: Router,
+    quotas: Quotas,
+    header_timeout: Duration,
+) -> io::Result<()> {
+    report_option_failure(SockRef::from(&listener).listen(LISTEN_BACKLOG));
+    let max_socket_count =
+        quotas.get_capacity(Resource::Connections) + MAX_CLOSING_CONNECTION_COUNT;
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             Some(result) = connections.join_next() => {
-                if let Ok(Err(error)) = result {
+                if let Ok(Some(Err(error))) = result {
                     tracing::debug!(%error, "an API connection failed");
                 }
             }
-            result = listener.accept(), if connections.len() < max_connection_count.max(1) => {
+            result = listener.accept(), if connections.len() < max_socket_count => {
                 match result {
-                    Ok((stream, _)) => {
-                        connections.spawn(serve_connection(stream, router.clone(), header_timeout));
+                    Ok((stream, address)) => {
+                        if let Ok(connection) = quotas.admit_connection(address.ip()) {
+                            let serve = serve_connection(stream, router.clone(), header_timeout);
+                            connections.spawn(connection.run_until_evicted(serve));
+                        }
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept an API connection");
@@ -85,17 +109,25 @@ pub async fn serve_router(
     }
 }
 
+/// The options only tune a socket, so a kernel that lacks one still serves.
+fn report_option_failure(result: io::Result<()>) {
+    static REPORT: Once = Once::new();
+    if let Err(error) = result {
+        REPORT.call_once(|| tracing::warn!(%error, "cannot set an option of an HTTP socket"));
+    }
+}
+
 async fn serve_connection(
-    stream: TcpStream,
+    stream: impl AsyncRead + AsyncWrite + AsFd + Unpin,
     router: Router,
     header_timeout: Duration,
 ) -> io::Result<()> {
-    stream.set_nodelay(true)?;
+    let socket = SockRef::from(&stream);
+    report_option_failure(socket.set_tcp_nodelay(true));
     #[cfg(target_os = "linux")]
     {
-        let socket = socket2::SockRef::from(&stream);
-        socket.set_tcp_user_timeout(Some(SEND_TIMEOUT))?;
-        socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        report_option_failure(socket.set_tcp_user_timeout(Some(SEND_TIMEOUT)));
+        report_option_failure(socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES));
     }
     http1::Builder::new()
         .timer(TokioTimer::new())
@@ -104,4 +136,22 @@ async fn serve_connection(
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
         .await
         .map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::UnixStream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn serves_a_socket_that_supports_no_tcp_option() {
+        let (mut client, stream) = UnixStream::pair().unwrap();
+        client.write_all(b"GET / HTTP/1.1\r\nconnection: close\r\n\r\n").await.unwrap();
+        serve_connection(stream, Router::new(), Duration::from_secs(60)).await.unwrap();
+        let mut response = String::new();
+        client.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 404"), "{response}");
+    }
 }

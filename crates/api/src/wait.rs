@@ -9,6 +9,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::context::Context;
 use crate::error::HttpResult;
+use crate::quota::Resource;
 use crate::{Access, Backend, Progress, ReadResult};
 
 impl Context {
@@ -74,6 +75,9 @@ impl Context {
     /// Returns as soon as any query has a proof, or after `wait_ms`.
     pub async fn poll_receipts(&self, request: ReceiptsRequest) -> HttpResult<ReceiptsResponse> {
         let deadline = Instant::now() + Duration::from_millis(request.wait_ms.min(MAX_WAIT_MS));
+        // The first query is free, so that large requests cannot exclude a player's own.
+        let charged_count = request.queries.len().saturating_sub(1);
+        let _permit = self.reserve_quota(Resource::ReceiptQueries, charged_count)?;
         let queries: Arc<[ReceiptQuery]> = request.queries.into();
         loop {
             let read_progress = self.get_progress();
@@ -84,6 +88,8 @@ impl Context {
             if response.state.is_some() || Instant::now() >= deadline {
                 return Ok(response);
             }
+            // A response takes ten times the memory of its queries.
+            drop(response);
             // Only a new certificate can make an outcome provable.
             let is_ready =
                 |progress: &Progress| progress.is_certified && *progress != read_progress;
@@ -114,7 +120,7 @@ impl Context {
         if is_ready(&receiver.borrow()) {
             return Ok(true);
         }
-        let _permit = self.reserve_quota(&self.long_polls, 1)?;
+        let _permit = self.reserve_quota(Resource::LongPolls, 1)?;
         Ok(matches!(timeout_at(deadline, receiver.wait_for(is_ready)).await, Ok(Ok(_))))
     }
 }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use dervanta_types::{EventId, EventTopic, Height};
 use futures::{Stream, StreamExt, stream};
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use crate::context::Context;
 use crate::error::HttpResult;
+use crate::quota::{Permit, Resource};
 
 /// Time for which a browser waits before it reconnects.
 const RECONNECTION_DELAY_MS: u64 = 1000;
@@ -23,7 +24,7 @@ pub(super) async fn open_stream(
     topics: Vec<EventTopic>,
     last_id: Option<EventId>,
 ) -> HttpResult<impl Stream<Item = Bytes>> {
-    let permit = context.reserve_quota(&context.event_streams, 1)?;
+    let permit = context.reserve_quota(Resource::EventStreams, 1)?;
     let mut preamble = format!("retry: {RECONNECTION_DELAY_MS}\n");
     let last_id = last_id.unwrap_or_else(|| {
         // A client that reconnects before its first event must not start at a later height.
@@ -65,7 +66,7 @@ struct Cursor {
     last_sent_id: EventId,
     newest_id: watch::Receiver<EventId>,
     keep_alive_deadline: Instant,
-    _permit: OwnedSemaphorePermit,
+    _permit: Permit,
 }
 
 impl Cursor {

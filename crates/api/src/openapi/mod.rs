@@ -73,12 +73,15 @@ fn describe_api(limits: &ApiLimits) -> String {
         max_connection_count,
         max_request_count,
         max_long_poll_count,
+        max_receipt_query_count,
         max_queued_transaction_count,
         max_queued_disk_read_count,
         max_event_stream_count,
         max_replay_read_count,
         max_body_bytes,
         max_buffered_body_bytes,
+        max_unsent_response_bytes,
+        max_unsent_block_bytes,
         header_timeout,
         body_timeout,
         read_wait_timeout,
@@ -88,18 +91,22 @@ fn describe_api(limits: &ApiLimits) -> String {
         "A node reports only what is final and durable, and the verified beacon of the next height. \
          Byte strings are lowercase hex, amounts are decimal strings, and integers are written \
          without a fraction. A later release may add fields to a response. An unknown route gets \
-         404 `not_found`, and an unknown method 405 `method_not_allowed`.\n\n\
-         | Limit of this node, over all clients | Value | Beyond it |\n\
+         404 `not_found`, an unknown method 405 `method_not_allowed`, and an unknown query \
+         parameter 400 `invalid_request`.\n\n\
+         | Limit of this node, shared between client addresses | Value | Beyond it |\n\
          | --- | --- | --- |\n\
-         | Open connections | {max_connection_count} | waits |\n\
+         | Open connections, file descriptors permitting | {max_connection_count} | one is closed |\n\
          | Requests in progress | {max_request_count} | 429 |\n\
          | Waiting requests | {max_long_poll_count} | 429 |\n\
+         | Receipt queries in progress | {max_receipt_query_count} | 429 |\n\
          | Transactions awaiting verification | {max_queued_transaction_count} | 429 |\n\
          | Requests awaiting a disk read | {max_queued_disk_read_count} | 429 |\n\
          | Event streams | {max_event_stream_count} | 429 |\n\
          | Concurrent disk reads for event streams | {max_replay_read_count} | waits |\n\
          | Bytes of a request body | {max_body_bytes} | 413 |\n\
          | Bytes of all bodies being received | {max_buffered_body_bytes} | 429 |\n\
+         | Bytes of all unsent responses | {max_unsent_response_bytes} | 429 |\n\
+         | Bytes of all unsent block bodies | {max_unsent_block_bytes} | 429 |\n\
          | Time for headers, and idle time | {header_timeout:?} | connection closed |\n\
          | Time for a body | {body_timeout:?} | 400 |\n\
          | Wait for `min_height` and a state certificate | {read_wait_timeout:?} | 503 |\n\

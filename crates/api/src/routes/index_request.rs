@@ -13,6 +13,7 @@ use super::{FreshnessOptions, check_count};
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
 use crate::extract::QueryValue;
+use crate::quota::Resource;
 use crate::{Access, IndexBackend, IndexResult, PageRequest};
 
 /// The parameters that all marketplace routes share. Extraction fails on a node with no index.
@@ -86,7 +87,7 @@ impl IndexRequest {
             });
             match result.await? {
                 Err(error) if error.code == ErrorCode::HeightNotReached => {
-                    let _permit = context.reserve_quota(&context.long_polls, 1)?;
+                    let _permit = context.reserve_quota(Resource::LongPolls, 1)?;
                     if !matches!(timeout_at(deadline, advances.changed()).await, Ok(Ok(()))) {
                         return Err(HttpError(error));
                     }

@@ -8,6 +8,7 @@ mod diagnosis;
 mod index_request;
 mod keys;
 mod marketplace;
+mod parameters;
 mod state;
 mod status;
 mod transactions;
@@ -27,8 +28,11 @@ use tower_http::cors::CorsLayer;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 
+use self::parameters::{KnownParameters, reject_unknown_parameters};
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
+use crate::quota::Resource;
+use crate::response_budget::charge_response;
 use crate::{events, openapi};
 
 pub(crate) type ApiRouter = OpenApiRouter<Arc<Context>>;
@@ -36,13 +40,16 @@ pub(crate) type ContextState = State<Arc<Context>>;
 pub(crate) type JsonResult<T> = HttpResult<Json<T>>;
 
 pub(crate) fn build_router(context: Arc<Context>) -> Router {
-    build_described_router(&context)
-        .split_for_parts()
-        .0
+    let (router, document) = build_described_router(&context).split_for_parts();
+    let parameters = (context.clone(), Arc::new(KnownParameters::new(&document)));
+    router
+        .route_layer(middleware::map_request_with_state(parameters, reject_unknown_parameters))
+        .route_layer(middleware::map_response_with_state(context.clone(), charge_response))
         .fallback(reject_route)
         .method_not_allowed_fallback(reject_method)
-        .layer(middleware::map_response(forbid_caching_by_default))
         .layer(CorsLayer::permissive())
+        .layer(middleware::map_request_with_state(context.clone(), status::check_options_probe))
+        .layer(middleware::map_response(forbid_caching_by_default))
         .with_state(context)
 }
 
@@ -96,7 +103,7 @@ async fn limit_requests(
     request: Request,
     next: Next,
 ) -> HttpResult<Response> {
-    let _permit = context.reserve_quota(&context.requests, 1)?;
+    let _permit = context.reserve_quota(Resource::Requests, 1)?;
     Ok(next.run(request).await)
 }
 

@@ -1,12 +1,14 @@
 //! The routes that describe the node. They answer even at the limit of concurrent requests.
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::http::{Method, header};
 use dervanta_types::api::StatusResponse;
 use utoipa_axum::routes;
 
 use super::{ApiRouter, ContextState, JsonResult, diagnosis};
 use crate::context::Context;
+use crate::error::HttpResult;
 use crate::openapi::errors::ReadinessErrors;
 
 pub(super) fn build_status_router() -> ApiRouter {
@@ -49,6 +51,21 @@ async fn get_health(context: ContextState) -> Json<StatusResponse> {
 async fn get_readiness(State(context): ContextState) -> JsonResult<StatusResponse> {
     context.check_synced()?;
     Ok(Json(context.get_status()))
+}
+
+/// Fails `OPTIONS /ready` like `GET`, unless it is a browser's preflight. HAProxy probes with that
+/// method, which the CORS layer would always answer with 200.
+pub(super) async fn check_options_probe(
+    State(context): ContextState,
+    request: Request,
+) -> HttpResult<Request> {
+    if request.method() == Method::OPTIONS
+        && request.uri().path() == "/ready"
+        && !request.headers().contains_key(header::ACCESS_CONTROL_REQUEST_METHOD)
+    {
+        context.check_synced()?;
+    }
+    Ok(request)
 }
 
 impl Context {

@@ -1,7 +1,7 @@
 //! The submission of transactions, and their receipts.
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use dervanta_types::api::*;
 use dervanta_types::{Height, TransactionId};
 use serde::Deserialize;
@@ -11,9 +11,10 @@ use utoipa::{IntoParams, PartialSchema, ToSchema};
 use utoipa_axum::routes;
 
 use super::{ApiRouter, ContextState, JsonResult, check_count};
-use crate::error::HttpError;
+use crate::error::{HttpError, HttpResult};
 use crate::extract::{JsonBody, PathValue, QueryValue};
 use crate::openapi::errors::{BodyErrors, QueryErrors, SubmitErrors};
+use crate::response_budget::HasEffect;
 
 pub(super) fn build_transaction_router() -> ApiRouter {
     ApiRouter::new()
@@ -60,8 +61,8 @@ impl ToSchema for SubmitBody {
 )]
 async fn submit_transactions(
     State(context): ContextState,
-    JsonBody(body): JsonBody<SubmitBody>,
-) -> JsonResult<SubmitResponse> {
+    JsonBody(body, _permit): JsonBody<SubmitBody>,
+) -> HttpResult<(Extension<HasEffect>, Json<SubmitResponse>)> {
     let transactions = match (body.transaction, body.transactions) {
         (Some(transaction), None) => vec![transaction],
         (None, Some(transactions)) => transactions,
@@ -75,7 +76,7 @@ async fn submit_transactions(
     let is_refused = response.results.iter().all(|result| result.error.is_some());
     match response.results.first().and_then(|result| result.error.as_ref()) {
         Some(error) if is_refused => Err(HttpError(error.clone())),
-        _ => Ok(Json(response)),
+        _ => Ok((Extension(HasEffect), Json(response))),
     }
 }
 
@@ -89,8 +90,10 @@ async fn submit_transactions(
 )]
 async fn get_receipts(
     State(context): ContextState,
-    JsonBody(request): JsonBody<ReceiptsRequest>,
+    JsonBody(request, permit): JsonBody<ReceiptsRequest>,
 ) -> JsonResult<ReceiptsResponse> {
+    // The wait is charged by its queries instead, so that it never excludes a submission.
+    drop(permit);
     check_count(&context, "query count", request.queries.len(), MAX_REQUEST_ENTRY_COUNT)?;
     context.poll_receipts(request).await.map(Json)
 }

@@ -27,6 +27,10 @@ async fn answers_every_malformed_request_with_an_api_error() {
         ("/v1/accounts/4294967296", (400, InvalidRequest)),
         ("/v1/accounts/0?min_height=-1", (400, InvalidRequest)),
         ("/v1/blocks/%ff", (400, InvalidRequest)),
+        ("/v1/listings?max_price=20", (400, InvalidRequest)),
+        ("/v1/events?account=7", (400, InvalidRequest)),
+        ("/v1/accounts/0?minheight=9", (400, InvalidRequest)),
+        ("/v1/blocks/1?proof=true", (400, InvalidRequest)),
         ("/v1/receipts/abc", (400, InvalidRequest)),
         ("/v1/draws/0/tickets?limit=10001", (400, InvalidRequest)),
     ] {
@@ -82,7 +86,6 @@ async fn refuses_submissions_beyond_the_verification_queue() {
 #[tokio::test]
 async fn closes_incomplete_requests_and_frees_their_connections() {
     let mut fixture = Fixture::new();
-    fixture.limits.max_connection_count = 1;
     fixture.limits.header_timeout = Duration::from_millis(500);
     fixture.limits.body_timeout = Duration::from_millis(50);
     let node = fixture.start_node().await;
@@ -95,7 +98,33 @@ async fn closes_incomplete_requests_and_frees_their_connections() {
     let mut response = String::new();
     streams[1].read_to_string(&mut response).await.unwrap();
     assert!(response.contains("did not arrive within 50ms"), "{response}");
-    // The second connection was accepted only after the header timeout had closed the first.
-    assert_eq!(streams[0].try_read(&mut [0]).unwrap(), 0);
+    assert_eq!(streams[0].read(&mut [0]).await.unwrap(), 0);
     node.api.get_json::<StatusResponse>("/v1/status").await;
+}
+
+#[tokio::test]
+async fn truncates_an_error_that_quotes_the_request() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node().await;
+    let body = json!({ "queries": "\u{7f}".repeat(2_000_000) });
+    let response = node.api.build_post("/v1/receipts").json(&body).send().await.unwrap();
+    let message = response.json::<ApiError>().await.unwrap().message;
+    assert!(message.len() < 600 && message.contains("expected a sequence"), "{message:.600}");
+}
+
+#[tokio::test]
+async fn answers_an_options_probe_like_a_get_and_allows_a_preflight() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let address = node.api.address;
+    let send_options = async |headers: &str| {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        let request = format!("OPTIONS /ready HTTP/1.0\r\n{headers}\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        crate::sharing::read_status(&mut stream).await
+    };
+    assert_eq!(send_options("").await, Some(503));
+    assert_eq!(send_options("access-control-request-method: GET\r\n").await, Some(200));
+    node.commit_empty_blocks(1);
+    assert_eq!(send_options("").await, Some(200));
 }

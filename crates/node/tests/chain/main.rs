@@ -7,5 +7,6 @@ mod marketplace;
 mod reads;
 mod receipts;
 mod recovery;
+mod sharing;
 mod support;
 mod transfer;
