@@ -1,15 +1,19 @@
 //! The `node` command.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use dervanta_node::genesis::Genesis;
 use dervanta_node::json_file::read_json_file;
 use dervanta_node::keys::KeyDirectory;
-use dervanta_node::{LogFormat, NodeArguments, NodeOptions, run_node, start_logging};
+use dervanta_node::{LogFormat, NodeArguments, NodeOptions, run_node, start_node_logging};
 use dervanta_types::Checkpoint;
 use serde_json::json;
 
 use crate::exit::LoggedError;
 use crate::options::GlobalOptions;
+
+const LOG_FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct NodeCommand {
@@ -25,17 +29,22 @@ impl NodeCommand {
     pub fn run_command(self, options: &GlobalOptions) -> Result<()> {
         let node_options = self.arguments.resolve_options()?;
         let log_format = node_options.log_format;
-        start_logging(log_format);
+        let log = start_node_logging(log_format)?;
         if self.check {
             return check_files(&node_options, options);
         }
-        run_node(node_options).map_err(|error| match log_format {
+        let result = run_node(node_options).map_err(|error| match log_format {
             LogFormat::Text => error,
             LogFormat::Json => {
                 tracing::error!(error = format!("{error:#}"), "the node has stopped");
                 LoggedError.into()
             }
-        })
+        });
+        if !log.wait_until_empty(LOG_FLUSH_TIMEOUT) {
+            // A report would block as well, and a supervisor restarts only a process that exits.
+            std::process::exit(1);
+        }
+        result
     }
 }
 

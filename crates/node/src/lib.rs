@@ -35,7 +35,7 @@ mod wire;
 pub use configuration::{ConfigurationError, NodeArguments};
 pub use diagnosis::DiagnosisMessage;
 pub use extension::Extension;
-pub use logging::{LogFormat, start_logging};
+pub use logging::{LogFormat, LogQueue, start_logging, start_node_logging};
 pub use options::{NodeOptions, parse_address};
 pub use registry::describe_peer;
 pub use run::{run_node, run_node_with};

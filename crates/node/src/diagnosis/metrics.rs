@@ -2,6 +2,7 @@
 
 use dervanta_api::Backend;
 use dervanta_types::api::{NodeState, Participation, Shortfall};
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -9,6 +10,7 @@ use prometheus_client::registry::Registry;
 use super::explanation::get_label;
 use super::shared::Demand;
 use crate::chain::Chain;
+use crate::logging::count_dropped_lines;
 
 /// Returns the current values. It never waits, so the counts of a pause appear in a later scrape.
 pub(crate) fn read_diagnosis_metrics(chain: &Chain) -> Registry {
@@ -42,6 +44,8 @@ pub(crate) fn read_diagnosis_metrics(chain: &Chain) -> Registry {
     ] {
         registry.register(name, help, ConstGauge::new(value_ms.unwrap_or(0) as f64 / 1000.0));
     }
+    let dropped_lines = ConstCounter::new(count_dropped_lines());
+    registry.register("dropped_log_lines", "Lines that stderr did not take", dropped_lines);
 
     let mut register_family = |name, help, label_name, samples: Vec<(String, u32)>| {
         let family = Family::<[(&'static str, String); 1], Gauge>::default();

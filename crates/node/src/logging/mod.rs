@@ -1,16 +1,23 @@
 //! The log on stderr.
 
+mod queue;
+
 use std::collections::HashMap;
 use std::io::IsTerminal;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tracing::callsite::Identifier;
 use tracing::{Event, Level, Subscriber, warn};
 use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{EnvFilter, Layer, fmt};
+
+pub use self::queue::LogQueue;
+pub(crate) use self::queue::count_dropped_lines;
 
 /// Peers and clients can cause some warnings at will, so each kind has a limit.
 const MAX_WARNINGS_PER_WINDOW: usize = 256;
@@ -28,8 +35,19 @@ pub enum LogFormat {
 
 /// Installs the logger of the process. `RUST_LOG` sets the levels; the default is `info`.
 pub fn start_logging(format: LogFormat) {
+    install_logger(format, std::io::stderr);
+}
+
+/// Like [`start_logging`], but drops lines while stderr blocks, so that a node keeps voting.
+pub fn start_node_logging(format: LogFormat) -> std::io::Result<Arc<LogQueue>> {
+    let queue = Arc::new(LogQueue::start_thread(std::io::stderr())?);
+    install_logger(format, queue.clone());
+    Ok(queue)
+}
+
+fn install_logger(format: LogFormat, writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
-    let output = fmt::layer().with_writer(std::io::stderr);
+    let output = fmt::layer().with_writer(writer);
     let output = match format {
         LogFormat::Text => output.with_ansi(std::io::stderr().is_terminal()).boxed(),
         LogFormat::Json => output.json().flatten_event(true).with_span_list(false).boxed(),
@@ -72,7 +90,6 @@ impl<S: Subscriber> Layer<S> for WarningLimiter {
 #[cfg(test)]
 mod tests {
     use std::io::{Seek, read_to_string};
-    use std::sync::Arc;
 
     use super::*;
 

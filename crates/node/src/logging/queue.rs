@@ -1,0 +1,86 @@
+//! A bounded queue between the threads that log and the output, which may block.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+const MAX_QUEUED_LINE_COUNT: usize = 4096;
+const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+static DROPPED_LINE_COUNT: AtomicU64 = AtomicU64::new(0);
+
+pub(crate) fn count_dropped_lines() -> u64 {
+    DROPPED_LINE_COUNT.load(Ordering::Relaxed)
+}
+
+/// Takes one line in each write, and drops it if the queue is full.
+pub struct LogQueue {
+    sender: SyncSender<Vec<u8>>,
+    unwritten_count: Arc<AtomicU64>,
+}
+
+impl LogQueue {
+    pub(super) fn start_thread(mut output: impl Write + Send + 'static) -> io::Result<Self> {
+        let (sender, receiver) = sync_channel::<Vec<u8>>(MAX_QUEUED_LINE_COUNT);
+        let queue = Self { sender, unwritten_count: Arc::default() };
+        let unwritten_count = queue.unwritten_count.clone();
+        thread::Builder::new().name("log".into()).spawn(move || {
+            for line in receiver {
+                finish_line(&unwritten_count, output.write_all(&line).is_ok());
+            }
+        })?;
+        Ok(queue)
+    }
+
+    /// Returns whether the output has taken every queued line within `timeout`.
+    pub fn wait_until_empty(&self, timeout: Duration) -> bool {
+        let deadline = Instant::now() + timeout;
+        while self.unwritten_count.load(Ordering::SeqCst) > 0 {
+            if Instant::now() >= deadline {
+                return false;
+            }
+            thread::sleep(FLUSH_POLL_INTERVAL);
+        }
+        true
+    }
+}
+
+fn finish_line(unwritten_count: &AtomicU64, is_written: bool) {
+    DROPPED_LINE_COUNT.fetch_add((!is_written).into(), Ordering::Relaxed);
+    unwritten_count.fetch_sub(1, Ordering::SeqCst);
+}
+
+impl Write for &LogQueue {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.unwritten_count.fetch_add(1, Ordering::SeqCst);
+        if self.sender.try_send(line.to_vec()).is_err() {
+            finish_line(&self.unwritten_count, false);
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drops_and_counts_whole_lines_while_the_pipe_is_full() {
+        let (reader, writer) = io::pipe().unwrap();
+        let queue = LogQueue::start_thread(writer).unwrap();
+        let (line, line_count) = (format!("{}\n", "x".repeat(999)), 3 * MAX_QUEUED_LINE_COUNT);
+        (0..line_count).for_each(|_| (&queue).write_all(line.as_bytes()).unwrap());
+        assert!(!queue.wait_until_empty(Duration::ZERO));
+        drop(queue);
+        let dropped_count = count_dropped_lines() as usize;
+        assert!(dropped_count >= MAX_QUEUED_LINE_COUNT);
+        assert!(io::read_to_string(reader).unwrap() == line.repeat(line_count - dropped_count));
+    }
+}
