@@ -1,10 +1,11 @@
 //! The `draw` commands.
 
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use dervanta_client::{Client, ClientError, List};
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::marketplace::DrawStage;
 use dervanta_types::{Amount, DrawId, DrawTerms, Operation, Prize};
 
@@ -87,11 +88,11 @@ impl DrawCommand {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         let (wait, operation) = match self {
             Self::Create { name, ticket_price, ticket_cap, duration, prizes, wait } => {
-                let close_time = SystemTime::now().duration_since(UNIX_EPOCH)?;
-                let close_time_ms = u64::try_from(close_time.saturating_add(duration).as_millis())
-                    .context("--duration is too long")?;
+                let client = options.connect_client().await?;
+                let close_time_ms = compute_future_time_ms(&client, duration).await?;
                 let terms = DrawTerms { name, ticket_price, ticket_cap, close_time_ms, prizes };
-                (wait, Operation::CreateDraw(Box::new(terms)))
+                let operation = Operation::CreateDraw(Box::new(terms));
+                return wait.execute_with_client(options, &client, operation).await;
             }
             Self::Buy { draw, ticket_count, wait } => {
                 let client = options.connect_client().await?;
@@ -117,6 +118,14 @@ impl DrawCommand {
         };
         wait.execute_operation(options, operation).await
     }
+}
+
+/// Returns the chain's time after `duration`. A certified timestamp corrects a local clock that is
+/// behind, and the read fails if that clock is far ahead.
+async fn compute_future_time_ms(client: &Client, duration: Duration) -> Result<u64> {
+    let chain_time_ms = client.get_state().await?.value.get_statement().timestamp_ms;
+    let now_ms = get_unix_time_ms().max(chain_time_ms);
+    u64::try_from(u128::from(now_ms) + duration.as_millis()).context("--duration is too long")
 }
 
 /// Fails if a verified state proves that the sales of draw `id` have ended, since a purchase would

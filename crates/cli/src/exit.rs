@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use dervanta_client::{ClientError, VerificationError};
+use dervanta_client::{ClientError, EndpointError, VerificationError};
 use dervanta_types::api::ApiError;
 use serde_json::json;
 
@@ -59,6 +59,7 @@ fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
     let is_verification_error = error.is::<VerificationError>()
         || client_error.and_then(ClientError::get_verification_error).is_some();
     match (error.downcast_ref::<Failure>(), client_error) {
+        _ if error.is::<EndpointError>() => (2, "invalid_arguments"),
         (Some(Failure::Receipt(_)), _) => (3, "failed"),
         (Some(Failure::Timeout(_)), _) | (_, Some(ClientError::Timeout(_))) => (4, "timeout"),
         _ if is_verification_error => (5, "verification_failed"),

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use dervanta_client::{Client, ClientConfig};
+use dervanta_client::{Client, ClientConfig, EndpointUrl};
 use dervanta_node::json_file::read_json_file;
 use dervanta_testkit::devnet::DevnetManifest;
 use dervanta_types::{ChainId, Checkpoint};
@@ -16,7 +16,8 @@ pub struct GlobalOptions {
     pub json: bool,
     /// Base URL of a node; repeat it or separate URLs with commas for failover
     #[arg(long, global = true, env = "DERVANTA_ENDPOINT", value_name = "URL")]
-    #[arg(value_delimiter = ',', value_parser = parse_endpoint)]
+    // It has no parser, because clap would quote a refused value with its password.
+    #[arg(value_delimiter = ',', hide_env_values = true)]
     endpoint: Vec<String>,
     /// Chain ID against which every answer is verified
     #[arg(long, global = true, env = "DERVANTA_CHAIN_ID", value_name = "HEX")]
@@ -45,6 +46,10 @@ impl GlobalOptions {
     }
 
     pub fn resolve_endpoints(&self) -> Result<Vec<String>> {
+        for (text, position) in self.endpoint.iter().zip(1..) {
+            EndpointUrl::parse_text(text)
+                .with_context(|| format!("URL {position} of --endpoint"))?;
+        }
         if !self.endpoint.is_empty() {
             return Ok(self.endpoint.clone());
         }
@@ -73,16 +78,5 @@ impl GlobalOptions {
 
     pub fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
         self.checkpoint_file.as_deref().map(read_json_file).transpose()
-    }
-}
-
-fn parse_endpoint(text: &str) -> Result<String, &'static str> {
-    match text.trim().split_once("://") {
-        Some((scheme, host))
-            if matches!(&*scheme.to_ascii_lowercase(), "http" | "https") && !host.is_empty() =>
-        {
-            Ok(text.trim().to_owned())
-        }
-        _ => Err("expected a URL such as http://127.0.0.1:8000"),
     }
 }

@@ -31,12 +31,12 @@ async fn fetch_first_status(options: &GlobalOptions) -> Result<(NodeClient, Stat
     let chain_id = options.resolve_chain_id()?;
     let fetch_status = async |endpoint: &String| -> Result<_> {
         let node = NodeClient::new(endpoint);
-        let status = node.get_status().await.context(endpoint.clone())?;
+        let status = node.get_status().await.context(node.get_endpoint().to_owned())?;
         match chain_id.filter(|&expected| expected != status.chain_id) {
             None => Ok((node, status)),
             Some(expected) => {
                 Err(VerificationError::ChainIdMismatch { expected, actual: status.chain_id })
-                    .context(endpoint.clone())
+                    .context(node.get_endpoint().to_owned())
             }
         }
     };

@@ -3,8 +3,8 @@
 use std::fs::File;
 use std::io::Read;
 
-use anyhow::{Context, Result, ensure};
-use dervanta_client::{Client, Signer, Wallet, WalletFile};
+use anyhow::{Context, Result, bail, ensure};
+use dervanta_client::{Client, ClientError, Signer, Wallet, WalletFile};
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_testkit::devnet::derive_account_seed;
 use dervanta_types::AccountId;
@@ -63,20 +63,20 @@ impl WalletCommand {
     }
 }
 
-/// Returns the wallet's account, which it searches for and records if the file has none.
+/// Returns the account that has the wallet's key on this chain. It searches for one and records it
+/// if the file has none.
 pub async fn resolve_account(options: &GlobalOptions, client: &Client) -> Result<AccountId> {
     let mut file = WalletFile::read(&options.wallet)?;
     match file.account {
-        Some(account) => Ok(account),
+        Some(account) => check_account_key(client, &file, account).await.map(|()| account),
         None => link_account(options, client, &mut file, None).await,
     }
 }
 
 /// Unlocks the wallet, after checking that its account has its key on this chain.
 pub async fn load_signer(options: &GlobalOptions, client: &Client) -> Result<Signer> {
-    let account = resolve_account(options, client).await?;
+    resolve_account(options, client).await?;
     let file = WalletFile::read(&options.wallet)?;
-    check_account_key(client, &file, account).await?;
     let password = file.is_encrypted().then(|| read_password(options, "Password: ")).transpose()?;
     Ok(file.unlock(password.as_ref().map(|password| password.as_str()))?.create_signer()?)
 }
@@ -134,16 +134,27 @@ async fn link_account(
 
 /// An index may be absent or may omit the account, so only its positive answer is final.
 async fn find_account(client: &Client, key: &Ed25519PublicKey) -> Result<Option<AccountId>> {
-    match client.find_indexed_account(key).await {
-        Ok(Some(account)) => Ok(Some(account)),
-        Ok(None) | Err(_) => Ok(client.find_account(key, MAX_SEARCHED_ACCOUNT_COUNT).await?),
+    let result = match client.find_indexed_account(key).await {
+        result @ (Ok(Some(_)) | Err(ClientError::AmbiguousKey(..))) => result,
+        Ok(None) | Err(_) => client.find_account(key, MAX_SEARCHED_ACCOUNT_COUNT).await,
+    };
+    if let Err(error @ ClientError::AmbiguousKey(..)) = result {
+        bail!(
+            "{error} of the wallet, and a stranger can create such an account. Compare them with \
+             `dervanta account show INDEX`, and choose one with `dervanta wallet link INDEX`"
+        );
     }
+    Ok(result?)
 }
 
 async fn check_account_key(client: &Client, file: &WalletFile, account: AccountId) -> Result<()> {
     let (actual, expected) =
         (client.get_account(account).await?.value.public_key, file.get_public_key());
-    ensure!(actual == expected, "account {account} has key {actual}; the wallet has {expected}");
+    ensure!(
+        actual == expected,
+        "account {account} has key {actual}; the wallet has {expected}. If the wallet is from \
+         another chain, pass another --wallet, or run `dervanta wallet link`"
+    );
     Ok(())
 }
 

@@ -132,6 +132,9 @@ pub enum ClientError {
     NotFound { kind: &'static str, index: u32, height: Height },
     #[error("draw {0} is open or cancelled, so it has no winners")]
     DrawNotClosed(DrawId),
+    /// Anybody can create an account for any key, so only its owner can choose among them.
+    #[error("accounts {0} and {1} both have the key")]
+    AmbiguousKey(AccountId, AccountId),
     #[error("draw {draw} is not settled after {wait_timeout:?}")]
     DrawNotSettled { draw: DrawId, wait_timeout: Duration },
     #[error("invalid operation: {0}")]

@@ -18,9 +18,11 @@
 //! # }
 //! ```
 
+mod account_search;
 mod client;
 mod config;
 mod draw;
+mod endpoint_url;
 mod endpoints;
 mod error;
 mod http;
@@ -37,6 +39,7 @@ mod wallet;
 pub use client::{Client, Execution, Verified};
 pub use config::ClientConfig;
 pub use draw::{DrawProgress, DrawProof, DrawStage, ProgressObserver, VerifiedDraw};
+pub use endpoint_url::{EndpointError, EndpointUrl};
 pub use error::{ClientError, NodeError, VerificationError};
 pub use http::create_http_client_builder;
 pub use marketplace::List;

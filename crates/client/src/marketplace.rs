@@ -121,18 +121,4 @@ impl Client {
             .read_from_index(|node| node.get_transaction(id, self.get_read_options()))
             .await
     }
-
-    /// Returns the newest of the first 200 accounts that an index lists for `public_key`, if a proof
-    /// confirms its key. `None` does not prove that there is no such account.
-    pub async fn find_indexed_account(
-        &self,
-        public_key: &Ed25519PublicKey,
-    ) -> Result<Option<AccountId>, ClientError> {
-        let options = ListOptions { cursor: None, limit: MAX_LIST_LIMIT };
-        let page = self.get_unverified_list(&List::for_public_key(public_key), options).await?;
-        let Some(id) = page.entries.last().map(|entry| AccountId(entry.id)) else {
-            return Ok(None);
-        };
-        Ok((self.get_account(id).await?.value.public_key == *public_key).then_some(id))
-    }
 }

@@ -11,7 +11,7 @@ use reqwest::{Method, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{NodeError, create_http_client_builder};
+use crate::{EndpointError, EndpointUrl, NodeError, create_http_client_builder};
 
 pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Maximum size of a JSON response. A receipt with its proof takes under 4 KiB.
@@ -60,7 +60,7 @@ pub type Observer = Arc<dyn Fn(&Exchange) + Send + Sync>;
 #[derive(Clone)]
 pub struct NodeClient {
     http_client: reqwest::Client,
-    endpoint: Arc<str>,
+    url: Result<Arc<EndpointUrl>, EndpointError>,
     request_timeout: Duration,
     observer: Option<Observer>,
 }
@@ -94,7 +94,7 @@ impl NodeClient {
             .expect("the HTTP client's settings are constant and valid");
         Self {
             http_client,
-            endpoint: endpoint.trim_end_matches('/').into(),
+            url: EndpointUrl::parse_text(endpoint).map(Arc::new),
             request_timeout: DEFAULT_REQUEST_TIMEOUT,
             observer: None,
         }
@@ -102,7 +102,7 @@ impl NodeClient {
 
     /// Returns a client for another node that shares this one's connection pool and settings.
     pub fn with_endpoint(&self, endpoint: &str) -> Self {
-        Self { endpoint: endpoint.trim_end_matches('/').into(), ..self.clone() }
+        Self { url: EndpointUrl::parse_text(endpoint).map(Arc::new), ..self.clone() }
     }
 
     /// Sets the timeout of a request, to which its long-poll time is added.
@@ -115,9 +115,9 @@ impl NodeClient {
         Self { observer, ..self }
     }
 
-    /// Returns the base URL.
+    /// Returns the base URL without its credentials.
     pub fn get_endpoint(&self) -> &str {
-        &self.endpoint
+        self.url.as_ref().map_or("invalid endpoint", |url| &url.without_credentials)
     }
 
     /// `GET /v1/status`
@@ -289,9 +289,10 @@ impl NodeClient {
         extra_time: Duration,
         max_response_bytes: usize,
     ) -> Result<Bytes, NodeError> {
+        let url = self.url.as_ref().map_err(|error| NodeError::Connect(error.to_string()))?;
         let method = if body.is_some() { Method::POST } else { Method::GET };
         let mut request = (self.http_client)
-            .request(method.clone(), format!("{}{path}", self.endpoint))
+            .request(method.clone(), format!("{}{path}", url.with_credentials))
             .timeout(self.request_timeout.saturating_add(extra_time));
         if let Some(body) = &body {
             request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
@@ -301,7 +302,7 @@ impl NodeClient {
         if let Some(observer) = &self.observer {
             let response = result.as_ref();
             observer(&Exchange {
-                endpoint: self.endpoint.clone(),
+                endpoint: self.get_endpoint().into(),
                 method: method.to_string(),
                 path: path.to_owned(),
                 request_body: body.unwrap_or_default(),

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::*;
 use dervanta_types::*;
 
@@ -57,27 +56,6 @@ impl Client {
         };
         let result = tokio::time::timeout(wait_timeout, poll_draw).await;
         result.map_err(|_| ClientError::DrawNotSettled { draw, wait_timeout })?
-    }
-
-    /// Returns the newest account with `public_key` among the newest `max_account_count` accounts.
-    /// It makes one request for each leaf of 8 accounts.
-    pub async fn find_account(
-        &self,
-        public_key: &Ed25519PublicKey,
-        max_account_count: u32,
-    ) -> Result<Option<AccountId>, ClientError> {
-        let mut end_index = self.get_state().await?.value.get_ledger().account_count;
-        let min_index = end_index.saturating_sub(max_account_count);
-        while end_index > min_index {
-            let first_index = (end_index - 1) - (end_index - 1) % Account::RECORDS_PER_LEAF as u32;
-            let accounts = self.get_leaf::<Account>(first_index).await?.record.leaf;
-            if let Some(offset) = accounts.iter().rposition(|entry| entry.public_key == *public_key)
-            {
-                return Ok(Some(AccountId(first_index + offset as u32)));
-            }
-            end_index = first_index;
-        }
-        Ok(None)
     }
 
     /// Returns the beacon of `height`.

@@ -3,14 +3,15 @@
 //! The two are created together and live outside the data directory, so that restoring or deleting
 //! the data never makes a validator forget what it has signed.
 
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use dervanta_crypto::serde_array;
 use dervanta_membership::Identity;
-use dervanta_storage::{DirectoryLock, SafetyLog, StorageError, write_file_atomically};
+use dervanta_storage::{
+    DirectoryLock, SafetyLog, StorageError, create_directory_with_mode, write_file_atomically,
+};
 use dervanta_types::ChainId;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
@@ -82,8 +83,7 @@ impl KeyDirectory {
         seed: &[u8; 32],
         history: KeyHistory,
     ) -> Result<Self, KeyError> {
-        (DirBuilder::new().recursive(true).mode(0o700).create(directory))
-            .map_err(|cause| KeyError::Io { path: directory.to_owned(), cause })?;
+        create_directory_with_mode(directory, 0o700)?;
         let _lock = DirectoryLock::acquire(directory)?;
         let paths = [IDENTITY_FILE_NAME, SAFETY_LOG_FILE_NAME].map(|name| directory.join(name));
         if let Some(path) = paths.iter().find(|path| path.symlink_metadata().is_ok()) {

@@ -57,3 +57,20 @@ fn refuses_a_second_chain() {
     assert!(matches!(keys.bind_chain(second_chain), Err(KeyError::OtherChain { .. })));
     assert!(keys.check_chain(first_chain).unwrap());
 }
+
+/// Only its fsync opens an ancestor, and inotify reports that.
+#[cfg(target_os = "linux")]
+#[test]
+fn syncs_the_parent_of_a_new_key_directory() {
+    use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+
+    let parent = tempdir().unwrap();
+    let watcher = inotify::init(CreateFlags::NONBLOCK).unwrap();
+    inotify::add_watch(&watcher, parent.path(), WatchFlags::OPEN).unwrap();
+    let directory = parent.path().join("node/keys");
+    KeyDirectory::create(&directory).unwrap();
+    let mut buffer = [std::mem::MaybeUninit::uninit(); 1024];
+    let mut events = inotify::Reader::new(watcher, &mut buffer);
+    while events.next().expect("the parent was not opened").file_name().is_some() {}
+    assert_eq!(fs::metadata(directory).unwrap().permissions().mode() & 0o777, 0o700);
+}

@@ -1,9 +1,9 @@
 //! File and directory operations with explicit durability.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, OpenOptions, Permissions};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -138,12 +138,18 @@ fn get_parent_directory(path: &Path) -> &Path {
 }
 
 /// Durably creates `directory` and its missing ancestors.
-pub(crate) fn create_directory(directory: &Path) -> Result<()> {
+pub fn create_directory(directory: &Path) -> Result<()> {
+    create_directory_with_mode(directory, 0o777)
+}
+
+/// Performs [`create_directory`] with the permissions `mode`, less the umask.
+pub fn create_directory_with_mode(directory: &Path, mode: u32) -> Result<()> {
     let missing_directories: Vec<&Path> = directory
         .ancestors()
         .take_while(|ancestor| !ancestor.as_os_str().is_empty() && !ancestor.is_dir())
         .collect();
-    fs::create_dir_all(directory).add_context("create directory", directory)?;
+    (DirBuilder::new().recursive(true).mode(mode).create(directory))
+        .add_context("create directory", directory)?;
     missing_directories.into_iter().try_for_each(sync_parent_directory)
 }
 

@@ -1,10 +1,10 @@
 //! The public directory of a ceremony, and the signed form of its files.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use dervanta_crypto::ed25519::verify_signature;
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature, Hash};
 use dervanta_membership::Identity;
@@ -90,9 +90,7 @@ impl<T: Content> SignedFile<T> {
         let signature = identity.signing_key.sign(T::NAMESPACE, &payload);
         let author = identity.signing_key.get_public_key();
         let file = Self { version: FILE_VERSION, author, scope, content, signature };
-        let directory = path.with_file_name("");
-        fs::create_dir_all(&directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
+        dervanta_storage::create_directory(&path.with_file_name(""))?;
         Ok(write_file_atomically(path, &serde_json::to_vec_pretty(&file)?, 0o644)?)
     }
 

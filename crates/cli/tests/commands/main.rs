@@ -1,6 +1,7 @@
 //! Tests of the client commands against the SDK's mock nodes.
 
 mod draw_proofs;
+mod inputs;
 #[allow(dead_code, reason = "the SDK's own tests use the rest")]
 #[path = "../../../client/tests/sdk/mock/mod.rs"]
 mod mock;

@@ -1,0 +1,68 @@
+//! Inputs that are valid in form and would give a wrong result: wallets, clocks and endpoints.
+
+use dervanta_client::Wallet;
+use dervanta_types::AccountId;
+use dervanta_types::clock::get_unix_time_ms;
+
+use crate::Fixture;
+
+fn read_error(fixture: &Fixture, arguments: &str, exit_code: i32) -> String {
+    String::from_utf8(fixture.run_command(arguments, exit_code).stderr).unwrap()
+}
+
+#[test]
+fn links_no_account_while_two_have_the_key() {
+    let fixture = Fixture::new();
+    let wallet = fixture.run_json("wallet new --no-password --wallet new.json", 0);
+    let key = wallet["public_key"].as_str().unwrap();
+    let [funded, empty] = [100, 0].map(|amount| {
+        fixture.run_json(&format!("account create {key} --amount {amount}"), 0)["account"].clone()
+    });
+    let message = read_error(&fixture, "account show --wallet new.json", 1);
+    assert!(message.contains(&format!("accounts {funded} and {empty} both have")), "{message}");
+    fixture.run_command(&format!("wallet link {funded} --wallet new.json"), 0);
+    assert_eq!(fixture.run_json("account show --wallet new.json", 0)["balance"], "100");
+}
+
+#[test]
+fn refuses_the_wallet_of_another_chain() {
+    let fixture = Fixture::new();
+    let wallet = Wallet::from_seed([200; 32], Some(AccountId(2)));
+    wallet.save(&fixture.directory.path().join("other.json")).unwrap();
+    for command in ["show", "items"] {
+        let message = read_error(&fixture, &format!("account {command} --wallet other.json"), 1);
+        assert!(message.contains("another chain"), "{message}");
+    }
+}
+
+#[test]
+fn counts_a_duration_from_the_time_of_the_chain() {
+    let fixture = Fixture::new();
+    let chain_time_ms = get_unix_time_ms() + 300_000;
+    fixture.chain.lock().fixed_timestamp_ms = Some(chain_time_ms);
+    fixture.chain.lock().produce_block(&[]);
+    fixture.run_json(
+        "draw create a --ticket-price 2 --ticket-cap 3 --duration 10m --prize coins:5",
+        0,
+    );
+    let draw = fixture.run_json("draw show 0", 0);
+    assert_eq!(draw["terms"]["close_time_ms"], chain_time_ms + 600_000);
+}
+
+#[test]
+fn never_prints_the_secret_of_an_endpoint() {
+    let fixture = Fixture::new();
+    let address = fixture.endpoint.trim_start_matches("http://");
+    let other_chain = format!("--chain-id {}", "00".repeat(32));
+    for (arguments, exit_code) in [
+        (format!("account show 1 --endpoint HTTP://user:secret@{address}/"), 0),
+        (format!("account show 1 --endpoint http://user:secret@{address} {other_chain}"), 5),
+        (format!("status --endpoint http://user:secret@{address}/unknown"), 1),
+        (format!("status --endpoint http://{address}/?key=secret"), 2),
+        (format!("status --endpoint http://{address}/#secret"), 2),
+        (format!("status --endpoint user:secret@{address}"), 2),
+    ] {
+        let output = fixture.run_command(&arguments, exit_code);
+        assert!(!format!("{output:?}").contains("secret"), "{output:?}");
+    }
+}
