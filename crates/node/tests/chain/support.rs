@@ -85,6 +85,8 @@ impl Fixture {
         });
         let (chain, writer) =
             open_chain(self.genesis.clone(), self.options.clone(), submit).unwrap();
+        // Timestamps are truncated to milliseconds, and the first block must be from after the start.
+        tokio::time::sleep(Duration::from_millis(3)).await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let server =
