@@ -3,8 +3,10 @@
 use anyhow::{Result, anyhow, ensure};
 use dervanta_testkit::testnet::{
     ChurnOptions, LoadOptions, PrepareOptions, ReportOptions, StartOptions, StatusOptions,
-    check_status, prepare_testnet, run_churn, run_host, run_load, write_report,
+    TestnetReport, check_status, prepare_testnet, run_churn, run_host, run_load, write_report,
 };
+#[cfg(target_os = "linux")]
+use dervanta_testkit::testnet::{EmulateOptions, run_emulation};
 use serde_json::json;
 
 use crate::exit::Failure;
@@ -25,6 +27,9 @@ pub enum TestnetCommand {
     Load(LoadOptions),
     /// Merge and check the records of a plan, and write a report with plots
     Report(ReportOptions),
+    /// Run a whole plan on this machine, with wide-area delay, loss and uplink limits on packets
+    #[cfg(target_os = "linux")]
+    Emulate(Box<EmulateOptions>),
 }
 
 impl TestnetCommand {
@@ -45,11 +50,10 @@ impl TestnetCommand {
                 ensure!(summary.violations == 0, Failure::Violations(summary.violations));
                 summary.error.map_or(Ok(()), |error| Err(anyhow!(error)))
             }
-            Self::Report(report_options) => {
-                let report = write_report(&report_options)?;
-                options.print_report(&report)?;
-                ensure!(report.violations == 0, Failure::Violations(report.violations));
-                Ok(())
+            Self::Report(report) => print_checked_report(options, &write_report(&report)?),
+            #[cfg(target_os = "linux")]
+            Self::Emulate(emulate) => {
+                print_checked_report(options, &run_async(run_emulation(&emulate))?)
             }
             Self::Status(status_options) => {
                 let status = run_async(check_status(&status_options))?;
@@ -65,4 +69,11 @@ impl TestnetCommand {
             }
         }
     }
+}
+
+/// Prints `report`, and fails if it has a violation.
+fn print_checked_report(options: &GlobalOptions, report: &TestnetReport) -> Result<()> {
+    options.print_report(report)?;
+    ensure!(report.violations == 0, Failure::Violations(report.violations));
+    Ok(())
 }

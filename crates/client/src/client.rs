@@ -93,6 +93,18 @@ impl Client {
         }
     }
 
+    /// Returns a client that shares only what is verified about the chain. It has no connection,
+    /// knows nothing about any node, and has its own resend budget.
+    #[must_use]
+    pub fn reset_endpoints(self) -> Self {
+        Self {
+            endpoints: Arc::new(Endpoints::new(&self.config).expect("`connect` accepted `config`")),
+            retry_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_RETRY_COUNT)),
+            pacing: Arc::new(Pacing::new(self.get_round_interval()).into()),
+            ..self
+        }
+    }
+
     /// Returns the pinned chain ID.
     pub fn get_chain_id(&self) -> ChainId {
         self.config.chain_id

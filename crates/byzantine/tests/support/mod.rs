@@ -61,6 +61,7 @@ impl FaultyDevnet {
             trace: None,
             rush: None,
             latency_limit: None,
+            players: Default::default(),
             untrusted_nodes: self.faulty_indices.iter().copied().collect(),
         };
         run_bench(options).await

@@ -1,6 +1,8 @@
 //! Networks of real node processes, set up through the CLI alone.
 
 mod devnet;
+#[cfg(target_os = "linux")]
+mod emulation;
 mod genesis;
 #[cfg(target_os = "linux")]
 mod load;

@@ -24,7 +24,7 @@ mod workload;
 pub use intervals::{Interval, Intervals, Recovery};
 pub use keyring::Keyring;
 pub use large_draw::{LargeDrawOptions, LargeDrawReport, create_large_draw};
-pub use options::{BenchControl, BenchOptions};
+pub use options::{BenchControl, BenchOptions, PlayerOptions};
 pub use rate::{RateProfile, Rush};
 pub use reads::{ReadBenchOptions, ReadBenchReport, ReadPhase, run_read_bench};
 pub use report::BenchReport;

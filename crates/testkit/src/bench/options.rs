@@ -1,5 +1,6 @@
 //! Parameters of a run.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -47,6 +48,20 @@ pub struct BenchOptions {
     /// Indices of Byzantine nodes, whose unverified answers are not violations
     #[arg(long, value_name = "INDEX", value_delimiter = ',')]
     pub untrusted_nodes: Vec<usize>,
+    /// How the transactions are divided among clients.
+    #[command(flatten)]
+    pub players: PlayerOptions,
+}
+
+/// How a load divides its transactions among clients. The default is one long-running client.
+#[derive(Debug, Clone, Copy, Default, clap::Args)]
+pub struct PlayerOptions {
+    /// Send each batch through a new client, which has no connection and knows nothing about any node
+    #[arg(long)]
+    pub new_players: bool,
+    /// Maximum number of transactions in a batch [default: all that are due at once]
+    #[arg(long, value_name = "COUNT")]
+    pub batch_length: Option<NonZeroUsize>,
 }
 
 impl BenchOptions {

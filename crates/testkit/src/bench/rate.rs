@@ -1,5 +1,6 @@
-//! The offered rate over time: a base rate, and optionally a rush.
+//! The offered rate over time.
 
+use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -55,7 +56,7 @@ struct Segment {
 
 /// The send times of generated requests, which are equally spaced within each rate.
 #[derive(Debug, Clone)]
-pub struct RateProfile([Segment; 3]);
+pub struct RateProfile(Vec<Segment>);
 
 impl RateProfile {
     /// Fails unless `rush` ends within `duration`.
@@ -63,15 +64,20 @@ impl RateProfile {
         let rush = rush.unwrap_or(Rush { rate, start: duration, length: Duration::ZERO });
         let rush_end = rush.get_end();
         ensure!(rush_end <= duration, "--rush ends at {rush_end:?}, after --duration {duration:?}");
-        let create_segment = |start: Duration, end: Duration, rate: u32| {
+        Ok(Self::from_periods([
+            (Duration::ZERO..rush.start, rate),
+            (rush.start..rush_end, rush.rate),
+            (rush_end..duration, rate),
+        ]))
+    }
+
+    /// Takes consecutive periods after the start, each with its rate.
+    pub fn from_periods(periods: impl IntoIterator<Item = (Range<Duration>, u32)>) -> Self {
+        let create_segment = |(Range { start, end }, rate): (Range<Duration>, u32)| {
             let request_count = ((end - start).as_secs_f64() * f64::from(rate)).round() as u64;
             Segment { start, rate, request_count }
         };
-        Ok(Self([
-            create_segment(Duration::ZERO, rush.start, rate),
-            create_segment(rush.start, rush_end, rush.rate),
-            create_segment(rush_end, duration, rate),
-        ]))
+        Self(periods.into_iter().map(create_segment).collect())
     }
 
     /// Returns the number of requests.
@@ -81,7 +87,7 @@ impl RateProfile {
 
     /// Returns the send time of request `index` after the start, or `None` past the last request.
     pub fn get_offset(&self, mut index: u64) -> Option<Duration> {
-        for Segment { start, rate, request_count } in self.0 {
+        for &Segment { start, rate, request_count } in &self.0 {
             if index < request_count {
                 return Some(start + Duration::from_secs(index) / rate);
             }

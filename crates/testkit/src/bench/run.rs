@@ -117,7 +117,8 @@ impl Run {
         self.monitor_tasks.spawn(print_progress(history.clone(), session.load_records.clone()));
         let load_start_ms = get_unix_time_ms();
         control.load_started.cancel();
-        let sender = session.offer_load(client, schedule, &control.stop_load).await;
+        let sender =
+            session.offer_load(client, self.options.players, schedule, &control.stop_load).await;
 
         sender.drain_batches(self.options.drain_timeout).await;
         let end_height = history.get_replayed_height().max(client.get_highest_height());

@@ -11,7 +11,7 @@ use dervanta_types::{Height, MAX_EXPIRY_DISTANCE, TransactionBody};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::{RecordLog, Request, Session};
+use super::{PlayerOptions, RecordLog, Request, Session};
 use crate::history::TransactionRecord;
 
 /// Distance from the known height to the expiry. A node that lags by the remainder still accepts it.
@@ -23,6 +23,7 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 pub(crate) struct Sender<'a> {
     session: &'a Session,
     client: &'a Client,
+    players: PlayerOptions,
     /// Starts at random and not from the seed, so that a repeated seed or trace gives new IDs.
     next_salt: u32,
     /// One reading of both clocks. Send times derive from it, so they never decrease.
@@ -33,10 +34,15 @@ pub(crate) struct Sender<'a> {
 
 impl<'a> Sender<'a> {
     /// Returns a sender that appends to `records`, and whose clock starts now.
-    pub(super) fn new(session: &'a Session, client: &'a Client, records: Arc<RecordLog>) -> Self {
+    pub(super) fn new(
+        session: &'a Session,
+        client: &'a Client,
+        players: PlayerOptions,
+        records: Arc<RecordLog>,
+    ) -> Self {
         let clock_origin = (Instant::now(), get_unix_time_ms());
         let (next_salt, batches) = (rand::random(), JoinSet::new());
-        Self { session, client, next_salt, clock_origin, records, batches }
+        Self { session, client, players, next_salt, clock_origin, records, batches }
     }
 
     /// Returns the time from which send times are rounded to milliseconds.
@@ -52,10 +58,12 @@ impl<'a> Sender<'a> {
 
     /// Sends `requests`, each with its scheduled send time, without waiting. The keyring must hold
     /// the key of every sender.
-    pub(super) fn send_requests(&mut self, mut requests: Vec<(Instant, Request)>) {
-        while !requests.is_empty() {
-            let remainder = requests.split_off(requests.len().min(MAX_REQUEST_ENTRY_COUNT));
-            self.send_batch(std::mem::replace(&mut requests, remainder));
+    pub(super) fn send_requests(&mut self, requests: Vec<(Instant, Request)>) {
+        let batch_length = self.players.batch_length.map_or(usize::MAX, usize::from);
+        let batch_length = batch_length.min(MAX_REQUEST_ENTRY_COUNT);
+        let mut requests = requests.into_iter();
+        while requests.len() > 0 {
+            self.send_batch(requests.by_ref().take(batch_length).collect());
         }
     }
 
@@ -90,7 +98,9 @@ impl<'a> Sender<'a> {
         let first_index = self.records.append_records(new_records);
 
         let (client, records) = (self.client.clone(), self.records.clone());
+        let is_new_player = self.players.new_players;
         self.batches.spawn(async move {
+            let client = if is_new_player { client.reset_endpoints() } else { client };
             let transactions: Vec<_> = (bodies.into_iter())
                 .map(|(body, seed)| body.sign(&chain_id, &SigningKey::from_seed(&seed)))
                 .collect();

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::load::SharedWorkload;
 use super::sender::Sender;
-use super::{Keyring, RecordLog, Schedule, Shard, Workload};
+use super::{Keyring, PlayerOptions, RecordLog, Schedule, Shard, Workload};
 use crate::devnet::DevnetManifest;
 use crate::devnet::creation::open_genesis;
 use crate::devnet::process::raise_open_file_limit;
@@ -119,7 +119,8 @@ impl Session {
             self.workload.lock().insert(workload).generate_setup(&model, rate, get_unix_time_ms())
         };
         eprintln!("seed {seed}: sending {} setup transactions", requests.len());
-        let mut sender = Sender::new(self, client, self.setup_records.clone());
+        let mut sender =
+            Sender::new(self, client, PlayerOptions::default(), self.setup_records.clone());
         let now = sender.get_start_time();
         sender.send_requests(requests.into_iter().map(|request| (now, request)).collect());
         sender.drain_batches(timeout).await;
@@ -135,10 +136,11 @@ impl Session {
     pub async fn offer_load<'a>(
         &'a self,
         client: &'a Client,
+        players: PlayerOptions,
         schedule: &Schedule,
         stop: &CancellationToken,
     ) -> Sender<'a> {
-        let mut sender = Sender::new(self, client, self.load_records.clone());
+        let mut sender = Sender::new(self, client, players, self.load_records.clone());
         schedule.send_requests(&mut sender, self, stop).await;
         sender
     }

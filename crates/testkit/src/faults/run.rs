@@ -154,6 +154,7 @@ impl Run<'_> {
             trace: None,
             rush: None,
             latency_limit: None,
+            players: Default::default(),
             untrusted_nodes: runner.cluster.liars.clone(),
         }
     }

@@ -3,11 +3,15 @@
 //! [`prepare_testnet`] writes a small directory, which the operator copies to each host.
 //! [`run_host`] runs the nodes of one host, and [`check_status`] compares all nodes.
 //! [`run_load`] and [`run_churn`] follow the same [`Plan`] as the hosts, and [`write_report`] merges
-//! the records of all three. `docs/testnet.md` and `docs/scale-testing.md` describe the commands.
+//! the records of all three. `run_emulation` does all of that on one machine. `docs/testnet.md`,
+//! `docs/scale-testing.md` and `docs/emulation.md` describe the commands.
 
 mod churn;
+#[cfg(target_os = "linux")]
+mod emulation;
 mod host;
 mod load;
+mod network_record;
 mod plan;
 mod prepare;
 mod report;
@@ -17,11 +21,14 @@ mod timeline;
 pub use self::churn::{
     ChurnOptions, ChurnOutcome, ChurnRecord, ChurnRequest, MembershipSample, run_churn,
 };
+#[cfg(target_os = "linux")]
+pub use self::emulation::{EmulateOptions, run_emulation};
 pub use self::host::{
     HostPhase, HostRecord, HostSample, LogMessage, NodeExit, NodePhase, NodeStart, Observation,
     StartCause, StartOptions, run_host,
 };
 pub use self::load::{GeneratorSample, LoadOptions, LoadRecord, LoadStep, LoadSummary, run_load};
+pub use self::network_record::{LinkSettings, NetworkPhase, NetworkRecord, PacketCounts};
 pub use self::plan::{Action, ChurnKind, Conditions, Phase, Plan, PlannedRequest};
 pub use self::prepare::{PrepareOptions, prepare_testnet};
 pub use self::report::{ReportOptions, TestnetReport, write_report};

@@ -12,6 +12,7 @@ use dervanta_crypto::{Hash, hash_parts};
 use dervanta_types::encoding::hash_value;
 use serde::{Deserialize, Serialize};
 
+use super::LinkSettings;
 use crate::devnet::ARCHIVE_NODE_COUNT;
 use crate::devnet::configuration::Configuration;
 
@@ -29,7 +30,7 @@ const ROUNDING_MARGIN: f64 = 1e-6;
 pub struct Plan {
     /// Version of this format.
     pub version: u32,
-    /// Transactions a second over all load machines.
+    /// Transactions a second over all load machines, in each phase that sets no other rate.
     pub rate: u32,
     /// Seed of the node sets.
     #[serde(default)]
@@ -52,6 +53,15 @@ pub struct Phase {
     pub churn_per_hour: u32,
     /// Applied at the start of the phase. Its effect lasts until another action ends it.
     pub action: Option<Action>,
+    /// Replaces the plan's rate during this phase.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rate: Option<u32>,
+    /// Replaces the emulator's packet loss during this phase.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loss_percent: Option<f64>,
+    /// Replaces the emulator's uplink limit during this phase.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub uplink_mbit_per_second: Option<f64>,
 }
 
 /// A change of the conditions. A `fraction` of the genesis validators is rounded down.
@@ -69,7 +79,7 @@ pub enum Action {
         #[serde(default)]
         empty_disk_fraction: f64,
     },
-    /// Cuts some nodes off from all others, with partition files.
+    /// Cuts some nodes off from all others.
     Partition {
         /// Fraction of the genesis validators.
         fraction: f64,
@@ -162,6 +172,11 @@ impl Plan {
             Some(*offset - phase.duration..*offset)
         };
         self.phases.iter().scan(Duration::ZERO, advance_offset).collect()
+    }
+
+    /// Returns the rate of each phase.
+    pub fn list_rates(&self) -> Vec<u32> {
+        self.phases.iter().map(|phase| phase.rate.unwrap_or(self.rate)).collect()
     }
 
     /// Returns the sum of the phases' durations.
@@ -273,8 +288,18 @@ fn take_fraction(nodes: &[usize], fraction: f64, total_count: usize) -> BTreeSet
 }
 
 impl Phase {
+    /// Returns `defaults`, with the values that this phase replaces.
+    pub(super) fn resolve_link(&self, defaults: LinkSettings) -> LinkSettings {
+        LinkSettings {
+            loss_percent: self.loss_percent.unwrap_or(defaults.loss_percent),
+            uplink_mbit_per_second: (self.uplink_mbit_per_second)
+                .unwrap_or(defaults.uplink_mbit_per_second),
+        }
+    }
+
     fn check_values(&self) -> Result<()> {
-        let Self { name, duration, churn_per_hour, action } = self;
+        let Self { name, duration, churn_per_hour, action, .. } = self;
+        self.resolve_link(LinkSettings::DEFAULT).check_values()?;
         ensure!(
             (1..=MAX_PHASE_NAME_BYTES).contains(&name.len())
                 && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte)),

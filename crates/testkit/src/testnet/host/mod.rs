@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use dervanta_node::keys::{KeyDirectory, KeyHistory};
 use dervanta_storage::{DirectoryLock, StorageError, write_file_atomically};
-use dervanta_types::ChainId;
+use dervanta_types::{ChainId, REGION_COUNT};
 use rand::seq::IteratorRandom;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -64,6 +64,9 @@ pub struct StartOptions {
     /// Inject wide-area delays and bandwidth limits, also if `prepare` had no --wan
     #[arg(long)]
     pub wan: bool,
+    /// The region that this host's nodes declare; give nearby hosts the same one
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(..REGION_COUNT as i64))]
+    pub region: Option<u8>,
     /// Worker threads of each node [default: twice the cores divided by the host's nodes, 1 to 6]
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<usize>,
@@ -83,6 +86,9 @@ pub struct StartOptions {
     #[arg(long, value_name = "DURATION", default_value = "3m", requires = "plan")]
     #[arg(value_parser = humantime::parse_duration)]
     pub stop_delay: Duration,
+    /// Leave the plan's partitions, packet loss and uplink limits to another tool, which acts on packets
+    #[arg(long, requires = "plan")]
+    pub external_network_faults: bool,
     /// Further arguments of each node, such as --snapshot-interval 20
     #[arg(last = true)]
     pub node_arguments: Vec<String>,
@@ -132,6 +138,10 @@ impl Host {
         let shared_layout = Layout(path::absolute(&options.directory)?);
         let mut configuration = Configuration::read(&shared_layout.get_configuration_path())?;
         configuration.is_wan |= options.wan;
+        ensure!(
+            !configuration.is_wan || options.region.is_none(),
+            "--region conflicts with --wan, under which a node's index determines its region"
+        );
         let (host_index, host_count) = (options.host_index, configuration.hosts.len());
         ensure!(
             host_index < host_count,
@@ -275,6 +285,7 @@ impl Host {
         };
         let executable = executable.or(options.node_executable.as_deref());
         let mut command = builder.build_command(index, executable)?;
+        command.extend(options.region.map(|region| format!("--region={region}")));
         command.extend_from_slice(&options.node_arguments);
         let process = Process::spawn(&command, &layout.get_log_path(index))?;
         let pid_path = layout.get_node_directory(index).join("node.pid");

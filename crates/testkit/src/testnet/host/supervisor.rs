@@ -69,6 +69,13 @@ impl<'a> Supervisor<'a> {
         let byzantine_executable =
             resolve_byzantine_executable(host.options.byzantine_executable.as_deref())?;
         for phase in &plan.phases {
+            ensure!(
+                host.options.external_network_faults
+                    || phase.loss_percent.or(phase.uplink_mbit_per_second).is_none(),
+                "phase {:?} sets loss_percent or uplink_mbit_per_second, which a host cannot apply; \
+                 use `testnet emulate`, or another tool with --external-network-faults",
+                phase.name
+            );
             if let Some(Action::Lie { behaviours, .. }) = &phase.action {
                 check_behaviours(&byzantine_executable, behaviours)?;
             }
@@ -214,7 +221,8 @@ impl<'a> Supervisor<'a> {
         let history = if is_new_spare { KeyHistory::Unused } else { KeyHistory::Unknown };
         self.host.create_missing_key(index, history)?;
         let is_partition = |action: &_| matches!(action, Some(Action::Partition { .. }));
-        let has_partition_file = self.plan.phases.iter().any(|phase| is_partition(&phase.action));
+        let has_partition_file = !self.host.options.external_network_faults
+            && self.plan.phases.iter().any(|phase| is_partition(&phase.action));
         let executable = self.will_lie(index).then_some(&*self.byzantine_executable);
         self.write_partition_file(index)?;
         let process = self.host.spawn_node(index, executable, has_partition_file)?;

@@ -20,8 +20,8 @@ use self::recorder::LoadRecorder;
 use super::Plan;
 use super::timeline::{Timeline, convert_to_offset_ms, print_progress};
 use crate::bench::{
-    LatencyPercentiles, MAX_OFFERED_COUNT, MAX_RATE, OutcomeCounts, RateProfile, Schedule, Session,
-    Shard,
+    LatencyPercentiles, MAX_OFFERED_COUNT, MAX_RATE, OutcomeCounts, PlayerOptions, RateProfile,
+    Schedule, Session, Shard,
 };
 use crate::devnet::configuration::Configuration;
 use crate::devnet::layout::Layout;
@@ -64,6 +64,9 @@ pub struct LoadOptions {
     /// Time for the final check, which follows the drain
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     pub check_timeout: Duration,
+    /// How the transactions are divided among clients.
+    #[command(flatten)]
+    pub players: PlayerOptions,
 }
 
 /// The totals of one load machine. Its record has the details.
@@ -86,10 +89,8 @@ pub async fn run_load(options: LoadOptions) -> Result<LoadSummary> {
     let plan = Plan::read(&options.plan)?;
     let shard = Shard::new(options.load_index, options.load_count)?;
     let timeline = Timeline { start_time: options.start_time };
-    let end_ms = convert_to_offset_ms(plan.get_duration());
-    timeline.check_remaining_time(end_ms)?;
-    let rate = shard.compute_share(plan.rate);
-    check_load_size(&plan, rate)?;
+    timeline.check_remaining_time(convert_to_offset_ms(plan.get_duration()))?;
+    check_load_size(&plan, shard)?;
 
     let layout = Layout(options.directory.clone());
     let node_count = Configuration::read(&layout.get_configuration_path())?.get_node_count();
@@ -102,7 +103,7 @@ pub async fn run_load(options: LoadOptions) -> Result<LoadSummary> {
     }
     let record = LoadRecord {
         chain_id: session.manifest.chain_id,
-        plan,
+        plan: plan.clone(),
         start_time: options.start_time,
         shard,
         core_count: std::thread::available_parallelism()?.get(),
@@ -122,7 +123,7 @@ pub async fn run_load(options: LoadOptions) -> Result<LoadSummary> {
 
     let mut result = Err(anyhow!("a signal stopped the command"));
     run_until_signal(async {
-        result = execute_steps(&options, &recorder, rate, end_ms).await;
+        result = execute_steps(&options, &recorder, &plan, shard).await;
         Ok(())
     })
     .await?;
@@ -143,13 +144,24 @@ pub async fn run_load(options: LoadOptions) -> Result<LoadSummary> {
     })
 }
 
-fn check_load_size(plan: &Plan, rate: u32) -> Result<()> {
-    ensure!(
-        (1..=MAX_RATE).contains(&rate),
-        "this machine's share of the plan's rate {} is {rate}; expected 1 to {MAX_RATE}",
-        plan.rate
-    );
-    let request_count = u64::from(rate) * plan.get_duration().as_secs();
+/// Returns the send times of `shard` from `offset` after the start of the first phase. A late load
+/// omits the transactions that it has missed, so the phases keep their times.
+fn create_profile(plan: &Plan, shard: Shard, offset: Duration) -> RateProfile {
+    let ranges = (plan.list_phase_ranges().into_iter())
+        .map(|range| range.start.saturating_sub(offset)..range.end.saturating_sub(offset));
+    let rates = plan.list_rates().into_iter().map(|rate| shard.compute_share(rate));
+    RateProfile::from_periods(ranges.zip(rates))
+}
+
+pub(super) fn check_load_size(plan: &Plan, shard: Shard) -> Result<()> {
+    for total_rate in plan.list_rates().into_iter().chain([plan.rate]) {
+        let rate = shard.compute_share(total_rate);
+        ensure!(
+            (1..=MAX_RATE).contains(&rate),
+            "this machine's share of the plan's rate {total_rate} is {rate}; expected 1 to {MAX_RATE}"
+        );
+    }
+    let request_count = create_profile(plan, shard, Duration::ZERO).count_requests();
     ensure!(
         request_count <= MAX_OFFERED_COUNT,
         "this machine's share is {request_count} transactions; expected at most {MAX_OFFERED_COUNT}"
@@ -160,9 +172,11 @@ fn check_load_size(plan: &Plan, rate: u32) -> Result<()> {
 async fn execute_steps(
     options: &LoadOptions,
     recorder: &Arc<LoadRecorder>,
-    rate: u32,
-    end_ms: i64,
+    plan: &Plan,
+    shard: Shard,
 ) -> Result<()> {
+    let (rate, end_ms) =
+        (shard.compute_share(plan.rate), convert_to_offset_ms(plan.get_duration()));
     let (session, timeline) = (&recorder.session, Timeline { start_time: options.start_time });
     let client = wait_for_network(session, timeline, end_ms).await?;
     let mut monitor = session.start_monitor();
@@ -178,16 +192,15 @@ async fn execute_steps(
     let load = async {
         timeline.sleep_until(0).await;
         recorder.set_step(LoadStep::Sending);
-        // A late load omits the transactions that it has missed, so the phases keep their times.
-        let remaining_ms = (end_ms - timeline.get_offset_ms()).max(0).cast_unsigned();
-        let profile = RateProfile::new(rate, Duration::from_millis(remaining_ms), None)?;
+        let offset = Duration::from_millis(timeline.get_offset_ms().max(0).cast_unsigned());
+        let schedule = Schedule::Generated(create_profile(plan, shard, offset));
         let stop = CancellationToken::new();
-        anyhow::Ok(session.offer_load(&client, &Schedule::Generated(profile), &stop).await)
+        session.offer_load(&client, options.players, &schedule, &stop).await
     };
     // The first poll of the setup creates the workload. The load does not wait for its outcomes.
     let ((), sender) = tokio::join!(biased; setup, load);
     recorder.set_step(LoadStep::Draining);
-    sender?.drain_batches(options.drain_timeout).await;
+    sender.drain_batches(options.drain_timeout).await;
     monitor.shutdown().await;
 
     recorder.set_step(LoadStep::Checking);
@@ -224,4 +237,22 @@ async fn distrust_nodes(
 ) {
     timeline.sleep_until(offset_ms).await;
     spawn_blocking(move || history.lock_checker().distrust_nodes(nodes));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_shard_keeps_the_time_and_rate_of_a_burst() {
+        let text = r#"
+            version = 1
+            rate = 20
+            phases = [{ name = "a", duration = "3s" }, { name = "b", duration = "1s", rate = 200 }]"#;
+        let (plan, shard) = (Plan::parse_text(text).unwrap(), Shard::new(1, 2).unwrap());
+        let profile = create_profile(&plan, shard, Duration::from_secs(1));
+        assert_eq!(profile.count_requests(), 120);
+        let offsets_ms = [19, 20, 21].map(|index| profile.get_offset(index).unwrap().as_millis());
+        assert_eq!(offsets_ms, [1900, 2000, 2010]);
+    }
 }

@@ -1,10 +1,12 @@
 //! Names the records that are missing or partial.
 
 use super::inputs::Records;
-use crate::testnet::{HostRecord, LoadRecord, LoadStep};
+use crate::testnet::{HostRecord, LoadRecord, LoadStep, NetworkPhase, PacketCounts};
 
 /// A load that starts later than this after the start time is late.
 const MAX_START_DELAY_MS: u64 = 1000;
+/// More late packets than this can affect a p99.
+const MAX_LATE_PERCENT: f64 = 1.0;
 
 /// Returns one sentence for each reason that the report does not cover the whole run.
 pub(super) fn list_gaps(records: &Records, host_count: usize) -> Vec<String> {
@@ -44,7 +46,24 @@ pub(super) fn list_gaps(records: &Records, host_count: usize) -> Vec<String> {
         gaps.extend(host.errors.iter().map(|error| format!("host {}: {error}", host.host_index)));
     }
     gaps.extend(list_node_gaps(records));
+    gaps.extend(list_emulator_gaps(records));
     gaps
+}
+
+/// An emulator that is late measures its own machine, and not the network.
+fn list_emulator_gaps(records: &Records) -> impl Iterator<Item = String> {
+    let network_phases = records.network.iter().flat_map(|record| &record.network_phases);
+    network_phases.zip(&records.plan.phases).filter_map(|(NetworkPhase { packets, .. }, phase)| {
+        let late_percent = packets.compute_percentage(packets.late_count);
+        (late_percent > MAX_LATE_PERCENT).then(|| {
+            format!(
+                "phase {}: the machine was overloaded, and {late_percent:.1}% of the packets were \
+                 over {:?} late",
+                phase.name,
+                PacketCounts::LATENESS_LIMIT
+            )
+        })
+    })
 }
 
 /// A node that exits or serves no metrics in a phase has no figures, and may be the busiest.

@@ -14,7 +14,7 @@ use serde_json::Value;
 use walkdir::WalkDir;
 
 use crate::files::check_version;
-use crate::testnet::{ChurnRecord, HostRecord, LoadRecord, Plan};
+use crate::testnet::{ChurnRecord, HostRecord, LoadRecord, NetworkRecord, Plan};
 
 const MAX_DIRECTORY_DEPTH: usize = 16;
 const MAX_FILE_BYTES: u64 = 1 << 30;
@@ -23,6 +23,7 @@ enum Record {
     Load(LoadRecord),
     Host(HostRecord),
     Churn(ChurnRecord),
+    Network(NetworkRecord),
 }
 
 /// The newest record of each machine.
@@ -33,6 +34,7 @@ pub(super) struct Records {
     pub loads: BTreeMap<u32, LoadRecord>,
     pub hosts: BTreeMap<usize, HostRecord>,
     pub churn: Option<ChurnRecord>,
+    pub network: Option<NetworkRecord>,
     /// Why each unreadable file or directory was skipped.
     pub read_errors: Vec<String>,
 }
@@ -49,11 +51,12 @@ impl Records {
         ensure!(start_time <= u32::MAX.into(), "the start time {start_time} is out of range");
         let recorded_plan = files.iter().find_map(|(_, record)| match record {
             Record::Load(load) => Some(load.plan.clone()),
-            Record::Host(_) | Record::Churn(_) => None,
+            Record::Host(_) | Record::Churn(_) | Record::Network(_) => None,
         });
         let plan = plan.or(recorded_plan).context("without a load record, --plan is required")?;
         let (loads, hosts) = Default::default();
-        let mut records = Self { plan, start_time, loads, hosts, churn: None, read_errors };
+        let mut records =
+            Self { plan, start_time, loads, hosts, churn: None, network: None, read_errors };
         let expected = RunId { chain_id, plan_hash: records.plan.compute_hash(), start_time };
         for (path, record) in files {
             (record.get_run().check_equal(&expected).and_then(|()| records.add_record(record)))
@@ -112,6 +115,7 @@ impl Records {
                     self.churn = Some(churn);
                 }
             }
+            Record::Network(network) => self.network = Some(network),
         }
         Ok(())
     }
@@ -151,6 +155,7 @@ impl Record {
         let (chain_id, plan_hash, start_time) = match self {
             Self::Load(record) => (record.chain_id, record.plan.compute_hash(), record.start_time),
             Self::Host(record) => (record.chain_id, record.plan_hash, record.start_time),
+            Self::Network(record) => (record.chain_id, record.plan_hash, record.start_time),
             Self::Churn(record) => (record.chain_id, record.plan_hash, record.start_time),
         };
         RunId { chain_id, plan_hash, start_time }
@@ -200,6 +205,8 @@ fn read_record(path: &Path) -> Result<Option<Record>> {
         Some(Record::Host(parse_json(path, value, HostRecord::VERSION)?))
     } else if value.get("requests").is_some() {
         Some(Record::Churn(parse_json(path, value, ChurnRecord::VERSION)?))
+    } else if value.get("network_phases").is_some() {
+        Some(Record::Network(parse_json(path, value, NetworkRecord::VERSION)?))
     } else {
         None
     })

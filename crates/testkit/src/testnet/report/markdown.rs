@@ -8,7 +8,7 @@ use super::phase::PeriodReport;
 use super::plots::PLOTS;
 use super::{GeneratorReport, TestnetReport};
 use crate::bench::{LatencyPercentiles, NodeStatistic, OutcomeCounts, Stage, StagePercentiles};
-use crate::testnet::StartCause;
+use crate::testnet::{NetworkPhase, PacketCounts, StartCause};
 
 /// Maximum length of a list. `report.json` has the other entries.
 const MAX_LISTED_COUNT: usize = 50;
@@ -19,7 +19,7 @@ macro_rules! format_cells {
     ($($value:expr),* $(,)?) => { vec![$($value.to_string()),*] };
 }
 
-/// The verdict, the gaps and the latency of each phase.
+/// The verdict, the gaps, and the latency, cost and stages of each phase.
 impl Display for TestnetReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { chain_id, node_count, host_count, violations, .. } = self;
@@ -36,7 +36,12 @@ impl Display for TestnetReport {
         let violations = self.violation_details.iter().map(ToString::to_string);
         write!(formatter, "{}", format_list("Violations", violations.collect()))?;
         write!(formatter, "{}", format_list("Missing or partial records", self.gaps.clone()))?;
-        write!(formatter, "{}", format_transactions(self).trim_end())
+        let tables = [format_transactions, format_costs, format_network, format_stages];
+        write!(
+            formatter,
+            "{}",
+            tables.map(|format_section| format_section(self)).concat().trim_end()
+        )
     }
 }
 
@@ -52,7 +57,6 @@ pub(super) fn format_report(report: &TestnetReport) -> String {
     [
         format!("# Testnet report\n\n{report}\n"),
         format_blocks(report),
-        format_stages(report),
         format_nodes(report),
         format_traffic(report),
         format_starts(report),
@@ -104,6 +108,60 @@ fn format_transactions(report: &TestnetReport) -> String {
     format_table("Transactions", note, &headings, rows)
 }
 
+fn format_costs(report: &TestnetReport) -> String {
+    let rows = report.phases.iter().map(|phase| {
+        let usage = &phase.nodes.usage;
+        format_cells![
+            phase.period.name,
+            format_option(phase.received_bytes_per_block_byte.map(|ratio| format!("{ratio:.2}"))),
+            format_option(
+                usage.cpu_cores.map(|cores| format!("{:.3} / {:.3}", cores.mean, cores.max))
+            ),
+            format_option(usage.peak_upload_mbit_per_second.map(|rate| format!("{:.1}", rate.max))),
+        ]
+    });
+    let headings = [
+        "Phase",
+        "Bytes received for each block byte",
+        "CPU, mean / max (cores)",
+        "Highest upload (Mbit/s)",
+    ];
+    format_table("Cost", "Of the honest nodes.", &headings, rows)
+}
+
+fn format_network(report: &TestnetReport) -> String {
+    let rows = report.phases.iter().filter_map(|phase| {
+        let NetworkPhase { settings, packets } = phase.network?;
+        let mut cells = format_cells![
+            phase.period.name,
+            settings.uplink_mbit_per_second,
+            packets.sent_count,
+            packets.sent_bytes / 1_000_000,
+        ];
+        let counts =
+            [packets.lost_count, packets.overflow_count, packets.blocked_count, packets.late_count];
+        cells.extend(counts.map(|count| format!("{:.2}%", packets.compute_percentage(count))));
+        cells.push(packets.max_lateness_ms.to_string());
+        Some(cells)
+    });
+    let headings = [
+        "Phase",
+        "Uplink (Mbit/s)",
+        "Packets",
+        "MB",
+        "Lost",
+        "Queue overflow",
+        "Blocked",
+        "Late",
+        "Worst lateness (ms)",
+    ];
+    let note = format!(
+        "A packet is late if the emulator itself may have added over {:?} to its delay.",
+        PacketCounts::LATENESS_LIMIT
+    );
+    format_table("Emulated network", &note, &headings, rows)
+}
+
 fn format_blocks(report: &TestnetReport) -> String {
     let rows = list_periods(report).map(|period| {
         let views = period.view_counts.iter().map(|(view, count)| format!("{count} in {view}"));
@@ -146,7 +204,7 @@ fn format_stages(report: &TestnetReport) -> String {
         }));
         cells
     });
-    let note = "p50 / p99 in milliseconds. The rooflines assume the delays of `--wan`.";
+    let note = "p50 / p99 in milliseconds. The rooflines assume eight regions.";
     format_table("Stages", note, &append_phases(&["Stage", "From", "Roofline"], report), rows)
 }
 

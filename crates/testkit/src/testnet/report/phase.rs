@@ -10,7 +10,7 @@ use super::membership::MembershipFigures;
 use super::run::MergedRun;
 use crate::bench::{BlockSummary, CriticalPath, LatencyPercentiles, OutcomeCounts};
 use crate::history::TransactionSummary;
-use crate::testnet::{HostPhase, StartCause};
+use crate::testnet::{HostPhase, NetworkPhase, StartCause};
 
 /// The next phase's action can delay the transactions of this many rounds before it.
 const TRIMMED_ROUND_COUNT: u64 = 3;
@@ -62,6 +62,10 @@ pub struct PhaseReport {
     pub period: PeriodReport,
     /// Resource use of the honest nodes.
     pub nodes: NodeFigures,
+    /// Mean bytes that an honest node receives from its peers for each byte of a block.
+    pub received_bytes_per_block_byte: Option<f64>,
+    /// The emulated network, if the run had one.
+    pub network: Option<NetworkPhase>,
 }
 
 impl MergedRun<'_> {
@@ -72,10 +76,16 @@ impl MergedRun<'_> {
             let host_phases: Vec<_> =
                 records.hosts.values().filter_map(|host| host.phases.get(index)).collect();
             let name = &records.plan.phases[index].name;
-            PhaseReport {
-                period: self.summarize_period(name, period_ms, &host_phases),
-                nodes: NodeFigures::summarize_hosts(&host_phases),
-            }
+            let period = self.summarize_period(name, period_ms, &host_phases);
+            let nodes = NodeFigures::summarize_hosts(&host_phases);
+            let received_bytes_per_block_byte = (nodes.usage.received_bytes_per_block)
+                .map(|bytes| bytes.mean / period.blocks.mean_bytes as f64)
+                .filter(|ratio| ratio.is_finite());
+            let network = records
+                .network
+                .as_ref()
+                .and_then(|record| record.network_phases.get(index).copied());
+            PhaseReport { period, nodes, received_bytes_per_block_byte, network }
         };
         let phases = periods_ms.iter().enumerate().map(summarize_phase).collect();
         let end_ms = periods_ms.last().expect("a plan has a phase").end;

@@ -1,0 +1,68 @@
+//! `testnet emulate`, with real namespaces.
+
+use std::fs::{self, File};
+use std::process::Command;
+
+use crate::support::Workspace;
+
+const PLAN: &str = r#"
+version = 1
+rate = 10
+phases = [
+    { name = "lossy", duration = "3s", loss_percent = 5 },
+    { name = "partition", duration = "3s", action = { partition = { fraction = 0.25 } } },
+    { name = "burst", duration = "3s", rate = 30, action = "heal" },
+]
+"#;
+const COMMAND: &str = "testnet emulate --plan plan.toml --output-directory run --nodes 4 \
+    --load-count 1 --loss-percent 0 --accounts 100 --items 100 --group-count 2 --round-interval 1s \
+    --threads 1 --start-delay 10s --drain-timeout 2m";
+
+fn create_workspace(plan: &str) -> Workspace {
+    let workspace = Workspace::new();
+    fs::write(workspace.get_path("plan.toml"), plan).unwrap();
+    workspace
+}
+
+fn can_create_machines() -> bool {
+    Command::new("unshare").args(["--net", "true"]).status().is_ok_and(|status| status.success())
+        && File::open("/dev/net/tun").is_ok()
+}
+
+#[test]
+fn applies_each_phase_to_packets_or_names_the_missing_privilege() {
+    let workspace = create_workspace(PLAN);
+    if !can_create_machines() {
+        return workspace.assert_failure(COMMAND, "cannot create a ");
+    }
+    let report = workspace.run_command(COMMAND);
+    let total = &report["total"];
+    assert_eq!(
+        [&report["violations"], &total["unknown"], &report["unexpected_exit_count"]],
+        [0; 3]
+    );
+    assert!(total["applied"].as_u64() > Some(0), "{total}");
+    let list_affected_phases = |field: &str| {
+        [0, 1, 2].map(|index| report["phases"][index]["network"][field].as_u64().unwrap() > 0)
+    };
+    assert_eq!(list_affected_phases("lost_count"), [true, false, false]);
+    assert_eq!(list_affected_phases("blocked_count"), [false, true, false]);
+    assert!(workspace.get_path("run/state/nodes/0/node.log").exists());
+    assert!(!workspace.get_path("run/state/nodes/0/data").exists());
+    workspace.assert_failure(COMMAND, "--output-directory run is not empty");
+}
+
+#[test]
+fn rejects_invalid_settings_before_creating_anything() {
+    for (plan, flags, expected_text) in [
+        (PLAN, "--uplink-mbit-per-second 0", "uplink_mbit_per_second is 0"),
+        (PLAN, "--wan", "--wan would add its delays"),
+        (&PLAN.replace("loss_percent = 5", "loss_percent = 101"), "", "loss_percent is 101"),
+        (&PLAN.replace("loss_percent", "churn_per_hour"), "", "no spare nodes"),
+        (&PLAN.replace("rate = 30", "rate = 0"), "", "the plan's rate 0"),
+    ] {
+        let workspace = create_workspace(plan);
+        workspace.assert_failure(&format!("{COMMAND} {flags}"), expected_text);
+        assert!(!workspace.get_path("run").exists());
+    }
+}
