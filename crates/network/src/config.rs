@@ -1,6 +1,6 @@
 //! What the caller provides: the configuration and the event handler.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
 
@@ -13,6 +13,8 @@ pub struct Config {
     pub secret_key: [u8; 32],
     /// A handshake succeeds only between nodes with the same `network_id`.
     pub network_id: [u8; 32],
+    /// The message formats that the caller supports. Two nodes use the highest that both have.
+    pub wire_versions: RangeInclusive<u8>,
     /// The address on which to accept connections.
     pub listen_address: SocketAddr,
     /// The registered peers, indexed by [`PeerId`]. The key of this node is never dialed or accepted.

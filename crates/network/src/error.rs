@@ -1,6 +1,6 @@
 //! Reasons that a handshake or a connection fails.
 
-use std::{io, time::Duration};
+use std::{io, ops::RangeInclusive, time::Duration};
 
 use crate::{PeerId, PeerKey, Priority};
 
@@ -17,6 +17,8 @@ pub(crate) enum ConnectionError {
     UnknownPeer(PeerId),
     #[error("{0:?} is banned, is the local key, or exceeds the guest limits")]
     RefusedKey(PeerKey),
+    #[error("the peer has the wire versions {remote:?}, and this node has {local:?}")]
+    NoCommonVersion { local: RangeInclusive<u8>, remote: RangeInclusive<u8> },
     #[error("record length {length} exceeds the maximum of {max_length}")]
     OversizedRecord { length: usize, max_length: usize },
     #[error("frame of length {length} has an invalid header")]

@@ -3,7 +3,7 @@
 //! The first IK message can be replayed. The confirmation depends on the responder's ephemeral
 //! key, so a connection reaches its link only if the initiator is live.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{net::IpAddr, ops::RangeInclusive, sync::Arc};
 
 use snow::{
     Builder,
@@ -24,17 +24,19 @@ use crate::{
     socket::{configure_stream, connect_socket},
 };
 
-/// The version of the handshake and the framing. Nodes with different versions cannot connect.
-pub const WIRE_VERSION: u16 = 1;
-
+/// The version of the handshake itself. Whatever follows it has a negotiated wire version.
+const HANDSHAKE_VERSION: u16 = 2;
 const NOISE_PROTOCOL: &str = "Noise_IK_25519_AESGCM_SHA256";
 const PROLOGUE_DOMAIN: &[u8] = b"dervanta-transport";
 const KEY_BYTES: usize = 32;
-const RESPONSE_BYTES: usize = KEY_BYTES + size_of::<Incarnation>() + TAG_BYTES;
+const RESPONSE_BYTES: usize = KEY_BYTES + size_of::<Payload>() + TAG_BYTES;
 const REQUEST_BYTES: usize = RESPONSE_BYTES + KEY_BYTES + TAG_BYTES;
 
 /// A random value for each start of a node, which distinguishes a restart from a second dial.
 pub(crate) type Incarnation = [u8; 8];
+
+/// The sender's incarnation, then its lowest and its highest wire version.
+type Payload = [u8; size_of::<Incarnation>() + 2];
 
 /// Returns the public key of the X25519 key `secret`.
 pub fn derive_peer_key(secret: &[u8; 32]) -> PeerKey {
@@ -48,18 +50,37 @@ pub fn derive_peer_key(secret: &[u8; 32]) -> PeerKey {
 pub(crate) struct Identity {
     secret_key: Zeroizing<[u8; 32]>,
     prologue: Vec<u8>,
-    incarnation: Incarnation,
+    payload: Payload,
     pub key: PeerKey,
 }
 
 impl Identity {
-    pub fn new(secret_key: [u8; 32], network_id: [u8; 32]) -> Self {
+    pub fn new(
+        secret_key: [u8; 32],
+        network_id: [u8; 32],
+        wire_versions: &RangeInclusive<u8>,
+    ) -> Self {
+        let mut payload: Payload = rand::random();
+        payload[size_of::<Incarnation>()..]
+            .copy_from_slice(&[*wire_versions.start(), *wire_versions.end()]);
         Self {
             key: derive_peer_key(&secret_key),
             secret_key: Zeroizing::new(secret_key),
-            prologue: [PROLOGUE_DOMAIN, &WIRE_VERSION.to_be_bytes(), &network_id].concat(),
-            incarnation: rand::random(),
+            prologue: [PROLOGUE_DOMAIN, &HANDSHAKE_VERSION.to_be_bytes(), &network_id].concat(),
+            payload,
         }
+    }
+
+    /// Returns the incarnation in a peer's `payload`, and the highest wire version of both ends.
+    fn negotiate_version(&self, payload: Payload) -> Result<(Incarnation, u8), ConnectionError> {
+        let [.., local_min, local_max] = self.payload;
+        let [incarnation @ .., remote_min, remote_max] = payload;
+        let wire_version = local_max.min(remote_max);
+        if wire_version < local_min.max(remote_min) {
+            let (local, remote) = (local_min..=local_max, remote_min..=remote_max);
+            return Err(ConnectionError::NoCommonVersion { local, remote });
+        }
+        Ok((incarnation, wire_version))
     }
 
     fn create_builder(&self) -> Result<Builder<'_>, snow::Error> {
@@ -75,6 +96,7 @@ pub(crate) struct Remote {
     pub id: PeerId,
     pub key: PeerKey,
     pub incarnation: Incarnation,
+    pub wire_version: u8,
     pub is_initiator: bool,
 }
 
@@ -102,20 +124,21 @@ pub(crate) async fn dial_peer(
         let builder = shared.identity.create_builder()?;
         let mut noise = builder.remote_public_key(&peer.key.0)?.build_initiator()?;
         let mut request = [0; REQUEST_BYTES];
-        noise.write_message(&shared.identity.incarnation, &mut request)?;
+        noise.write_message(&shared.identity.payload, &mut request)?;
         socket.write_all(&request).await?;
 
         let mut response = [0; RESPONSE_BYTES];
         socket.read_exact(&mut response).await?;
-        let mut incarnation = Incarnation::default();
-        noise.read_message(&response, &mut incarnation)?;
+        let mut payload = Payload::default();
+        noise.read_message(&response, &mut payload)?;
+        let (incarnation, wire_version) = shared.identity.negotiate_version(payload)?;
 
         let mut cipher = noise.into_transport_mode()?;
         let mut confirmation = [0; TAG_BYTES];
         cipher.write_message(&[], &mut confirmation)?;
         socket.write_all(&confirmation).await?;
 
-        let remote = Remote { id, key: peer.key, incarnation, is_initiator: false };
+        let remote = Remote { id, key: peer.key, incarnation, wire_version, is_initiator: false };
         Ok(Session { stream: RecordStream::new(socket, cipher), remote })
     })
     .await
@@ -131,8 +154,8 @@ pub(crate) async fn accept_peer(
         let mut request = [0; REQUEST_BYTES];
         socket.read_exact(&mut request).await?;
         let mut noise = shared.identity.create_builder()?.build_responder()?;
-        let mut incarnation = Incarnation::default();
-        noise.read_message(&request, &mut incarnation)?;
+        let mut payload = Payload::default();
+        noise.read_message(&request, &mut payload)?;
 
         let key = noise.get_remote_static().and_then(|key| key.try_into().ok());
         let key = PeerKey(key.ok_or(snow::Error::Input)?);
@@ -142,8 +165,10 @@ pub(crate) async fn accept_peer(
 
         configure_stream(&socket)?;
         let mut response = [0; RESPONSE_BYTES];
-        noise.write_message(&shared.identity.incarnation, &mut response)?;
+        noise.write_message(&shared.identity.payload, &mut response)?;
         socket.write_all(&response).await?;
+        // The response comes first, so that the initiator also learns why the connection fails.
+        let (incarnation, wire_version) = shared.identity.negotiate_version(payload)?;
 
         let mut cipher = noise.into_transport_mode()?;
         let mut confirmation = [0; TAG_BYTES];
@@ -152,7 +177,7 @@ pub(crate) async fn accept_peer(
 
         shared.add_inbound_session(key, address, |id| Session {
             stream: RecordStream::new(socket, cipher),
-            remote: Remote { id, key, incarnation, is_initiator: true },
+            remote: Remote { id, key, incarnation, wire_version, is_initiator: true },
         })
     })
     .await

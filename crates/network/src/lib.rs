@@ -32,7 +32,7 @@ mod statistics;
 pub use address_book::MAX_GUEST_COUNT;
 pub use conditions::LinkConditions;
 pub use config::{Config, Handler, Timeouts};
-pub use handshake::{WIRE_VERSION, derive_peer_key};
+pub use handshake::derive_peer_key;
 pub use network::Network;
 pub use peer::{ParsePeerError, Peer, PeerId, PeerKey};
 pub use priority::{

@@ -123,7 +123,10 @@ impl Link {
         if self.active.as_ref().is_some_and(|old| old.remote.incarnation != remote.incarnation) {
             self.take_active();
         }
-        self.inbox.lock().queue.restart_partial_messages();
+        let mut inbox = self.inbox.lock();
+        inbox.queue.restart_partial_messages();
+        inbox.wire_version = Some(remote.wire_version);
+        drop(inbox);
         match self.active.replace(connection) {
             Some(previous) => self.close_connection(previous, now),
             None => self.shared.handler.handle_link_change(self.peer, true),

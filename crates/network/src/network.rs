@@ -79,6 +79,11 @@ impl Network {
         }
     }
 
+    /// Returns the wire version of the newest connection to `peer`, if its link has had one.
+    pub fn get_wire_version(&self, peer: PeerId) -> Option<u8> {
+        self.shared.update_link(peer, |inbox| inbox.wire_version)?
+    }
+
     /// Returns the current ID of each seed.
     pub fn list_seed_ids(&self) -> Vec<PeerId> {
         self.shared.address_book.read().list_seed_ids()

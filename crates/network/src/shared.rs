@@ -36,6 +36,8 @@ pub(crate) struct Inbox {
     key: Option<PeerKey>,
     pub queue: SendQueue,
     pub sessions: Vec<Session>,
+    /// The result of the newest handshake.
+    pub wire_version: Option<u8>,
     pub banned_until: Option<Instant>,
     pub is_persistent: bool,
     pub is_blocked: bool,
@@ -119,7 +121,7 @@ impl Shared {
     ) -> Self {
         let queue_budget = QueueBudget::for_registered_peers();
         let shared = Self {
-            identity: Identity::new(config.secret_key, config.network_id),
+            identity: Identity::new(config.secret_key, config.network_id, &config.wire_versions),
             timeouts,
             probe_factor: AtomicU32::new(1),
             handler,

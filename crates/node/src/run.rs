@@ -87,6 +87,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let network_config = Config {
         secret_key: identity.network_secret,
         network_id: genesis.chain_id.0,
+        wire_versions: crate::wire::WIRE_VERSIONS,
         listen_address: options.listen,
         peers: list_peers(&chain.read_state().membership),
         seeds: options.seeds.clone(),

@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::diagnosis::DiagnosisMessage;
 use crate::sync::SyncMessage;
 
+/// The formats of [`PeerMessage`] that this release can send and receive.
+pub const WIRE_VERSIONS: std::ops::RangeInclusive<u8> =
+    PeerMessage::FORMAT_VERSION..=PeerMessage::FORMAT_VERSION;
+
 /// A message between two nodes.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum PeerMessage {

@@ -38,6 +38,36 @@ async fn refuses_different_network_id() {
 }
 
 #[tokio::test]
+async fn negotiates_the_highest_common_wire_version() {
+    for (wire_versions, expected_version) in [(1..=2, 2), (3..=9, 4)] {
+        let cluster = Cluster::new(2);
+        let config = Config { wire_versions, ..cluster.create_config(1) };
+        let (node, peer) =
+            (cluster.start_node(0).await, Node::start(config, Timeouts::default()).await);
+        node.send_number(peer.id, 7);
+        assert_eq!(peer.wait_for_numbers(1).await, [7]);
+        assert_eq!(node.network.get_wire_version(peer.id), Some(expected_version));
+        assert_eq!(peer.network.get_wire_version(node.id), Some(expected_version));
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_peer_without_a_common_wire_version_and_does_not_ban_it() {
+    let cluster = Cluster::new(2);
+    let config = Config { wire_versions: 5..=6, ..cluster.create_config(1) };
+    let (node, peer) =
+        (cluster.start_node(0).await, Node::start(config, Timeouts::default()).await);
+    peer.send_number(node.id, 0);
+    peer.wait_for_drops(1).await;
+    assert!(node.recorder.link_changes.lock().is_empty());
+
+    peer.network.shutdown();
+    let replacement = cluster.start_node(1).await;
+    replacement.send_number(node.id, 1);
+    assert_eq!(node.wait_for_numbers(1).await, [1]);
+}
+
+#[tokio::test]
 async fn applies_new_address_book() {
     let cluster = Cluster::new(2);
     let config = Config { peers: cluster.list_peers(1), ..cluster.create_config(0) };

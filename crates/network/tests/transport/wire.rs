@@ -13,12 +13,12 @@ use crate::harness::*;
 struct RawClient {
     socket: TcpStream,
     cipher: TransportState,
-    request: [u8; 104],
+    request: [u8; 106],
 }
 
 impl RawClient {
     async fn connect(cluster: &Cluster) -> Self {
-        let prologue = [b"dervanta-transport".as_slice(), &[0, 1], &NETWORK_ID].concat();
+        let prologue = [b"dervanta-transport".as_slice(), &[0, 2], &NETWORK_ID].concat();
         let secret_key = create_secret_key(1);
         let mut noise = Builder::new("Noise_IK_25519_AESGCM_SHA256".parse().unwrap())
             .prologue(&prologue)
@@ -27,11 +27,11 @@ impl RawClient {
             .and_then(Builder::build_initiator)
             .unwrap();
         let mut socket = TcpStream::connect(&cluster.peers[0].address).await.unwrap();
-        let (mut request, mut response, mut confirmation) = ([0; 104], [0; 56], [0; 16]);
-        noise.write_message(&[1; 8], &mut request).unwrap();
+        let (mut request, mut response, mut confirmation) = ([0; 106], [0; 58], [0; 16]);
+        noise.write_message(&[2; 10], &mut request).unwrap();
         socket.write_all(&request).await.unwrap();
         socket.read_exact(&mut response).await.unwrap();
-        noise.read_message(&response, &mut [0; 8]).unwrap();
+        noise.read_message(&response, &mut [0; 10]).unwrap();
         let mut cipher = noise.into_transport_mode().unwrap();
         cipher.write_message(&[], &mut confirmation).unwrap();
         socket.write_all(&confirmation).await.unwrap();
