@@ -38,7 +38,11 @@ pub enum Behaviour {
     DkgInvalidPoints,
     DkgCopiedEphemeralKey,
     DkgFalseComplaint,
+    DkgPaddedReport,
+    DkgLateComplaint,
+    DkgComplaintFlood,
     DkgCensor,
+    FreeEntryFlood,
     Random,
 }
 

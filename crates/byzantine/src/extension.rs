@@ -128,11 +128,13 @@ impl Extension for FaultyExtension {
     fn filter_key_setup(
         &self,
         membership: &Membership,
-        transaction: ValidatorTransaction,
-    ) -> Option<ValidatorTransaction> {
-        let chain_id = self.state.lock().as_ref()?.env.chain_id;
+        transactions: Vec<ValidatorTransaction>,
+    ) -> Vec<ValidatorTransaction> {
+        let Some(chain_id) = self.state.lock().as_ref().map(|state| state.env.chain_id) else {
+            return Vec::new();
+        };
         FaultyMember { chain_id, identity: &self.identity, membership }
-            .filter_transaction(transaction, |behaviour| self.control.trigger_action(behaviour))
+            .filter_transactions(transactions, |behaviour| self.control.trigger_action(behaviour))
     }
 
     fn wrap_backend(&self, backend: Arc<dyn Backend>) -> Arc<dyn Backend> {

@@ -37,7 +37,8 @@ fn execute_block(state: &mut Membership, operations: &[(u16, ValidatorOperation)
         randomness,
         parent_signers: None,
         is_parent_certified: true,
-        lanes: &[],
+        block: None,
+        timestamp_ms: 0,
     };
     let start_time = Instant::now();
     state.execute_block(&context, transactions.iter());
@@ -96,7 +97,10 @@ fn main() -> Result<(), ceremony::CeremonyError> {
         .map(|index| {
             let key = &identities[usize::from(index)].decryption_key;
             let complaint = Complaint::create(parameters, dealer_index, &dealings[0], index, key)?;
-            let complaints = vec![complaint; deals.len()];
+            let complaints = deals
+                .iter()
+                .map(|&(dealer_index, _)| Complaint { dealer_index, ..complaint })
+                .collect();
             Ok((index, ValidatorOperation::Report { group_id, complaints }))
         })
         .collect::<Result<_, ceremony::CeremonyError>>()?;

@@ -70,7 +70,8 @@ fn main() {
             randomness: hash_value("dervanta/example", &height),
             parent_signers: None,
             is_parent_certified: true,
-            lanes: &[],
+            block: None,
+            timestamp_ms: 0,
         };
         let start_time = Instant::now();
         let events = membership.execute_block(&context, transactions.iter());

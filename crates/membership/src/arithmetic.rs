@@ -1,12 +1,24 @@
 //! The curve arithmetic that every node performs on dealings.
 
-use dervanta_crypto::dkg::{CombinedDealing, Dealing, DkgError, Parameters};
+use dervanta_crypto::dkg::{
+    CombinedDealing, Complaint, Dealing, DkgError, EncryptionKey, Parameters, Verdict,
+};
 
 /// The only replaceable part of the state machine, for simulations of thousands of DKGs.
 pub trait DealingArithmetic {
     /// Performs [`Dealing::verify_public`].
     fn verify_dealing(&self, parameters: &Parameters, dealer_index: u16, dealing: &Dealing)
     -> bool;
+
+    /// Performs [`Complaint::judge`].
+    fn judge_complaint(
+        &self,
+        complaint: &Complaint,
+        parameters: &Parameters,
+        dealing: &Dealing,
+        member_index: u16,
+        member_key: &EncryptionKey,
+    ) -> Verdict;
 
     /// Performs [`CombinedDealing::combine`].
     fn combine_dealings(
@@ -28,6 +40,17 @@ impl DealingArithmetic for CurveArithmetic {
         dealing: &Dealing,
     ) -> bool {
         dealing.verify_public(parameters, dealer_index).is_ok()
+    }
+
+    fn judge_complaint(
+        &self,
+        complaint: &Complaint,
+        parameters: &Parameters,
+        dealing: &Dealing,
+        member_index: u16,
+        member_key: &EncryptionKey,
+    ) -> Verdict {
+        complaint.judge(parameters, dealing, member_index, member_key)
     }
 
     fn combine_dealings(

@@ -126,7 +126,7 @@ impl Ceremony {
 
     /// Samples the members and dealers of `group_id`.
     pub fn plan_group(&self, group_id: GroupId) -> GroupPlan {
-        let candidates = (0..).map(ValidatorId).zip(&self.validators).collect::<Vec<_>>();
+        let candidates = (0..).map(ValidatorId).zip(&self.validators).map(Some).collect::<Vec<_>>();
         let context = self.compute_context(group_id);
         let group_size = self.parameters.group_size;
         GroupPlan::sample(group_id, context, &candidates, group_size, self.dealer_count)

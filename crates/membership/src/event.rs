@@ -11,7 +11,7 @@ use crate::Group;
 /// The reason for a slashing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Offence {
-    /// Two conflicting proposals or votes.
+    /// Two conflicting proposals, votes or lane batches.
     Equivocation,
     /// A malformed dealing, or one with an invalid share.
     BadDealing,
@@ -22,18 +22,20 @@ pub enum Offence {
 /// The reason that a group is discarded or retired.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RemovalCause {
-    /// A late complaint was upheld.
+    /// A late complaint was upheld before the activation.
     BadDealing,
     /// The departure limit was reached.
     Departures,
     /// The group's lifetime ended.
     Lifetime,
-    /// The group was too small or blocked an exit, and its replacement is active.
+    /// The group was too small, blocked an exit or was from version 1, and its replacement is active.
     Replaced,
     /// Too few dealings were left at a deadline.
     InsufficientDealings,
     /// Too few members reported.
     InsufficientReports,
+    /// The group was pending when protocol version 1 ended.
+    Upgrade,
 }
 
 /// A change that [`Membership::execute_block`](crate::Membership::execute_block) made.

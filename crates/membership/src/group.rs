@@ -7,7 +7,7 @@ use dervanta_types::{GroupId, GroupKey, ValidatorId, compute_threshold};
 use serde::{Deserialize, Serialize};
 
 use crate::Identity;
-use crate::state::is_valid_member_list;
+use crate::registry::Registry;
 
 /// The result of one DKG. It never changes.
 ///
@@ -71,9 +71,9 @@ impl Group {
     }
 
     /// Returns whether the lists agree in length and name only registered validators.
-    pub(crate) fn is_consistent(&self, validator_count: usize) -> bool {
+    pub(crate) fn is_consistent(&self, registry: &Registry) -> bool {
         let mut dealer_indices = self.combined_dealing.ephemeral_keys.iter().map(|entry| entry.0);
-        is_valid_member_list(&self.members, validator_count)
+        registry.is_valid_member_list(&self.members)
             && dealer_indices.all(|index| usize::from(index) < self.members.len())
             && self.members.len() == self.combined_dealing.encrypted_shares.len()
             && self.dealing_hashes.len() == self.combined_dealing.ephemeral_keys.len()

@@ -30,10 +30,8 @@ pub struct GroupStatus {
     pub reporters: Bitmap,
     /// Number of members that are slashed, or whose exit or ejection is fixed.
     pub departed_count: usize,
-    /// Number of further members that await exit.
+    /// Number of further members that are at the head of the exit queue.
     pub exiting_count: usize,
-    /// Whether a late complaint has shown that one of its dealings is bad.
-    pub has_bad_dealing: bool,
 }
 
 /// A group that is active or awaits activation.
@@ -56,7 +54,6 @@ impl GroupEntry {
             reporters,
             departed_count: 0,
             exiting_count: 0,
-            has_bad_dealing: false,
         };
         Self { group: Hashed::new(group), status }
     }
@@ -76,15 +73,13 @@ impl GroupEntry {
         self.status.reporters.contains(member_index.into())
     }
 
-    /// Returns the number of further departures that reach the limit, or 0 if the group is unfit:
-    /// at the limit, or with a bad dealing.
+    /// Returns the number of further departures that reach the limit.
     pub(crate) fn get_departure_allowance(&self) -> usize {
-        let limit = compute_departure_limit(self.group.members.len());
-        if self.status.has_bad_dealing {
-            0
-        } else {
-            limit.saturating_sub(self.status.departed_count)
-        }
+        compute_departure_limit(self.group.members.len()).saturating_sub(self.status.departed_count)
+    }
+
+    pub(crate) fn is_unfit(&self) -> bool {
+        self.get_departure_allowance() == 0
     }
 }
 
@@ -162,6 +157,10 @@ impl Groups {
 
     pub fn find_entry(&self, group_id: GroupId) -> Option<&GroupEntry> {
         self.iter_entries().find(|entry| entry.group.id == group_id)
+    }
+
+    pub fn find_qualified_index(&self, group_id: GroupId) -> Option<usize> {
+        self.qualified.iter().position(|entry| entry.group.id == group_id)
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = &GroupEntry> {

@@ -4,7 +4,9 @@
 //! functions. [`local_ceremony`] runs those steps in one process, and is the only module that uses
 //! threads.
 
+mod admission;
 mod arithmetic;
+mod candidates;
 pub mod ceremony;
 mod event;
 mod execution;
@@ -25,6 +27,7 @@ mod status;
 mod table;
 mod validator;
 
+pub use admission::Rejection;
 pub use arithmetic::{CurveArithmetic, DealingArithmetic};
 pub use dervanta_types::{
     DkgPhase as Phase, MAX_ADDRESS_BYTES, NetworkKey, ValidatorStage, ValidatorStatus,
@@ -32,7 +35,7 @@ pub use dervanta_types::{
 pub use event::{Event, Offence, RemovalCause, sum_penalties};
 pub use execution::{
     BlockContext, BlockExecution, MAX_BOND_CHECKS_PER_BLOCK, MAX_EVIDENCE_CHECKS_PER_BLOCK,
-    MAX_VERDICTS_PER_BLOCK,
+    MAX_LATE_VERDICTS_PER_BLOCK, MAX_VERDICTS_PER_BLOCK,
 };
 pub use group::{Group, hash_polynomial};
 pub use groups::{GroupEntry, GroupStatus, GroupTerm, compute_departure_limit};

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::encoding::Versioned;
 use dervanta_types::{
-    Amount, CertifiedState, GroupId, GroupKey, Height, LaneSchedule, Parameters, Region,
-    ValidatorId, ValidatorTransaction, select_group_index,
+    Amount, CertifiedState, ChainId, Entry, GroupId, GroupKey, Height, LaneSchedule, Parameters,
+    Region, ValidatorId, ValidatorPriority, ValidatorTransaction, ValidatorTransactionBody,
+    select_group_index,
 };
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::state::State;
 use crate::{
     BlockContext, BlockExecution, CurveArithmetic, DealingArithmetic, Event, Group, GroupEntry,
-    GroupTerm, KeyLog, KeySetup, StateError, Validator, ValidatorStatus,
+    GroupTerm, KeyLog, KeySetup, Rejection, StateError, Validator, ValidatorStage, ValidatorStatus,
 };
 
 /// Validators, validator sets, groups and DKGs after some block.
@@ -47,25 +48,30 @@ impl Membership {
         self.state.height
     }
 
-    /// Returns every validator that was ever bonded, indexed by [`ValidatorId`].
-    pub fn get_validators(&self) -> &[Validator] {
-        &self.state.registry.validators
+    /// Returns the height of the first block of protocol version 2, or 0 if genesis has at least
+    /// that version. While the tip has version 1, it is the next height.
+    pub fn get_version_2_height(&self) -> Height {
+        self.state.version_2_height
     }
 
     /// Returns the record of `validator`, if it is registered.
     pub fn get_validator(&self, validator: ValidatorId) -> Option<&Validator> {
-        self.state.registry.validators.get(validator.to_index())
+        self.state.registry.find_record(validator)
     }
 
     /// Returns the registered validators, ascending by ID.
     pub fn iter_validators(&self) -> impl ExactSizeIterator<Item = (ValidatorId, &Validator)> {
-        let validators = self.state.registry.validators.iter().enumerate();
-        validators.map(|(index, validator)| (ValidatorId(index as u32), validator))
+        self.state.registry.iter_validators()
     }
 
-    /// Returns the commitment to [`Self::get_validators`]. A bond or an address change alters it.
+    /// Returns whether `validator` was registered, and has left the state with its keys.
+    pub fn is_removed_validator(&self, validator: ValidatorId) -> bool {
+        validator < self.state.registry.get_next_id() && self.get_validator(validator).is_none()
+    }
+
+    /// Returns the commitment to the records of [`Self::iter_validators`].
     pub fn get_registry_hash(&self) -> Hash {
-        self.state.registry.validators.get_root().hash
+        self.state.registry.get_records_hash()
     }
 
     /// Returns the validator that registered `identity_key`.
@@ -75,22 +81,23 @@ impl Membership {
 
     /// Returns the state of `validator`, if it is registered.
     pub fn get_validator_status(&self, validator: ValidatorId) -> Option<ValidatorStatus> {
-        let State { registry, parameters, .. } = &self.state;
-        let tenure = registry.tenures.get(validator.to_index())?;
+        let State { registry, bond_lock, height, .. } = &self.state;
+        let tenure = registry.find_tenure(validator)?;
         Some(ValidatorStatus {
             stage: tenure.stage,
             bond: tenure.bond,
             join_height: tenure.join_height,
             exit_height: tenure.exit_height,
-            unlock_height: tenure.get_unlock_height(parameters.evidence_period),
+            unlock_height: tenure.get_unlock_height(bond_lock),
+            unlock_timestamp_ms: tenure.get_unlock_timestamp_ms(bond_lock, height.get_next()),
             group_count: tenure.group_count,
-            last_seen_height: registry.last_seen_heights[validator.to_index()],
+            last_seen_height: registry.get_last_seen_height(validator),
         })
     }
 
     /// Returns the sum of all bonds, which equals the ledger's bonded coins.
     pub fn compute_bonded_coins(&self) -> Amount {
-        let bonds = self.state.registry.tenures.iter().map(|tenure| tenure.bond.0);
+        let bonds = self.state.registry.iter_tenures().map(|(_, tenure)| tenure.bond.0);
         Amount(bonds.fold(0, u64::saturating_add))
     }
 
@@ -109,20 +116,20 @@ impl Membership {
 
     /// Returns the region that `validator` has declared, or region 0.
     pub fn get_region(&self, validator: ValidatorId) -> Region {
-        let tenure = self.state.registry.tenures.get(validator.to_index());
+        let tenure = self.state.registry.find_tenure(validator);
         tenure.map(|tenure| tenure.region).unwrap_or_default()
     }
 
     /// Returns the highest `signed_height` among the executed heartbeats of `validator`.
     pub fn get_last_heartbeat(&self, validator: ValidatorId) -> Option<Height> {
-        self.state.registry.tenures.get(validator.to_index())?.last_heartbeat
+        self.state.registry.find_tenure(validator)?.last_heartbeat
     }
 
     /// Returns the highest height at which the chain shows a vote or heartbeat of `validator`.
     pub fn get_last_signed_height(&self, validator: ValidatorId) -> Option<Height> {
         let registry = &self.state.registry;
-        let tenure = registry.tenures.get(validator.to_index())?;
-        let last_seen_height = Some(registry.last_seen_heights[validator.to_index()]);
+        let tenure = registry.find_tenure(validator)?;
+        let last_seen_height = Some(registry.get_last_seen_height(validator));
         // Joining counts as activity, but involves no signature.
         if last_seen_height == tenure.join_height {
             tenure.last_heartbeat
@@ -131,20 +138,26 @@ impl Membership {
         }
     }
 
-    /// Returns whether `validator` can be ejected, and is unseen for half of the ejection timeout.
+    /// Returns whether `validator` can incur the ejection penalty, and is unseen for half of the
+    /// ejection timeout.
     pub fn needs_heartbeat(&self, validator: ValidatorId) -> bool {
         let State { registry, parameters, height, .. } = &self.state;
-        let index = validator.to_index();
-        let Some(tenure) = registry.tenures.get(index) else { return false };
-        let unseen_time = height.0.saturating_sub(registry.last_seen_heights[index].0);
+        let Some(tenure) = registry.find_tenure(validator) else { return false };
+        let unseen_time = height.0.saturating_sub(registry.get_last_seen_height(validator).0);
         tenure.has_joined(*height)
-            && !tenure.is_departed()
+            && tenure.has_duties(height.get_next())
+            && !matches!(tenure.stage, ValidatorStage::Ejected | ValidatorStage::Slashed)
             && unseen_time >= parameters.ejection_timeout / 2
     }
 
     /// Returns the groups that can be selected, ascending by ID. There is at least one.
     pub fn get_active_groups(&self) -> &[Arc<Group>] {
         &self.state.groups.active_groups
+    }
+
+    /// Returns the number of active groups that protocol version 1 created.
+    pub fn count_version_1_groups(&self) -> usize {
+        self.state.count_version_1_groups()
     }
 
     /// Returns the active group `group_id`.
@@ -237,6 +250,41 @@ impl Membership {
     /// of the block holds. It performs no curve operation, and disregards the block's budgets.
     pub fn is_useful(&self, transaction: &ValidatorTransaction) -> bool {
         self.state.is_useful(&transaction.body)
+    }
+
+    /// Checks whether a producer should include `entry`, whose signature the caller verifies.
+    ///
+    /// It verifies bond requests, evidence and late complaints, which can take milliseconds, and
+    /// applies [`Self::is_useful`]. A malformed dealing or a false complaint in a DKG passes,
+    /// because its inclusion costs the sender's bond.
+    pub fn verify_entry(&self, chain_id: &ChainId, entry: &Entry) -> Result<(), Rejection> {
+        self.verify_entry_with(chain_id, entry, &CurveArithmetic)
+    }
+
+    /// Performs [`Self::verify_entry`] with a replacement of the curve arithmetic.
+    pub fn verify_entry_with(
+        &self,
+        chain_id: &ChainId,
+        entry: &Entry,
+        arithmetic: &dyn DealingArithmetic,
+    ) -> Result<(), Rejection> {
+        self.state.verify_entry(chain_id, entry, arithmetic)
+    }
+
+    /// Returns the priority of `body` for the next block. `seed` should change at each height.
+    pub fn get_priority(&self, body: &ValidatorTransactionBody, seed: &Hash) -> ValidatorPriority {
+        self.state.get_priority(body, seed)
+    }
+
+    /// Makes the next block the first of a protocol version that has `parameters`.
+    ///
+    /// That block samples nothing, and bonds stay locked for at least as long as before.
+    /// `epoch_length` must not change, since it defines the epoch of every height.
+    pub fn start_version(&mut self, parameters: Parameters) {
+        let state = &mut self.state;
+        state.version_height = state.height.get_next();
+        state.bond_lock = state.bond_lock.cover_period(&parameters);
+        state.parameters = parameters;
     }
 
     /// Starts the next block. The ledger executes its transactions against the result, and

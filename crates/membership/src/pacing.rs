@@ -7,10 +7,16 @@ use crate::MAX_DEALER_COUNT;
 /// Upper bound on the bytes of a validator transaction besides its dealing or complaints.
 const ENVELOPE_BYTES: u64 = 96;
 
+/// Returns the bytes of budget that a dealing for `member_count` takes.
+pub(crate) fn compute_dealing_bytes(member_count: usize) -> u64 {
+    // Commitments, ciphertexts, the ephemeral key and two proofs.
+    (96 * compute_threshold(member_count) + 32 * member_count + 160) as u64 + ENVELOPE_BYTES
+}
+
 /// The cost of a DKG of one group size.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Pace {
-    /// Key-setup bytes that one block may execute.
+    /// Bytes of dealings that one block may execute.
     pub budget_bytes: u64,
     /// Bytes of budget that one DKG takes, including the remainders that no dealing fits into.
     pub dkg_bytes: u64,
@@ -23,11 +29,8 @@ pub(crate) struct Pace {
 impl Pace {
     pub fn new(parameters: &Parameters, member_count: usize) -> Self {
         let budget_bytes = u64::from(parameters.get_key_setup_budget());
-        let commitment_count = compute_threshold(member_count) as u64;
+        let dealings_per_block = budget_bytes / compute_dealing_bytes(member_count);
         let member_count = member_count as u64;
-        // Commitments, ciphertexts, the ephemeral key and two proofs.
-        let dealing_bytes = 96 * commitment_count + 32 * member_count + 160 + ENVELOPE_BYTES;
-        let dealings_per_block = budget_bytes / dealing_bytes;
         let dealer_count = member_count.min(MAX_DEALER_COUNT.into());
         let dkg_bytes =
             dealer_count * budget_bytes / dealings_per_block + member_count * ENVELOPE_BYTES;

@@ -2,14 +2,17 @@
 
 use std::ops::RangeInclusive;
 
-use dervanta_types::{MAX_BATCH_BYTES, Parameters};
+use dervanta_types::{MAX_BATCH_BYTES, Parameters, ValidatorId};
 
 /// No exit, ejection or slashing takes the validator set below this size.
 pub const MIN_VALIDATOR_COUNT: usize = 4;
 /// Maximum number of validators that are in the set or wait to join it.
 pub const MAX_VALIDATOR_COUNT: u32 = 65_536;
-/// Maximum number of validators that were ever bonded.
-pub const MAX_REGISTRY_COUNT: u32 = 1 << 20;
+/// Maximum number of validators in the state. Each stays for at least two evidence periods, so by
+/// default a registry that is always full uses up the IDs in 157 years.
+pub const MAX_REGISTRY_COUNT: u32 = 1 << 19;
+/// The IDs from this one name peers that are not registered.
+pub(crate) const VALIDATOR_ID_LIMIT: ValidatorId = ValidatorId((1 << 31) - 1);
 /// Maximum `group_size`. A dealing of this size, 82 KB, fits in one batch.
 pub const MAX_GROUP_SIZE: u16 = 1024;
 /// Maximum `group_count`.

@@ -14,7 +14,8 @@ use std::sync::Arc;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_types::{
-    ChainId, GroupId, ValidatorId, ValidatorTransaction, ValidatorTransactionBody,
+    ChainId, GroupId, ValidatorId, ValidatorOperation, ValidatorTransaction,
+    ValidatorTransactionBody,
 };
 
 use self::session::Session;
@@ -126,21 +127,27 @@ impl<S: GroupStore> Participant<S> {
         steps.find(|progress| !matches!(progress, Progress::Idle)).unwrap_or(Progress::Idle)
     }
 
-    /// Returns the transactions that the next block should execute, at most one for each group.
-    /// Each is returned unchanged for as long as it is useful.
+    /// Returns the transactions that the next block should execute, at most one for each group and
+    /// kind. Each is returned unchanged for as long as it is useful.
     pub fn list_due_transactions(&mut self) -> &[ValidatorTransaction] {
         let Some(validator) = self.find_local_id() else { return &[] };
         let Self { chain_id, identity, membership, sessions, transactions, .. } = self;
         let setup_operations = membership
             .get_key_setups()
-            .filter_map(|setup| sessions.get(&setup.get_group_id())?.find_setup_operation(setup));
+            .filter_map(|setup| Some((setup, sessions.get(&setup.get_group_id())?)))
+            .flat_map(|(setup, session)| {
+                [session.find_complaint(setup), session.find_setup_operation(setup)]
+            })
+            .flatten();
         let late_complaints = sessions.values().flat_map(|session| &session.late_complaints);
         let signed_height = membership.get_height().get_next();
 
+        let get_key =
+            |operation: &ValidatorOperation| (operation.get_group_id(), operation.get_kind());
         transactions.retain(|transaction| membership.is_useful(transaction));
         for operation in setup_operations.chain(late_complaints.cloned()) {
-            let group_id = operation.get_group_id();
-            if transactions.iter().all(|held| held.body.operation.get_group_id() != group_id) {
+            if transactions.iter().all(|held| get_key(&held.body.operation) != get_key(&operation))
+            {
                 let body = ValidatorTransactionBody { validator, signed_height, operation };
                 let transaction = identity.sign_transaction(chain_id, body);
                 transactions.extend(membership.is_useful(&transaction).then_some(transaction));

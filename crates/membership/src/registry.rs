@@ -1,4 +1,4 @@
-//! Every validator that was ever bonded.
+//! The validators that have a bond or a duty, or had one recently.
 
 use std::sync::Arc;
 
@@ -7,39 +7,71 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::{Amount, Height, ValidatorId};
 use serde::{Deserialize, Serialize};
 
-use crate::status::Tenure;
+use crate::status::{BlockTime, Tenure};
 use crate::table::Table;
 use crate::validator::KeyIndex;
 use crate::{RegistrationError, Validator, ValidatorStage};
 
-/// Three tables, indexed by [`ValidatorId`], that change at different rates. Entries are never
-/// removed, so an ID always names the same node.
+/// Tables with one row for each validator. They are separate because they change at different
+/// rates.
+///
+/// A method that takes an ID and returns no `Option` panics unless that validator is registered.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Registry {
-    pub validators: Table<Validator>,
-    pub tenures: Table<Tenure>,
-    pub last_seen_heights: Table<Height>,
+    /// Ascending. An ID is never reused, so it always names the same keys.
+    ids: Table<ValidatorId>,
+    validators: Table<Validator>,
+    tenures: Table<Tenure>,
+    last_seen_heights: Table<Height>,
+    next_id: ValidatorId,
     /// Derived by [`Self::rebuild_key_index`].
     #[serde(skip)]
     pub key_index: Arc<KeyIndex>,
 }
 
 impl Registry {
-    /// Returns the registry of genesis, in which every validator is active and has `bond`.
-    pub fn create_initial(validators: Vec<Validator>, bond: Amount) -> Self {
-        let (stage, join_height) = (ValidatorStage::Active, Some(Height(0)));
-        let tenure = Tenure { stage, join_height, ..Tenure::new(bond) };
+    /// Returns a registry whose rows have the IDs from 0.
+    pub fn new(
+        validators: Vec<Validator>,
+        tenures: Vec<Tenure>,
+        last_seen_heights: Vec<Height>,
+    ) -> Self {
+        let next_id = ValidatorId(validators.len() as u32);
         Self {
-            tenures: Table::new(vec![tenure; validators.len()]),
-            last_seen_heights: Table::new(vec![Height(0); validators.len()]),
+            ids: Table::new((0..next_id.0).map(ValidatorId).collect()),
             validators: Table::new(validators),
+            tenures: Table::new(tenures),
+            last_seen_heights: Table::new(last_seen_heights),
+            next_id,
             key_index: Arc::default(),
         }
     }
 
+    /// Returns the registry of genesis, in which every validator is active and has `bond`.
+    pub fn create_initial(validators: Vec<Validator>, bond: Amount) -> Self {
+        let (stage, join_height) = (ValidatorStage::Active, Some(Height(0)));
+        let tenure = Tenure { stage, join_height, ..Tenure::new(bond) };
+        let row_count = validators.len();
+        Self::new(validators, vec![tenure; row_count], vec![Height(0); row_count])
+    }
+
+    /// Returns whether the tables agree in length, and the IDs ascend below `next_id`.
+    pub fn is_consistent(&self) -> bool {
+        let row_counts = [self.validators.len(), self.tenures.len(), self.last_seen_heights.len()];
+        row_counts == [self.ids.len(); 3]
+            && self.ids.iter().chain([&self.next_id]).is_sorted_by(|left, right| left < right)
+    }
+
+    /// Returns whether `members` is a non-empty, strictly ascending list of registered validators.
+    pub fn is_valid_member_list(&self, members: &[ValidatorId]) -> bool {
+        !members.is_empty()
+            && members.is_sorted_by(|left, right| left < right)
+            && members.iter().all(|&id| self.find_row_index(id).is_some())
+    }
+
     pub fn rebuild_key_index(&mut self) -> Result<(), RegistrationError> {
         let mut key_index = KeyIndex::default();
-        for (id, validator) in (0..).map(ValidatorId).zip(self.validators.iter()) {
+        for (id, validator) in self.iter_validators() {
             key_index.check_unused(validator)?;
             key_index.insert_keys(id, validator);
         }
@@ -49,25 +81,83 @@ impl Registry {
 
     /// Appends a pending validator whose keys are unused.
     pub fn add_validator(&mut self, validator: Validator, bond: Amount) -> ValidatorId {
-        let id = ValidatorId(self.validators.len() as u32);
+        let id = self.next_id;
+        self.next_id = id.get_next();
         Arc::make_mut(&mut self.key_index).insert_keys(id, &validator);
+        self.ids.push_record(id);
         self.validators.push_record(validator);
         self.tenures.push_record(Tenure::new(bond));
         self.last_seen_heights.push_record(Height(0));
         id
     }
 
-    /// Returns the tenure of a registered validator.
+    /// Deletes the rows of `ids`, which ascend. It hashes every table again.
+    pub fn remove_validators(&mut self, ids: &[ValidatorId]) {
+        let row_indices: Vec<_> = ids.iter().map(|&id| self.get_row_index(id)).collect();
+        for &index in &row_indices {
+            Arc::make_mut(&mut self.key_index).remove_keys(&self.validators[index]);
+        }
+        self.ids.remove_records(&row_indices);
+        self.validators.remove_records(&row_indices);
+        self.tenures.remove_records(&row_indices);
+        self.last_seen_heights.remove_records(&row_indices);
+    }
+
+    fn find_row_index(&self, id: ValidatorId) -> Option<usize> {
+        self.ids.binary_search(&id).ok()
+    }
+
+    fn get_row_index(&self, id: ValidatorId) -> usize {
+        self.find_row_index(id).unwrap_or_else(|| panic!("validator {id} is not registered"))
+    }
+
+    pub fn get_next_id(&self) -> ValidatorId {
+        self.next_id
+    }
+
+    pub fn iter_validators(&self) -> impl ExactSizeIterator<Item = (ValidatorId, &Validator)> {
+        self.ids.iter().copied().zip(self.validators.iter())
+    }
+
+    pub fn find_record(&self, id: ValidatorId) -> Option<&Validator> {
+        Some(&self.validators[self.find_row_index(id)?])
+    }
+
+    pub fn get_record(&self, id: ValidatorId) -> &Validator {
+        &self.validators[self.get_row_index(id)]
+    }
+
+    pub fn edit_record(&mut self, id: ValidatorId) -> &mut Validator {
+        self.validators.edit_record(self.get_row_index(id))
+    }
+
+    pub fn iter_tenures(&self) -> impl Iterator<Item = (ValidatorId, &Tenure)> {
+        self.ids.iter().copied().zip(self.tenures.iter())
+    }
+
+    /// Returns, ascending, the validators whose tenure satisfies `predicate`.
+    pub fn list_ids(&self, predicate: impl Fn(&Tenure) -> bool) -> Vec<ValidatorId> {
+        self.iter_tenures().filter(|(_, tenure)| predicate(tenure)).map(|(id, _)| id).collect()
+    }
+
+    pub fn find_tenure(&self, id: ValidatorId) -> Option<&Tenure> {
+        Some(&self.tenures[self.find_row_index(id)?])
+    }
+
     pub fn get_tenure(&self, id: ValidatorId) -> &Tenure {
-        &self.tenures[id.to_index()]
+        &self.tenures[self.get_row_index(id)]
     }
 
     pub fn edit_tenure(&mut self, id: ValidatorId) -> &mut Tenure {
-        self.tenures.edit_record(id.to_index())
+        self.tenures.edit_record(self.get_row_index(id))
+    }
+
+    pub fn get_last_seen_height(&self, id: ValidatorId) -> Height {
+        self.last_seen_heights[self.get_row_index(id)]
     }
 
     pub fn record_activity(&mut self, id: ValidatorId, height: Height) {
-        let last_seen_height = self.last_seen_heights.edit_record(id.to_index());
+        let last_seen_height = self.last_seen_heights.edit_record(self.get_row_index(id));
         *last_seen_height = height.max(*last_seen_height);
     }
 
@@ -78,24 +168,35 @@ impl Registry {
         }
     }
 
-    /// Undoes [`Self::lock_bonds`] for a group that ends at `height`.
-    pub fn release_bonds(&mut self, members: &[ValidatorId], height: Height) {
+    /// Undoes [`Self::lock_bonds`] for a group that ends at `time`.
+    pub fn release_bonds(&mut self, members: &[ValidatorId], time: BlockTime) {
         for &id in members {
             let tenure = self.edit_tenure(id);
             tenure.group_count -= 1;
-            tenure.group_release_height = height;
+            tenure.last_duty_time = time;
         }
     }
 
     pub fn commit_changes(&mut self) {
+        self.ids.commit_changes();
         self.validators.commit_changes();
         self.tenures.commit_changes();
         self.last_seen_heights.commit_changes();
     }
 
+    /// Returns the commitment to the keys, addresses and owners.
+    pub fn get_records_hash(&self) -> Hash {
+        self.validators.get_root().hash
+    }
+
     pub fn compute_hash(&self) -> Hash {
-        let Self { validators, tenures, last_seen_heights, key_index: _ } = self;
-        let roots = [validators.get_root(), tenures.get_root(), last_seen_heights.get_root()];
-        hash_value("dervanta/registry", &roots)
+        let Self { ids, validators, tenures, last_seen_heights, next_id, key_index: _ } = self;
+        let roots = [
+            ids.get_root(),
+            validators.get_root(),
+            tenures.get_root(),
+            last_seen_heights.get_root(),
+        ];
+        hash_value("dervanta/registry", &(roots, next_id))
     }
 }

@@ -12,6 +12,7 @@ use crate::groups::Groups;
 use crate::hashed::Hashed;
 use crate::pacing::Pace;
 use crate::registry::Registry;
+use crate::status::BondLock;
 use crate::{
     Group, GroupEntry, KeySetup, RangeError, RegistrationError, Validator, validate_parameters,
 };
@@ -24,14 +25,12 @@ pub enum StateError {
     Parameter(#[from] RangeError),
     #[error(transparent)]
     Registration(#[from] RegistrationError),
-    #[error(
-        "a validator set is empty, repeats an ID, or exceeds validator_count {validator_count}"
-    )]
-    InvalidValidatorSet { validator_count: usize },
-    #[error("a join or exit queue holds an ID that exceeds validator_count {validator_count}")]
-    InvalidQueue { validator_count: usize },
-    #[error("a table has {row_count} rows; expected validator_count {validator_count}")]
-    RowCountMismatch { row_count: usize, validator_count: usize },
+    #[error("a validator set is empty, repeats an ID, or holds one that is not registered")]
+    InvalidValidatorSet,
+    #[error("a queue or a lane names validator {validator}, which is not registered")]
+    UnknownValidator { validator: ValidatorId },
+    #[error("the registry's tables differ in row count, or its IDs do not ascend")]
+    InconsistentRegistry,
     #[error("there is no active group, or the groups or key setups do not ascend by ID")]
     InvalidGroupList,
     #[error("the members, keys and ciphertexts of group {group_id} are inconsistent")]
@@ -44,6 +43,11 @@ pub(crate) struct State {
     pub parameters: Parameters,
     /// Height of the last executed block.
     pub height: Height,
+    /// Height of the first block of the protocol version, or 0 if genesis has that version.
+    pub version_height: Height,
+    /// The same for version 2.
+    pub version_2_height: Height,
+    pub bond_lock: BondLock,
     pub registry: Registry,
     /// The sets of the previous, the current and the next epoch, each in position order. The current
     /// epoch is that of the next height.
@@ -102,8 +106,11 @@ impl State {
         });
         let validator_set = Hashed::<[ValidatorId]>::new(validator_set);
         Self {
+            bond_lock: BondLock::default().cover_period(&parameters),
             parameters,
             height: Height(0),
+            version_height: Height(0),
+            version_2_height: Height(0),
             registry,
             validator_sets: std::array::from_fn(|_| validator_set.clone()),
             churn: Churn::default(),
@@ -133,10 +140,26 @@ impl State {
         self.key_setups.binary_search_by_key(&group_id, KeySetup::get_group_id).ok()
     }
 
+    pub fn find_key_setup(&self, group_id: GroupId) -> Option<&KeySetup> {
+        Some(&self.key_setups[self.find_key_setup_index(group_id)?])
+    }
+
+    /// Returns whether version 1 activated the group of `entry`. Its sample could be steered.
+    pub fn is_from_version_1(&self, entry: &GroupEntry) -> bool {
+        entry.status.activation_height < self.version_2_height
+    }
+
+    pub fn count_version_1_groups(&self) -> usize {
+        self.groups.active.iter().filter(|entry| self.is_from_version_1(entry)).count()
+    }
+
     pub fn compute_hash(&self) -> Hash {
         let Self {
             parameters,
             height,
+            version_height,
+            version_2_height,
+            bond_lock,
             registry,
             validator_sets,
             churn,
@@ -153,7 +176,17 @@ impl State {
         );
         hash_value(
             "dervanta/membership",
-            &(parameters, height, churn, schedule, lanes, part_hashes),
+            &(
+                parameters,
+                height,
+                version_height,
+                version_2_height,
+                bond_lock,
+                churn,
+                schedule,
+                lanes,
+                part_hashes,
+            ),
         )
     }
 
@@ -168,24 +201,23 @@ impl State {
     }
 
     fn check_validators(&self) -> Result<(), StateError> {
-        let validator_count = self.registry.validators.len();
-        for row_count in [self.registry.tenures.len(), self.registry.last_seen_heights.len()] {
-            if row_count != validator_count {
-                return Err(StateError::RowCountMismatch { row_count, validator_count });
-            }
+        let Self { registry, validator_sets, churn, lanes, .. } = self;
+        if !registry.is_consistent() {
+            return Err(StateError::InconsistentRegistry);
         }
-        for validator_set in &self.validator_sets {
+        for validator_set in validator_sets {
             let mut sorted_set = validator_set.to_vec();
             sorted_set.sort_unstable();
-            if !is_valid_member_list(&sorted_set, validator_count) {
-                return Err(StateError::InvalidValidatorSet { validator_count });
+            if !registry.is_valid_member_list(&sorted_set) {
+                return Err(StateError::InvalidValidatorSet);
             }
         }
-        let mut queued_ids = self.churn.join_queue.iter().chain(&self.churn.exit_queue);
-        if queued_ids.any(|id| id.to_index() >= validator_count) {
-            return Err(StateError::InvalidQueue { validator_count });
+        let producers = lanes.get_terms().iter().map(|term| &term.producer);
+        let mut ids = churn.join_queue.iter().chain(&churn.exit_queue).chain(producers);
+        match ids.find(|&&id| registry.find_tenure(id).is_none()) {
+            Some(&validator) => Err(StateError::UnknownValidator { validator }),
+            None => Ok(()),
         }
-        Ok(())
     }
 
     fn check_groups(&self) -> Result<(), StateError> {
@@ -196,14 +228,13 @@ impl State {
         {
             return Err(StateError::InvalidGroupList);
         }
-        let validator_count = self.registry.validators.len();
         let invalid_groups = (groups.iter_entries().map(|entry| &entry.group))
             .chain(&groups.tip_group)
-            .filter(|group| !group.is_consistent(validator_count))
+            .filter(|group| !group.is_consistent(&self.registry))
             .map(|group| group.id);
         let invalid_setups = (key_setups.iter())
             .filter(|KeySetup { plan, tally, .. }| {
-                !plan.is_consistent(validator_count) || !tally.is_consistent(plan)
+                !plan.is_consistent(&self.registry) || !tally.is_consistent(plan)
             })
             .map(KeySetup::get_group_id);
         match invalid_groups.chain(invalid_setups).next() {
@@ -211,10 +242,4 @@ impl State {
             None => Ok(()),
         }
     }
-}
-
-/// Returns whether `members` is a non-empty, strictly ascending list of registered validators.
-pub(crate) fn is_valid_member_list(members: &[ValidatorId], validator_count: usize) -> bool {
-    members.is_sorted_by(|left, right| left < right)
-        && members.last().is_some_and(|member| member.to_index() < validator_count)
 }

@@ -1,4 +1,4 @@
-//! A growing list of records with an incremental commitment.
+//! A list of records with an incremental commitment.
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -36,6 +36,13 @@ impl<T: Clone + Serialize> Table<T> {
     pub fn edit_record(&mut self, index: usize) -> &mut T {
         self.dirty_leaves.insert(index / RECORDS_PER_LEAF);
         &mut Arc::make_mut(&mut self.records)[index]
+    }
+
+    /// Removes the records at `indices`, which ascend, and hashes all others again.
+    pub fn remove_records(&mut self, indices: &[usize]) {
+        let rows = self.records.iter().enumerate();
+        let remaining_rows = rows.filter(|(index, _)| indices.binary_search(index).is_err());
+        *self = Self::new(remaining_rows.map(|(_, record)| record.clone()).collect());
     }
 
     /// Hashes the leaves that changed.

@@ -7,7 +7,8 @@ use dervanta_crypto::dkg::EncryptionKey;
 use dervanta_crypto::ed25519::{is_weak_key, verify_signature};
 use dervanta_crypto::{BlsPublicKey, BlsSignature, Ed25519PublicKey, Hash, hash_parts};
 use dervanta_types::{
-    AccountId, BOND_NAMESPACE, BondRequest, ChainId, MAX_ADDRESS_BYTES, NetworkKey, ValidatorId,
+    AccountId, BOND_NAMESPACE, BondRequest, ChainId, Failure, MAX_ADDRESS_BYTES, NetworkKey,
+    ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -96,14 +97,18 @@ pub fn is_valid_address(address: &str) -> bool {
             .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
 }
 
-/// Returns whether the identity key of `request` signed it for `owner` on `chain_id`.
-pub(crate) fn verify_bond_signature(
-    request: &BondRequest,
+/// Verifies the keys of `request`, and that its identity key signed it for `owner` on `chain_id`.
+pub(crate) fn verify_bond_request(
     chain_id: &ChainId,
     owner: AccountId,
-) -> bool {
+    request: &BondRequest,
+) -> Result<Validator, Failure> {
     let payload = request.compute_payload(chain_id, owner);
-    verify_signature(&request.identity_key, BOND_NAMESPACE, &payload.0, &request.signature)
+    let registration = Registration::from_bond_request(request, owner);
+    let is_valid =
+        verify_signature(&request.identity_key, BOND_NAMESPACE, &payload.0, &request.signature)
+            && registration.verify().is_ok();
+    is_valid.then_some(registration.validator).ok_or(Failure::InvalidBondRequest)
 }
 
 /// Verifies `registrations`, whose indices are the validator IDs, and that no key repeats.
@@ -139,6 +144,12 @@ impl KeyIndex {
 
     pub fn insert_keys(&mut self, id: ValidatorId, validator: &Validator) {
         self.0.extend(hash_keys(validator).map(|(_, key_hash)| (key_hash, id)));
+    }
+
+    pub fn remove_keys(&mut self, validator: &Validator) {
+        for (_, key_hash) in hash_keys(validator) {
+            self.0.remove(&key_hash);
+        }
     }
 }
 

@@ -36,14 +36,14 @@ pub trait Extension: Send + Sync {
         Some(Cow::Borrowed(message))
     }
 
-    /// Returns what the node submits instead of a key-setup `transaction` that is due after
+    /// Returns what the node submits instead of the key-setup `transactions` that are due after
     /// `membership`. The key-setup thread calls it again at each height.
     fn filter_key_setup(
         &self,
         _membership: &Membership,
-        transaction: ValidatorTransaction,
-    ) -> Option<ValidatorTransaction> {
-        Some(transaction)
+        transactions: Vec<ValidatorTransaction>,
+    ) -> Vec<ValidatorTransaction> {
+        transactions
     }
 
     /// Returns the source of the HTTP API's data.

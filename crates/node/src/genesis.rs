@@ -90,7 +90,7 @@ impl Genesis {
     ) -> Result<Self, GenesisError> {
         let membership = &ceremony.membership;
         let account_count = ledger.get_summary().account_count;
-        let mut owners = membership.get_validators().iter().map(|validator| validator.owner);
+        let mut owners = membership.iter_validators().map(|(_, validator)| validator.owner);
         if let Some(owner) = owners.find(|owner| owner.0 >= account_count) {
             return Err(GenesisError::UnknownOwner { owner, account_count });
         }

@@ -38,8 +38,12 @@ pub(crate) fn list_peers(membership: &Membership) -> Vec<Option<Peer>> {
         let status = membership.get_validator_status(ValidatorId(id));
         status.is_some_and(|status| status.stage != ValidatorStage::Withdrawn)
     };
-    let validators = membership.get_validators().iter().zip(0..);
-    validators.map(|(validator, id)| is_bonded(id).then(|| describe_peer(validator))).collect()
+    let mut peers = Vec::new();
+    for (id, validator) in membership.iter_validators().filter(|(id, _)| is_bonded(id.0)) {
+        peers.resize(id.to_index(), None);
+        peers.push(Some(describe_peer(validator)));
+    }
+    peers
 }
 
 pub(crate) struct RegistryFollower {

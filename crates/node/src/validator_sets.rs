@@ -26,16 +26,15 @@ impl ValidatorSetCache {
         if let Some((set, _)) = self.sets.iter().find(|(set, _)| set.get_ids() == &ids[..]) {
             return set.clone();
         }
-        let registry = membership.get_validators();
+        let get_record = |id: &ValidatorId| membership.get_validator(*id).expect("id is in a set");
         let load_key = |id: &ValidatorId| {
             self.find_vote_key(*id).unwrap_or_else(|| {
-                VerifyingKey::decode_trusted(&registry[id.to_index()].vote_key)
-                    .expect(KEYS_ARE_VALID)
+                VerifyingKey::decode_trusted(&get_record(id).vote_key).expect(KEYS_ARE_VALID)
             })
         };
         let vote_keys: Vec<_> = ids.iter().map(load_key).collect();
         let vote_keys = Arc::new(KeySet::from_trusted_keys(&vote_keys));
-        let identity_keys = ids.iter().map(|id| registry[id.to_index()].identity_key).collect();
+        let identity_keys = ids.iter().map(|id| get_record(id).identity_key).collect();
         let keys = Box::new(BlsValidatorKeys::new(identity_keys, vote_keys.clone()));
         let set = Arc::new(ValidatorSet::new(ids.clone(), keys));
         if self.sets.len() == MAX_CACHED_SET_COUNT {

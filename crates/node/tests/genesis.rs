@@ -43,7 +43,7 @@ fn loads_the_written_state() {
     let State { ledger, membership, .. } = genesis.load_state().unwrap();
     assert_eq!(ledger.get_account(AccountId(0)).unwrap().balance, Amount(5));
     let peer_key = derive_peer_key(&Identity::from_seed(&[1; 32]).network_secret);
-    assert_eq!(membership.get_validators()[0].network_key.0, peer_key.0);
+    assert_eq!(membership.iter_validators().next().unwrap().1.network_key.0, peer_key.0);
     let polynomial = genesis.load_polynomial(GroupId(1)).unwrap();
     assert_eq!(polynomial[0], genesis.header.group_keys[1].public_key);
     let result = genesis.load_polynomial(GroupId(2));

@@ -147,7 +147,7 @@ impl State {
 
     /// Returns the owner of the proposer of `header`, if that is a registered validator.
     pub fn get_fee_recipient(&self, header: &Header) -> Option<AccountId> {
-        Some(self.membership.get_validators().get(header.proposer.to_index())?.owner)
+        Some(self.membership.get_validator(header.proposer)?.owner)
     }
 }
 

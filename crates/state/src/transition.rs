@@ -74,7 +74,7 @@ impl State {
         }
         // The selection is among the groups that were active before this block.
         let group = self.membership.select_group(&context.randomness).clone();
-        let mut membership_context = membership::BlockContext::from_header(self.chain_id, header);
+        let mut membership_context = membership::BlockContext::from_block(self.chain_id, block);
         // The signature on the last state of version 1 does not enter the key log.
         membership_context.is_parent_certified &= self.summary.is_some();
         let mut execution = self.membership.begin_block(&membership_context);

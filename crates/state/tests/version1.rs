@@ -149,6 +149,31 @@ fn keeps_the_records_and_continues_from_a_snapshot_of_the_migrated_state() {
 }
 
 #[test]
+fn upgrade_block_discards_pending_groups_samples_nothing_and_makes_active_groups_due() {
+    let chain = StoredChain::unpack_fixture();
+    let count_pending_groups = |State { membership, .. }: &State| {
+        membership.get_key_setups().count() + membership.get_qualified_groups().len()
+    };
+    let bases = [chain.load_genesis(), chain.load_snapshot(32), chain.load_snapshot(48)];
+    assert!(bases.iter().any(|base| count_pending_groups(base) > 0));
+    for mut state in bases {
+        let active_count = state.membership.get_active_groups().len();
+        assert_eq!(state.membership.count_version_1_groups(), active_count);
+        execute_empty_block(&mut state);
+        let membership = &state.membership;
+        assert_eq!(membership.get_version_2_height(), state.tip.height);
+        assert_eq!(count_pending_groups(&state), 0);
+        assert_eq!(membership.get_lane_schedule().get_terms(), []);
+        let group_count = membership.get_validator_status(ValidatorId(0)).unwrap().group_count;
+        assert_eq!(group_count as usize, membership.count_version_1_groups());
+
+        execute_empty_block(&mut state);
+        assert_eq!(count_pending_groups(&state), state.get_parameters().group_count as usize);
+        assert_eq!(state.membership.get_lane_schedule().get_terms().len(), LANE_COUNT);
+    }
+}
+
+#[test]
 fn refuses_a_version_that_falls_or_is_not_scheduled() {
     let list_valid_versions = |state: &State| {
         Vec::from_iter((0..4).filter(|&version| {

@@ -97,7 +97,7 @@ async fn genesis_matches_manifest_keys_and_wallets() {
         let keys = KeyDirectory::open(&node.key_directory).unwrap();
         let identity_key = keys.get_identity().signing_key.get_public_key();
         assert_eq!(membership.find_validator(&identity_key), Some(ValidatorId(id)));
-        let validator = &membership.get_validators()[node.index];
+        let validator = membership.get_validator(ValidatorId(id)).unwrap();
         assert_eq!(validator.owner, AccountId(10 + id));
         assert!(node.command.windows(2).any(|pair| pair == ["--listen", &validator.address]));
         assert_eq!(node.command.contains(&"--archive".into()), node.index < 2);

@@ -83,15 +83,14 @@ impl LaneSchedule {
             })
     }
 
-    /// Executes the block of `height`, which holds `segments`.
+    /// Schedules the successors that are due in the block of `height`.
     ///
-    /// `sample_producer` derives from the beacon of `height`. The calls to it depend only on the
-    /// state before the block, so a proposer that knows that beacon cannot steer them.
-    pub fn execute_block(
+    /// `sample_producer` derives from the beacon of `height`, so this precedes
+    /// [`Self::record_segments`]: a proposer that knows that beacon must not steer the calls.
+    pub fn schedule_terms(
         &mut self,
         parameters: &Parameters,
         height: Height,
-        segments: &[LaneSegment],
         mut sample_producer: impl FnMut() -> ValidatorId,
     ) {
         let term_length = count_heights(parameters, TERM_DURATION_MS, LANE_COUNT as u64);
@@ -114,7 +113,15 @@ impl LaneSchedule {
             }
         }
         self.terms.sort_by_key(|term| term.id);
+    }
 
+    /// Records that the block of `height` holds `segments`, and drops the terms that have ended.
+    pub fn record_segments(
+        &mut self,
+        parameters: &Parameters,
+        height: Height,
+        segments: &[LaneSegment],
+    ) {
         for term in &mut self.terms {
             if let Some(segment) = segments.iter().find(|segment| segment.term == term.id) {
                 term.final_batch_count = segment.get_end_sequence();
@@ -139,7 +146,8 @@ mod tests {
         let mut segments = Vec::new();
         for height in (1..=100).map(Height) {
             assert!(schedule.permits_segments(height, &segments));
-            schedule.execute_block(&Parameters::default(), height, &segments, || ValidatorId(0));
+            schedule.schedule_terms(&Parameters::default(), height, || ValidatorId(0));
+            schedule.record_segments(&Parameters::default(), height, &segments);
             assert!(height.0 == 1 || !schedule.permits_segments(height.get_next(), &segments));
 
             let terms: Vec<_> =

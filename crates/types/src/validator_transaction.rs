@@ -39,7 +39,7 @@ pub enum ValidatorOperation {
     Report {
         /// The group whose DKG is in progress.
         group_id: GroupId,
-        /// At most one complaint for each dealer.
+        /// Strictly ascending by `dealer_index`. Each names a dealer that has dealt.
         complaints: Vec<Complaint>,
     },
     /// Accuses a dealer of a qualified or active group. Only a member that did not report may.
@@ -53,6 +53,13 @@ pub enum ValidatorOperation {
     },
     /// Declares the validator's region, at most once in `epoch_length` heights.
     SetRegion(Region),
+    /// Accuses one dealer in any phase of a DKG, before the member's report.
+    Complaint {
+        /// The group whose DKG is in progress.
+        group_id: GroupId,
+        /// The accusation.
+        complaint: Complaint,
+    },
 }
 
 /// The kinds of validator transactions. Each has its own share of a lane and of a block's checks.
@@ -99,20 +106,22 @@ impl ValidatorOperation {
             Self::SetRegion(_) => ValidatorOperationKind::Region,
             Self::SubmitEvidence(_) => ValidatorOperationKind::Evidence,
             Self::Deal { .. } => ValidatorOperationKind::Deal,
+            Self::Complaint { .. } => ValidatorOperationKind::Complaint,
             Self::Report { .. } => ValidatorOperationKind::Report,
             Self::LateComplaint { .. } => ValidatorOperationKind::LateComplaint,
         }
     }
 
-    /// Returns whether the encoded transaction counts toward `max_key_setup_bytes`.
+    /// Returns whether the operation concerns the keys of a group.
     pub fn is_key_setup(&self) -> bool {
         self.get_group_id().is_some()
     }
 
-    /// Returns the group of a dealing, a report or a late complaint.
+    /// Returns the group of a dealing, a report or a complaint.
     pub fn get_group_id(&self) -> Option<GroupId> {
         match self {
             Self::Deal { group_id, .. }
+            | Self::Complaint { group_id, .. }
             | Self::Report { group_id, .. }
             | Self::LateComplaint { group_id, .. } => Some(*group_id),
             Self::Heartbeat { .. }

@@ -49,9 +49,9 @@ pub enum ValidatorStage {
     Active,
     /// Its owner has requested an exit. It keeps all its duties until `exit_height`.
     Exiting,
-    /// Out of the validator set at its owner's request.
+    /// Out of the validator set at its owner's request. It serves its groups until they retire.
     Exited,
-    /// Penalized for inactivity. It is in the validator set until `exit_height`.
+    /// Penalized for inactivity. It is in the validator set until `exit_height`, which may have passed.
     Ejected,
     /// Its bond is forfeited. It is in the validator set until `exit_height`.
     Slashed,
@@ -73,6 +73,9 @@ pub struct ValidatorStatus {
     /// First height at which the bond can be withdrawn, once `exit_height` is fixed and
     /// `group_count` is zero.
     pub unlock_height: Option<Height>,
+    /// Least timestamp of a block that can withdraw the bond, once the validator has left the set
+    /// and `group_count` is zero. A withdrawal needs both this and `unlock_height`.
+    pub unlock_timestamp_ms: Option<u64>,
     /// Number of pending and active groups that the validator is a member of.
     pub group_count: u32,
     /// Highest height of its signature in a header's certificate or on a heartbeat, and at least
@@ -135,7 +138,7 @@ pub struct GroupRoster {
     pub expiry_height: Height,
     /// Number of members that are slashed, or whose exit or ejection is fixed.
     pub departed_count: usize,
-    /// Number of further members that await exit.
+    /// Number of further members that are at the head of the exit queue.
     pub exiting_count: usize,
     /// The `departed_count` at which it retires.
     pub departure_limit: usize,

@@ -177,7 +177,8 @@ impl Simulation {
             randomness: hash_value("dervanta/dkg-simulation", &self.sampler.sample_below(u64::MAX)),
             parent_signers: (height.0 > 0).then_some(&signers),
             is_parent_certified: true,
-            lanes: &[],
+            block: None,
+            timestamp_ms: 0,
         };
         let events = self.membership.execute_block(&context, transactions.iter());
         self.events.extend(events.iter().cloned());
@@ -205,11 +206,7 @@ impl Simulation {
         let (identity, membership) = (node.identity.clone(), self.membership.clone());
         let member =
             FaultyMember { chain_id: CHAIN_ID, identity: &identity, membership: &membership };
-        (transactions.into_iter())
-            .filter_map(|transaction| {
-                member.filter_transaction(transaction, |name| self.trigger_action(name))
-            })
-            .collect()
+        member.filter_transactions(transactions, |name| self.trigger_action(name))
     }
 
     /// Asks up to four members for each missing dealing. A faulty one answers with a changed one.

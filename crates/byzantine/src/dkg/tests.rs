@@ -82,6 +82,9 @@ fn replaces_genesis_groups_under_each_behaviour_and_slashes_provable_ones() {
         (Behaviour::DkgSilentDeal, None),
         (Behaviour::DkgSilentReport, None),
         (Behaviour::DkgCensor, None),
+        (Behaviour::DkgPaddedReport, None),
+        (Behaviour::DkgComplaintFlood, None),
+        (Behaviour::FreeEntryFlood, None),
         (Behaviour::DkgBadShares, Some(Offence::BadDealing)),
         (Behaviour::DkgInvalidPoints, Some(Offence::BadDealing)),
         (Behaviour::DkgCopiedEphemeralKey, Some(Offence::BadDealing)),
@@ -127,21 +130,32 @@ fn survives_partition_in_each_phase() {
     check_outage_in_each_phase(Outage::Partition);
 }
 
-/// The bad shares go only to the absent victim, so the group qualifies with them. A return after
-/// activation is the limit of the protocol: the victim counts as crashed until its complaint.
+/// The bad shares go only to the absent victim, so the group qualifies with them.
 #[test]
-fn late_complaint_removes_group_with_bad_shares_for_absent_member() {
-    let (group_id, cause) = (FIRST_GROUP_ID, RemovalCause::BadDealing);
-    for (outage, resume_stage, expected_event) in [
-        (Outage::Partition, Stage::Qualified, Event::Discarded { group_id, cause }),
-        (Outage::EmptyDisk, Stage::Qualified, Event::Discarded { group_id, cause }),
-        (Outage::Restart, Stage::Active, Event::Retired { group_id, cause }),
-    ] {
-        let mut simulation = Simulation::new(2, &[Behaviour::DkgBadShares]);
-        inject_outage(&mut simulation, outage, Stage::Unplanned, resume_stage);
+fn late_complaint_discards_group_with_bad_shares_for_absent_member() {
+    use Behaviour::{DkgBadShares, DkgComplaintFlood, FreeEntryFlood};
+    let expected = Event::Discarded { group_id: FIRST_GROUP_ID, cause: RemovalCause::BadDealing };
+    for outage in [Outage::Partition, Outage::EmptyDisk] {
+        let mut simulation = Simulation::new(2, &[DkgBadShares, DkgComplaintFlood, FreeEntryFlood]);
+        inject_outage(&mut simulation, outage, Stage::Unplanned, Stage::Qualified);
         assert_eq!(list_offences(&simulation), [], "{outage:?}");
         replace_genesis_groups(&mut simulation);
-        assert!(simulation.events.contains(&expected_event), "{}", simulation.describe_events());
+        assert!(simulation.events.contains(&expected), "{}", simulation.describe_events());
+    }
+}
+
+/// A return after activation is the limit of the protocol: the victim counts as crashed.
+#[test]
+fn complaint_after_activation_slashes_dealer() {
+    for behaviour in [Behaviour::DkgBadShares, Behaviour::DkgLateComplaint] {
+        let mut simulation = Simulation::new(2, &[behaviour]);
+        if behaviour == Behaviour::DkgBadShares {
+            inject_outage(&mut simulation, Outage::Restart, Stage::Unplanned, Stage::Active);
+        }
+        simulation.run_until(|state| find_stage(state) == Stage::Active);
+        assert_eq!(list_offences(&simulation), [], "{behaviour:?}");
+        simulation
+            .run_until(|state| list_offences(state) == [Offence::BadDealing; FAULTY_IDS.len()]);
     }
 }
 

@@ -142,7 +142,7 @@ impl Assembly {
         Ok(json!({
             "chain_id": genesis.chain_id,
             "timestamp_ms": header.timestamp_ms,
-            "validator_count": ceremony.membership.get_validators().len(),
+            "validator_count": ceremony.membership.iter_validators().len(),
             "group_count": ceremony.polynomials.len(),
             "account_count": ledger.get_summary().account_count,
         }))

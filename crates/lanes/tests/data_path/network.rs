@@ -230,9 +230,10 @@ impl Network {
         let node_count = self.topology.get_members().len() as u64;
         let mut producers =
             self.sampler.sample_distinct(node_count, LANE_COUNT).into_iter().cycle();
-        self.schedule.execute_block(&self.parameters, self.height, &segments, || {
+        self.schedule.schedule_terms(&self.parameters, self.height, || {
             ValidatorId(producers.next().unwrap() as u32)
         });
+        self.schedule.record_segments(&self.parameters, self.height, &segments);
         for id in self.nodes.keys().copied().collect::<Vec<_>>() {
             let input = Input::Executed {
                 tip: Box::new(self.create_tip(id)),

@@ -1,5 +1,6 @@
 //! The participants of one DKG, and its deal step.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dervanta_crypto::dkg::{self, Dealing, DecodedDealing, EncryptionKey};
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::CeremonyError;
 use crate::group::create_dkg_parameters;
-use crate::state::is_valid_member_list;
+use crate::registry::Registry;
 use crate::{Identity, Validator};
 
 /// The sampled members and dealers of one group. A dealer is named by its `member_index`.
@@ -31,28 +32,31 @@ pub struct AcceptedDealing {
 }
 
 impl GroupPlan {
-    /// Samples members from `candidates`, which ascend by ID, and dealers from the members.
-    /// `context` is unique to the chain and the group, and seeds both samples.
+    /// Samples members from `candidates`, and dealers from the members. `context` is unique to the
+    /// chain and the group, and seeds both samples.
+    ///
+    /// An omitted validator is `None`. It keeps its index in the shuffle, so omitting one replaces
+    /// at most that member, instead of yielding an independent sample.
     pub(crate) fn sample(
         group_id: GroupId,
         context: Hash,
-        candidates: &[(ValidatorId, &Validator)],
+        candidates: &[Option<(ValidatorId, &Validator)>],
         group_size: u16,
         dealer_count: u16,
     ) -> Self {
         let mut sampler = Sampler::new(hash_value("dervanta/group-sample", &context));
-        let mut sample_ascending = |population: usize, count: u16| {
-            let mut indices = sampler.sample_distinct(population as u64, count.into());
-            indices.sort_unstable();
-            indices.into_iter()
-        };
-        let (members, member_keys): (Vec<_>, Vec<_>) =
-            sample_ascending(candidates.len(), group_size)
-                .map(|index| candidates[index as usize])
-                .map(|(id, validator)| (id, validator.encryption_key))
-                .unzip();
-        let dealer_indices =
-            sample_ascending(members.len(), dealer_count).map(|index| index as u16).collect();
+        let omitted_count = candidates.iter().filter(|candidate| candidate.is_none()).count();
+        let sample_count = usize::from(group_size) + omitted_count;
+        let indices = sampler.sample_distinct(candidates.len() as u64, sample_count);
+        let keys_by_member: BTreeMap<_, _> = (indices.into_iter())
+            .filter_map(|index| candidates[index as usize])
+            .take(group_size.into())
+            .map(|(id, validator)| (id, validator.encryption_key))
+            .collect();
+        let (members, member_keys): (Vec<_>, Vec<_>) = keys_by_member.into_iter().unzip();
+        let indices = sampler.sample_distinct(members.len() as u64, dealer_count.into());
+        let mut dealer_indices: Vec<_> = indices.into_iter().map(|index| index as u16).collect();
+        dealer_indices.sort_unstable();
         let dkg_parameters = create_dkg_parameters(context, members.len());
         Self { group_id, dkg_parameters, members, member_keys, dealer_indices }
     }
@@ -126,9 +130,9 @@ impl GroupPlan {
     }
 
     /// Returns whether the lists agree in length and name only registered validators.
-    pub(crate) fn is_consistent(&self, validator_count: usize) -> bool {
+    pub(crate) fn is_consistent(&self, registry: &Registry) -> bool {
         let member_count = self.members.len();
-        is_valid_member_list(&self.members, validator_count)
+        registry.is_valid_member_list(&self.members)
             && self.member_keys.len() == member_count
             && self.dealer_indices.iter().all(|&index| usize::from(index) < member_count)
             && self.dkg_parameters

@@ -21,7 +21,7 @@ pub(crate) struct Tally {
     /// The `member_index` of each dealer that has dealt, even if its dealing is excluded.
     dealers: Bitmap,
     reporters: Bitmap,
-    /// In order of arrival, with the `member_index` of the reporter.
+    /// In order of arrival, with the `member_index` of the sender.
     complaint_queue: VecDeque<(u16, Hashed<[Complaint]>)>,
 }
 
@@ -58,12 +58,28 @@ impl Tally {
         }
     }
 
+    /// Returns whether the dealing that `complaint` accuses is included, and `member_index` has no
+    /// complaint that awaits its verdict.
+    pub fn accepts_complaint(&self, member_index: u16, complaint: &Complaint) -> bool {
+        self.dealings.contains_key(&complaint.dealer_index)
+            && self.complaint_queue.iter().all(|(index, _)| *index != member_index)
+    }
+
+    /// Queues a complaint that is not part of a report.
+    pub fn add_complaint(&mut self, member_index: u16, complaint: Complaint) {
+        self.complaint_queue.push_back((member_index, Hashed::new([complaint])));
+    }
+
     /// Judges the oldest complaint against a dealing that is still included, and returns the
     /// offender, or `None` if there is no such complaint.
     ///
     /// A verdict excludes a dealing or drops the rest of a report, so a DKG needs at most one for
-    /// each dealer and one for each member.
-    pub fn judge_next_complaint(&mut self, plan: &GroupPlan) -> Option<(ValidatorId, Offence)> {
+    /// each dealer and two for each member.
+    pub fn judge_next_complaint(
+        &mut self,
+        plan: &GroupPlan,
+        arithmetic: &dyn DealingArithmetic,
+    ) -> Option<(ValidatorId, Offence)> {
         loop {
             let (member_index, complaints) = self.complaint_queue.front()?;
             let open_complaint = (complaints.iter()).find_map(|complaint| {
@@ -73,8 +89,10 @@ impl Tally {
                 self.complaint_queue.pop_front();
                 continue;
             };
-            let member_key = &plan.member_keys[usize::from(*member_index)];
-            let verdict = complaint.judge(&plan.dkg_parameters, dealing, *member_index, member_key);
+            let (parameters, key) =
+                (&plan.dkg_parameters, &plan.member_keys[usize::from(*member_index)]);
+            let verdict =
+                arithmetic.judge_complaint(complaint, parameters, dealing, *member_index, key);
             let conviction = find_offender(&plan.members, *member_index, complaint, verdict);
             match verdict {
                 Verdict::BadDealing => drop(self.dealings.remove(&complaint.dealer_index)),

@@ -75,7 +75,8 @@ impl<'a> Transcript<'a> {
         for Report { member_index, complaints } in reports {
             tally.add_report(self.plan, *member_index, complaints);
         }
-        let convictions = std::iter::from_fn(|| tally.judge_next_complaint(self.plan));
+        let convictions =
+            std::iter::from_fn(|| tally.judge_next_complaint(self.plan, &CurveArithmetic));
         let offenders = convictions.map(|(offender, _)| offender).collect();
         let mut group = tally.qualify_group(self.plan, &CurveArithmetic)?;
         let dealings = tally.iter_dealings().map(|(index, _)| &self.dealings[&index]);

@@ -8,10 +8,11 @@ use dervanta_types::{
 };
 
 use super::BlockExecution;
+use crate::admission::require;
 use crate::state::State;
 use crate::status::Tenure;
-use crate::validator::verify_bond_signature;
-use crate::{MAX_REGISTRY_COUNT, MAX_VALIDATOR_COUNT, Offence, Registration, ValidatorStage};
+use crate::validator::verify_bond_request;
+use crate::{Offence, ValidatorStage};
 
 impl ValidatorRegistry for BlockExecution<'_> {
     fn get_bond(&self) -> Amount {
@@ -23,20 +24,13 @@ impl ValidatorRegistry for BlockExecution<'_> {
         owner: AccountId,
         request: &BondRequest,
     ) -> Result<ValidatorId, Failure> {
-        let State { parameters, registry, validator_sets: [.., next_set], churn, .. } =
-            &mut *self.state;
-        let has_capacity = next_set.len() + churn.join_queue.len() < MAX_VALIDATOR_COUNT as usize
-            && registry.validators.len() < MAX_REGISTRY_COUNT as usize;
-        require(has_capacity, Failure::CapacityExceeded)?;
-        let registration = Registration::from_bond_request(request, owner);
-        let is_unused = registry.key_index.check_unused(&registration.validator).is_ok();
-        require(is_unused, Failure::KeyAlreadyRegistered)?;
-        require(self.bond_quota.try_acquire(), Failure::VerificationLimitExceeded)?;
-        let is_valid =
-            verify_bond_signature(request, &self.chain_id, owner) && registration.verify().is_ok();
-        require(is_valid, Failure::InvalidBondRequest)?;
+        self.state.check_bond_request(owner, request)?;
+        let has_quota = self.quotas.bonds.try_acquire(&(owner, request));
+        require(has_quota, Failure::VerificationLimitExceeded)?;
+        let validator = verify_bond_request(&self.chain_id, owner, request)?;
 
-        let id = registry.add_validator(registration.validator, parameters.bond);
+        let State { parameters, registry, churn, .. } = &mut *self.state;
+        let id = registry.add_validator(validator, parameters.bond);
         churn.join_queue.push_back(id);
         Ok(id)
     }
@@ -46,6 +40,7 @@ impl ValidatorRegistry for BlockExecution<'_> {
         let can_exit = matches!(stage, ValidatorStage::Pending | ValidatorStage::Active);
         require(can_exit, Failure::AlreadyLeaving)?;
 
+        let time = self.get_time();
         let State { registry, churn, .. } = &mut *self.state;
         let tenure = registry.edit_tenure(validator);
         if tenure.join_height.is_some() {
@@ -54,7 +49,7 @@ impl ValidatorRegistry for BlockExecution<'_> {
             self.is_recount_due = true;
         } else {
             tenure.stage = ValidatorStage::Exited;
-            tenure.exit_height = Some(self.height);
+            (tenure.exit_height, tenure.last_duty_time) = (Some(self.height), time);
             churn.join_queue.retain(|&id| id != validator);
         }
         Ok(())
@@ -66,9 +61,8 @@ impl ValidatorRegistry for BlockExecution<'_> {
         validator: ValidatorId,
     ) -> Result<Amount, Failure> {
         let tenure = self.state.get_owned_tenure(sender, validator)?;
-        check_bonded(tenure)?;
-        let unlock_height = tenure.get_unlock_height(self.state.parameters.evidence_period);
-        require(unlock_height.is_some_and(|height| height <= self.height), Failure::BondLocked)?;
+        tenure.check_bonded()?;
+        require(tenure.is_unlocked(&self.state.bond_lock, self.get_time()), Failure::BondLocked)?;
 
         let tenure = self.state.registry.edit_tenure(validator);
         tenure.stage = ValidatorStage::Withdrawn;
@@ -77,11 +71,9 @@ impl ValidatorRegistry for BlockExecution<'_> {
 
     fn submit_evidence(&mut self, evidence: &Evidence) -> Result<(), Failure> {
         self.state.check_evidence(evidence)?;
-        require(self.evidence_quota.try_acquire(), Failure::VerificationLimitExceeded)?;
-        let offender = &self.state.registry.validators[evidence.offender.to_index()];
-        let is_valid =
-            evidence.verify_signatures(&self.chain_id, &offender.identity_key, &offender.vote_key);
-        require(is_valid, Failure::InvalidEvidence)?;
+        let has_quota = self.quotas.account_evidence.try_acquire(evidence);
+        require(has_quota, Failure::VerificationLimitExceeded)?;
+        self.state.verify_evidence(&self.chain_id, evidence)?;
         self.slash_validator(evidence.offender, Offence::Equivocation);
         Ok(())
     }
@@ -89,29 +81,8 @@ impl ValidatorRegistry for BlockExecution<'_> {
 
 impl State {
     fn get_owned_tenure(&self, sender: AccountId, id: ValidatorId) -> Result<&Tenure, Failure> {
-        let validator =
-            self.registry.validators.get(id.to_index()).ok_or(Failure::UnknownValidator)?;
+        let validator = self.registry.find_record(id).ok_or(Failure::UnknownValidator)?;
         require(validator.owner == sender, Failure::NotValidatorOwner)?;
         Ok(self.registry.get_tenure(id))
     }
-
-    /// Performs every check of `evidence` for the next block, except that of its signatures.
-    pub(super) fn check_evidence(&self, evidence: &Evidence) -> Result<(), Failure> {
-        let tenure = self.registry.tenures.get(evidence.offender.to_index());
-        check_bonded(tenure.ok_or(Failure::UnknownValidator)?)?;
-        let age = self.height.get_next().0.saturating_sub(evidence.height.0);
-        require(age <= self.parameters.evidence_period, Failure::EvidenceExpired)
-    }
-}
-
-fn check_bonded(tenure: &Tenure) -> Result<(), Failure> {
-    match tenure.stage {
-        ValidatorStage::Slashed => Err(Failure::AlreadySlashed),
-        ValidatorStage::Withdrawn => Err(Failure::AlreadyWithdrawn),
-        _ => Ok(()),
-    }
-}
-
-fn require(condition: bool, failure: Failure) -> Result<(), Failure> {
-    if condition { Ok(()) } else { Err(failure) }
 }

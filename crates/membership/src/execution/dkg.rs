@@ -6,7 +6,8 @@ use dervanta_crypto::dkg::{Complaint, Dealing};
 use dervanta_types::{GroupId, Height, ValidatorId};
 
 use super::BlockExecution;
-use crate::ceremony::{CeremonyError, find_offender};
+use crate::ceremony::CeremonyError;
+use crate::pacing::compute_dealing_bytes;
 use crate::state::State;
 use crate::{Event, GroupEntry, KeySetup, Offence, Phase, RemovalCause};
 
@@ -20,11 +21,25 @@ impl BlockExecution<'_> {
         dealing: &Arc<Dealing>,
     ) {
         let (KeySetup { plan, tally, .. }, index) = self.state.edit_key_setup(group_id, dealer);
+        // The charge is that of a well-formed dealing, so padding cannot displace other dealers.
+        let size_bytes = compute_dealing_bytes(plan.get_members().len());
+        let Some(remainder) = self.quotas.dealing_bytes.checked_sub(size_bytes) else { return };
+        self.quotas.dealing_bytes = remainder;
         if self.arithmetic.verify_dealing(plan.get_dkg_parameters(), index, dealing) {
             tally.add_dealing(index, dealing.clone());
         } else {
             self.slash_validator(dealer, Offence::BadDealing);
         }
+    }
+
+    pub(super) fn execute_complaint(
+        &mut self,
+        member: ValidatorId,
+        group_id: GroupId,
+        complaint: Complaint,
+    ) {
+        let (setup, index) = self.state.edit_key_setup(group_id, member);
+        setup.tally.add_complaint(index, complaint);
     }
 
     pub(super) fn execute_report(
@@ -37,6 +52,8 @@ impl BlockExecution<'_> {
         tally.add_report(plan, index, complaints);
     }
 
+    /// After the activation a complaint only slashes. Its sender was absent or faulty for the whole
+    /// key setup, so the group does not depend on its share.
     pub(super) fn execute_late_complaint(
         &mut self,
         member: ValidatorId,
@@ -44,31 +61,39 @@ impl BlockExecution<'_> {
         dealing: &Dealing,
         complaint: &Complaint,
     ) {
-        if !self.verdict_quota.try_acquire() {
+        let qualified_index = self.state.groups.find_qualified_index(group_id);
+        if !self.quotas.late_verdicts.try_acquire() {
+            if let Some(index) = qualified_index {
+                self.postpone_activation(index);
+            }
             return;
         }
-        let State { groups, registry, .. } = &mut *self.state;
-        let entry = groups.iter_entries_mut().find(|entry| entry.group.id == group_id);
-        let GroupEntry { group, status } = entry.expect(IS_USEFUL);
-        let member_index = group.find_member_index(member).expect(IS_USEFUL);
-        let member_key = &registry.validators[member.to_index()].encryption_key;
-        let verdict =
-            complaint.judge(&group.get_dkg_parameters(), dealing, member_index, member_key);
-        let (offender, offence) = find_offender(&group.members, member_index, complaint, verdict);
-        status.has_bad_dealing |= offence == Offence::BadDealing;
-        self.is_recount_due = true;
+        let (offender, offence) =
+            self.state.judge_late_complaint(self.arithmetic, member, group_id, dealing, complaint);
         self.slash_validator(offender, offence);
+        if let Some(index) = qualified_index.filter(|_| offence == Offence::BadDealing) {
+            self.discard_qualified_group(index, RemovalCause::BadDealing);
+        }
+    }
+
+    /// Gives the sender of an unjudged complaint one phase length to send it again.
+    fn postpone_activation(&mut self, qualified_index: usize) {
+        let State { groups, parameters, .. } = &mut *self.state;
+        let status = &mut groups.qualified[qualified_index].status;
+        let earliest_height = Height(self.height.0 + parameters.dkg_phase_length);
+        status.activation_height = status.activation_height.max(earliest_height);
+        status.expiry_height = Height(status.activation_height.0 + parameters.group_lifetime);
     }
 
     /// Judges queued complaints, those of the oldest DKG first, until the quota is used up.
     pub(super) fn judge_complaints(&mut self) {
         let mut index = 0;
-        while self.verdict_quota.0 > 0
+        while self.quotas.verdicts.0 > 0
             && let Some(KeySetup { plan, tally, .. }) = self.state.key_setups.get_mut(index)
         {
-            match tally.judge_next_complaint(plan) {
+            match tally.judge_next_complaint(plan, self.arithmetic) {
                 Some((offender, offence)) => {
-                    self.verdict_quota.0 -= 1;
+                    self.quotas.verdicts.0 -= 1;
                     self.slash_validator(offender, offence);
                 }
                 None => index += 1,
@@ -118,8 +143,15 @@ impl BlockExecution<'_> {
         self.is_recount_due = true;
     }
 
+    /// Discards the group at `index` of those that await activation.
+    pub(super) fn discard_qualified_group(&mut self, index: usize, cause: RemovalCause) {
+        let group = self.state.groups.qualified.remove(index).group;
+        self.state.registry.release_bonds(&group.members, self.get_time());
+        self.events.push(Event::Discarded { group_id: group.id, cause });
+    }
+
     pub(super) fn discard_key_setup(&mut self, setup: &KeySetup, cause: RemovalCause) {
-        self.state.registry.release_bonds(setup.plan.get_members(), self.height);
+        self.state.registry.release_bonds(setup.plan.get_members(), self.get_time());
         self.events.push(Event::Discarded { group_id: setup.get_group_id(), cause });
     }
 }

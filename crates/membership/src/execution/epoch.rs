@@ -1,10 +1,12 @@
 //! The end of epoch `e`, which fixes the validator set of epoch `e + 2`.
+//!
+//! Joins sample positions, so all of it reads the state before the last block of the epoch.
 
 use dervanta_crypto::Sampler;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{Height, ValidatorId};
 
-use super::{BlockExecution, collect_ids};
+use super::BlockExecution;
 use crate::hashed::Hashed;
 use crate::state::State;
 use crate::{Event, MIN_VALIDATOR_COUNT, ValidatorStage};
@@ -39,7 +41,9 @@ impl BlockExecution<'_> {
         self.remove_slashed_validators(&mut draft);
         self.eject_validators(&mut draft);
         self.admit_exits(&mut draft);
-        self.admit_joins(&mut draft, churn_limit);
+        if self.may_sample() {
+            self.admit_joins(&mut draft, churn_limit);
+        }
 
         let [_, current_set, next_set] = &mut self.state.validator_sets;
         *next_set = if draft.validator_set[..] == current_set[..] {
@@ -48,19 +52,23 @@ impl BlockExecution<'_> {
             Hashed::new(draft.validator_set)
         };
         self.is_recount_due = true;
+        self.penalize_absent_members();
+        self.prune_registry();
     }
 
     /// Updates the stages of the validators that join or leave at the next height.
     fn apply_fixed_changes(&mut self) {
+        let time = self.get_time();
         let State { registry, validator_sets: [previous_set, current_set, _], .. } =
             &mut *self.state;
         let next_height = Some(self.height.get_next());
         for &validator in previous_set.iter() {
-            let tenure = registry.get_tenure(validator);
-            if tenure.exit_height == next_height {
+            if registry.get_tenure(validator).exit_height == next_height {
                 self.events.push(Event::Exited { validator });
+                let tenure = registry.edit_tenure(validator);
+                tenure.last_duty_time = time;
                 if tenure.stage == ValidatorStage::Exiting {
-                    registry.edit_tenure(validator).stage = ValidatorStage::Exited;
+                    tenure.stage = ValidatorStage::Exited;
                 }
             }
         }
@@ -95,22 +103,28 @@ impl BlockExecution<'_> {
         let allowance =
             daily_limit.saturating_sub(churn.ejection_heights.len()).min(epoch_limit as usize);
 
+        // The signers of the parent's certificate are not recorded yet.
+        let parent_height = self.height.0 - 1;
         let mut inactive_validators: Vec<_> = (draft.validator_set.iter())
-            .map(|&id| (registry.last_seen_heights[id.to_index()], id))
-            .filter(|(last_seen, _)| last_seen.0 + parameters.ejection_timeout <= self.height.0)
+            .map(|&id| (registry.get_last_seen_height(id), id))
+            .filter(|(last_seen, _)| last_seen.0 + parameters.ejection_timeout <= parent_height)
             .collect();
         inactive_validators.sort_unstable();
         inactive_validators.truncate(allowance.min(draft.removal_allowance));
         for (_, validator) in inactive_validators {
             self.remove_validator(draft, validator);
-            let State { parameters, registry, churn, .. } = &mut *self.state;
-            let tenure = registry.edit_tenure(validator);
-            let penalty = parameters.ejection_penalty.min(tenure.bond);
-            tenure.bond.0 -= penalty.0;
-            tenure.stage = ValidatorStage::Ejected;
-            churn.ejection_heights.push_back(self.height);
-            self.events.push(Event::Ejected { validator, penalty });
+            self.take_ejection_penalty(validator);
+            self.state.churn.ejection_heights.push_back(self.height);
         }
+    }
+
+    pub(super) fn take_ejection_penalty(&mut self, validator: ValidatorId) {
+        let State { parameters, registry, .. } = &mut *self.state;
+        let tenure = registry.edit_tenure(validator);
+        let penalty = parameters.ejection_penalty.min(tenure.bond);
+        tenure.bond.0 -= penalty.0;
+        tenure.stage = ValidatorStage::Ejected;
+        self.events.push(Event::Ejected { validator, penalty });
     }
 
     /// Admits exits in order of request, up to the first that would leave fewer than the minimum
@@ -163,25 +177,5 @@ impl BlockExecution<'_> {
             }
         }
         tenure.exit_height = Some(draft.first_height);
-    }
-}
-
-impl State {
-    /// Returns the validators of the current epoch that have not departed, in position order.
-    pub(super) fn iter_remaining_validators(&self) -> impl Iterator<Item = ValidatorId> {
-        let current_set = self.validator_sets[1].iter().copied();
-        current_set.filter(|&id| !self.registry.get_tenure(id).is_departed())
-    }
-
-    /// Returns the validators of the current epoch that await exit, in order of request.
-    ///
-    /// It omits those whose exit would leave fewer than [`MIN_VALIDATOR_COUNT`]. They stay eligible
-    /// for new groups until others join, so that there always are candidates.
-    pub(super) fn list_exiting_validators(&self) -> Vec<ValidatorId> {
-        let remaining_ids = collect_ids(self.iter_remaining_validators());
-        (self.churn.exit_queue.iter().copied())
-            .filter(|id| remaining_ids.contains(id.to_index()))
-            .take(remaining_ids.count_positions().saturating_sub(MIN_VALIDATOR_COUNT))
-            .collect()
     }
 }

@@ -3,25 +3,27 @@
 mod bonds;
 mod dkg;
 mod epoch;
+mod former_validators;
+mod quota;
 mod rotation;
 mod transactions;
+
+use std::cell::LazyCell;
 
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
-    Bitmap, ChainId, Header, Height, LaneSegment, ValidatorId, ValidatorTransaction,
-    compute_randomness,
+    Bitmap, Block, ChainId, Height, ValidatorId, ValidatorTransaction, compute_randomness,
 };
 
+use self::quota::Quotas;
+pub use self::quota::{
+    MAX_BOND_CHECKS_PER_BLOCK, MAX_EVIDENCE_CHECKS_PER_BLOCK, MAX_LATE_VERDICTS_PER_BLOCK,
+    MAX_VERDICTS_PER_BLOCK,
+};
 use crate::state::State;
+use crate::status::BlockTime;
 use crate::{DealingArithmetic, Event, Offence, ValidatorStage};
-
-/// Maximum number of bond requests that one block verifies.
-pub const MAX_BOND_CHECKS_PER_BLOCK: u32 = 64;
-/// Maximum number of evidence checks in one block, for accounts and again for validators.
-pub const MAX_EVIDENCE_CHECKS_PER_BLOCK: u32 = 16;
-/// Maximum number of complaints that one block judges.
-pub const MAX_VERDICTS_PER_BLOCK: u32 = 16;
 
 /// Everything besides its transactions that determines a block's effect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,36 +32,31 @@ pub struct BlockContext<'a> {
     pub chain_id: ChainId,
     /// Height of the block.
     pub height: Height,
+    /// Timestamp of the block.
+    pub timestamp_ms: u64,
     /// Randomness of this height.
     pub randomness: Hash,
     /// Signers of the header's parent certificate; `None` at height 1.
     pub parent_signers: Option<&'a Bitmap>,
     /// Whether the header carries the signature on the parent's state.
     pub is_parent_certified: bool,
-    /// The lane segments of the header.
-    pub lanes: &'a [LaneSegment],
+    /// The lane segments, and the batch of each entry; `None` in a simulation without lanes.
+    pub block: Option<&'a Block>,
 }
 
 impl<'a> BlockContext<'a> {
-    /// Returns the context of the block of `header`.
-    pub fn from_header(chain_id: ChainId, header: &'a Header) -> Self {
+    /// Returns the context of `block`.
+    pub fn from_block(chain_id: ChainId, block: &'a Block) -> Self {
+        let header = &*block.header;
         Self {
             chain_id,
             height: header.height,
+            timestamp_ms: header.timestamp_ms,
             randomness: compute_randomness(&chain_id, Some(&header.beacon)),
             parent_signers: header.parent_certificate.as_ref().map(|parent| &parent.signers),
             is_parent_certified: header.parent_state_signature.is_some(),
-            lanes: &header.lanes,
+            block: Some(block),
         }
-    }
-}
-
-/// The number of costly checks of one kind that a block may still perform.
-struct Quota(u32);
-
-impl Quota {
-    fn try_acquire(&mut self) -> bool {
-        self.0.checked_sub(1).map(|remainder| self.0 = remainder).is_some()
     }
 }
 
@@ -72,12 +69,10 @@ pub struct BlockExecution<'a> {
     arithmetic: &'a dyn DealingArithmetic,
     chain_id: ChainId,
     height: Height,
+    timestamp_ms: u64,
     randomness: Hash,
     events: Vec<Event>,
-    bond_quota: Quota,
-    evidence_quota: Quota,
-    verdict_quota: Quota,
-    remaining_key_setup_bytes: usize,
+    quotas: Quotas,
     /// Whether the groups' counts of departed and exiting members may be out of date.
     is_recount_due: bool,
 }
@@ -88,36 +83,72 @@ impl<'a> BlockExecution<'a> {
         context: &BlockContext<'_>,
         arithmetic: &'a dyn DealingArithmetic,
     ) -> Self {
-        let BlockContext { chain_id, height, randomness, parent_signers, .. } = *context;
+        let BlockContext { chain_id, height, timestamp_ms, randomness, block, .. } = *context;
         assert_eq!(height, state.height.get_next(), "context.height is not the next height");
-        if context.is_parent_certified && state.groups.is_tip_group_logged() {
-            state.groups.logged_height = state.height;
-        }
-        state.groups.tip_group = Some(state.groups.select_entry(&randomness).group.clone());
-        if let Some(signers) = parent_signers {
-            let parent_set = state.get_validator_set(state.height).clone();
-            for &id in signers.iter_positions().map_while(|position| parent_set.get(position)) {
-                state.registry.record_activity(id, state.height);
-            }
-        }
-        let validators = state.get_validator_set(height).clone();
-        let mut sampler = Sampler::new(hash_value("dervanta/producers", &randomness));
-        state.lanes.execute_block(&state.parameters, height, context.lanes, || {
-            validators[sampler.sample_below(validators.len() as u64) as usize]
-        });
-        Self {
-            remaining_key_setup_bytes: state.parameters.get_key_setup_budget() as usize,
+        let is_parent_logged = context.is_parent_certified && state.groups.is_tip_group_logged();
+        let parent_set = state.get_validator_set(state.height).clone();
+        let mut execution = Self {
+            quotas: Quotas::new(&state.parameters, block),
             state,
             arithmetic,
             chain_id,
             height,
+            timestamp_ms,
             randomness,
             events: Vec::new(),
-            bond_quota: Quota(MAX_BOND_CHECKS_PER_BLOCK),
-            evidence_quota: Quota(MAX_EVIDENCE_CHECKS_PER_BLOCK),
-            verdict_quota: Quota(MAX_VERDICTS_PER_BLOCK),
             is_recount_due: false,
+        };
+        if height == execution.state.version_2_height {
+            execution.discard_pending_groups();
         }
+        execution.execute_samples();
+
+        let state = &mut *execution.state;
+        let segments = block.map_or(&[][..], |block| &block.header.lanes);
+        state.lanes.record_segments(&state.parameters, height, segments);
+        if is_parent_logged {
+            state.groups.logged_height = state.height;
+        }
+        let positions = context.parent_signers.into_iter().flat_map(Bitmap::iter_positions);
+        for &id in positions.map_while(|position| parent_set.get(position)) {
+            state.registry.record_activity(id, state.height);
+        }
+        execution
+    }
+
+    /// Runs every step that samples with the block's randomness.
+    ///
+    /// That value is public while the block is built, so these steps precede every effect of the
+    /// header and the entries. Whether a block is the first of its version can also be decided
+    /// after its beacon, so that block samples nothing.
+    fn execute_samples(&mut self) {
+        let groups = &mut self.state.groups;
+        groups.tip_group = Some(groups.select_entry(&self.randomness).group.clone());
+        if self.may_sample() {
+            self.sample_producers();
+            self.start_key_setups();
+        }
+        if self.height.get_next().0.is_multiple_of(self.state.parameters.epoch_length) {
+            self.finish_epoch();
+        }
+    }
+
+    fn may_sample(&self) -> bool {
+        self.height != self.state.version_height
+    }
+
+    fn sample_producers(&mut self) {
+        let mut lanes = std::mem::take(&mut self.state.lanes);
+        let mut sampler = Sampler::new(hash_value("dervanta/producers", &self.randomness));
+        let candidates = LazyCell::new(|| self.state.list_producer_candidates(self.height));
+        lanes.schedule_terms(&self.state.parameters, self.height, || {
+            candidates[sampler.sample_below(candidates.len() as u64) as usize]
+        });
+        self.state.lanes = lanes;
+    }
+
+    fn get_time(&self) -> BlockTime {
+        BlockTime { height: self.height, timestamp_ms: self.timestamp_ms }
     }
 
     /// Executes the block's validator transactions, whose signatures the caller has verified, and
@@ -126,21 +157,15 @@ impl<'a> BlockExecution<'a> {
         mut self,
         transactions: impl Iterator<Item = &'b ValidatorTransaction>,
     ) -> Vec<Event> {
-        // Accounts must not be able to use up the quota of validators.
-        self.evidence_quota = Quota(MAX_EVIDENCE_CHECKS_PER_BLOCK);
-        transactions.for_each(|transaction| self.execute_transaction(transaction));
+        self.execute_transactions(transactions);
         self.judge_complaints();
         self.advance_key_setups();
         self.recount_departures();
         let parent_keys = self.state.groups.list_active_keys();
         self.activate_groups();
-        if self.height.get_next().0.is_multiple_of(self.state.parameters.epoch_length) {
-            self.finish_epoch();
-            self.recount_departures();
-        }
         self.retire_groups();
+        self.recount_departures();
         self.record_key_change(&parent_keys);
-        self.start_key_setups();
 
         self.state.height = self.height;
         self.state.registry.commit_changes();
@@ -152,7 +177,7 @@ impl<'a> BlockExecution<'a> {
     fn slash_validator(&mut self, validator: ValidatorId, offence: Offence) {
         let State { registry, churn, .. } = &mut *self.state;
         let tenure = registry.edit_tenure(validator);
-        if matches!(tenure.stage, ValidatorStage::Slashed | ValidatorStage::Withdrawn) {
+        if tenure.check_bonded().is_err() {
             return;
         }
         if tenure.join_height.is_none() {
@@ -167,9 +192,4 @@ impl<'a> BlockExecution<'a> {
         self.events.push(Event::Slashed { validator, offence, penalty });
         self.is_recount_due = true;
     }
-}
-
-/// Returns `ids` as a set with constant-time lookup.
-fn collect_ids(ids: impl IntoIterator<Item = ValidatorId>) -> Bitmap {
-    ids.into_iter().map(ValidatorId::to_index).collect()
 }

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{Bitmap, GroupKey, Height, ValidatorId};
+use dervanta_types::{GroupKey, Height, ValidatorId};
 
-use super::{BlockExecution, collect_ids};
+use super::BlockExecution;
 use crate::ceremony::{GroupPlan, Tally};
 use crate::hashed::Hashed;
 use crate::pacing::Pace;
@@ -27,36 +27,43 @@ impl BlockExecution<'_> {
         if !std::mem::take(&mut self.is_recount_due) {
             return;
         }
-        let exiting_ids = collect_ids(self.state.list_exiting_validators());
-        let remaining_ids = collect_ids(self.state.iter_remaining_validators());
-        let count_members = |members: &[ValidatorId], ids: &Bitmap| {
-            members.iter().filter(|id| ids.contains(id.to_index())).count()
+        let exiting_ids = self.state.list_omitted_exits();
+        let departed_ids =
+            self.state.registry.list_ids(|tenure| tenure.is_departed() && tenure.group_count > 0);
+        let count_members = |members: &[ValidatorId], ids: &[ValidatorId]| {
+            members.iter().filter(|id| ids.binary_search(id).is_ok()).count()
         };
-        let candidate_count = remaining_ids.count_positions() - exiting_ids.count_positions();
+        let candidate_count = self.state.iter_remaining_validators().count() - exiting_ids.len();
         let group_size = candidate_count.min(self.state.parameters.group_size.into());
         self.state.schedule.group_size = group_size as u16;
 
         for GroupEntry { group, status } in self.state.groups.iter_entries_mut() {
-            let members = &group.members;
-            status.departed_count = members.len() - count_members(members, &remaining_ids);
-            status.exiting_count = count_members(members, &exiting_ids);
+            status.departed_count = count_members(&group.members, &departed_ids);
+            status.exiting_count = count_members(&group.members, &exiting_ids);
         }
         let is_unfit = |setup: &mut KeySetup| {
             let members = setup.plan.get_members();
-            let departed_count = members.len() - count_members(members, &remaining_ids);
-            departed_count >= compute_departure_limit(members.len())
+            count_members(members, &departed_ids) >= compute_departure_limit(members.len())
                 && !setup.tally.has_unjudged_complaints()
         };
         for setup in self.state.key_setups.extract_if(.., is_unfit).collect::<Vec<_>>() {
             self.discard_key_setup(&setup, RemovalCause::Departures);
         }
-        let State { groups, registry, .. } = &mut *self.state;
-        groups.qualified.retain(|entry| {
-            let Some(cause) = find_defect(entry) else { return true };
-            registry.release_bonds(&entry.group.members, self.height);
-            self.events.push(Event::Discarded { group_id: entry.group.id, cause });
-            false
-        });
+        while let Some(index) = self.state.groups.qualified.iter().position(GroupEntry::is_unfit) {
+            self.discard_qualified_group(index, RemovalCause::Departures);
+        }
+    }
+
+    /// Discards the pending groups of version 1, whose samples could be steered.
+    pub(super) fn discard_pending_groups(&mut self) {
+        for setup in std::mem::take(&mut self.state.key_setups) {
+            self.discard_key_setup(&setup, RemovalCause::Upgrade);
+        }
+        while !self.state.groups.qualified.is_empty() {
+            self.discard_qualified_group(0, RemovalCause::Upgrade);
+        }
+        self.state.schedule.reserved_bytes = 0;
+        self.is_recount_due = true;
     }
 
     pub(super) fn activate_groups(&mut self) {
@@ -88,8 +95,10 @@ impl BlockExecution<'_> {
             {
                 return;
             }
+            // After the last of these, new groups omit the head of the exit queue.
+            self.is_recount_due |= self.state.is_from_version_1(&groups.active[index]);
             let group = self.state.groups.retire_group(index, self.height);
-            self.state.registry.release_bonds(&group.members, self.height);
+            self.state.registry.release_bonds(&group.members, self.get_time());
             self.events.push(Event::Retired { group_id: group.id, cause });
         }
     }
@@ -106,15 +115,17 @@ impl BlockExecution<'_> {
     fn find_retirement_cause(&self, entry: &GroupEntry) -> Option<RemovalCause> {
         let has_surplus =
             self.state.groups.active.len() > self.state.parameters.group_count as usize;
-        find_defect(entry)
+        (entry.is_unfit().then_some(RemovalCause::Departures))
             .or((entry.status.expiry_height <= self.height).then_some(RemovalCause::Lifetime))
             .or((has_surplus && self.needs_replacement(entry)).then_some(RemovalCause::Replaced))
     }
 
-    /// Returns whether the group is unfit, blocks an exit, or has under 2/3 of the current size.
+    /// Returns whether the group is unfit, blocks an exit, has under 2/3 of the current size, or is
+    /// from version 1.
     fn needs_replacement(&self, entry: &GroupEntry) -> bool {
         entry.get_departure_allowance() <= entry.status.exiting_count
             || 3 * entry.group.members.len() < 2 * usize::from(self.state.schedule.group_size)
+            || self.state.is_from_version_1(entry)
     }
 
     /// Starts DKGs while pending groups plus active groups that are not due are fewer than
@@ -171,15 +182,15 @@ impl BlockExecution<'_> {
     }
 
     fn start_key_setup(&mut self, pace: &Pace) {
-        let exiting_ids = collect_ids(self.state.list_exiting_validators());
-        let mut candidate_ids: Vec<_> = (self.state.iter_remaining_validators())
-            .filter(|id| !exiting_ids.contains(id.to_index()))
-            .collect();
-        candidate_ids.sort_unstable();
-
-        let State { parameters, registry, schedule, key_setups, .. } = &mut *self.state;
-        let candidates: Vec<_> =
-            candidate_ids.into_iter().map(|id| (id, &registry.validators[id.to_index()])).collect();
+        let exiting_ids = self.state.list_omitted_exits();
+        let State { parameters, registry, validator_sets, schedule, key_setups, .. } =
+            &mut *self.state;
+        let find_candidate = |&id: &ValidatorId| {
+            let is_omitted =
+                registry.get_tenure(id).is_departed() || exiting_ids.binary_search(&id).is_ok();
+            (!is_omitted).then(|| (id, registry.get_record(id)))
+        };
+        let candidates: Vec<_> = validator_sets[1].iter().map(find_candidate).collect();
         let group_id = schedule.next_group_id;
         let context = hash_value("dervanta/dkg", &(self.chain_id, group_id, self.randomness));
         let plan = GroupPlan::sample(
@@ -206,12 +217,4 @@ impl BlockExecution<'_> {
         });
         self.events.push(Event::DkgStarted { group_id });
     }
-}
-
-/// Returns the reason that a group is unfit, if it is.
-fn find_defect(entry: &GroupEntry) -> Option<RemovalCause> {
-    if entry.status.has_bad_dealing {
-        return Some(RemovalCause::BadDealing);
-    }
-    (entry.get_departure_allowance() == 0).then_some(RemovalCause::Departures)
 }

@@ -112,6 +112,17 @@ impl Session {
         }
     }
 
+    /// Returns a complaint against one included dealing of `setup` that is bad for this member.
+    ///
+    /// The search starts at the member's own index, so that members accuse different dealers.
+    pub fn find_complaint(&self, setup: &KeySetup) -> Option<ValidatorOperation> {
+        let complaints =
+            setup.get_dealings().filter_map(|(index, _)| self.checks.get(&index)?.complaint);
+        let complaint =
+            complaints.min_by_key(|entry| entry.dealer_index.wrapping_sub(self.member_index))?;
+        Some(ValidatorOperation::Complaint { group_id: setup.get_group_id(), complaint })
+    }
+
     fn find_unchecked_dealing<'a>(&self, setup: &'a KeySetup) -> Option<(u16, &'a Arc<Dealing>)> {
         setup.get_dealings().find(|(index, _)| !self.checks.contains_key(index))
     }

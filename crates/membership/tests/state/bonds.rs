@@ -3,6 +3,7 @@
 use dervanta_crypto::BlsSignature;
 use dervanta_membership::{MAX_BOND_CHECKS_PER_BLOCK, ValidatorStage};
 use dervanta_types::Failure::*;
+use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
 
 use crate::fixture::*;
@@ -63,7 +64,7 @@ fn rejects_each_invalid_operation() {
         let outcome = chain.execute_operation(sender, operation.clone());
         assert_eq!(outcome, Outcome::Failed(expected), "{operation:?}");
     }
-    assert_eq!(chain.membership.get_validators().len(), 4);
+    assert_eq!(chain.membership.iter_validators().len(), 4);
 }
 
 #[test]
@@ -114,7 +115,8 @@ fn address_change_is_rate_limited_and_cannot_be_replayed() {
     let create_change = |chain: &TestChain, address: &str| {
         chain.create_transaction(2, ValidatorOperation::SetAddress { address: address.into() })
     };
-    let get_address = |chain: &TestChain| chain.membership.get_validators()[2].address.clone();
+    let get_address =
+        |chain: &TestChain| chain.membership.get_validator(ValidatorId(2)).unwrap().address.clone();
     assert!(!chain.membership.is_useful(&create_change(&chain, "no-port")));
     let first_change = create_change(&chain, "first.test:1");
     chain.execute_transactions(vec![first_change.clone()]);
@@ -125,4 +127,70 @@ fn address_change_is_rate_limited_and_cannot_be_replayed() {
     chain.advance_to(20);
     chain.execute_transactions(vec![first_change]);
     assert_eq!(get_address(&chain), "second.test:1");
+}
+
+/// The lock is 20 heights and 100 s. The second version has rounds of 1 s and a period of 5 heights.
+#[test]
+fn bond_stays_locked_in_block_time_after_a_version_shortens_the_period() {
+    let mut chain = TestChain::new(13, Parameters { group_lifetime: 60, ..create_parameters() });
+    chain.request_exits([5]);
+    chain.advance_to(50);
+    let parameters = chain.membership.get_parameters().clone();
+    chain.membership.start_version(Parameters {
+        round_interval_ms: 1000,
+        evidence_period: 5,
+        ..parameters
+    });
+    chain.advance_to(158);
+    let status = chain.get_status(5);
+    assert_eq!(
+        (status.unlock_height, status.unlock_timestamp_ms),
+        (Some(Height(80)), Some(360_000))
+    );
+    for expected in [Outcome::Failed(BondLocked), APPLIED] {
+        assert_eq!(chain.execute_operation(OWNER, create_withdrawal(5)), expected);
+    }
+}
+
+#[test]
+fn withdrawn_and_slashed_validators_leave_the_state_and_ids_are_not_reused() {
+    let mut chain = TestChain::new(4, create_parameters());
+    let mut state_sizes = Vec::new();
+    for first_id in (4..16).step_by(2) {
+        chain.bond_validators([4, 5]);
+        let identity_key = create_bond_request(4).identity_key;
+        assert_eq!(chain.membership.find_validator(&identity_key), Some(ValidatorId(first_id)));
+        let offender = ValidatorId(first_id + 1);
+        let evidence = Box::new(Evidence { offender, ..*create_evidence(5, chain.get_height()) });
+        let exit = Operation::Exit { validator: ValidatorId(first_id) };
+        chain.execute_block(
+            vec![(OWNER, exit), (OWNER, Operation::SubmitEvidence(evidence))],
+            Vec::new(),
+        );
+        chain.advance_to(chain.get_height() + 20);
+        assert_eq!(chain.execute_operation(OWNER, create_withdrawal(first_id)), APPLIED);
+        chain.advance_to(chain.get_height() + 25);
+
+        assert_eq!(chain.membership.iter_validators().len(), 4);
+        assert!(chain.membership.is_removed_validator(offender));
+        assert!(!chain.membership.is_removed_validator(offender.get_next()));
+        state_sizes.push(get_encoded_size(&chain.membership));
+    }
+    // Heights have variable-length encodings, which have two bytes from the third iteration.
+    assert_eq!(state_sizes[3..], [state_sizes[2]; 3]);
+}
+
+#[test]
+fn bond_that_is_not_withdrawn_stays_in_the_state() {
+    let mut chain = TestChain::new(4, create_parameters());
+    chain.bond_validators([4, 5]);
+    chain.request_exits([4, 5]);
+    chain.advance_to(30);
+    assert_eq!(chain.execute_operation(OWNER, create_withdrawal(4)), APPLIED);
+    chain.advance_to(100);
+    assert_eq!(
+        chain.execute_operation(OWNER, create_withdrawal(4)),
+        Outcome::Failed(UnknownValidator)
+    );
+    assert_eq!(chain.execute_operation(OWNER, create_withdrawal(5)), APPLIED);
 }

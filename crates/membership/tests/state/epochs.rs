@@ -103,3 +103,24 @@ fn short_outage_changes_nothing() {
     chain.advance_to(900);
     assert_eq!(chain.events, []);
 }
+
+/// One departure of 13 is under the limit, so the groups outlive the exit.
+#[test]
+fn exited_member_pays_ejection_penalty_only_if_its_heartbeats_stop() {
+    for (is_running, expected) in
+        [(true, (ValidatorStage::Exited, 1000)), (false, (ValidatorStage::Ejected, 990))]
+    {
+        let parameters =
+            Parameters { ejection_timeout: 10, group_lifetime: 60, ..create_parameters() };
+        let mut chain = TestChain::new(13, parameters);
+        chain.request_exits([5]);
+        while chain.get_height() < 100 {
+            let is_due = is_running && chain.membership.needs_heartbeat(ValidatorId(5));
+            assert!(!is_due || chain.get_status(5).group_count > 0);
+            let heartbeat = create_heartbeat(&chain, 5, chain.get_height() + 1);
+            chain.execute_transactions(is_due.then_some(heartbeat).into_iter().collect());
+        }
+        let status = chain.get_status(5);
+        assert_eq!((status.stage, status.bond.0), expected);
+    }
+}

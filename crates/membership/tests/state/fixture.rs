@@ -61,6 +61,17 @@ pub fn create_evidence(offender: u32, height: u64) -> Box<Evidence> {
     Box::new(Evidence { offender: ValidatorId(offender), height, view, conflict })
 }
 
+/// The state machines do not check the signature.
+pub fn create_account_transaction(
+    sender: AccountId,
+    operation: Operation,
+    expiry: Height,
+    salt: u32,
+) -> Transaction {
+    let body = TransactionBody { sender, expiry, salt, operation };
+    Transaction { body, signature: Ed25519Signature([0; 64]) }
+}
+
 pub struct TestChain {
     pub membership: Membership,
     pub ledger: Ledger,
@@ -73,6 +84,9 @@ pub struct TestChain {
     pub events: Vec<Event>,
     /// The key of each height's group, from height 1.
     pub selected_keys: Vec<GroupKey>,
+    /// Assigns the operations of the following blocks to lanes.
+    pub next_block: Option<Block>,
+    timestamp_ms: u64,
     next_salt: u32,
     /// Dealings are cached, because those over the byte budget are sent again.
     dealings: BTreeMap<(GroupId, u16), Arc<Dealing>>,
@@ -98,6 +112,8 @@ impl TestChain {
             has_state_signatures: true,
             events: Vec::new(),
             selected_keys: Vec::new(),
+            next_block: None,
+            timestamp_ms: 0,
             next_salt: 0,
             dealings: BTreeMap::new(),
         }
@@ -122,7 +138,9 @@ impl TestChain {
             Event::Slashed { validator, offence, .. } => Some((validator.0, offence)),
             _ => None,
         };
-        self.events.iter().filter_map(get_slashing).collect()
+        let mut slashings: Vec<_> = self.events.iter().filter_map(get_slashing).collect();
+        slashings.sort_by_key(|&(id, _)| id);
+        slashings
     }
 
     /// Returns a transaction for the next block. The state machine does not check its signature.
@@ -189,9 +207,7 @@ impl TestChain {
         let account_transactions: Vec<_> = (operations.into_iter())
             .map(|(sender, operation)| {
                 self.next_salt += 1;
-                let body =
-                    TransactionBody { sender, expiry: height, salt: self.next_salt, operation };
-                Transaction { body, signature: Ed25519Signature([0; 64]) }
+                create_account_transaction(sender, operation, height, self.next_salt)
             })
             .collect();
 
@@ -205,13 +221,15 @@ impl TestChain {
             fee_recipient: OWNER,
             transaction_fee: Amount(0),
         };
+        self.timestamp_ms += self.membership.get_parameters().round_interval_ms;
         let mut execution = self.membership.begin_block(&BlockContext {
             chain_id,
             height,
             randomness,
             parent_signers,
             is_parent_certified: self.has_state_signatures,
-            lanes: &[],
+            block: self.next_block.as_ref(),
+            timestamp_ms: self.timestamp_ms,
         });
         let block =
             self.ledger.execute_block(&context, account_transactions.iter(), &mut execution);

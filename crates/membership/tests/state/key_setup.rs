@@ -142,7 +142,7 @@ fn slashes_malformed_dealing_bad_share_and_false_complaint() {
     chain.execute_transactions(vec![
         create_report(&chain, 39, vec![create_complaint(&setup, 39, 1, &bad_dealing)]),
         create_report(&chain, 38, vec![create_complaint(&setup, 38, 1, &bad_dealing)]),
-        create_report(&chain, 2, vec![create_complaint(&setup, 2, 5, &valid_dealing); 40]),
+        create_report(&chain, 2, vec![create_complaint(&setup, 2, 5, &valid_dealing)]),
     ]);
     let expected =
         [(0, Offence::BadDealing), (1, Offence::BadDealing), (2, Offence::FalseComplaint)];
@@ -222,36 +222,147 @@ fn complaints_over_verdict_limit_delay_qualification() {
     assert_eq!(chain.list_slashings(), [(0, Offence::BadDealing)]);
 }
 
+fn create_late_complaint(
+    chain: &TestChain,
+    setup: &KeySetup,
+    member: u16,
+    dealer: u16,
+    dealing: &Arc<Dealing>,
+) -> ValidatorTransaction {
+    let complaint = create_complaint(setup, member, dealer, dealing);
+    let (group_id, dealing) = (setup.get_group_id(), dealing.clone());
+    chain.create_transaction(
+        member.into(),
+        ValidatorOperation::LateComplaint { group_id, dealing, complaint },
+    )
+}
+
+fn verify_transaction(
+    chain: &TestChain,
+    transaction: &ValidatorTransaction,
+) -> Result<(), Rejection> {
+    chain.membership.verify_entry(&CHAIN_ID, &Entry::Validator(Box::new(transaction.clone())))
+}
+
 #[test]
-fn late_complaint_discards_or_retires_group() {
-    let cause = RemovalCause::BadDealing;
-    for (delay, expected) in [
-        (0, Event::Discarded { group_id: GROUP_ID, cause }),
-        (4, Event::Retired { group_id: GROUP_ID, cause }),
-    ] {
+fn late_complaint_discards_pending_group_and_only_slashes_in_active_one() {
+    for (delay, is_active) in [(3, false), (4, true)] {
         let (mut chain, setup) = start_dkg(30, [0, 1, 2]);
         let (bad_dealing, valid_dealing) =
             (create_dealing(&setup, 0, &[1, 3]), create_dealing(&setup, 5, &[]));
         chain.execute_transactions(vec![create_deal(&chain, 0, &bad_dealing)]);
-        chain.advance_to(setup.get_report_deadline().0 + delay);
-        let create_late_complaint = |member: u16, dealer, dealing: &Arc<Dealing>| {
-            let complaint = create_complaint(&setup, member, dealer, dealing);
-            let (group_id, dealing) = (GROUP_ID, dealing.clone());
-            let operation = ValidatorOperation::LateComplaint { group_id, dealing, complaint };
-            chain.create_transaction(member.into(), operation)
-        };
-        let true_complaint = create_late_complaint(1, 0, &bad_dealing);
-        let false_complaint = create_late_complaint(2, 5, &valid_dealing);
-        let ignored_complaints = [
-            create_late_complaint(3, 0, &bad_dealing),
-            create_late_complaint(1, 5, &create_dealing(&setup, 5, &[1])),
+        chain.advance_to(setup.get_report_deadline().0 + delay - 1);
+        let complaints = [
+            create_late_complaint(&chain, &setup, 1, 0, &bad_dealing),
+            create_late_complaint(&chain, &setup, 2, 5, &valid_dealing),
+            create_late_complaint(&chain, &setup, 3, 0, &bad_dealing),
+            create_late_complaint(&chain, &setup, 1, 5, &create_dealing(&setup, 5, &[1])),
         ];
-        chain.execute_transactions([ignored_complaints.to_vec(), vec![false_complaint]].concat());
+        let (invalid, no_effect) = (Err(Failure::InvalidEvidence.into()), Err(Rejection::NoEffect));
+        let results = complaints.each_ref().map(|complaint| verify_transaction(&chain, complaint));
+        assert_eq!(results, [Ok(()), invalid, no_effect, no_effect]);
+        chain.execute_transactions(complaints[1..].to_vec());
         assert_eq!(chain.list_slashings(), [(2, Offence::FalseComplaint)]);
 
-        chain.execute_transactions(vec![true_complaint.clone()]);
-        assert_eq!(chain.list_slashings()[1..], [(0, Offence::BadDealing)]);
-        assert!(!chain.membership.is_useful(&true_complaint));
-        chain.advance_until(100, |chain| chain.events.contains(&expected));
+        chain.execute_transactions(complaints.to_vec());
+        assert_eq!(
+            chain.list_slashings(),
+            [(0, Offence::BadDealing), (2, Offence::FalseComplaint)]
+        );
+        assert!(!chain.membership.is_useful(&complaints[0]));
+        chain.advance_to(chain.get_height() + 30);
+        assert_eq!(chain.membership.get_group(GROUP_ID).is_some(), is_active);
+        assert_eq!(chain.events.contains(&Event::Activated { group_id: GROUP_ID }), is_active);
     }
+}
+
+/// Nine false complaints exceed the quota in the block that would activate the group.
+#[test]
+fn unjudged_late_complaint_postpones_activation() {
+    let accuser_count = MAX_LATE_VERDICTS_PER_BLOCK as u16 + 1;
+    let (mut chain, setup) = start_dkg(101, 0..37);
+    let valid_dealing = create_dealing(&setup, 50, &[]);
+    let activation_height = setup.get_report_deadline().0 + 4;
+    chain.advance_to(activation_height - 1);
+    let create_complaint =
+        |member| create_late_complaint(&chain, &setup, member, 50, &valid_dealing);
+    chain.execute_transactions((0..accuser_count).map(create_complaint).collect());
+    assert_eq!(chain.list_slashings().len(), MAX_LATE_VERDICTS_PER_BLOCK as usize);
+    chain.advance_until(100, |chain| chain.membership.get_group(GROUP_ID).is_some());
+    assert_eq!(chain.get_height(), activation_height + 4);
+}
+
+#[test]
+fn padded_reports_are_rejected_and_displace_no_complaint() {
+    let (mut chain, setup) = start_dkg(40, [0, 1, 2]);
+    let bad_dealing = create_dealing(&setup, 0, &[1]);
+    chain.execute_transactions(vec![create_deal(&chain, 0, &bad_dealing)]);
+    chain.advance_to(setup.get_report_deadline().0 - 1);
+    let complaint = create_complaint(&setup, 1, 0, &bad_dealing);
+    let padded_reports = [vec![u16::MAX; 40], vec![5; 40], vec![2]].map(|dealer_indices| {
+        let complaints =
+            dealer_indices.into_iter().map(|dealer_index| Complaint { dealer_index, ..complaint });
+        create_report(&chain, 2, complaints.collect())
+    });
+    for report in &padded_reports {
+        assert_eq!(verify_transaction(&chain, report), Err(Rejection::NoEffect));
+    }
+    let report = create_report(&chain, 1, vec![complaint]);
+    chain.execute_transactions(
+        padded_reports.into_iter().cycle().take(300).chain([report]).collect(),
+    );
+    assert_eq!(chain.list_slashings(), [(0, Offence::BadDealing)]);
+    let entry = chain.membership.get_group_entry(GROUP_ID).unwrap();
+    assert_eq!((entry.has_reported(2), entry.get_group().find_dealing_hash(0)), (false, None));
+}
+
+#[test]
+fn single_complaint_excludes_dealing_in_deal_phase() {
+    let (mut chain, setup) = start_dkg(20, [0]);
+    let bad_dealing = create_dealing(&setup, 0, &[19]);
+    chain.execute_transactions(vec![create_deal(&chain, 0, &bad_dealing)]);
+    let complaint = create_complaint(&setup, 19, 0, &bad_dealing);
+    let transaction = chain
+        .create_transaction(19, ValidatorOperation::Complaint { group_id: GROUP_ID, complaint });
+    chain.execute_transactions(vec![transaction.clone()]);
+    assert_eq!(chain.list_slashings(), [(0, Offence::BadDealing)]);
+    assert!(!chain.membership.is_useful(&transaction) && !get_setup(&chain).has_reported(19));
+    chain.advance_to(setup.get_report_deadline().0 + 4);
+    check_signature(chain.membership.get_group(GROUP_ID).unwrap());
+}
+
+/// Two DKGs are in their deal phase, and a block has capacity for 30 of their 100 dealings.
+#[test]
+fn executes_dealings_by_deadline_whatever_their_order_in_the_block() {
+    let [state, other_state] = [false, true].map(|is_reversed| {
+        let parameters = Parameters {
+            group_lifetime: 1,
+            max_key_setup_bytes: MAX_BATCH_BYTES as u32,
+            ..create_parameters()
+        };
+        let mut chain = TestChain::new(50, parameters);
+        chain.scripted_ids.extend(0..50);
+        chain.advance_to(2);
+        let mut deals = Vec::new();
+        for setup in chain.membership.get_key_setups() {
+            deals.extend((0..50).map(|dealer| {
+                let (group_id, dealing) =
+                    (setup.get_group_id(), create_dealing(setup, dealer, &[]));
+                chain.create_transaction(
+                    dealer.into(),
+                    ValidatorOperation::Deal { group_id, dealing },
+                )
+            }));
+        }
+        if is_reversed {
+            deals.reverse();
+        }
+        chain.execute_transactions(deals);
+        chain.membership
+    });
+    assert_eq!(
+        Vec::from_iter(state.get_key_setups().map(|setup| setup.get_dealings().count())),
+        [30, 0]
+    );
+    assert!(state == other_state);
 }

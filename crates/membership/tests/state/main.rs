@@ -6,5 +6,7 @@ mod epochs;
 mod fixture;
 mod key_log;
 mod key_setup;
+mod quotas;
 mod rotation;
+mod sampling;
 mod slashing;

@@ -5,6 +5,10 @@ use dervanta_types::*;
 
 use crate::fixture::*;
 
+/// New groups omit only one validator of a small set, so each exit waits for its own DKGs: 13
+/// heights until they activate, some until they are logged, and two epochs.
+const MAX_EXIT_LENGTH: u64 = 30;
+
 /// Bonds as many validators as genesis has, and lets every genesis validator exit.
 fn replace_all_validators(validator_count: u32, parameters: Parameters, max_height: u64) {
     let group_count = parameters.group_count;
@@ -34,12 +38,20 @@ fn replace_all_validators(validator_count: u32, parameters: Parameters, max_heig
 
 #[test]
 fn replaces_all_of_4_validators() {
-    replace_all_validators(4, Parameters { group_count: 8, ..create_parameters() }, 100);
+    replace_all_validators(
+        4,
+        Parameters { group_count: 8, ..create_parameters() },
+        4 * MAX_EXIT_LENGTH,
+    );
 }
 
 #[test]
 fn replaces_all_of_4_validators_with_one_group() {
-    replace_all_validators(4, Parameters { group_count: 1, ..create_parameters() }, 100);
+    replace_all_validators(
+        4,
+        Parameters { group_count: 1, ..create_parameters() },
+        4 * MAX_EXIT_LENGTH,
+    );
 }
 
 #[test]

@@ -66,3 +66,36 @@ fn new_groups_omit_slashed_validator_that_cannot_leave() {
     let member_lists: Vec<_> = groups.iter().map(|group| group.members.clone()).collect();
     assert_eq!(member_lists, [[0, 1, 3].map(ValidatorId); 2]);
 }
+
+#[test]
+fn slashes_producer_only_for_two_batches_with_one_sequence_number() {
+    let mut chain = TestChain::new(7, create_parameters());
+    let sign_batch = |sequence, check_height| {
+        let header = LaneBatchHeader {
+            term: TermId { lane: 3, start_height: Height(1) },
+            sequence,
+            previous_id: LaneBatchId::ZERO,
+            check_height: Height(check_height),
+            payload: Batch::default().compute_reference(),
+        };
+        let payload = header.compute_id().compute_payload(&CHAIN_ID);
+        (header, create_identity(2).signing_key.sign(LANE_BATCH_NAMESPACE, &payload.0))
+    };
+    for (sender, offender, second_batch, expected) in [
+        (0, 2, sign_batch(0, 1), None),
+        (1, 2, sign_batch(1, 2), None),
+        (3, 6, sign_batch(0, 2), None),
+        (4, 2, sign_batch(0, 2), Some((2, Offence::Equivocation))),
+    ] {
+        let conflict = Conflict::Batches(Box::new([sign_batch(0, 1), second_batch]));
+        let evidence = Evidence {
+            offender: ValidatorId(offender),
+            height: Height(1),
+            view: View(0),
+            conflict,
+        };
+        let operation = ValidatorOperation::SubmitEvidence(Box::new(evidence));
+        chain.execute_transactions(vec![chain.create_transaction(sender, operation)]);
+        assert_eq!(chain.list_slashings(), Vec::from_iter(expected), "sender {sender}");
+    }
+}

@@ -135,8 +135,7 @@ fn get_signer_key(state: &ChainState, entry: &Entry) -> Option<Ed25519PublicKey>
             Some(state.ledger.get_account(body.sender)?.public_key)
         }
         Entry::Validator(transaction) => {
-            let index = transaction.body.validator.to_index();
-            Some(state.membership.get_validators().get(index)?.identity_key)
+            Some(state.membership.get_validator(transaction.body.validator)?.identity_key)
         }
     }
 }

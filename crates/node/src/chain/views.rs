@@ -9,8 +9,8 @@ pub(super) fn list_validators(
     cursor: u32,
     limit: usize,
 ) -> ViewPage<ValidatorView> {
-    let views = (cursor..u32::MAX).map(ValidatorId).map_while(|id| {
-        let validator = membership.get_validators().get(id.to_index())?;
+    let validators = membership.iter_validators().skip_while(|(id, _)| id.0 < cursor);
+    let views = validators.filter_map(|(id, validator)| {
         Some(ValidatorView {
             validator: id,
             status: membership.get_validator_status(id)?,

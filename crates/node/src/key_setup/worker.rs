@@ -29,8 +29,8 @@ struct Worker<'a> {
     mailbox: &'a Mailbox,
     participant: Participant<FileStore>,
     fetcher: Fetcher,
-    /// The participant's transactions at the last submission.
-    due_transactions: Vec<ValidatorTransaction>,
+    /// The participant's transactions at the last submission; `None` after a new state.
+    due_transactions: Option<Vec<ValidatorTransaction>>,
     submitted_ids: BTreeSet<TransactionId>,
 }
 
@@ -50,7 +50,7 @@ pub(super) fn run_worker(
         mailbox,
         participant: Participant::new(chain_id, shared.identity.clone(), store, membership),
         fetcher: Fetcher::new(Hash(rand::random())),
-        due_transactions: Vec::new(),
+        due_transactions: None,
         submitted_ids: BTreeSet::new(),
     };
     let origin = Instant::now();
@@ -85,7 +85,7 @@ impl Worker<'_> {
             self.shared.seats.remove_unused_seats(&membership);
             self.participant.set_state(membership);
             // The forwarder drops what a block includes, even if that block did not execute it.
-            self.due_transactions.clear();
+            self.due_transactions = None;
         }
         for (peer, dealing) in updates.dealings {
             if let Some(group_id) = self.fetcher.find_requested_group(peer)
@@ -126,17 +126,16 @@ impl Worker<'_> {
     /// Makes the forwarder hold exactly the transactions that are due.
     fn submit_transactions(&mut self) {
         let due_transactions = self.participant.list_due_transactions();
-        if due_transactions == self.due_transactions
-            && (!due_transactions.is_empty() || self.submitted_ids.is_empty())
-        {
+        if self.due_transactions.as_deref() == Some(due_transactions) {
             return;
         }
-        self.due_transactions = due_transactions.to_vec();
-        let membership = self.participant.get_state();
-        let entries: Vec<_> = (self.due_transactions.iter().cloned())
-            .filter_map(|transaction| {
-                self.peers.extension.filter_key_setup(membership, transaction)
-            })
+        let transactions = self.due_transactions.insert(due_transactions.to_vec()).clone();
+        let transactions =
+            self.peers.extension.filter_key_setup(self.participant.get_state(), transactions);
+        if transactions.is_empty() && self.submitted_ids.is_empty() {
+            return;
+        }
+        let entries: Vec<_> = (transactions.into_iter())
             .map(|transaction| {
                 (
                     transaction.body.compute_id(&self.shared.chain_id),

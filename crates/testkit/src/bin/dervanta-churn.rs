@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::{Parser, value_parser};
-use dervanta_testkit::churn::{ChurnConfig, simulate_churn};
+use dervanta_testkit::churn::{Attack, ChurnConfig, simulate_churn};
 use dervanta_types::Parameters;
 
 /// Simulates days of churn on the membership state machine, with the default parameters.
@@ -24,6 +24,12 @@ struct Arguments {
     /// Percentage of the validator set that is down.
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=33))]
     crashed_percent: u32,
+    /// Percentage of the validator set that is faulty. Faulty producers censor.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=33))]
+    faulty_percent: u32,
+    /// What the faulty validators do, separated by commas.
+    #[arg(long, value_delimiter = ',', requires = "faulty_percent")]
+    attacks: Vec<Attack>,
     /// Key-setup budget of a block.
     #[arg(long, default_value_t = Parameters::default().max_key_setup_bytes)]
     max_key_setup_bytes: u32,
@@ -42,6 +48,8 @@ fn main() -> Result<()> {
         requests_per_hour: arguments.requests_per_hour,
         exit_percent: arguments.exit_percent,
         crashed_percent: arguments.crashed_percent,
+        faulty_percent: arguments.faulty_percent,
+        attacks: arguments.attacks,
         seed: arguments.seed,
     })?;
     print!("{report}");

@@ -1,13 +1,19 @@
 //! Dealings and groups that have the real size, but no valid curve point.
 
 use dervanta_crypto::dkg::{
-    CombinedDealing, Dealing, DkgError, EncryptedShare, EncryptionKey, Parameters, Proof,
+    CombinedDealing, Complaint, Dealing, DkgError, EncryptedShare, EncryptionKey, Parameters,
+    Proof, SharedSecret, Verdict,
 };
 use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_membership::ceremony::{GroupPlan, QualifiedGroup};
 use dervanta_membership::{DealingArithmetic, Group};
 
-/// Accepts every dealing, and sums dealings to zeros.
+/// Marks a share as invalid.
+const BAD_SHARE: EncryptedShare = EncryptedShare([1; 32]);
+/// Marks a dealing that has a [`BAD_SHARE`], so that members need not search the others.
+const BAD_DEALING_PROOF: Proof = Proof([1; 64]);
+
+/// Accepts every dealing. A share is invalid if it is marked, or is a sum with a marked term.
 pub(super) struct NullArithmetic;
 
 impl DealingArithmetic for NullArithmetic {
@@ -20,18 +26,56 @@ impl DealingArithmetic for NullArithmetic {
         parameters: &Parameters,
         dealings: &[(u16, &Dealing)],
     ) -> Result<CombinedDealing, DkgError> {
-        Ok(create_combined_dealing(parameters, dealings.iter().map(|entry| entry.0)))
+        let mut sum = create_combined_dealing(parameters, dealings.iter().map(|entry| entry.0));
+        for (_, dealing) in dealings.iter().filter(|(_, dealing)| is_bad_dealing(dealing)) {
+            for (total, share) in sum.encrypted_shares.iter_mut().zip(&dealing.encrypted_shares) {
+                if is_bad_share(share) {
+                    *total = BAD_SHARE;
+                }
+            }
+        }
+        Ok(sum)
+    }
+
+    fn judge_complaint(
+        &self,
+        _: &Complaint,
+        _: &Parameters,
+        dealing: &Dealing,
+        member_index: u16,
+        _: &EncryptionKey,
+    ) -> Verdict {
+        let is_upheld = is_bad_share(&dealing.encrypted_shares[usize::from(member_index)]);
+        if is_upheld { Verdict::BadDealing } else { Verdict::FalseComplaint }
     }
 }
 
-pub(super) fn create_dealing(parameters: &Parameters) -> Dealing {
-    Dealing {
+pub(super) fn is_bad_share(share: &EncryptedShare) -> bool {
+    *share == BAD_SHARE
+}
+
+pub(super) fn is_bad_dealing(dealing: &Dealing) -> bool {
+    dealing.constant_term_proof == BAD_DEALING_PROOF
+}
+
+pub(super) fn create_complaint(dealer_index: u16) -> Complaint {
+    Complaint { dealer_index, shared_secret: SharedSecret([0; 32]), proof: Proof([0; 64]) }
+}
+
+/// Returns a dealing with a bad share for each of `victim_indices`.
+pub(super) fn create_dealing(parameters: &Parameters, victim_indices: &[u16]) -> Dealing {
+    let mut dealing = Dealing {
         commitments: vec![BlsPublicKey([0; 96]); parameters.threshold.into()],
         ephemeral_key: EncryptionKey([0; 32]),
         encrypted_shares: vec![EncryptedShare([0; 32]); parameters.member_count.into()],
         constant_term_proof: Proof([0; 64]),
         ephemeral_key_proof: Proof([0; 64]),
+    };
+    for &index in victim_indices {
+        dealing.encrypted_shares[usize::from(index)] = BAD_SHARE;
+        dealing.constant_term_proof = BAD_DEALING_PROOF;
     }
+    dealing
 }
 
 pub(super) fn create_genesis_group(plan: &GroupPlan) -> QualifiedGroup {

@@ -1,18 +1,41 @@
-//! Days of joins, exits and crashes, run against the production membership state machine.
+//! Days of joins, exits, crashes and attacks, run against the production membership state machine.
 //!
 //! Only the curve arithmetic on dealings is replaced. Dealings have their real size, and bond
-//! requests have real keys and signatures. There is no ledger, consensus or network: each block
-//! holds the oldest pending transactions that fit the key-setup budget.
+//! requests have real keys and signatures. There is no ledger, consensus or network: independent
+//! producers fill each block, with the production checks and priorities.
 
 mod arithmetic;
+mod attacks;
+mod lanes;
+mod members;
 mod simulation;
 
 use std::fmt;
 use std::time::Duration;
 
-use dervanta_types::Parameters;
+use dervanta_types::{ChainId, Parameters, ValidatorId};
 
+pub use self::attacks::Attack;
 pub use self::simulation::simulate_churn;
+
+const CHAIN_ID: ChainId = ChainId([1; 32]);
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+enum Condition {
+    #[default]
+    Correct,
+    Crashed,
+    Faulty,
+}
+
+/// The condition of every validator that was ever bonded, indexed by ID.
+struct Population(Vec<Condition>);
+
+impl Population {
+    fn get_condition(&self, id: ValidatorId) -> Condition {
+        self.0[id.to_index()]
+    }
+}
 
 /// The inputs of one run.
 #[derive(Debug, Clone)]
@@ -30,6 +53,11 @@ pub struct ChurnConfig {
     /// Percentage of the set that is down. A crash is permanent, and each epoch adds enough
     /// crashes to make up for ejections and exits.
     pub crashed_percent: u32,
+    /// Percentage of the genesis validators that are faulty. They vote and never exit, and a new
+    /// faulty validator is bonded for each one that is slashed.
+    pub faulty_percent: u32,
+    /// What the faulty validators do.
+    pub attacks: Vec<Attack>,
     /// Seed of every random choice.
     pub seed: u64,
 }
@@ -41,7 +69,7 @@ pub struct ChurnReport {
     pub height_count: u64,
     pub min_active_group_count: usize,
     pub max_active_group_count: usize,
-    /// Over all active groups: members that are running and in the set, minus the threshold.
+    /// Over all active groups: correct members in the set with a valid share, minus the threshold.
     pub min_margin: i64,
     pub total_key_setup_bytes: u64,
     pub max_key_setup_bytes: u64,
@@ -50,6 +78,8 @@ pub struct ChurnReport {
     pub join_count: u64,
     pub exit_count: u64,
     pub ejection_count: u64,
+    pub slashing_count: u64,
+    pub penalized_correct_count: u64,
     /// Heights from an exit request until the validator is out of the set.
     pub max_exit_delay: u64,
     pub final_validator_count: usize,
@@ -61,7 +91,7 @@ impl fmt::Display for ChurnReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let block_count = self.height_count.max(1);
         let block_time = self.total_execution_time.div_f64(block_count as f64);
-        let rows: [(&str, &dyn fmt::Display); 14] = [
+        let rows: [(&str, &dyn fmt::Display); 16] = [
             ("heights", &self.height_count),
             ("minimum active groups", &self.min_active_group_count),
             ("maximum active groups", &self.max_active_group_count),
@@ -73,6 +103,8 @@ impl fmt::Display for ChurnReport {
             ("joins", &self.join_count),
             ("exits", &self.exit_count),
             ("ejections", &self.ejection_count),
+            ("slashings", &self.slashing_count),
+            ("penalties of correct validators", &self.penalized_correct_count),
             ("longest wait for an exit, in heights", &self.max_exit_delay),
             ("validators at the end", &self.final_validator_count),
             ("mean microseconds for a block", &block_time.as_micros()),

@@ -1,14 +1,13 @@
-//! The validators, owners and proposers that drive the state machine.
+//! The loop over heights, the owners' requests, and the statistics.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use anyhow::Result;
-use dervanta_crypto::{Ed25519Signature, Hash};
+use dervanta_crypto::Hash;
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::{
-    BlockContext, Event, Identity, MAX_DEALER_COUNT, Membership, Phase, ValidatorStage,
+    BlockContext, Event, Identity, MAX_DEALER_COUNT, Membership, ValidatorStage,
 };
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
@@ -16,27 +15,34 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::arithmetic::{NullArithmetic, create_dealing, create_genesis_group};
-use super::{ChurnConfig, ChurnReport};
+use super::arithmetic::{NullArithmetic, create_genesis_group, is_bad_share};
+use super::attacks::Adversary;
+use super::lanes::Lanes;
+use super::members::Members;
+use super::{CHAIN_ID, ChurnConfig, ChurnReport, Condition, Population};
 
-const CHAIN_ID: ChainId = ChainId([1; 32]);
 const OWNER: AccountId = AccountId(0);
 const ADDRESS: &str = "validator.example:7000";
 const HOUR_MS: u64 = 3_600_000;
-/// Heights after the start of a phase at which members send their transactions.
-const RESPONSE_DELAY: u64 = 2;
+/// One in this many validators is in no certificate, so it depends on its heartbeats.
+const SLOW_VOTER_INTERVAL: u32 = 101;
 
 /// Runs `config.height_count` blocks.
 pub fn simulate_churn(config: &ChurnConfig) -> Result<ChurnReport> {
     let mut random = ChaCha8Rng::seed_from_u64(config.seed);
     let membership = create_genesis(config, &mut random)?;
+    let get_condition = |index: u32| {
+        if index % 100 < config.faulty_percent { Condition::Faulty } else { Condition::Correct }
+    };
     let mut simulation = Simulation {
         config,
         random,
         membership,
-        crashed_ids: Bitmap::default(),
+        population: Population((0..config.validator_count).map(get_condition).collect()),
         signers: Bitmap::default(),
-        pending_transactions: VecDeque::new(),
+        members: Members::default(),
+        lanes: Lanes::default(),
+        unreplaced_faulty_count: 0,
         exit_request_heights: BTreeMap::new(),
         report: ChurnReport {
             height_count: config.height_count,
@@ -65,10 +71,13 @@ struct Simulation<'a> {
     config: &'a ChurnConfig,
     random: ChaCha8Rng,
     membership: Membership,
-    crashed_ids: Bitmap,
+    population: Population,
     /// The positions of the running validators in the set of the last executed height.
     signers: Bitmap,
-    pending_transactions: VecDeque<ValidatorTransaction>,
+    members: Members,
+    lanes: Lanes,
+    /// Number of slashed validators whose replacement is not bonded yet.
+    unreplaced_faulty_count: u32,
     exit_request_heights: BTreeMap<ValidatorId, Height>,
     report: ChurnReport,
 }
@@ -76,15 +85,27 @@ struct Simulation<'a> {
 impl Simulation<'_> {
     fn run_height(&mut self, height: Height) -> Result<()> {
         let (bond_requests, exit_ids) = self.sample_requests(height);
-        self.send_key_setup_transactions(height);
-        let transactions = self.fill_block();
+        let Self { config, membership, population, members, lanes, random, report, .. } = self;
+        let adversary = Adversary { attacks: &config.attacks, membership, population };
+        let correct_transactions =
+            members.list_correct_transactions(membership, population, &adversary);
+        let faulty_transactions = adversary.list_transactions(members);
+        let submissions = [&correct_transactions[..], &faulty_transactions];
+        let transactions = lanes.fill_block(membership, population, submissions, random);
+        let key_setup_bytes = (transactions.iter())
+            .filter(|transaction| transaction.body.operation.is_key_setup())
+            .map(|transaction| get_encoded_size(transaction) as u64)
+            .sum();
+        report.total_key_setup_bytes += key_setup_bytes;
+        report.max_key_setup_bytes = report.max_key_setup_bytes.max(key_setup_bytes);
         let context = BlockContext {
             chain_id: CHAIN_ID,
             height,
+            timestamp_ms: height.0 * self.config.parameters.round_interval_ms,
             randomness: Hash(self.random.random()),
             parent_signers: Some(&self.signers),
             is_parent_certified: true,
-            lanes: &[],
+            block: None,
         };
 
         let start_time = Instant::now();
@@ -95,7 +116,7 @@ impl Simulation<'_> {
         for &id in &exit_ids {
             execution.request_exit(OWNER, id)?;
         }
-        let events = execution.finish_block(transactions.iter());
+        let events = execution.finish_block(transactions.into_iter());
         std::hint::black_box(self.membership.compute_hash());
         self.report.total_execution_time += start_time.elapsed();
 
@@ -118,19 +139,23 @@ impl Simulation<'_> {
         let probability = (u64::from(*requests_per_hour) * parameters.round_interval_ms) as f64
             / (HOUR_MS * trial_count) as f64;
         let (mut bond_requests, mut exit_ids) = (Vec::new(), Vec::new());
+        if self.unreplaced_faulty_count > 0 {
+            self.unreplaced_faulty_count -= 1;
+            bond_requests.push(self.create_bond_request(Condition::Faulty));
+        }
         for _ in 0..trial_count {
             if !self.random.random_bool(probability.min(1.0)) {
                 continue;
             }
             if self.random.random_range(0..100) >= *exit_percent {
-                let identity = Identity::from_seed(&self.random.random());
-                bond_requests.push(identity.create_bond_request(&CHAIN_ID, OWNER, ADDRESS.into()));
+                bond_requests.push(self.create_bond_request(Condition::Correct));
                 continue;
             }
             let active_ids: Vec<_> = (self.membership.get_validator_set(height).iter().copied())
                 .filter(|&id| {
                     let status = self.membership.get_validator_status(id);
                     status.is_some_and(|status| status.stage == ValidatorStage::Active)
+                        && self.population.get_condition(id) != Condition::Faulty
                         && !exit_ids.contains(&id)
                 })
                 .collect();
@@ -142,78 +167,43 @@ impl Simulation<'_> {
         (bond_requests, exit_ids)
     }
 
-    fn send_key_setup_transactions(&mut self, height: Height) {
-        for setup in self.membership.get_key_setups() {
-            let (plan, group_id) = (setup.get_plan(), setup.get_group_id());
-            let is_due = |phase_start: Height| phase_start.0 + RESPONSE_DELAY == height.0;
-            let (operation, senders): (_, Vec<_>) = match setup.get_phase() {
-                Phase::Deal if is_due(setup.get_start_height()) => {
-                    let dealing = Arc::new(create_dealing(plan.get_dkg_parameters()));
-                    let get_member = |&index: &u16| plan.get_members()[usize::from(index)];
-                    let dealers = plan.get_dealer_indices().iter().map(get_member);
-                    (ValidatorOperation::Deal { group_id, dealing }, dealers.collect())
-                }
-                Phase::Report if is_due(setup.get_deal_deadline()) => {
-                    let report = ValidatorOperation::Report { group_id, complaints: Vec::new() };
-                    (report, plan.get_members().to_vec())
-                }
-                _ => continue,
-            };
-            for validator in
-                senders.into_iter().filter(|id| !self.crashed_ids.contains(id.to_index()))
-            {
-                let operation = operation.clone();
-                self.pending_transactions.push_back(ValidatorTransaction {
-                    body: ValidatorTransactionBody { validator, signed_height: height, operation },
-                    signature: Ed25519Signature([0; 64]),
-                });
-            }
-        }
-    }
-
-    fn fill_block(&mut self) -> Vec<ValidatorTransaction> {
-        let budget_bytes = self.config.parameters.get_key_setup_budget() as usize;
-        let (mut transactions, mut block_bytes) = (Vec::new(), 0);
-        while let Some(transaction) = self.pending_transactions.pop_front() {
-            if !self.membership.is_useful(&transaction) {
-                continue;
-            }
-            let size_bytes = get_encoded_size(&transaction);
-            if block_bytes + size_bytes > budget_bytes {
-                self.pending_transactions.push_front(transaction);
-                break;
-            }
-            block_bytes += size_bytes;
-            transactions.push(transaction);
-        }
-        self.report.total_key_setup_bytes += block_bytes as u64;
-        self.report.max_key_setup_bytes = self.report.max_key_setup_bytes.max(block_bytes as u64);
-        transactions
+    fn create_bond_request(&mut self, condition: Condition) -> BondRequest {
+        self.population.0.push(condition);
+        let identity = Identity::from_seed(&self.random.random());
+        identity.create_bond_request(&CHAIN_ID, OWNER, ADDRESS.into())
     }
 
     fn crash_validators(&mut self, height: Height) {
         let validator_set = self.membership.get_validator_set(height);
-        let running_ids: Vec<_> =
-            validator_set.iter().filter(|id| !self.crashed_ids.contains(id.to_index())).collect();
+        let list_ids = |condition| -> Vec<_> {
+            let ids = validator_set.iter().copied();
+            ids.filter(|&id| self.population.get_condition(id) == condition).collect()
+        };
         let expected_count = validator_set.len() * self.config.crashed_percent as usize / 100;
-        let missing_count = expected_count.saturating_sub(validator_set.len() - running_ids.len());
-        for id in running_ids.sample(&mut self.random, missing_count) {
-            self.crashed_ids.insert(id.to_index());
+        let missing_count = expected_count.saturating_sub(list_ids(Condition::Crashed).len());
+        for id in list_ids(Condition::Correct).sample(&mut self.random, missing_count) {
+            self.population.0[id.to_index()] = Condition::Crashed;
         }
+        let is_signer = |id: ValidatorId| match self.population.get_condition(id) {
+            Condition::Correct => !id.0.is_multiple_of(SLOW_VOTER_INTERVAL),
+            Condition::Crashed => false,
+            Condition::Faulty => true,
+        };
         self.signers = (0..validator_set.len())
-            .filter(|&position| !self.crashed_ids.contains(validator_set[position].to_index()))
+            .filter(|&position| is_signer(validator_set[position]))
             .collect();
         self.report.final_validator_count = validator_set.len();
     }
 
     fn record_margins(&mut self, height: Height) {
-        let live_ids: Bitmap = (self.membership.get_validator_set(height).iter())
+        let correct_ids: Bitmap = (self.membership.get_validator_set(height).iter())
+            .filter(|&&id| self.population.get_condition(id) == Condition::Correct)
             .map(|id| id.to_index())
-            .filter(|&index| !self.crashed_ids.contains(index))
             .collect();
         for group in self.membership.get_active_groups() {
-            let live_members = group.members.iter().filter(|id| live_ids.contains(id.to_index()));
-            let margin = live_members.count() as i64 - group.get_threshold() as i64;
+            let signers = (group.members.iter().zip(&group.combined_dealing.encrypted_shares))
+                .filter(|(id, share)| correct_ids.contains(id.to_index()) && !is_bad_share(share));
+            let margin = signers.count() as i64 - group.get_threshold() as i64;
             self.report.min_margin = self.report.min_margin.min(margin);
         }
     }
@@ -223,9 +213,20 @@ impl Simulation<'_> {
         report.min_active_group_count = report.min_active_group_count.min(group_count);
         report.max_active_group_count = report.max_active_group_count.max(group_count);
         for event in events {
+            self.members.record_event(event);
+            if let Event::Ejected { validator, .. } | Event::Slashed { validator, .. } = *event {
+                let is_correct = self.population.get_condition(validator) == Condition::Correct;
+                report.penalized_correct_count += u64::from(is_correct);
+            }
             match event {
+                Event::Slashed { .. } => {
+                    report.slashing_count += 1;
+                    self.unreplaced_faulty_count += 1;
+                }
                 Event::Joined { .. } => report.join_count += 1,
-                Event::Ejected { validator, .. } => {
+                Event::Ejected { validator, .. }
+                    if self.membership.get_validator_set(height.get_next()).contains(validator) =>
+                {
                     report.ejection_count += 1;
                     self.exit_request_heights.remove(validator);
                 }

@@ -83,8 +83,9 @@ impl DevnetManifest {
         let genesis_directory = layout.get_genesis_directory();
         let genesis = Genesis::open(&genesis_directory)?;
         let membership = genesis.load_membership()?;
-        let describe_node = |index| NodeManifest {
-            seed: describe_peer(&membership.get_validators()[index]).to_string(),
+        let validators: Vec<_> = membership.iter_validators().map(|(_, record)| record).collect();
+        let describe_node = |index: usize| NodeManifest {
+            seed: describe_peer(validators[index]).to_string(),
             ..NodeManifest::describe_endpoints(configuration, index)
         };
         Ok(Self {

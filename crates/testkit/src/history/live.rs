@@ -156,7 +156,7 @@ impl History {
         let signer = membership.get_tip_group().cloned();
         let previous_keys = membership.get_group_keys();
         let mut execution =
-            membership.begin_block(&BlockContext::from_header(self.chain_id, header));
+            membership.begin_block(&BlockContext::from_block(self.chain_id, &final_block.block));
         // The load waits while the model is written, so the work of key setup is outside the lock.
         let mut model = self.model.write();
         let block = model.apply_block(input, bodies, &mut execution);

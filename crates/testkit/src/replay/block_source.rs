@@ -1,6 +1,6 @@
 //! Fetches final blocks from untrusted nodes and verifies their commit certificates.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dervanta_client::NodeClient;
@@ -46,15 +46,15 @@ pub struct BlockVerifier {
     chain_id: ChainId,
     vote_keys: KeySet,
     quorum: usize,
-    owners: Vec<AccountId>,
+    owners: BTreeMap<ValidatorId, AccountId>,
 }
 
 impl BlockVerifier {
-    /// Takes `vote_keys` in order of position, and `owners` in order of [`ValidatorId`].
+    /// Takes `vote_keys` in order of position.
     pub fn new(
         chain_id: ChainId,
         vote_keys: &[BlsPublicKey],
-        owners: Vec<AccountId>,
+        owners: BTreeMap<ValidatorId, AccountId>,
     ) -> Result<Self, CryptoError> {
         let quorum = compute_quorum(vote_keys.len());
         Ok(Self { chain_id, vote_keys: KeySet::decode_trusted(vote_keys)?, quorum, owners })
@@ -65,11 +65,11 @@ impl BlockVerifier {
         chain_id: ChainId,
         membership: &Membership,
     ) -> Result<Self, CryptoError> {
-        let validators = membership.get_validators();
         let validator_set = membership.get_validator_set(membership.get_height().get_next());
-        let vote_keys: Vec<_> =
-            validator_set.iter().map(|id| validators[id.to_index()].vote_key).collect();
-        Self::new(chain_id, &vote_keys, validators.iter().map(|entry| entry.owner).collect())
+        let records = validator_set.iter().filter_map(|&id| membership.get_validator(id));
+        let vote_keys: Vec<_> = records.map(|record| record.vote_key).collect();
+        let owners = membership.iter_validators().map(|(id, record)| (id, record.owner));
+        Self::new(chain_id, &vote_keys, owners.collect())
     }
 
     /// Checks that a quorum committed `final_block` at `height`, and returns its execution input.
@@ -97,7 +97,7 @@ impl BlockVerifier {
         {
             return Err(BlockError::InvalidQuorum(signers.len()));
         }
-        let owner = self.owners.get(header.proposer.to_index());
+        let owner = self.owners.get(&header.proposer);
         Ok(BlockInput {
             timestamp_ms: header.timestamp_ms,
             randomness: compute_randomness(&self.chain_id, Some(&header.beacon)),

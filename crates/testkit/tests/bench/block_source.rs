@@ -34,7 +34,7 @@ async fn count_archive_requests(status: StatusCode, code: ErrorCode) -> [usize; 
 
     let urls: Vec<_> = (0..NODE_COUNT).map(|index| format!("http://{address}/{index}")).collect();
     let keys = [SecretKey::from_seed(&[1; 32]).get_public_key()];
-    let verifier = BlockVerifier::new(ChainId([0; 32]), &keys, Vec::new()).unwrap();
+    let verifier = BlockVerifier::new(ChainId([0; 32]), &keys, [].into()).unwrap();
     let mut source = BlockSource::new(NodeClient::create_clients(&urls), verifier);
     tokio::spawn(async move { source.fetch_block(Height(1), |_, _| {}).await });
     let mut counts = [0; 2];

@@ -14,7 +14,9 @@ fn rejects_each_defect_of_final_block() {
     let chain_id = genesis.compute_chain_id();
     let keys: Vec<_> = (0..4).map(|index| SecretKey::from_seed(&[index; 32])).collect();
     let public_keys: Vec<_> = keys.iter().map(SecretKey::get_public_key).collect();
-    let verifier = BlockVerifier::new(chain_id, &public_keys, vec![AccountId(7)]).unwrap();
+    let verifier =
+        BlockVerifier::new(chain_id, &public_keys, [(ValidatorId(0), AccountId(7))].into())
+            .unwrap();
 
     let batch = Batch { entries: vec![Entry::Account(add_signature(create_transfer(0)))] };
     let batches = vec![batch.compute_reference()];

@@ -57,7 +57,8 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
             randomness,
             parent_signers: None,
             is_parent_certified: true,
-            lanes: &[],
+            block: None,
+            timestamp_ms: height.0 * header.parameters.round_interval_ms,
         };
         let mut model_state = state.clone();
         let mut execution = model_state.begin_block(&context);

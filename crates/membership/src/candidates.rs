@@ -1,0 +1,58 @@
+//! The validators that a sample of members or producers can select.
+
+use dervanta_types::{Height, ValidatorId};
+
+use crate::MIN_VALIDATOR_COUNT;
+use crate::state::State;
+
+/// A sample of members omits at most this percentage of the set, or one, besides slashed validators.
+/// If all of those are correct, a faulty share of 30% rises to 31.6%.
+const MAX_OMITTED_PERCENT: usize = 5;
+
+impl State {
+    /// Returns the head of the exit queue, which new groups omit, ascending by ID.
+    ///
+    /// Validators whose exit or ejection is fixed are omitted too, so they count toward the limit.
+    pub(crate) fn list_omitted_exits(&self) -> Vec<ValidatorId> {
+        // The members of a steered group can compute the next beacon before exits are final.
+        if self.count_version_1_groups() > 0 {
+            return Vec::new();
+        }
+        let current_set = &self.validator_sets[1];
+        let tenures = current_set.iter().map(|&id| self.registry.get_tenure(id));
+        let fixed_exit_count =
+            tenures.filter(|tenure| tenure.is_departed() && !tenure.is_slashed()).count();
+        let max_omitted_count = (current_set.len() * MAX_OMITTED_PERCENT / 100).max(1);
+        let mut ids = self.list_exiting_validators();
+        ids.truncate(max_omitted_count.saturating_sub(fixed_exit_count));
+        ids.sort_unstable();
+        ids
+    }
+
+    /// Returns the validators of the current epoch that await exit, in order of request.
+    ///
+    /// It omits those whose exit would leave fewer than [`MIN_VALIDATOR_COUNT`]. They stay eligible
+    /// for new groups until others join, so that there always are candidates.
+    pub(crate) fn list_exiting_validators(&self) -> Vec<ValidatorId> {
+        let mut remaining_ids: Vec<_> = self.iter_remaining_validators().collect();
+        remaining_ids.sort_unstable();
+        (self.churn.exit_queue.iter().copied())
+            .filter(|id| remaining_ids.binary_search(id).is_ok())
+            .take(remaining_ids.len().saturating_sub(MIN_VALIDATOR_COUNT))
+            .collect()
+    }
+
+    /// Returns the validators of the current epoch that have not departed, in position order.
+    pub(crate) fn iter_remaining_validators(&self) -> impl Iterator<Item = ValidatorId> {
+        let current_set = self.validator_sets[1].iter().copied();
+        current_set.filter(|&id| !self.registry.get_tenure(id).is_departed())
+    }
+
+    /// Returns the validators of `height` that still have a bond, or all of them if none has.
+    pub(crate) fn list_producer_candidates(&self, height: Height) -> Vec<ValidatorId> {
+        let validator_set = self.get_validator_set(height);
+        let mut ids = validator_set.to_vec();
+        ids.retain(|&id| !self.registry.get_tenure(id).is_slashed());
+        if ids.is_empty() { validator_set.to_vec() } else { ids }
+    }
+}
