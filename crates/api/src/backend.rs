@@ -76,11 +76,28 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads the current state's summary and certificate.
     fn read_certified_state(&self) -> ReadResult<StateResponse>;
 
-    /// Reads the first key updates above `after`.
-    fn read_key_updates(&self, after: Height) -> ReadResult<KeyUpdatePage>;
+    /// Reads the path from the group keys of the final `start_height` towards `group_id`.
+    fn read_key_path(&self, start_height: Height, group_id: GroupId) -> ReadResult<KeyPath>;
 
-    /// Reads the active keys of the current state.
-    fn read_checkpoint(&self) -> ReadResult<Checkpoint>;
+    /// Reads the checkpoint of the current state.
+    fn read_checkpoint(&self) -> ReadResult<CheckpointResponse>;
+
+    /// Proves the entry of `height` under the history root of `root_height`, or else of the newest
+    /// certified state.
+    fn read_history_entry(
+        &self,
+        height: Height,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<LeafProof<HistoryEntry>>>;
+
+    /// Proves a settled or cancelled draw, under the root that [`Self::read_history_entry`] uses.
+    fn read_finished_draw(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<FinishedDrawProof>>;
 
     /// Reads at most `limit` validators, from the ID `cursor`.
     fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>>;

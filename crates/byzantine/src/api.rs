@@ -141,15 +141,35 @@ impl Backend for FaultyBackend {
         })
     }
 
-    fn read_key_updates(&self, after: Height) -> ReadResult<KeyUpdatePage> {
-        self.falsify_result(0, self.backend.read_key_updates(after), |page| {
-            let changes = page.updates.iter_mut().flat_map(|update| &mut update.changes);
-            changes.for_each(|change| change.removed.clear());
+    fn read_key_path(&self, start_height: Height, group_id: GroupId) -> ReadResult<KeyPath> {
+        let path = self.backend.read_key_path(start_height, group_id);
+        self.falsify_result(0, path, |path| _ = path.group_keys.pop())
+    }
+
+    fn read_checkpoint(&self) -> ReadResult<CheckpointResponse> {
+        self.backend.read_checkpoint()
+    }
+
+    fn read_history_entry(
+        &self,
+        height: Height,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<LeafProof<HistoryEntry>>> {
+        let response = self.backend.read_history_entry(height, root_height, access);
+        self.falsify_result(0, response, |response| {
+            response.proof.leaf.receipt_root.leaf_count += 1
         })
     }
 
-    fn read_checkpoint(&self) -> ReadResult<Checkpoint> {
-        self.backend.read_checkpoint()
+    fn read_finished_draw(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<FinishedDrawProof>> {
+        let response = self.backend.read_finished_draw(id, root_height, access);
+        self.falsify_result(0, response, |response| response.proof.record.leaf.draw.creator.0 ^= 1)
     }
 
     fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>> {

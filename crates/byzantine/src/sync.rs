@@ -62,9 +62,7 @@ fn falsify_response(mut response: SyncMessage, variant_index: usize) -> Option<S
         }
         SyncMessage::Chunk(_, Some(chunk)) => *chunk = chunk.iter().map(|byte| !byte).collect(),
         SyncMessage::Dealing(Some(dealing)) => Arc::make_mut(dealing).encrypted_shares.reverse(),
-        SyncMessage::Block(_, Some(block), _) => {
-            *block = falsify_block(block.clone(), variant_index)
-        }
+        SyncMessage::Block(_, Some(block)) => *block = falsify_block(block.clone(), variant_index),
         _ => return None,
     }
     Some(response)

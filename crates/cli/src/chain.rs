@@ -1,12 +1,11 @@
-//! The `beacon`, `block` and `checkpoint` commands.
+//! The `beacon` and `block` commands.
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
-use dervanta_client::{Client, NodeClient, VerificationError};
+use anyhow::Result;
+use dervanta_client::Client;
 use dervanta_node::json_file::read_json_file;
 use dervanta_types::Height;
-use dervanta_types::api::ReadOptions;
 use serde_json::json;
 
 use crate::options::GlobalOptions;
@@ -70,31 +69,6 @@ impl BlockCommand {
             fields.shift_remove("header");
         }
         options.print_unverified(&value)
-    }
-}
-
-#[derive(clap::Args)]
-pub struct CheckpointOptions {
-    /// Take the keys from the one --endpoint without verification. Use only a node that you operate
-    #[arg(long)]
-    trust_endpoint: bool,
-}
-
-impl CheckpointOptions {
-    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
-        if !self.trust_endpoint {
-            let client = options.connect_client().await?;
-            return options.print_result(&client.export_checkpoint().await?);
-        }
-        let [endpoint] = &options.resolve_endpoints()?[..] else {
-            bail!("--trust-endpoint requires exactly one --endpoint");
-        };
-        let checkpoint = NodeClient::new(endpoint).get_checkpoint(ReadOptions::default()).await?;
-        let actual = checkpoint.chain_id;
-        match options.resolve_chain_id()?.filter(|&expected| expected != actual) {
-            None => options.print_result(&checkpoint),
-            Some(expected) => Err(VerificationError::ChainIdMismatch { expected, actual }.into()),
-        }
     }
 }
 

@@ -9,7 +9,7 @@ use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::marketplace::DrawStage;
 use dervanta_types::{Amount, DrawId, DrawTerms, Operation, Prize};
 
-use crate::draw_proof::{export_draw, verify_draw, verify_proof_file};
+use crate::draw_proof::{anchor_proof_file, export_draw, verify_draw, verify_proof_file};
 use crate::lists::{PageArguments, build_stage_parser};
 use crate::options::GlobalOptions;
 use crate::send::WaitOptions;
@@ -70,7 +70,7 @@ pub enum DrawCommand {
         /// Index of the draw to download
         #[arg(required_unless_present = "file")]
         draw: Option<DrawId>,
-        /// Check the proof that `draw export` wrote to this file, without any node
+        /// Check the proof that `draw export` wrote to this file; only an old one needs a node
         #[arg(long, conflicts_with = "draw")]
         file: Option<PathBuf>,
     },
@@ -81,6 +81,14 @@ pub enum DrawCommand {
         /// Write the proof to this file instead of stdout
         #[arg(long, short, value_name = "FILE")]
         output: Option<PathBuf>,
+    },
+    /// Link a proof to a checkpoint, which then verifies it offline at any later time
+    Anchor {
+        /// A proof of any age, as `draw export` wrote it
+        file: PathBuf,
+        /// Write the linked proof to this file
+        #[arg(long, short, value_name = "FILE")]
+        output: PathBuf,
     },
 }
 
@@ -108,7 +116,12 @@ impl DrawCommand {
                 let record = options.connect_client().await?.get_draw(draw).await?;
                 return options.print_record("draw", draw.0, &record);
             }
-            Self::Verify { file: Some(path), .. } => return verify_proof_file(options, &path),
+            Self::Verify { file: Some(path), .. } => {
+                return verify_proof_file(options, &path).await;
+            }
+            Self::Anchor { file, output } => {
+                return anchor_proof_file(options, &file, &output).await;
+            }
             Self::Verify { draw, file: None } => {
                 return verify_draw(options, draw.context("pass a draw or --file")?).await;
             }

@@ -1,4 +1,4 @@
-//! The `draw verify` and `draw export` commands.
+//! The `draw verify`, `draw export` and `draw anchor` commands.
 
 use std::fs;
 use std::io::Write;
@@ -6,9 +6,13 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result};
-use dervanta_client::{DrawProgress, DrawProof, DrawStage, VerifiedDraw};
+use dervanta_client::{
+    CheckpointStore, ClientError, DrawProgress, DrawProof, DrawStage, RootOfTrust,
+    VerificationError, VerifiedDraw,
+};
 use dervanta_node::json_file::read_json_file_within;
-use dervanta_types::{ChainId, DrawId, DrawStatus};
+use dervanta_types::clock::get_unix_time_ms;
+use dervanta_types::{ChainId, Checkpoint, DrawId, DrawStatus};
 use serde_json::{Value, json};
 
 use crate::options::GlobalOptions;
@@ -23,27 +27,61 @@ pub async fn verify_draw(options: &GlobalOptions, draw_id: DrawId) -> Result<()>
     options.print_result(&describe_draw(client.get_chain_id(), draw_id, &result))
 }
 
-/// Verifies the proof at `path`. It contacts no node.
-pub fn verify_proof_file(options: &GlobalOptions, path: &Path) -> Result<()> {
+/// Verifies the proof at `path`. It contacts a node only if the proof is not anchored.
+pub async fn verify_proof_file(options: &GlobalOptions, path: &Path) -> Result<()> {
     let proof: DrawProof = read_json_file_within(path, DrawProof::MAX_FILE_BYTES)?;
-    let (pinned_chain_id, draw_id) = (options.resolve_chain_id()?, proof.draw_id);
-    let chain_id = pinned_chain_id.unwrap_or(proof.chain_id);
-    let root_of_trust = match (&proof.checkpoint, pinned_chain_id) {
-        (Some(_), _) => "checkpoint",
-        (None, Some(_)) => "chain_id",
-        (None, None) => "file",
-    };
-    let result = proof
-        .verify_winners(chain_id, options.read_checkpoint()?, &create_progress_printer())
-        .with_context(|| format!("the proof in {path:?} failed verification"))?;
-    if pinned_chain_id.is_none() {
-        eprintln!(
-            "No --chain-id was given, so the file's own genesis header is trusted. Anybody can \
-             create a chain: check that {chain_id} is the one that you expect."
-        );
-    }
-    let description = describe_draw(chain_id, draw_id, &result);
+    let (result, root_of_trust) = (verify_proof(options, &proof).await)
+        .with_context(|| format!("the proof in {path:?} is not verified"))?;
+    let description = describe_draw(proof.chain_id, proof.draw_id, &result);
     options.print_result(&merge_objects(description, json!({ "root_of_trust": root_of_trust })))
+}
+
+async fn verify_proof(
+    options: &GlobalOptions,
+    proof: &DrawProof,
+) -> Result<(VerifiedDraw, RootOfTrust)> {
+    // Anybody can create a chain, so the file's own genesis header is no root of trust.
+    let chain_id = (options.resolve_chain_id()?.ok_or(VerificationError::NotAnchored))
+        .context("pass the --chain-id that you expect")?;
+    let load_stored = || {
+        CheckpointStore::new(&options.resolve_checkpoint_directory()?, &chain_id).load_checkpoint()
+    };
+    let (checkpoint, on_progress) =
+        (options.read_checkpoint()?.or_else(load_stored), create_progress_printer());
+    match proof.verify_offline(chain_id, checkpoint, get_unix_time_ms(), &on_progress) {
+        Err(VerificationError::NotAnchored) if options.has_endpoints() => {}
+        result => return Ok(result?),
+    }
+    let cause = match options.connect_client().await {
+        Ok(client) => match client.verify_draw_proof(proof, &on_progress).await {
+            Ok(result) => return Ok((result, RootOfTrust::Checkpoint)),
+            // Only verified data refutes the proof. A node's false answer says nothing about it.
+            Err(error @ (ClientError::Verification(_) | ClientError::NotFound { .. })) => {
+                return Err(error.into());
+            }
+            Err(error) => error.into(),
+        },
+        Err(error) => error,
+    };
+    Err(VerificationError::NotAnchored).context(format!("{cause:#}"))
+}
+
+/// Links the proof at `input_path` to the given checkpoint, or else to a current one.
+pub async fn anchor_proof_file(
+    options: &GlobalOptions,
+    input_path: &Path,
+    output_path: &Path,
+) -> Result<()> {
+    let proof: DrawProof = read_json_file_within(input_path, DrawProof::MAX_FILE_BYTES)?;
+    let client = options.connect_client().await?;
+    let checkpoint = match options.read_checkpoint()? {
+        Some(checkpoint) => checkpoint,
+        None => client.export_checkpoint().await?,
+    };
+    let proof = client.anchor_draw_proof(&proof, &checkpoint, &create_progress_printer()).await?;
+    let description = write_proof(&proof, output_path, RootOfTrust::Checkpoint)?;
+    options
+        .print_result(&merge_objects(description, json!({ "checkpoint": checkpoint.to_string() })))
 }
 
 /// Writes the proof to `output_path`, or else to stdout.
@@ -54,17 +92,26 @@ pub async fn export_draw(
 ) -> Result<()> {
     let client = options.connect_client().await?;
     let proof = client.export_draw(draw_id, &create_progress_printer()).await?;
-    let text = format_json(&proof) + "\n";
     let Some(path) = output_path else {
-        return Ok(std::io::stdout().write_all(text.as_bytes())?);
+        return Ok(writeln!(std::io::stdout(), "{}", format_json(&proof))?);
     };
+    let is_genesis_expired =
+        Checkpoint::from_genesis(&proof.genesis).is_expired(&proof.genesis, get_unix_time_ms());
+    let root_of_trust =
+        if is_genesis_expired { RootOfTrust::Checkpoint } else { RootOfTrust::ChainId };
+    options.print_result(&write_proof(&proof, path, root_of_trust)?)
+}
+
+/// Writes `proof` to `path`, and describes the file.
+fn write_proof(proof: &DrawProof, path: &Path, root_of_trust: RootOfTrust) -> Result<Value> {
+    let text = format_json(proof) + "\n";
     fs::write(path, &text).with_context(|| format!("cannot write {path:?}"))?;
-    options.print_result(&json!({
-        "draw": draw_id,
+    Ok(json!({
+        "draw": proof.draw_id,
         "chain_id": proof.chain_id,
         "file": path.to_string_lossy(),
         "size_bytes": text.len(),
-        "root_of_trust": if proof.checkpoint.is_some() { "checkpoint" } else { "chain_id" },
+        "root_of_trust": root_of_trust,
     }))
 }
 
@@ -97,7 +144,6 @@ fn create_progress_printer() -> impl Fn(DrawProgress) + Sync {
             let (verb, noun) = match stage {
                 DrawStage::FetchingPurchases => ("Fetched", "purchases"),
                 DrawStage::VerifyingPurchases => ("Hashed", "purchases"),
-                DrawStage::VerifyingKeyUpdates => ("Verified", "key updates"),
             };
             eprintln!("{verb} {completed_count} of {total_count} {noun}");
         }

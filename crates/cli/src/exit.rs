@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use dervanta_client::{ClientError, EndpointError, VerificationError};
+use dervanta_types::TrustError;
 use dervanta_types::api::ApiError;
 use serde_json::json;
 
@@ -11,8 +12,9 @@ use crate::output::{escape_text, format_json};
 pub const HELP_TEXT: &str = "\
 Exit codes:
   0  success               3  failure receipt       6  refused       9  violations
-  1  other error           4  timeout               7  expired
-  2  invalid arguments     5  failed verification   8  proven not to exist";
+  1  other error           4  timeout               7  expired      10  not anchored
+  2  invalid arguments     5  failed verification   8  proven not to exist
+ 11  a current checkpoint is required";
 
 /// An unsuccessful result, which the command has already printed on stdout.
 #[derive(Debug, thiserror::Error)]
@@ -56,13 +58,20 @@ pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
 
 fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
     let client_error = error.downcast_ref::<ClientError>();
-    let is_verification_error = error.is::<VerificationError>()
-        || client_error.and_then(ClientError::get_verification_error).is_some();
+    let verification_error = (error.downcast_ref::<VerificationError>())
+        .or(client_error.and_then(ClientError::get_verification_error));
     match (error.downcast_ref::<Failure>(), client_error) {
         _ if error.is::<EndpointError>() => (2, "invalid_arguments"),
         (Some(Failure::Receipt(_)), _) => (3, "failed"),
         (Some(Failure::Timeout(_)), _) | (_, Some(ClientError::Timeout(_))) => (4, "timeout"),
-        _ if is_verification_error => (5, "verification_failed"),
+        _ if verification_error.is_some() => match verification_error {
+            Some(VerificationError::NotAnchored) => (10, "not_anchored"),
+            Some(VerificationError::Trust(TrustError::Expired(_))) => (11, "checkpoint_required"),
+            _ => (5, "verification_failed"),
+        },
+        (_, Some(ClientError::CheckpointUrl(_) | ClientError::CheckpointPrecedesDraw(_))) => {
+            (11, "checkpoint_required")
+        }
         (Some(Failure::Refused(_)), _) | (_, Some(ClientError::InvalidOperation(_))) => {
             (6, "refused")
         }

@@ -3,6 +3,7 @@
 mod account;
 mod bench;
 mod chain;
+mod checkpoint;
 mod draw;
 mod draw_proof;
 mod exit;
@@ -82,8 +83,10 @@ enum Command {
     /// Inspect distributed key generations
     #[command(subcommand)]
     Dkg(membership::DkgCommand),
-    /// Export the current group keys; with --json, the output is a --checkpoint-file
-    Checkpoint(chain::CheckpointOptions),
+    /// Print a current checkpoint; with --json, the output is a --checkpoint-file
+    Checkpoint(checkpoint::CheckpointOptions),
+    /// Let a node sync from an expired checkpoint, after a pause longer than the evidence period
+    ConfirmCheckpoint(checkpoint::ConfirmOptions),
     /// Show the proven outcome of an included transaction
     Receipt(send::ReceiptOptions),
     /// Send a signed transaction again after a timeout; it executes at most once
@@ -151,6 +154,7 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Group(command) => run_async(command.run_command(options)),
         Command::Dkg(command) => run_async(command.run_command(options)),
         Command::Checkpoint(checkpoint) => run_async(checkpoint.run_command(options)),
+        Command::ConfirmCheckpoint(confirm) => confirm.run_command(options),
         Command::Receipt(receipt) => run_async(receipt.run_command(options)),
         Command::Resend(resend) => run_async(resend.run_command(options)),
         Command::Init(init) => init.run_command(options),

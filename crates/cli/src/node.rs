@@ -4,10 +4,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use dervanta_node::genesis::Genesis;
-use dervanta_node::json_file::read_json_file;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_node::{LogFormat, NodeArguments, NodeOptions, run_node, start_node_logging};
-use dervanta_types::Checkpoint;
 use serde_json::json;
 
 use crate::exit::LoggedError;
@@ -53,7 +51,7 @@ fn check_files(node: &NodeOptions, options: &GlobalOptions) -> Result<()> {
     let genesis = Genesis::open(&node.genesis)?;
     let keys = KeyDirectory::open(&node.key_directory)?;
     keys.check_chain(genesis.chain_id)?;
-    node.checkpoint_file.as_deref().map(read_json_file::<Checkpoint>).transpose()?;
+    node.load_checkpoint()?;
     options.print_result(&json!({
         "chain_id": genesis.chain_id,
         "identity_key": keys.get_identity().signing_key.get_public_key(),

@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use dervanta_client::{Client, ClientConfig, EndpointUrl};
+use dervanta_client::{Client, ClientConfig, EndpointUrl, get_default_checkpoint_directory};
 use dervanta_node::json_file::read_json_file;
+use dervanta_node::{CheckpointOption, read_checkpoint_file};
 use dervanta_testkit::devnet::DevnetManifest;
-use dervanta_types::{ChainId, Checkpoint};
+use dervanta_types::{ChainId, Checkpoint, ParseCheckpointError};
+use serde_json::Value;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]
@@ -22,10 +24,20 @@ pub struct GlobalOptions {
     /// Chain ID against which every answer is verified
     #[arg(long, global = true, env = "DERVANTA_CHAIN_ID", value_name = "HEX")]
     chain_id: Option<ChainId>,
-    /// Trusted group keys that replace those of genesis, and the default of --chain-id
+    /// A trusted checkpoint, for a chain that is older than its evidence period
+    #[arg(long, global = true, env = "DERVANTA_CHECKPOINT", value_name = "CHECKPOINT")]
+    checkpoint: Option<CheckpointOption>,
+    /// A file with a trusted checkpoint; its JSON form is also the default of --chain-id
     #[arg(long, global = true, env = "DERVANTA_CHECKPOINT_FILE", value_name = "FILE")]
     checkpoint_file: Option<PathBuf>,
-    /// A devnet.json that supplies the defaults of --endpoint and --chain-id
+    /// A trusted URL that serves a checkpoint, for when every other one has expired
+    #[arg(long = "checkpoint-url", global = true, value_name = "URL")]
+    #[arg(env = "DERVANTA_CHECKPOINT_URL", hide_env_values = true)]
+    checkpoint_urls: Vec<String>,
+    /// Where the renewed checkpoint is stored; the default is ~/.local/state/dervanta/checkpoints
+    #[arg(long, global = true, env = "DERVANTA_CHECKPOINT_DIRECTORY", value_name = "DIRECTORY")]
+    checkpoint_directory: Option<PathBuf>,
+    /// A devnet.json that supplies the defaults of --endpoint, --chain-id and --checkpoint-url
     #[arg(long, global = true, env = "DERVANTA_DEVNET", value_name = "FILE")]
     devnet: Option<PathBuf>,
     /// Wallet file
@@ -37,7 +49,7 @@ pub struct GlobalOptions {
     pub password_file: Option<PathBuf>,
     /// Accept verified state of any age, also from nodes that are not synced
     #[arg(long, global = true)]
-    allow_stale: bool,
+    pub allow_stale: bool,
 }
 
 impl GlobalOptions {
@@ -58,7 +70,10 @@ impl GlobalOptions {
     }
 
     pub fn resolve_chain_id(&self) -> Result<Option<ChainId>> {
-        match self.chain_id.or(self.read_checkpoint()?.map(|checkpoint| checkpoint.chain_id)) {
+        self.read_checkpoint()?;
+        let read_chain_id =
+            |path| read_json_file::<Value>(path).ok()?["chain_id"].as_str()?.parse().ok();
+        match self.chain_id.or(self.checkpoint_file.as_deref().and_then(read_chain_id)) {
             Some(chain_id) => Ok(Some(chain_id)),
             None => Ok(self.read_manifest()?.map(|manifest| manifest.chain_id)),
         }
@@ -68,7 +83,13 @@ impl GlobalOptions {
         let endpoints = self.resolve_endpoints()?;
         let chain_id = (self.resolve_chain_id()?)
             .context("no chain ID to verify answers against: pass --chain-id or --devnet")?;
+        let checkpoint_urls = match self.read_manifest()? {
+            Some(manifest) if self.checkpoint_urls.is_empty() => manifest.list_checkpoint_urls(),
+            _ => self.checkpoint_urls.clone(),
+        };
         let config = ClientConfig {
+            checkpoint_urls,
+            checkpoint_directory: self.resolve_checkpoint_directory(),
             allow_stale: self.allow_stale,
             checkpoint: self.read_checkpoint()?,
             ..ClientConfig::new(endpoints, chain_id)
@@ -76,7 +97,23 @@ impl GlobalOptions {
         Ok(Client::connect(config).await?)
     }
 
+    pub fn has_endpoints(&self) -> bool {
+        !self.endpoint.is_empty() || self.devnet.is_some()
+    }
+
+    /// Returns the checkpoint of --checkpoint, or else of --checkpoint-file.
     pub fn read_checkpoint(&self) -> Result<Option<Checkpoint>> {
-        self.checkpoint_file.as_deref().map(read_json_file).transpose()
+        match self.checkpoint {
+            Some(CheckpointOption::Root(checkpoint)) => Ok(Some(checkpoint)),
+            Some(CheckpointOption::Block(_)) => Err(ParseCheckpointError).context("--checkpoint"),
+            None => self.checkpoint_file.as_deref().map(read_checkpoint_file).transpose(),
+        }
+    }
+
+    /// A devnet serves its own checkpoint, and a testnet that is started anew reuses its chain ID.
+    pub fn resolve_checkpoint_directory(&self) -> Option<PathBuf> {
+        let default_directory =
+            get_default_checkpoint_directory().filter(|_| self.devnet.is_none());
+        self.checkpoint_directory.clone().or(default_directory)
     }
 }

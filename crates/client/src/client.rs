@@ -13,8 +13,8 @@ use tokio::sync::Semaphore;
 use crate::endpoints::Endpoints;
 use crate::send::{MAX_CONCURRENT_RETRY_COUNT, Pacing};
 use crate::{
-    ClientConfig, ClientError, NodeClient, NodeError, SendOptions, SendOutcome, Signer,
-    VerificationError, VerifiedState, Verifier,
+    CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, SendOptions, SendOutcome,
+    Signer, VerificationError, VerifiedState, Verifier,
 };
 
 /// Distance from a recent height to a new transaction's expiry. The margin to
@@ -54,14 +54,15 @@ pub struct Client {
     pub(crate) config: Arc<ClientConfig>,
     pub(crate) endpoints: Arc<Endpoints>,
     pub(crate) verifier: Arc<Verifier>,
+    pub(crate) checkpoint_store: Option<Arc<CheckpointStore>>,
     pub(crate) pacing: Arc<Mutex<Pacing>>,
     pub(crate) retry_permits: Arc<Semaphore>,
     highest_statement: Arc<Mutex<Option<StateStatement>>>,
 }
 
 impl Client {
-    /// Downloads the genesis header that hashes to `config.chain_id`. Fails if
-    /// `config.checkpoint` is older than the evidence period.
+    /// Downloads the genesis header that hashes to `config.chain_id`. Fails if every root of trust
+    /// is older than the evidence period.
     pub async fn connect(config: ClientConfig) -> Result<Self, ClientError> {
         let endpoints = Endpoints::new(&config)?;
         let expected = config.chain_id;
@@ -74,23 +75,23 @@ impl Client {
                 }
             })
             .await?;
-        let verifier = match config.checkpoint.clone() {
-            Some(checkpoint) => verifier.with_checkpoint(checkpoint)?,
-            None => verifier,
-        };
-        verifier.check_trust_age(get_unix_time_ms())?;
+        let checkpoint_store = (config.checkpoint_directory.as_ref())
+            .map(|directory| Arc::new(CheckpointStore::new(directory, &expected)));
         let round_interval_ms = verifier.get_genesis().parameters.round_interval_ms;
-        match verifier.get_genesis().version {
+        let client = match verifier.get_genesis().version {
             1..=PROTOCOL_VERSION => Ok(Self {
                 config: Arc::new(config),
                 endpoints: Arc::new(endpoints),
                 verifier: Arc::new(verifier),
+                checkpoint_store,
                 retry_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_RETRY_COUNT)),
                 pacing: Arc::new(Pacing::new(Duration::from_millis(round_interval_ms)).into()),
                 highest_statement: Arc::default(),
             }),
             version => Err(ClientError::UnsupportedVersion(version)),
-        }
+        }?;
+        client.select_root().await?;
+        Ok(client)
     }
 
     /// Returns a client that shares only what is verified about the chain. It has no connection,
@@ -179,9 +180,7 @@ impl Client {
         node: &NodeClient,
         state: &CertifiedState,
     ) -> Result<VerifiedState, NodeError> {
-        let height = state.certificate.statement.height;
-        let state =
-            self.verify_with_keys(node, height, || self.verifier.verify_state(state)).await?;
+        let state = self.verify_state(node, state).await?;
         let mut highest_statement = self.highest_statement.lock();
         if highest_statement.is_none_or(|statement| statement.height < state.get_height()) {
             *highest_statement = Some(*state.get_statement());

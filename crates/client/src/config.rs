@@ -1,5 +1,6 @@
 //! Settings of a [`Client`](crate::Client).
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use dervanta_types::{ChainId, Checkpoint};
@@ -14,9 +15,14 @@ pub struct ClientConfig {
     pub endpoints: Vec<String>,
     /// A trusted input. Obtain it from a source other than the nodes.
     pub chain_id: ChainId,
-    /// Trusted keys that replace those of genesis. A chain that is older than its evidence period
-    /// needs a checkpoint that is not.
+    /// A trusted checkpoint. A chain that is older than its evidence period needs one that is not:
+    /// this one, or else that in `checkpoint_directory`, or else that of `checkpoint_urls`.
     pub checkpoint: Option<Checkpoint>,
+    /// URLs that the application trusts to serve a checkpoint, such as `/v1/checkpoint` of its own
+    /// nodes. The first that answers decides.
+    pub checkpoint_urls: Vec<String>,
+    /// Directory in which the client stores and renews its checkpoint; `None` stores nothing.
+    pub checkpoint_directory: Option<PathBuf>,
     /// Called after every HTTP request.
     pub observer: Option<Observer>,
     /// Accepts state of any age, also from nodes that are not synced. It is still verified.
@@ -39,6 +45,8 @@ impl ClientConfig {
             endpoints,
             chain_id,
             checkpoint: None,
+            checkpoint_urls: Vec::new(),
+            checkpoint_directory: crate::get_default_checkpoint_directory(),
             observer: None,
             allow_stale: false,
             max_state_age: None,

@@ -15,8 +15,15 @@ pub enum VerificationError {
     Trust(#[from] TrustError),
     #[error("the state has height {height}, below min_height {min_height}")]
     HeightBelowMinimum { height: Height, min_height: Height },
-    #[error("the state at height {height} is {age_ms} ms old; max_state_age is {max_age_ms} ms")]
+    #[error(
+        "the state at height {height} is {age_ms} ms old by the local clock, and max_state_age is \
+         {max_age_ms} ms; either the local clock is ahead, or the node serves old state"
+    )]
     StaleState { height: Height, age_ms: u64, max_age_ms: u64 },
+    #[error("the local clock is {lag_ms} ms behind the certified timestamp of height {height}")]
+    ClockBehind { height: Height, lag_ms: u64 },
+    #[error("the header of height {0} is not an ancestor of the recorded block")]
+    DisconnectedHeader(Height),
     #[error("the answer has height {actual}; expected {expected}")]
     HeightMismatch { expected: Height, actual: Height },
     #[error("the beacon names group {actual}, but the previous beacon selects group {expected}")]
@@ -43,13 +50,15 @@ pub enum VerificationError {
     WinnersMismatch(DrawId),
     #[error("winners[{prize_index}] differs from the winner that the beacon selects")]
     FalseWinner { prize_index: usize },
+    #[error("the proof's record of draw {0} differs from the final one")]
+    FalseDrawRecord(DrawId),
+    #[error("the proof's beacon differs from the final beacon of height {0}")]
+    FalseBeacon(Height),
     #[error(
-        "the proof starts at a checkpoint of height {0}, which a chain ID does not authenticate; \
-         supply that checkpoint from a trusted source"
+        "the proof is not anchored: no unexpired root of trust of this verifier confirms it, so it \
+         is neither verified nor forged; verify it with a current checkpoint and an archive node"
     )]
-    UntrustedCheckpoint(Height),
-    #[error("the proof has {key_count} group keys; the maximum is {max_key_count}")]
-    TooManyKeys { key_count: usize, max_key_count: usize },
+    NotAnchored,
     #[error("protocol version {0} is not supported; expected {PROTOCOL_VERSION}")]
     UnsupportedVersion(u32),
 }
@@ -137,6 +146,10 @@ pub enum ClientError {
     AmbiguousKey(AccountId, AccountId),
     #[error("draw {draw} is not settled after {wait_timeout:?}")]
     DrawNotSettled { draw: DrawId, wait_timeout: Duration },
+    #[error("cannot get a checkpoint from the trusted URL: {0}")]
+    CheckpointUrl(NodeError),
+    #[error("the checkpoint's history does not include draw {0}; supply a newer checkpoint")]
+    CheckpointPrecedesDraw(DrawId),
     #[error("invalid operation: {0}")]
     InvalidOperation(#[from] FormError),
     /// Certified data contradicts itself, which no other endpoint can repair.

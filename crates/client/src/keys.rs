@@ -1,105 +1,116 @@
-//! Follows the changes of group keys when a certificate or a beacon needs them.
+//! Keeps the client's root of trust current, and fetches the keys that a certificate needs.
 
-use dervanta_types::api::BeaconResponse;
-use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 
-use crate::{Client, ClientError, NodeClient, NodeError, VerificationError, VerifiedBeacon};
-
-/// Maximum number of pages that one attempt requests in order to reach older keys.
-const MAX_OLD_PAGE_COUNT: usize = 256;
-/// Maximum number of keys in the changes of those pages, which are unverified until the last.
-const MAX_OLD_KEY_COUNT: usize = 1 << 18;
+use crate::checkpoint::fetch_checkpoint;
+use crate::{Client, ClientError, NodeClient, NodeError, VerificationError, VerifiedState};
 
 impl Client {
-    /// Follows the keys to the current state, and returns them as a root of trust.
+    /// Verifies the current state, and returns it as a root of trust.
     pub async fn export_checkpoint(&self) -> Result<Checkpoint, ClientError> {
         self.get_state().await?;
         Ok(self.verifier.get_checkpoint())
     }
 
-    /// Verifies a `beacon` from any source. It contacts nodes only for keys that it lacks.
-    pub async fn verify_beacon(
-        &self,
-        beacon: &BeaconResponse,
-    ) -> Result<VerifiedBeacon, ClientError> {
-        (self.endpoints)
-            .read_with_failover(|node| self.accept_beacon(node, beacon.height, beacon))
-            .await
+    /// Trusts the first unexpired of: the configured checkpoint, the stored one, genesis, and the
+    /// checkpoint of a trusted URL.
+    pub(crate) async fn select_root(&self) -> Result<(), ClientError> {
+        let Self { config, verifier, .. } = self;
+        let stored_checkpoint =
+            self.checkpoint_store.as_ref().and_then(|store| store.load_checkpoint());
+        let mut result = verifier.check_trust_age();
+        for checkpoint in [config.checkpoint, stored_checkpoint].into_iter().flatten() {
+            result = verifier.trust_checkpoint(checkpoint);
+            if result.is_ok() {
+                break;
+            }
+        }
+        if result.is_err() && !config.checkpoint_urls.is_empty() {
+            let (genesis, now_ms) = (verifier.get_genesis(), verifier.get_time_ms());
+            let checkpoint = fetch_checkpoint(&config.checkpoint_urls, genesis, now_ms).await?;
+            result = verifier.trust_checkpoint(checkpoint);
+        }
+        Ok(result?)
     }
 
-    pub(crate) async fn accept_beacon(
+    /// Verifies `state`, and obtains its signer's key from `node` if that is not trusted yet.
+    pub(crate) async fn verify_state(
         &self,
         node: &NodeClient,
-        height: Height,
-        beacon: &BeaconResponse,
-    ) -> Result<VerifiedBeacon, NodeError> {
-        self.verify_with_keys(node, height, || self.verifier.verify_beacon(height, beacon)).await
+        state: &CertifiedState,
+    ) -> Result<VerifiedState, NodeError> {
+        let state = match self.verifier.verify_state(state) {
+            Ok(state) => state,
+            Err(_) => Box::pin(self.verify_with_new_keys(node, state)).await?,
+        };
+        if let Some(store) = &self.checkpoint_store {
+            let max_key_age_ms = self.get_genesis().get_max_key_age_ms();
+            store.renew_checkpoint(&self.verifier.get_checkpoint(), max_key_age_ms);
+        }
+        Ok(state)
     }
 
-    /// Calls `verify`, which checks a signature of `height`. If that fails with keys that may be
-    /// out of date, it obtains the missing ones from `node` and calls it again.
-    pub(crate) async fn verify_with_keys<T>(
+    /// Each further path must advance the checkpoint, so a node cannot prolong the loop.
+    async fn verify_with_new_keys(
         &self,
         node: &NodeClient,
-        height: Height,
-        verify: impl Fn() -> Result<T, VerificationError>,
-    ) -> Result<T, NodeError> {
-        use TrustError::{Expired, GroupKeysMismatch, UnknownKeys, UntrustedGroup};
-        use VerificationError::{Trust, WrongGroup};
-        self.verifier.check_trust_age(get_unix_time_ms())?;
-        let is_above_trusted_height = height > self.verifier.get_trusted_height();
-        let value = match verify() {
-            Err(Trust(UnknownKeys(key_height))) => {
-                self.fetch_old_keys(node, key_height).await?;
-                verify()
-            }
-            Err(
-                Trust(GroupKeysMismatch(_) | UntrustedGroup { .. } | Expired(_))
-                | WrongGroup { .. },
-            ) if is_above_trusted_height => {
-                self.fetch_new_keys(node, height).await?;
-                verify()
-            }
-            result => result,
-        }?;
-        // The genesis keys have no age until they have verified a state.
-        self.verifier.check_trust_age(get_unix_time_ms())?;
-        Ok(value)
-    }
-
-    /// Applies updates until the trusted height reaches `height` or `node` has no more. Each page
-    /// must raise the trusted height, so a node cannot prolong the loop.
-    async fn fetch_new_keys(&self, node: &NodeClient, height: Height) -> Result<(), NodeError> {
+        state: &CertifiedState,
+    ) -> Result<VerifiedState, NodeError> {
+        if self.verifier.check_trust_age().is_err()
+            && let Err(error) = self.select_root().await
+        {
+            tracing::debug!(?error, "cannot replace the expired checkpoint");
+        }
+        let mut has_advanced = true;
         loop {
-            let trusted_height = self.verifier.get_trusted_height();
-            let page = node.get_key_updates(trusted_height).await?;
-            if page.pruned_height > trusted_height {
-                return Err(VerificationError::from(TrustError::Expired(trusted_height)).into());
-            }
-            for update in &page.updates {
-                self.verifier.apply_key_update(update, get_unix_time_ms())?;
-            }
-            let new_height = self.verifier.get_trusted_height();
-            if page.next_after.is_none() || new_height >= height || new_height == trusted_height {
-                return Ok(());
+            match self.verifier.verify_state(state) {
+                Err(VerificationError::Trust(TrustError::UntrustedGroup { .. }))
+                    if has_advanced =>
+                {
+                    let start = self.verifier.get_checkpoint();
+                    let path = fetch_key_path(node, &start, &state.certificate).await?;
+                    self.verifier.apply_key_path(&start, &path)?;
+                    has_advanced = path.get_end_checkpoint(&self.config.chain_id).is_some();
+                }
+                result => return Ok(result?),
             }
         }
     }
 
-    /// Extends the known changes back to `height`, as far as `node` retains them.
-    async fn fetch_old_keys(&self, node: &NodeClient, height: Height) -> Result<(), NodeError> {
-        let oldest_height = self.verifier.get_oldest_key_height();
-        let (mut after, mut changes, mut key_count) = (height, Vec::new(), 0);
-        for _ in 0..MAX_OLD_PAGE_COUNT {
-            let page = node.get_key_updates(after).await?;
-            key_count += page.updates.iter().map(KeyUpdate::count_keys).sum::<usize>();
-            changes.extend(page.updates.into_iter().flat_map(|update| update.changes));
-            match page.next_after {
-                Some(next) if next < oldest_height && key_count < MAX_OLD_KEY_COUNT => after = next,
-                _ => break,
+    /// Returns the verified `state` with the whole path from `start` to its signer.
+    pub(crate) async fn fetch_certification(
+        &self,
+        node: &NodeClient,
+        mut start: Checkpoint,
+        state: CertifiedState,
+    ) -> Result<Certification, NodeError> {
+        let (chain_id, group_id) = (&self.config.chain_id, state.certificate.group_id);
+        let (mut first_keys, mut steps) = (None, Vec::new());
+        loop {
+            let path = fetch_key_path(node, &start, &state.certificate).await?;
+            path.verify_keys(chain_id, &start).map_err(VerificationError::from)?;
+            let end = path.get_end_checkpoint(chain_id);
+            let start_keys = *first_keys.get_or_insert(path.start_keys);
+            steps.extend(path.steps);
+            if path.group_keys.iter().any(|key| key.group_id == group_id) {
+                let key_path = KeyPath { start_keys, steps, group_keys: path.group_keys };
+                return Ok(Certification { key_path, state });
             }
+            let error = TrustError::UntrustedGroup { group_id, height: state.get_height() };
+            start = end.ok_or(VerificationError::from(error))?;
         }
-        Ok(self.verifier.prepend_key_changes(&changes)?)
     }
+}
+
+/// Returns the unverified path from `start` towards the signer of `certificate`.
+async fn fetch_key_path(
+    node: &NodeClient,
+    start: &Checkpoint,
+    &StateCertificate { statement, group_id, .. }: &StateCertificate,
+) -> Result<KeyPath, NodeError> {
+    node.get_key_path(start.height, group_id).await.map_err(|error| {
+        // The caller must not mistake a missing path for the absence of what it reads.
+        let trust_error = TrustError::UntrustedGroup { group_id, height: statement.height };
+        if error.is_missing_data() { NodeError::Verification(trust_error.into()) } else { error }
+    })
 }

@@ -19,12 +19,15 @@
 //! ```
 
 mod account_search;
+mod beacon;
+mod checkpoint;
 mod client;
 mod config;
 mod draw;
 mod endpoint_url;
 mod endpoints;
 mod error;
+mod history;
 mod http;
 mod keys;
 mod marketplace;
@@ -33,12 +36,21 @@ mod preferred;
 mod read;
 mod send;
 mod signer;
+mod trusted_keys;
 mod verifier;
 mod wallet;
 
+pub use beacon::{VerifiedBeacon, get_beacon_key_height};
+pub use checkpoint::{
+    CheckpointStore, MAX_CHECKPOINT_BYTES, fetch_checkpoint, get_default_checkpoint_directory,
+    parse_checkpoint,
+};
 pub use client::{Client, Execution, Verified};
 pub use config::ClientConfig;
-pub use draw::{DrawProgress, DrawProof, DrawStage, ProgressObserver, VerifiedDraw};
+pub use draw::{
+    DrawAnchor, DrawProgress, DrawProof, DrawStage, ProgressObserver, RootOfTrust, VerifiedDraw,
+    Version1Draw,
+};
 pub use endpoint_url::{EndpointError, EndpointUrl};
 pub use error::{ClientError, NodeError, VerificationError};
 pub use http::create_http_client_builder;
@@ -46,5 +58,5 @@ pub use marketplace::List;
 pub use node::{Exchange, NodeClient, Observer};
 pub use send::{SendOptions, SendOutcome};
 pub use signer::Signer;
-pub use verifier::{VerifiedBeacon, VerifiedState, Verifier, get_beacon_key_height};
+pub use verifier::{VerifiedState, Verifier};
 pub use wallet::{Wallet, WalletError, WalletFile};

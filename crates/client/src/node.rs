@@ -140,13 +140,35 @@ impl NodeClient {
         self.get_json(&format!("/v1/state?{}", format_query(options))).await
     }
 
-    /// `GET /v1/key-updates`
-    pub async fn get_key_updates(&self, after: Height) -> Result<KeyUpdatePage, NodeError> {
-        self.get_json(&format!("/v1/key-updates?after={after}")).await
+    /// `GET /v1/key-path`
+    pub async fn get_key_path(&self, from: Height, group: GroupId) -> Result<KeyPath, NodeError> {
+        self.get_json(&format!("/v1/key-path?from={from}&group={group}")).await
+    }
+
+    /// `GET /v1/history/blocks/{height}`
+    pub async fn get_history_entry(
+        &self,
+        height: Height,
+        root_height: Option<Height>,
+    ) -> Result<HistoryResponse<LeafProof<HistoryEntry>>, NodeError> {
+        self.get_json(&format!("/v1/history/blocks/{height}{}", format_root_query(root_height)))
+            .await
+    }
+
+    /// `GET /v1/history/draws/{index}`
+    pub async fn get_finished_draw(
+        &self,
+        draw: DrawId,
+        root_height: Option<Height>,
+    ) -> Result<HistoryResponse<FinishedDrawProof>, NodeError> {
+        self.get_json(&format!("/v1/history/draws/{draw}{}", format_root_query(root_height))).await
     }
 
     /// `GET /v1/checkpoint`. The answer is only as trustworthy as this node and the path to it.
-    pub async fn get_checkpoint(&self, options: ReadOptions) -> Result<Checkpoint, NodeError> {
+    pub async fn get_checkpoint(
+        &self,
+        options: ReadOptions,
+    ) -> Result<CheckpointResponse, NodeError> {
         self.get_json(&format!("/v1/checkpoint?{}", format_query(options))).await
     }
 
@@ -346,6 +368,18 @@ implement_remote_record!(Account, "account", account_count);
 implement_remote_record!(Item, "item", item_count);
 implement_remote_record!(Draw, "draw", draw_count);
 
+/// Returns the body at the complete `url`, which need not be a node's.
+pub(crate) async fn download_document(url: &str, max_bytes: usize) -> Result<Bytes, NodeError> {
+    let client = create_http_client_builder().timeout(DEFAULT_REQUEST_TIMEOUT).build();
+    let Response { status, body, .. } =
+        read_response(client.map_err(convert_error)?.get(url), max_bytes).await?;
+    if status.is_success() {
+        Ok(body)
+    } else {
+        Err(NodeError::InvalidResponse(format!("HTTP {status}")))
+    }
+}
+
 async fn read_response(
     request: reqwest::RequestBuilder,
     max_bytes: usize,
@@ -382,4 +416,8 @@ fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeError> {
 
 pub(crate) fn format_query(ReadOptions { min_height, allow_stale, proof }: ReadOptions) -> String {
     format!("min_height={min_height}&allow_stale={allow_stale}&proof={proof}")
+}
+
+fn format_root_query(root_height: Option<Height>) -> String {
+    root_height.map(|height| format!("?root_height={height}")).unwrap_or_default()
 }

@@ -7,14 +7,12 @@ use dervanta_types::*;
 
 use crate::VerificationError::{self, MissingField};
 use crate::node::RemoteRecord;
-use crate::{Client, ClientError, NodeClient, NodeError, Verified, VerifiedBeacon, VerifiedState};
+use crate::verifier::verify_finished_draw;
+use crate::{Client, ClientError, NodeClient, NodeError, Verified, VerifiedState};
 
 const SETTLEMENT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Time for which a read of a receipt waits for a state certificate.
 const CERTIFICATE_WAIT_MS: u64 = 1000;
-
-/// The verified leaf that holds an index, or `None` if a certified count excludes it.
-type LeafLookup<R> = Verified<Option<ProvenRecord<R>>>;
 
 impl Client {
     /// Returns the current state's roots and record counts.
@@ -35,7 +33,7 @@ impl Client {
 
     /// Returns the current value of `draw`.
     pub async fn get_draw(&self, draw: DrawId) -> Result<Verified<Draw>, ClientError> {
-        self.get_record(draw.0).await
+        self.look_up_record::<Draw, _, _>(draw.0, |node| self.fetch_draw_record(node, draw)).await
     }
 
     /// Polls `draw` until it is settled, and returns it. Fails if that takes over `wait_timeout`.
@@ -56,15 +54,6 @@ impl Client {
         };
         let result = tokio::time::timeout(wait_timeout, poll_draw).await;
         result.map_err(|_| ClientError::DrawNotSettled { draw, wait_timeout })?
-    }
-
-    /// Returns the beacon of `height`.
-    pub async fn get_beacon(&self, height: Height) -> Result<VerifiedBeacon, ClientError> {
-        self.endpoints
-            .read_with_failover(|node| async move {
-                self.accept_beacon(node, height, &node.get_beacon(height).await?).await
-            })
-            .await
     }
 
     /// Returns the outcome of the included transaction `id`, with the height of its block.
@@ -116,9 +105,7 @@ impl Client {
     }
 
     async fn get_record<R: RemoteRecord>(&self, index: u32) -> Result<Verified<R>, ClientError> {
-        let ProvenRecord { state, record } = self.get_leaf::<R>(index).await?;
-        let (height, mut records) = (state.certificate.statement.height, record.leaf);
-        Ok(Verified { height, value: records.swap_remove(index as usize % R::RECORDS_PER_LEAF) })
+        Ok(extract_record(self.get_leaf(index).await?, index))
     }
 
     /// Returns a verified leaf, whose records include the one at `index`.
@@ -126,43 +113,67 @@ impl Client {
         &self,
         index: u32,
     ) -> Result<ProvenRecord<R>, ClientError> {
-        let Verified { height, value } =
-            self.endpoints.read_with_failover(|node| self.look_up_leaf(node, index)).await?;
-        value.ok_or(ClientError::NotFound { kind: R::KIND, index, height })
-    }
-
-    async fn look_up_leaf<R: RemoteRecord>(
-        &self,
-        node: &NodeClient,
-        index: u32,
-    ) -> Result<LeafLookup<R>, NodeError> {
-        match self.fetch_leaf(node, index).await {
-            Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {}
-            result => return result,
-        }
-        let state = self.fetch_state(node).await?;
-        if index >= R::get_count(state.get_ledger()) {
-            return Ok(Verified { height: state.get_height(), value: None });
-        }
-        // A block may have created the record between the two requests. The next request has that
-        // block as its `min_height`, so a second denial is false.
-        self.fetch_leaf(node, index).await.map_err(|error| match error.get_code() {
-            Some(ErrorCode::NotFound) => MissingField("proof of a record that exists").into(),
-            _ => error,
+        self.look_up_record::<R, _, _>(index, |node| async move {
+            Ok(self.fetch_leaf(node, index).await?.ok_or(MissingField("proof"))?)
         })
+        .await
     }
 
+    /// Returns the result of `fetch`, unless a certified count excludes the record `R` at `index`.
+    async fn look_up_record<'a, R: RemoteRecord, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        index: u32,
+        fetch: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, ClientError> {
+        let fetch = &fetch;
+        let look_up = |node| async move {
+            match fetch(node).await {
+                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {}
+                result => return result.map(Ok),
+            }
+            let state = self.fetch_state(node).await?;
+            if index >= R::get_count(state.get_ledger()) {
+                let height = state.get_height();
+                return Ok(Err(ClientError::NotFound { kind: R::KIND, index, height }));
+            }
+            // A block may have created the record between the two requests. The next request has
+            // that block as its `min_height`, so a second denial is false.
+            fetch(node).await.map(Ok).map_err(|error| match error.get_code() {
+                Some(ErrorCode::NotFound) => MissingField("proof of a record that exists").into(),
+                _ => error,
+            })
+        };
+        self.endpoints.read_with_failover(look_up).await?
+    }
+
+    /// Returns the verified leaf that holds `index`, or `None` if the response has no proof.
     async fn fetch_leaf<R: RemoteRecord>(
         &self,
         node: &NodeClient,
         index: u32,
-    ) -> Result<LeafLookup<R>, NodeError> {
+    ) -> Result<Option<ProvenRecord<R>>, NodeError> {
         let options = self.get_read_options();
-        let proof =
-            node.get_record::<R>(index, options).await?.proof.ok_or(MissingField("proof"))?;
+        let Some(proof) = node.get_record::<R>(index, options).await?.proof else {
+            return Ok(None);
+        };
         let state = self.accept_current_state(node, &proof.state, options).await?;
         self.verifier.verify_record(&state, index, &proof.record)?;
-        Ok(Verified { height: state.get_height(), value: Some(proof) })
+        Ok(Some(proof))
+    }
+
+    /// A draw that has left the state never changes again, so a state of any age may prove it.
+    async fn fetch_draw_record(
+        &self,
+        node: &NodeClient,
+        draw_id: DrawId,
+    ) -> Result<Verified<Draw>, NodeError> {
+        if let Some(proof) = self.fetch_leaf(node, draw_id.0).await? {
+            return Ok(extract_record(proof, draw_id.0));
+        }
+        let response = node.get_finished_draw(draw_id, None).await?;
+        let root = self.accept_history_root(node, &response, None).await?;
+        let value = verify_finished_draw(&root, draw_id, &response.proof)?;
+        Ok(Verified { height: self.get_highest_height(), value })
     }
 
     async fn fetch_state(&self, node: &NodeClient) -> Result<VerifiedState, NodeError> {
@@ -171,7 +182,13 @@ impl Client {
     }
 }
 
-/// After each block, even an old receipt is `pending` until that block's state certificate arrives.
+/// Returns the record at `index` of the verified `proof`.
+fn extract_record<R: Record>(mut proof: ProvenRecord<R>, index: u32) -> Verified<R> {
+    let value = proof.record.leaf.swap_remove(index as usize % R::RECORDS_PER_LEAF);
+    Verified { height: proof.state.get_height(), value }
+}
+
+/// A receipt in the newest block is `pending` until that block's state certificate arrives.
 /// Only that status justifies a wait, so the read of an unknown transaction fails at once.
 async fn fetch_receipt(
     node: &NodeClient,

@@ -1,4 +1,4 @@
-//! Light verification: checks of certificates, beacons and proofs against trusted group keys.
+//! Light verification: checks of certificates and proofs against trusted group keys.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -6,16 +6,19 @@ use std::sync::{Arc, OnceLock};
 
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::{BlsSignature, Hash};
-use dervanta_types::api::BeaconResponse;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 
 use crate::VerificationError as Error;
+use crate::trusted_keys::TrustedKeys;
 
 /// Maximum number of valid state certificates that the verifier caches.
 const MAX_CACHED_CERTIFICATE_COUNT: usize = 128;
+/// A local clock that is further behind a certified timestamp cannot judge the age of keys.
+const MAX_CLOCK_LAG_MS: u64 = 3_600_000;
 
 /// A state that passed [`Verifier::verify_state`]. It is final, but not necessarily recent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -36,29 +39,25 @@ impl VerifiedState {
     pub fn get_ledger(&self) -> &LedgerSummary {
         &self.0.summary.ledger
     }
-}
 
-/// A beacon that passed [`Verifier::verify_beacon`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct VerifiedBeacon(BeaconResponse);
-
-impl std::ops::Deref for VerifiedBeacon {
-    type Target = BeaconResponse;
-
-    fn deref(&self) -> &BeaconResponse {
-        &self.0
+    /// Returns the root over the entries of all heights up to this one.
+    pub fn get_history_root(&self) -> &MerkleRoot {
+        &self.0.summary.history
     }
 }
 
 /// Signature checks by height and certificate hash. Concurrent callers wait on the same cell.
 type CertificateCache = BTreeMap<(Height, Hash), Arc<OnceLock<bool>>>;
 
-/// Checks answers against a trusted genesis header or checkpoint, without I/O or a clock.
+/// Checks answers against a trusted genesis header or checkpoint, without I/O.
+///
+/// A signature counts only while the bonds of its group are certainly locked by the local clock.
 #[derive(Debug)]
 pub struct Verifier {
     genesis: GenesisHeader,
     chain_id: ChainId,
-    keys: RwLock<KeyHistory>,
+    keys: RwLock<TrustedKeys>,
+    fixed_time_ms: Option<u64>,
     certificates: Mutex<CertificateCache>,
     signature_check_count: AtomicU64,
 }
@@ -68,47 +67,60 @@ impl Verifier {
     pub fn new(genesis: GenesisHeader) -> Self {
         Self {
             chain_id: genesis.compute_chain_id(),
-            keys: RwLock::new(KeyHistory::from_genesis(&genesis)),
+            keys: RwLock::new(TrustedKeys::from_genesis(&genesis)),
+            fixed_time_ms: None,
             genesis,
             certificates: Mutex::default(),
             signature_check_count: AtomicU64::new(0),
         }
     }
 
-    /// Trusts the keys of `checkpoint` instead of those of genesis.
-    pub fn with_checkpoint(self, checkpoint: Checkpoint) -> Result<Self, Error> {
-        let keys = KeyHistory::from_checkpoint(&self.genesis, checkpoint)?;
-        Ok(Self { keys: RwLock::new(keys), ..self })
+    /// Judges the age of keys at `time_ms` instead of by the system clock.
+    pub fn with_time(self, time_ms: u64) -> Self {
+        Self { fixed_time_ms: Some(time_ms), ..self }
     }
 
-    /// Returns the keys of the highest verified state.
+    /// Performs [`Self::trust_checkpoint`].
+    pub fn with_checkpoint(self, checkpoint: Checkpoint) -> Result<Self, Error> {
+        self.trust_checkpoint(checkpoint).map(|()| self)
+    }
+
+    /// Replaces the root of trust with `checkpoint`, unless that has expired. Its keys come from
+    /// [`Self::apply_key_path`].
+    pub fn trust_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), Error> {
+        let mut keys = self.keys.write();
+        keys.check_age(&checkpoint, self.get_time_ms())?;
+        *keys = TrustedKeys::from_checkpoint(&self.genesis, checkpoint);
+        Ok(())
+    }
+
+    /// Returns the checkpoint of the highest verified state.
     pub fn get_checkpoint(&self) -> Checkpoint {
-        self.keys.read().get_checkpoint().clone()
+        self.keys.read().get_checkpoint()
     }
 
     /// Returns the height of [`Self::get_checkpoint`].
     pub fn get_trusted_height(&self) -> Height {
-        self.keys.read().get_checkpoint().height
+        self.get_checkpoint().height
     }
 
-    /// Returns the lowest height whose keys are known.
-    pub fn get_oldest_key_height(&self) -> Height {
-        self.keys.read().get_oldest_height()
+    /// Fails if [`Self::get_checkpoint`] has expired.
+    pub fn check_trust_age(&self) -> Result<(), Error> {
+        let keys = self.keys.read();
+        Ok(keys.check_age(&keys.get_checkpoint(), self.get_time_ms())?)
     }
 
-    /// Performs [`KeyHistory::check_age`]. Call it before and after verifying a state or a beacon.
-    pub fn check_trust_age(&self, now_ms: u64) -> Result<(), Error> {
-        Ok(self.keys.read().check_age(now_ms)?)
+    /// Verifies `path` and trusts its keys. `start` is a result of [`Self::get_checkpoint`].
+    pub fn apply_key_path(&self, start: &Checkpoint, path: &KeyPath) -> Result<(), Error> {
+        self.keys.read().check_age(start, self.get_time_ms())?;
+        path.verify_keys(&self.chain_id, start)?;
+        self.signature_check_count.fetch_add(path.steps.len() as u64, Ordering::Relaxed);
+        self.keys.write().insert_path(&self.chain_id, start, path);
+        Ok(())
     }
 
-    /// Performs [`KeyHistory::apply_update`].
-    pub fn apply_key_update(&self, update: &KeyUpdate, now_ms: u64) -> Result<(), Error> {
-        Ok(self.keys.write().apply_update(update, now_ms)?)
-    }
-
-    /// Performs [`KeyHistory::prepend_changes`].
-    pub fn prepend_key_changes(&self, changes: &[KeyChange]) -> Result<(), Error> {
-        Ok(self.keys.write().prepend_changes(changes)?)
+    pub(crate) fn get_time_ms(&self) -> u64 {
+        self.fixed_time_ms.unwrap_or_else(get_unix_time_ms)
     }
 
     /// Returns the trusted genesis header.
@@ -126,65 +138,35 @@ impl Verifier {
         self.signature_check_count.load(Ordering::Relaxed)
     }
 
-    /// Checks that a group that was active at the height of `state` signed the root of its summary.
+    /// Checks that a trusted group signed the root of the summary of `state`.
+    ///
+    /// After [`TrustError::UntrustedGroup`], [`Self::apply_key_path`] may supply the key.
     pub fn verify_state(&self, state: &CertifiedState) -> Result<VerifiedState, Error> {
-        let statement = &state.certificate.statement;
-        let group = self.keys.read().find_signer(state)?;
+        let (statement, now_ms) = (&state.certificate.statement, self.get_time_ms());
+        state.check_summary()?;
+        let group = self.keys.read().find_signer(&state.certificate, now_ms)?;
         if !self.is_certificate_valid(&group, &state.certificate) {
             return Err(TrustError::InvalidCertificate(statement.height).into());
         }
+        let lag_ms = statement.timestamp_ms.saturating_sub(now_ms);
+        if lag_ms > MAX_CLOCK_LAG_MS {
+            return Err(Error::ClockBehind { height: statement.height, lag_ms });
+        }
         if statement.height > self.get_trusted_height() {
-            self.keys.write().record_statement(statement, state.summary.group_keys_hash);
+            let checkpoint = Checkpoint::from_state(&self.chain_id, statement, &state.summary);
+            self.keys.write().advance_checkpoint(checkpoint);
         }
         Ok(VerifiedState(*state))
     }
 
-    /// Checks that `beacon` has `height`, and that the group that the previous beacon selects
-    /// signed it. The message covers the previous beacon, which therefore needs no check itself.
-    pub fn verify_beacon(
+    /// Returns the record of the draw `draw_id`, which was settled or cancelled in a final block.
+    pub fn verify_finished_draw(
         &self,
-        height: Height,
-        beacon: &BeaconResponse,
-    ) -> Result<VerifiedBeacon, Error> {
-        let groups = self.keys.read().get_keys(get_beacon_key_height(height))?.into_owned();
-        self.verify_beacon_with_keys(height, beacon, &groups)
-    }
-
-    /// Performs [`Self::verify_beacon`] with `groups` as the keys of [`get_beacon_key_height`].
-    pub fn verify_beacon_with_keys(
-        &self,
-        height: Height,
-        beacon: &BeaconResponse,
-        groups: &[GroupKey],
-    ) -> Result<VerifiedBeacon, Error> {
-        if beacon.height != height {
-            return Err(Error::HeightMismatch { expected: height, actual: beacon.height });
-        }
-        let reject_field = |field| Err(Error::InvalidBeacon { height, field });
-        let previous_beacon = match (height.0, beacon.previous_signature[..].try_into()) {
-            (1, _) if beacon.previous_signature == self.chain_id.0 => None,
-            (2.., Ok(bytes)) => Some(BlsSignature(bytes)),
-            _ => return reject_field("previous_signature"),
-        };
-        if groups.is_empty() {
-            return Err(TrustError::UntrustedGroup { group_id: beacon.group_id, height }.into());
-        }
-        let previous_randomness = compute_randomness(&self.chain_id, previous_beacon.as_ref());
-        let group = &groups[select_group_index(&previous_randomness, groups.len())];
-        if beacon.group_id != group.group_id {
-            return Err(Error::WrongGroup { expected: group.group_id, actual: beacon.group_id });
-        }
-        if beacon.group_public_key != group.public_key {
-            return reject_field("group_public_key");
-        }
-        if beacon.randomness != compute_randomness(&self.chain_id, Some(&beacon.signature)) {
-            return reject_field("randomness");
-        }
-        let message = compute_beacon_message(&self.chain_id, height, previous_beacon.as_ref());
-        if !self.is_signature_valid(group, &message, &beacon.signature) {
-            return reject_field("signature");
-        }
-        Ok(VerifiedBeacon(beacon.clone()))
+        state: &VerifiedState,
+        draw_id: DrawId,
+        proof: &FinishedDrawProof,
+    ) -> Result<Draw, Error> {
+        verify_finished_draw(state.get_history_root(), draw_id, proof)
     }
 
     /// Returns the record at `record_index` in `state`. Success covers all of `proof.leaf`.
@@ -213,7 +195,7 @@ impl Verifier {
         if transaction_id != *id {
             return Err(Error::WrongTransaction { expected: *id, actual: transaction_id });
         }
-        let height = verify_history(state, &proof.history)?;
+        let height = verify_history(state.get_history_root(), &proof.history)?;
         verify_leaf("receipt", &proof.receipt, &proof.history.leaf.receipt_root)?;
         Ok((height, outcome))
     }
@@ -228,10 +210,8 @@ impl Verifier {
         expiry: Height,
         proof: &ExpiryProof,
     ) -> Result<(), Error> {
-        let height = verify_history(state, &proof.history)?;
-        if height != expiry {
-            return Err(Error::HeightMismatch { expected: expiry, actual: height });
-        }
+        let height = verify_history(state.get_history_root(), &proof.history)?;
+        check_height(expiry, height)?;
         let root = &proof.history.leaf.retired_root;
         let (predecessor, successor) = (proof.predecessor.as_ref(), proof.successor.as_ref());
         for neighbor in predecessor.into_iter().chain(successor) {
@@ -263,21 +243,44 @@ impl Verifier {
         })
     }
 
-    fn is_signature_valid(&self, group: &GroupKey, message: &Hash, value: &BlsSignature) -> bool {
+    pub(crate) fn is_signature_valid(
+        &self,
+        group: &GroupKey,
+        message: &Hash,
+        value: &BlsSignature,
+    ) -> bool {
         self.signature_check_count.fetch_add(1, Ordering::Relaxed);
         group.verify_signature(message, value)
     }
 }
 
-/// Returns the height after whose block the signer of the beacon of `height` is selected.
-pub fn get_beacon_key_height(height: Height) -> Height {
-    Height(height.0.saturating_sub(2))
+pub(crate) fn check_height(expected: Height, actual: Height) -> Result<(), Error> {
+    if actual == expected { Ok(()) } else { Err(Error::HeightMismatch { expected, actual }) }
 }
 
 /// Returns the height whose history entry `proof` holds.
-fn verify_history(state: &VerifiedState, proof: &LeafProof<HistoryEntry>) -> Result<Height, Error> {
-    verify_leaf("history entry", proof, &state.0.summary.history)?;
+pub(crate) fn verify_history(
+    history_root: &MerkleRoot,
+    proof: &LeafProof<HistoryEntry>,
+) -> Result<Height, Error> {
+    verify_leaf("history entry", proof, history_root)?;
     Ok(Height(proof.path.leaf_index).get_next())
+}
+
+pub(crate) fn verify_finished_draw(
+    history_root: &MerkleRoot,
+    draw_id: DrawId,
+    FinishedDrawProof { record, history }: &FinishedDrawProof,
+) -> Result<Draw, Error> {
+    verify_history(history_root, history)?;
+    verify_leaf("record", record, &history.leaf.draw_root)?;
+    if record.leaf.draw_id != draw_id {
+        return Err(Error::WrongLeaf {
+            record_index: draw_id.0,
+            leaf_index: record.path.leaf_index,
+        });
+    }
+    Ok(record.leaf.draw.clone())
 }
 
 fn verify_leaf<T: Serialize>(
@@ -285,6 +288,5 @@ fn verify_leaf<T: Serialize>(
     proof: &LeafProof<T>,
     root: &MerkleRoot,
 ) -> Result<(), Error> {
-    let is_valid = proof.path.verify_leaf(hash_leaf_value(&proof.leaf), root);
-    if is_valid { Ok(()) } else { Err(Error::InvalidPath(leaf_name)) }
+    if proof.is_under_root(root) { Ok(()) } else { Err(Error::InvalidPath(leaf_name)) }
 }

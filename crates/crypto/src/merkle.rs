@@ -132,3 +132,86 @@ impl MerkleTree {
         }
     }
 }
+
+/// The roots of the complete subtrees of a tree: all that it takes to append a leaf.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "(u64, Vec<Hash>)", into = "(u64, Vec<Hash>)")]
+pub struct MerkleFrontier {
+    leaf_count: u64,
+    /// One root for each set bit of `leaf_count`, the largest subtree first.
+    subtree_roots: Vec<Hash>,
+}
+
+impl TryFrom<(u64, Vec<Hash>)> for MerkleFrontier {
+    type Error = &'static str;
+
+    fn try_from((leaf_count, subtree_roots): (u64, Vec<Hash>)) -> Result<Self, Self::Error> {
+        if subtree_roots.len() != leaf_count.count_ones() as usize || leaf_count >= 1 << 62 {
+            return Err("the number of subtree_roots does not match leaf_count");
+        }
+        Ok(Self { leaf_count, subtree_roots })
+    }
+}
+
+impl From<MerkleFrontier> for (u64, Vec<Hash>) {
+    fn from(frontier: MerkleFrontier) -> Self {
+        (frontier.leaf_count, frontier.subtree_roots)
+    }
+}
+
+impl MerkleFrontier {
+    /// Returns the number of leaves.
+    pub fn get_leaf_count(&self) -> u64 {
+        self.leaf_count
+    }
+
+    /// Returns the root of the [`MerkleTree`] with the same leaves.
+    pub fn get_root(&self) -> MerkleRoot {
+        let roots = self.subtree_roots.iter().rev().copied();
+        let hash = roots.reduce(|right, left| hash_children(&left, &right));
+        MerkleRoot { leaf_count: self.leaf_count, hash: hash.unwrap_or(Hash::ZERO) }
+    }
+
+    /// Appends the leaf with `leaf_hash`.
+    pub fn append_leaf(&mut self, leaf_hash: Hash) {
+        let merge_count = self.leaf_count.trailing_ones();
+        let root = self.merge_subtrees(merge_count, leaf_hash);
+        self.subtree_roots.truncate(self.subtree_roots.len() - merge_count as usize);
+        self.subtree_roots.push(root);
+        self.leaf_count += 1;
+    }
+
+    /// Returns the path of `leaf_index` in the tree of the first `leaf_count` leaves.
+    ///
+    /// `load_leaf` returns the frontier before a leaf, and that leaf's hash. It is called at most
+    /// once for each level, and never for an index below `leaf_index`, so older leaves can be pruned.
+    pub fn prove_leaf(
+        leaf_index: u64,
+        leaf_count: u64,
+        mut load_leaf: impl FnMut(u64) -> Option<(Self, Hash)>,
+    ) -> Option<MerklePath> {
+        if leaf_index >= leaf_count {
+            return None;
+        }
+        let mut left_siblings = load_leaf(leaf_index)?.0.subtree_roots;
+        let mut siblings = Vec::new();
+        for level in 0..leaf_count.next_power_of_two().ilog2() {
+            let first_index = ((leaf_index >> level) ^ 1) << level;
+            if first_index < leaf_index {
+                siblings.push(left_siblings.pop()?);
+            } else if first_index < leaf_count {
+                let last_index = leaf_count.min(first_index + (1 << level)) - 1;
+                let (frontier, leaf_hash) = load_leaf(last_index)?;
+                let merge_count = (last_index - first_index).count_ones();
+                siblings.push(frontier.merge_subtrees(merge_count, leaf_hash));
+            }
+        }
+        Some(MerklePath { leaf_index, siblings })
+    }
+
+    /// Returns the root over the `merge_count` smallest subtrees and the next leaf.
+    fn merge_subtrees(&self, merge_count: u32, leaf_hash: Hash) -> Hash {
+        let roots = self.subtree_roots.iter().rev().take(merge_count as usize);
+        roots.fold(leaf_hash, |right, left| hash_children(left, &right))
+    }
+}

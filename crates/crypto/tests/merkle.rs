@@ -1,6 +1,6 @@
 //! Merkle roots, incremental updates and paths.
 
-use dervanta_crypto::merkle::{MerklePath, MerkleTree, hash_leaf};
+use dervanta_crypto::merkle::{MerkleFrontier, MerklePath, MerkleTree, hash_leaf};
 use dervanta_crypto::{Hash, Sampler, hash_bytes};
 
 fn create_leaves(leaf_count: u8) -> Vec<Hash> {
@@ -72,4 +72,24 @@ fn path_verifies_only_its_own_leaf_and_index() {
 #[should_panic(expected = "leaf index 0 does not ascend")]
 fn panics_on_descending_updates() {
     MerkleTree::from_leaves(create_leaves(2)).update_leaves([(1, Hash::ZERO), (0, Hash::ZERO)]);
+}
+
+#[test]
+fn frontier_gives_the_root_and_the_paths_of_every_prefix() {
+    let (mut frontier, mut records) = (MerkleFrontier::default(), Vec::new());
+    for leaf_count in 0..70u64 {
+        let tree = MerkleTree::from_leaves(records.iter().map(|(_, leaf_hash)| *leaf_hash));
+        assert_eq!(frontier.get_root(), tree.get_root());
+        for leaf_index in 0..=leaf_count {
+            let path = MerkleFrontier::prove_leaf(leaf_index, leaf_count, |index| {
+                assert!(index >= leaf_index, "the path of {leaf_index} loads leaf {index}");
+                records.get(index as usize).cloned()
+            });
+            assert_eq!(path, tree.prove_leaf(leaf_index as usize));
+        }
+        let leaf_hash = hash_leaf(&leaf_count.to_le_bytes());
+        records.push((frontier.clone(), leaf_hash));
+        frontier.append_leaf(leaf_hash);
+    }
+    assert!(MerkleFrontier::try_from((3, vec![hash_leaf(b"")])).is_err());
 }

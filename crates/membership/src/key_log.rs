@@ -1,18 +1,42 @@
 //! The certified changes of the active group keys, which light clients follow.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{CertifiedState, GroupKey, Height, KeyChange, KeyUpdate, hash_group_keys};
+use dervanta_types::*;
 use serde::{Deserialize, Serialize};
+
+/// A key path ends at the first step from this count on that yields a checkpoint.
+const MAX_PATH_STEP_COUNT: usize = 64;
+
+/// Consecutive changes, with a certified state that follows the last of them. Its signer was active
+/// before the first.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyUpdate {
+    /// The signature on the state.
+    pub certificate: StateCertificate,
+    /// The preimage of the state root. One of protocol version 1 is stored without its changes.
+    pub preimage: StatePreimage,
+    /// The changes, ascending by height.
+    pub changes: Vec<KeyChange>,
+}
+
+impl KeyUpdate {
+    /// Returns the height of the state.
+    pub fn get_height(&self) -> Height {
+        self.certificate.statement.height
+    }
+}
 
 /// The updates of the last evidence period, and the changes that no update covers yet.
 ///
 /// The commitment is two running hashes, so its cost does not depend on the length of the log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyLog {
+    /// The last height of protocol version 1, or 0.
+    version1_height: Height,
     /// Height of the newest pruned update, or 0.
     pruned_height: Height,
     /// The running hash over the pruned updates.
@@ -32,8 +56,10 @@ pub struct KeyLog {
 }
 
 impl KeyLog {
-    pub(crate) fn create_initial(genesis_keys: &[GroupKey]) -> Self {
+    /// Returns the log of a genesis with `genesis_keys`.
+    pub fn create_initial(genesis_keys: &[GroupKey]) -> Self {
         Self {
+            version1_height: Height(0),
             pruned_height: Height(0),
             pruned_hash: Hash::ZERO,
             updates: Arc::default(),
@@ -45,14 +71,27 @@ impl KeyLog {
         }
     }
 
-    /// Returns the head of the hash chain of [`KeyChange`]s.
-    pub fn get_group_keys_hash(&self) -> Hash {
-        self.group_keys_hash
-    }
-
-    /// Returns the height of the newest change, or 0 if there is none.
-    pub fn get_change_height(&self) -> Height {
-        self.change_height
+    /// Returns the log of a state of protocol version 1 at `version1_height`. The last argument is
+    /// the height and the hash of the newest change.
+    pub fn from_version1(
+        version1_height: Height,
+        pruned_height: Height,
+        updates: impl Iterator<Item = KeyUpdate>,
+        pending_changes: Vec<KeyChange>,
+        (change_height, group_keys_hash): (Height, Hash),
+    ) -> Self {
+        let updates = Arc::new(updates.map(Arc::new).collect());
+        let mut log = Self {
+            version1_height,
+            pruned_height,
+            updates,
+            pending_changes,
+            change_height,
+            group_keys_hash,
+            ..Self::create_initial(&[])
+        };
+        log.rebuild_running_hashes();
+        log
     }
 
     /// Returns the lowest trusted height that the retained updates extend.
@@ -66,18 +105,78 @@ impl KeyLog {
         self.updates.range(index..).map(Arc::as_ref)
     }
 
-    /// Returns the changes after the newest update, ascending.
-    pub fn get_pending_changes(&self) -> &[KeyChange] {
-        &self.pending_changes
+    /// Returns the change that the block of `height` made, if it is retained.
+    pub fn find_change(&self, height: Height) -> Option<&KeyChange> {
+        self.iter_newest_changes()
+            .find(|change| change.height <= height)
+            .filter(|change| change.height == height)
+    }
+
+    /// Returns the keys of the groups that are active before or after the block of `height`,
+    /// ascending by ID. Checkpoints of protocol version 1 hold only those that are active after it.
+    ///
+    /// `active_keys` are those of the newest state, and `height` is not below the pruned height.
+    pub fn list_signer_keys(&self, active_keys: &[GroupKey], height: Height) -> Vec<GroupKey> {
+        let mut keys = index_keys(active_keys);
+        for change in self.iter_newest_changes().take_while(|change| change.height > height) {
+            replace_keys(&mut keys, &change.added, &change.removed);
+        }
+        if let Some(change) = self.find_change(height).filter(|_| height > self.version1_height) {
+            replace_keys(&mut keys, &[], &change.removed);
+        }
+        keys.into_values().collect()
+    }
+
+    /// Returns the shortest path from the keys of `start_height` to those that include `group_id`,
+    /// or a prefix of a long one. The arguments are as for [`Self::list_signer_keys`].
+    pub fn find_path(
+        &self,
+        active_keys: &[GroupKey],
+        start_height: Height,
+        group_id: GroupId,
+    ) -> Option<KeyPath> {
+        let has_group = |keys: &[GroupKey]| find_key_index(keys, group_id).is_some();
+        let mut group_keys = self.list_signer_keys(active_keys, start_height);
+        let (start_keys, mut steps) = (compute_list_root(&group_keys), Vec::new());
+        let retirement = self.iter_newest_changes().find(|change| has_group(&change.removed));
+        let updates: Vec<_> = (self.iter_updates_after(start_height))
+            .take_while(|update| {
+                retirement.is_none_or(|change| update.get_height() <= change.height)
+            })
+            .collect();
+        let mut updates = &updates[..];
+        while !has_group(&group_keys) {
+            let (index, signer_index) =
+                updates.iter().enumerate().rev().find_map(|(index, update)| {
+                    Some((index, find_key_index(&group_keys, update.certificate.group_id)?))
+                })?;
+            let (update, skipped_updates) = (updates[index], updates.split_off(..=index)?);
+            let signer = prove_list_element(&group_keys, signer_index)?;
+            let mut preimage = update.preimage.clone();
+            group_keys = match &mut preimage {
+                StatePreimage::Summary(_) => {
+                    self.list_signer_keys(active_keys, update.get_height())
+                }
+                StatePreimage::Version1 { changes, .. } => {
+                    changes
+                        .extend(skipped_updates.iter().flat_map(|update| update.changes.clone()));
+                    list_surviving_keys(changes)
+                }
+            };
+            steps.push(KeyStep { signer, certificate: update.certificate, preimage });
+            if steps.len() >= MAX_PATH_STEP_COUNT && update.get_height() > self.version1_height {
+                break;
+            }
+        }
+        Some(KeyPath { start_keys, steps, group_keys })
+    }
+
+    fn iter_newest_changes(&self) -> impl Iterator<Item = &KeyChange> {
+        self.updates.iter().flat_map(|update| &update.changes).chain(&self.pending_changes).rev()
     }
 
     /// Records the difference between `old_keys` and `new_keys`, if there is one.
-    pub(crate) fn record_change(
-        &mut self,
-        height: Height,
-        old_keys: &[GroupKey],
-        new_keys: &[GroupKey],
-    ) {
+    pub fn record_change(&mut self, height: Height, old_keys: &[GroupKey], new_keys: &[GroupKey]) {
         if old_keys == new_keys {
             return;
         }
@@ -97,9 +196,13 @@ impl KeyLog {
     }
 
     /// Turns the pending changes, if there are any, into an update that `state` certifies.
-    pub(crate) fn append_update(&mut self, state: CertifiedState) {
+    pub fn append_update(&mut self, state: CertifiedState) {
         if !self.pending_changes.is_empty() {
-            let update = KeyUpdate { state, changes: std::mem::take(&mut self.pending_changes) };
+            let update = KeyUpdate {
+                certificate: state.certificate,
+                preimage: StatePreimage::Summary(state.summary.into()),
+                changes: std::mem::take(&mut self.pending_changes),
+            };
             self.updates_hash = extend_hash(self.updates_hash, &update);
             self.pending_hash = Hash::ZERO;
             Arc::make_mut(&mut self.updates).push_back(Arc::new(update));
@@ -123,9 +226,30 @@ impl KeyLog {
 
     pub(crate) fn compute_hash(&self) -> Hash {
         let Self { pruned_height, pruned_hash, change_height, group_keys_hash, .. } = self;
-        let fields = (pruned_height, pruned_hash, change_height, group_keys_hash);
+        let fields =
+            (self.version1_height, pruned_height, pruned_hash, change_height, group_keys_hash);
         hash_value("dervanta/key-log", &(fields, self.updates_hash, self.pending_hash))
     }
+}
+
+/// Returns the index of `group_id` in `keys`, which ascend by ID.
+fn find_key_index(keys: &[GroupKey], group_id: GroupId) -> Option<usize> {
+    keys.binary_search_by_key(&group_id, |key| key.group_id).ok()
+}
+
+fn index_keys(keys: &[GroupKey]) -> BTreeMap<GroupId, GroupKey> {
+    keys.iter().map(|key| (key.group_id, *key)).collect()
+}
+
+fn replace_keys(
+    keys: &mut BTreeMap<GroupId, GroupKey>,
+    old_keys: &[GroupKey],
+    new_keys: &[GroupKey],
+) {
+    for key in old_keys {
+        keys.remove(&key.group_id);
+    }
+    keys.extend(new_keys.iter().map(|key| (key.group_id, *key)));
 }
 
 fn get_empty_hash() -> Hash {

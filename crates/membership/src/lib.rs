@@ -40,7 +40,7 @@ pub use execution::{
 pub use group::{Group, hash_polynomial};
 pub use groups::{GroupEntry, GroupStatus, GroupTerm, compute_departure_limit};
 pub use identity::Identity;
-pub use key_log::KeyLog;
+pub use key_log::{KeyLog, KeyUpdate};
 pub use key_setup::KeySetup;
 pub use membership::Membership;
 pub use parameters::{

@@ -9,13 +9,13 @@ use dervanta_types::{FinalBlock, TransactionId};
 use parking_lot::Mutex;
 use tracing::info;
 
-use crate::Checkpoint;
 use crate::chain::{Chain, ChainWriter, VerifiedSnapshot};
 use crate::context::ContextBuilder;
 use crate::duties::ValidatorDuties;
 use crate::key_setup::KeySetup;
 use crate::mailbox::Mailbox;
 use crate::registry::RegistryFollower;
+use crate::sync::{PinnedBlock, check_history};
 
 /// Older blocks appear only as sync progress, so that a long catch-up does not flood the log.
 const MAX_LOGGED_AGE_MS: u64 = 15 * 60 * 1000;
@@ -28,7 +28,8 @@ pub(crate) struct Executor {
     pub duties: Arc<ValidatorDuties>,
     pub key_setup: Arc<KeySetup>,
     pub mailbox: Arc<Mailbox>,
-    pub checkpoint: Option<Checkpoint>,
+    pub pinned_block: Option<PinnedBlock>,
+    pub checkpoint: Option<dervanta_types::Checkpoint>,
 }
 
 impl Executor {
@@ -52,10 +53,14 @@ impl Executor {
         if block.get_height() <= self.chain.get_height() {
             return Ok(());
         }
-        if let Some(checkpoint) = &self.checkpoint {
-            checkpoint.check_header(&block.block.header)?;
+        if let Some(pinned_block) = &self.pinned_block {
+            pinned_block.check_header(&block.block.header)?;
         }
         let results = self.writer.apply_block(block)?.results;
+        if let Some(checkpoint) = &self.checkpoint {
+            let state = self.chain.read_state();
+            check_history(&state.chain_id, checkpoint, &state.history.get_root())?;
+        }
         let mut included_ids = self.chain.list_validator_transaction_ids(&block.block);
         included_ids.extend(results.receipts.iter().map(|receipt| receipt.transaction_id));
         self.report_progress(included_ids)?;

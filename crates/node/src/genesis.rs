@@ -16,13 +16,13 @@ use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_ledger::Ledger;
 use dervanta_membership::ceremony::CeremonyOutput;
 use dervanta_membership::{Membership, hash_polynomial, validate_parameters};
-use dervanta_state::{History, State, compute_summary, migration};
+use dervanta_state::{State, compute_summary, migration};
 use dervanta_storage::{DirectoryLock, StorageError, write_file_atomically};
 use dervanta_types::encoding::{
     Versioned, decode_with_version, encode_versioned, encode_with_version,
 };
 use dervanta_types::{
-    AccountId, Amount, ChainId, GenesisHeader, GenesisState, GroupId, PROTOCOL_VERSION,
+    AccountId, Amount, ChainId, GenesisHeader, GenesisState, GroupId, History, PROTOCOL_VERSION,
 };
 use serde::de::DeserializeOwned;
 

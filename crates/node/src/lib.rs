@@ -40,5 +40,8 @@ pub use options::{NodeOptions, parse_address};
 pub use registry::describe_peer;
 pub use run::{run_node, run_node_with};
 pub use safety_log::recover_safety_log;
-pub use sync::{Checkpoint, CheckpointError, SyncMessage};
+pub use sync::{
+    CheckpointError, CheckpointOption, PinnedBlock, SyncMessage, confirm_checkpoint,
+    read_checkpoint_file,
+};
 pub use wire::PeerMessage;

@@ -9,7 +9,7 @@ use dervanta_membership::{RegistrationError, is_valid_address};
 use dervanta_network::Peer;
 use dervanta_types::REGION_COUNT;
 
-use crate::{Checkpoint, LogFormat};
+use crate::{CheckpointOption, LogFormat};
 
 /// Options of `dervanta node`.
 #[derive(Debug, Clone, clap::Args)]
@@ -60,13 +60,16 @@ pub struct NodeOptions {
     /// Minimum number of recent blocks to keep.
     #[arg(long, value_name = "COUNT", default_value_t = 128)]
     pub retained_blocks: u64,
-    /// A final block that the chain must contain. The node stops if the chain contradicts it.
-    #[arg(long, value_name = "HEIGHT:BLOCK_ID")]
-    pub checkpoint: Option<Checkpoint>,
-    /// The output of `dervanta checkpoint --json`. Snapshot sync trusts its keys, and needs them if
-    /// the node's own state is older than the evidence period.
+    /// A trusted checkpoint, or HEIGHT:BLOCK_ID. The node stops if the chain contradicts it. Snapshot
+    /// sync needs a current checkpoint if the node's own state is older than the evidence period.
+    #[arg(long, value_name = "CHECKPOINT")]
+    pub checkpoint: Option<CheckpointOption>,
+    /// A file that holds the trusted checkpoint, such as the output of `dervanta checkpoint --json`.
     #[arg(long, value_name = "FILE")]
     pub checkpoint_file: Option<PathBuf>,
+    /// A trusted URL that serves a current checkpoint, for when every other one has expired.
+    #[arg(long = "checkpoint-url", value_name = "URL")]
+    pub checkpoint_urls: Vec<String>,
     /// For tests: inject wide-area delays and cap the uplink at 100 Mbit/s.
     #[arg(long)]
     pub wan: bool,

@@ -132,7 +132,8 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         registry,
         duties: duties.clone(),
         mailbox: mailbox.clone(),
-        checkpoint: options.checkpoint,
+        pinned_block: options.get_pinned_block(),
+        checkpoint: options.load_checkpoint()?,
     }));
     let sync_inbox =
         start_sync(&options, &genesis, identity.clone(), peers.clone(), executor.clone())?;

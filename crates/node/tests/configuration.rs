@@ -48,6 +48,7 @@ fn example_has_every_option_with_its_default() {
         threads: None,
         checkpoint: None,
         checkpoint_file: None,
+        checkpoint_urls: Vec::new(),
         partition_file: None,
         ..complete
     };

@@ -1,44 +1,36 @@
-//! The receipt root and the retired root of every block, under one Merkle root.
+//! The history entry of an executed block.
 
-use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
-use dervanta_ledger::ExecutedBlock;
-use dervanta_types::{Height, HistoryEntry, LeafProof, hash_leaf_value};
-use serde::{Deserialize, Serialize};
+use dervanta_ledger::{ExecutedBlock, Ledger};
+use dervanta_membership::KeyLog;
+use dervanta_types::*;
 
-/// The entry of height `h` has index `h - 1`.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-#[serde(from = "Vec<HistoryEntry>")]
-pub struct History {
-    entries: Vec<HistoryEntry>,
-    #[serde(skip)]
-    tree: MerkleTree,
-}
-
-impl From<Vec<HistoryEntry>> for History {
-    fn from(entries: Vec<HistoryEntry>) -> Self {
-        Self { tree: MerkleTree::from_leaves(entries.iter().map(hash_leaf_value)), entries }
+/// Returns the entry of `block`. `ledger` and `key_log` have executed it.
+pub fn build_history_entry(
+    block: BlockRecord,
+    ExecutedBlock { results, receipt_tree, retired_tree }: &ExecutedBlock,
+    ledger: &Ledger,
+    key_log: &KeyLog,
+) -> HistoryEntry {
+    let key_change = key_log.find_change(results.height);
+    let retired_keys = key_change.iter().flat_map(|change| &change.removed);
+    HistoryEntry {
+        block: HistoryBlock::Recorded(block),
+        receipt_root: receipt_tree.get_root(),
+        retired_root: retired_tree.get_root(),
+        draw_root: compute_list_root(&list_finished_draws(ledger, results)),
+        activated_keys: key_change.map(|change| change.added.clone()).unwrap_or_default(),
+        retired_groups: retired_keys.map(|key| key.group_id).collect(),
     }
 }
 
-impl History {
-    /// Returns the root over all entries.
-    pub fn get_root(&self) -> MerkleRoot {
-        self.tree.get_root()
-    }
-
-    /// Appends the entry of the next block.
-    pub fn append_block(&mut self, block: &ExecutedBlock) {
-        let entry = HistoryEntry {
-            receipt_root: block.receipt_tree.get_root(),
-            retired_root: block.retired_tree.get_root(),
-        };
-        self.tree.update_leaves([(self.entries.len(), hash_leaf_value(&entry))]);
-        self.entries.push(entry);
-    }
-
-    /// Proves the entry of `height`, if that block has been executed.
-    pub fn prove_entry(&self, height: Height) -> Option<LeafProof<HistoryEntry>> {
-        let index = height.get_previous()?.to_index();
-        Some(LeafProof { leaf: *self.entries.get(index)?, path: self.tree.prove_leaf(index)? })
-    }
+/// Returns the draws that were settled or cancelled in the block of `results`.
+pub fn list_finished_draws(ledger: &Ledger, results: &BlockResults) -> Vec<DrawRecord> {
+    (results.draw_changes.iter())
+        .filter(|change| {
+            matches!(change.status, DrawStatus::Settled { .. } | DrawStatus::Cancelled)
+        })
+        .filter_map(|change| {
+            Some(DrawRecord { draw_id: change.draw, draw: ledger.get_draw(change.draw)? })
+        })
+        .collect()
 }

@@ -11,10 +11,10 @@ use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_ledger::Ledger;
 use dervanta_membership::Membership;
 use dervanta_types::encoding::{DecodeError, Versioned, decode_versioned, encode_versioned};
-use dervanta_types::{ChainId, Header};
+use dervanta_types::{ChainId, Header, History};
 use serde::{Deserialize, Serialize};
 
-use crate::{History, State, Tip, compute_summary};
+use crate::{State, Tip, compute_summary};
 
 /// Maximum encoded size of a [`Preamble`], nearly all of which is the membership state.
 const MAX_PREAMBLE_BYTES: u64 = 1 << 30;

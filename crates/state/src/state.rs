@@ -8,7 +8,6 @@ use dervanta_ledger::Ledger;
 use dervanta_membership::{Group, Membership};
 use dervanta_types::*;
 
-use crate::History;
 use crate::migration::LazyLedger;
 
 /// The newest final block.
@@ -132,16 +131,20 @@ impl State {
         Some(CertifiedState { certificate, summary: self.summary? })
     }
 
-    /// Returns the active keys of this state as a root of trust.
+    /// Returns this state as a root of trust.
     pub fn create_checkpoint(&self) -> Checkpoint {
-        Checkpoint {
-            version: PROTOCOL_VERSION,
-            chain_id: self.chain_id,
-            height: self.tip.height,
-            timestamp_ms: self.tip.timestamp_ms,
-            change_height: self.membership.get_key_log().get_change_height(),
-            group_keys_hash: self.membership.get_key_log().get_group_keys_hash(),
-            group_keys: self.membership.get_group_keys(),
+        let Tip { height, timestamp_ms, .. } = self.tip;
+        match self.summary.filter(|_| height > Height(0)) {
+            Some(summary) => {
+                Checkpoint::from_state(&self.chain_id, &self.get_statement(), &summary)
+            }
+            None => Checkpoint::new(
+                &self.chain_id,
+                height,
+                timestamp_ms,
+                None,
+                &compute_keys_root(&self.membership),
+            ),
         }
     }
 
@@ -160,7 +163,12 @@ pub fn compute_summary(
     StateSummary {
         ledger: ledger.get_summary(),
         history: history.get_root(),
-        group_keys_hash: membership.get_key_log().get_group_keys_hash(),
+        group_keys: compute_keys_root(membership),
         membership_hash: membership.compute_hash(),
     }
+}
+
+fn compute_keys_root(membership: &Membership) -> MerkleRoot {
+    let (active_keys, height) = (membership.get_group_keys(), membership.get_height());
+    compute_list_root(&membership.get_key_log().list_signer_keys(&active_keys, height))
 }

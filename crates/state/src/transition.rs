@@ -1,12 +1,13 @@
 //! The execution of one final block.
 
 use std::fmt::Debug;
+use std::sync::Arc;
 
 use dervanta_ledger::{BlockContext, ExecutedBlock};
 use dervanta_membership::{self as membership, Event, sum_penalties};
 use dervanta_types::*;
 
-use crate::{State, Tip, compute_summary};
+use crate::{State, Tip, build_history_entry, compute_summary};
 
 /// Reason that a block does not extend a state.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +26,8 @@ pub struct BlockOutput {
     pub executed_block: ExecutedBlock,
     /// The changes of validators and groups, in order.
     pub events: Vec<Event>,
+    /// The block's history record. The first block of version 2 also yields all earlier ones.
+    pub history_records: Vec<Arc<HistoryRecord>>,
 }
 
 impl State {
@@ -56,7 +59,7 @@ impl State {
     }
 
     fn apply_rules(&mut self, block: &Block) -> BlockOutput {
-        self.finish_version1();
+        let mut history_records = self.finish_version1();
         let header = &block.header;
         let context = BlockContext {
             chain_id: self.chain_id,
@@ -74,6 +77,13 @@ impl State {
         }
         // The selection is among the groups that were active before this block.
         let group = self.membership.select_group(&context.randomness).clone();
+        let record = BlockRecord {
+            block_id: header.compute_id(),
+            timestamp_ms: header.timestamp_ms,
+            beacon: header.beacon,
+            group: group.get_key(),
+            active_group_count: self.membership.get_active_groups().len() as u32,
+        };
         let mut membership_context = membership::BlockContext::from_block(self.chain_id, block);
         // The signature on the last state of version 1 does not enter the key log.
         membership_context.is_parent_certified &= self.summary.is_some();
@@ -82,13 +92,15 @@ impl State {
             self.ledger.execute_block(&context, block.iter_transactions(), &mut execution);
         let events = execution.finish_block(block.iter_validator_transactions());
         self.ledger.forfeit_bonds(sum_penalties(&events));
-        self.history.append_block(&executed_block);
+        let key_log = self.membership.get_key_log();
+        let entry = build_history_entry(record, &executed_block, &self.ledger, key_log);
+        history_records.push(self.history.append_entry(entry));
 
         let summary = compute_summary(&self.ledger, &self.membership, &self.history);
         let receipt_root = executed_block.receipt_tree.get_root();
         self.tip = Tip::from_header(header.clone(), receipt_root, summary.compute_root(), group);
         self.summary = Some(summary);
-        BlockOutput { executed_block, events }
+        BlockOutput { executed_block, events, history_records }
     }
 }
 

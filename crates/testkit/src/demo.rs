@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use dervanta_client::{Client, ClientConfig, SendOutcome, VerifiedDraw};
+use dervanta_client::{Client, SendOutcome, VerifiedDraw};
 use dervanta_node::genesis::Genesis;
 use dervanta_types::{
     AccountId, Amount, Created, DrawId, DrawTerms, Height, ItemId, Operation, Outcome, Owner,
@@ -111,7 +111,7 @@ struct Demo<'a> {
 
 impl<'a> Demo<'a> {
     async fn connect(manifest: &'a DevnetManifest) -> Result<Self> {
-        let mut config = ClientConfig::new(manifest.list_api_urls(), manifest.chain_id);
+        let mut config = manifest.create_client_config();
         let genesis = Genesis::open(&manifest.genesis_directory)?;
         let round_interval = Duration::from_millis(genesis.header.parameters.round_interval_ms);
         config.send_timeout += round_interval * TIMEOUT_ROUND_COUNT;

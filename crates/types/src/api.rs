@@ -1,5 +1,6 @@
 //! Request and response bodies of the HTTP API, shared by the server and the Rust SDK.
 
+use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -121,18 +122,36 @@ pub struct StateResponse {
     pub state: CertifiedState,
 }
 
-/// `GET /v1/key-updates?after=H`
+/// `GET /v1/checkpoint`
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct KeyUpdatePage {
+pub struct CheckpointResponse {
+    /// The chain.
+    pub chain_id: ChainId,
+    /// The checkpoint, whose fields appear at the top level.
+    #[serde(flatten)]
+    pub checkpoint: Checkpoint,
+    /// The same checkpoint as one line.
+    pub text: String,
+}
+
+impl CheckpointResponse {
+    /// Describes `checkpoint` of the chain `chain_id`.
+    pub fn new(chain_id: ChainId, checkpoint: Checkpoint) -> Self {
+        Self { chain_id, checkpoint, text: checkpoint.to_string() }
+    }
+}
+
+/// `GET /v1/history/blocks/{height}` and `GET /v1/history/draws/{index}`
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HistoryResponse<T> {
     /// Final height of the node.
     pub height: Height,
-    /// Height of the newest update that is no longer retained, or 0.
-    pub pruned_height: Height,
-    /// The updates above `after`, ascending. The last page ends with the node's current state if
-    /// that certifies changes which the log does not cover yet.
-    pub updates: Vec<KeyUpdate>,
-    /// The `after` of the next page; `None` on the last.
-    pub next_after: Option<Height>,
+    /// The newest certified state; `None` if the request named a `root_height`.
+    pub state: Option<CertifiedState>,
+    /// The history root of `state` or of `root_height`.
+    pub root: MerkleRoot,
+    /// The proof under that root.
+    pub proof: T,
 }
 
 /// `GET /v1/beacons/{height}`

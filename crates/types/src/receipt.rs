@@ -1,6 +1,6 @@
 //! The results of executing a block.
 
-use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
+use dervanta_crypto::merkle::MerkleTree;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -108,15 +108,6 @@ pub struct Receipt {
     pub transaction_id: TransactionId,
     /// Its outcome.
     pub outcome: Outcome,
-}
-
-/// The leaf of the state's history tree. Height `h` has index `h - 1`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct HistoryEntry {
-    /// Root over [`BlockResults::receipts`].
-    pub receipt_root: MerkleRoot,
-    /// Root over [`BlockResults::retired_ids`].
-    pub retired_root: MerkleRoot,
 }
 
 /// The ticket list of a draw, which leaves the state at settlement.

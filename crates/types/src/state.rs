@@ -111,8 +111,8 @@ pub struct StateSummary {
     pub ledger: LedgerSummary,
     /// Root over one [`HistoryEntry`](crate::HistoryEntry) for each block.
     pub history: MerkleRoot,
-    /// Commitment to the active group keys of every height; see [`KeyChange`](crate::KeyChange).
-    pub group_keys_hash: Hash,
+    /// Root over the keys of the groups that are active before or after the block, ascending by ID.
+    pub group_keys: MerkleRoot,
     /// Commitment to validators and groups.
     pub membership_hash: Hash,
 }
@@ -120,6 +120,6 @@ pub struct StateSummary {
 impl StateSummary {
     /// Returns the state root.
     pub fn compute_root(&self) -> Hash {
-        hash_value("dervanta/state-root", self)
+        hash_value("dervanta/state-summary", self)
     }
 }

@@ -39,6 +39,7 @@ define_errors! {
     QueryErrors: CapacityErrors = [InvalidRequest, Unavailable];
     EventErrors: QueryErrors = [Pruned];
     HeightErrors: QueryErrors = [NotFound, NotFinal, Pruned];
+    KeyPathErrors: HeightErrors = [HeightNotReached];
     StateErrors: QueryErrors = [NotSynced, HeightNotReached];
     RecordErrors: StateErrors = [NotFound];
     TicketErrors: RecordErrors = [Pruned];

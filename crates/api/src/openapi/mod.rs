@@ -35,7 +35,8 @@ use crate::routes::{ApiRouter, ContextState, build_described_router};
         (name = "membership", description = "Validators, groups and their keys.")
     ),
     components(schemas(
-        ApiError, EventId, DrawEvent, Account, Item, Draw, Receipt, HistoryEntry, ValidatorView,
+        ApiError, EventId, DrawEvent, Account, Item, Draw, Receipt, HistoryEntry, DrawRecord,
+        ValidatorView,
         GroupView, DkgView, TicketEntry, AccountHistoryEntry
     ))
 )]

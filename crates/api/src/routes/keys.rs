@@ -2,57 +2,61 @@
 
 use axum::Json;
 use axum::extract::State;
-use dervanta_types::api::KeyUpdatePage;
-use dervanta_types::{Checkpoint, Height};
+use dervanta_types::api::{CheckpointResponse, ReadOptions};
+use dervanta_types::{GroupId, Height, KeyPath};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult};
 use crate::extract::QueryValue;
-use crate::openapi::errors::{QueryErrors, StateErrors};
+use crate::openapi::errors::{KeyPathErrors, StateErrors};
 
 pub(super) fn build_key_router() -> ApiRouter {
-    ApiRouter::new().routes(routes!(get_key_updates)).routes(routes!(get_checkpoint))
+    ApiRouter::new().routes(routes!(get_key_path)).routes(routes!(get_checkpoint))
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct KeyUpdateOptions {
-    /// The trusted height, or the `next_after` of the previous page.
-    #[serde(default)]
-    after: Height,
+struct KeyPathOptions {
+    /// Height of the client's checkpoint.
+    from: Height,
+    /// The group whose key the client needs.
+    group: GroupId,
 }
 
-/// Lists the certified changes of the group keys.
+/// Proves a group's key from an earlier checkpoint.
 ///
-/// Updates never change, so a node that is not synced serves them too.
+/// A long path ends early; continue it from its last step. A node that is not synced serves it too.
 #[utoipa::path(
     get,
-    path = "/v1/key-updates",
+    path = "/v1/key-path",
     tag = "membership",
-    params(KeyUpdateOptions),
-    responses((status = 200, body = KeyUpdatePage), QueryErrors)
+    params(KeyPathOptions),
+    responses((status = 200, body = KeyPath), KeyPathErrors)
 )]
-async fn get_key_updates(
+async fn get_key_path(
     State(context): ContextState,
-    QueryValue(KeyUpdateOptions { after }): QueryValue<KeyUpdateOptions>,
-) -> JsonResult<KeyUpdatePage> {
-    context.run_read(move |backend, _| backend.read_key_updates(after)).await.map(Json)
+    QueryValue(KeyPathOptions { from, group }): QueryValue<KeyPathOptions>,
+) -> JsonResult<KeyPath> {
+    let options = ReadOptions { min_height: from, allow_stale: true, proof: false };
+    let path =
+        context.read_current_state(options, move |backend, _| backend.read_key_path(from, group));
+    path.await.map(Json)
 }
 
-/// Returns the active group keys, without a proof.
+/// Returns the checkpoint of the newest block. It is only as trustworthy as this node.
 #[utoipa::path(
     get,
     path = "/v1/checkpoint",
     tag = "membership",
     params(FreshnessOptions),
-    responses((status = 200, body = Checkpoint), StateErrors)
+    responses((status = 200, body = CheckpointResponse), StateErrors)
 )]
 async fn get_checkpoint(
     State(context): ContextState,
     QueryValue(options): QueryValue<FreshnessOptions>,
-) -> JsonResult<Checkpoint> {
+) -> JsonResult<CheckpointResponse> {
     context
         .read_current_state(options.into(), |backend, _| backend.read_checkpoint())
         .await

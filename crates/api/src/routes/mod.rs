@@ -5,6 +5,7 @@
 
 mod blocks;
 mod diagnosis;
+mod history;
 mod index_request;
 mod keys;
 mod marketplace;
@@ -58,6 +59,7 @@ pub(crate) fn build_described_router(context: &Arc<Context>) -> ApiRouter {
         .route_layer(middleware::map_response(allow_caching))
         .merge(state::build_state_router())
         .merge(transactions::build_transaction_router())
+        .merge(history::build_history_router())
         .merge(keys::build_key_router())
         .merge(views::build_view_router())
         .merge(marketplace::build_marketplace_router())

@@ -32,7 +32,8 @@ async fn every_operation_and_status_matches_the_document() {
         .filter(|(operation, status)| operation.list_error_codes(*status) != ["unavailable"])
         .map(|(operation, status)| (operation.get_name(), status))
         .collect();
-    assert_eq!(missing_statuses, []);
+    // The key log is pruned after the evidence period, which the tests of checkpoints outlast.
+    assert_eq!(missing_statuses, [("GET /v1/key-path".to_owned(), 410)]);
 }
 
 impl Scenario {
@@ -125,8 +126,11 @@ impl Scenario {
         tokio::time::timeout(WAIT_TIMEOUT, polling).await.expect("no DKG was in progress");
         let has_retired_group = |page: &Value| page.to_string().contains("retired");
         self.wait_for_json(ARCHIVE_NODE, "/v1/groups", has_retired_group).await;
-        let has_update = |page: &Value| page["updates"][0].is_object();
-        self.wait_for_json(ARCHIVE_NODE, "/v1/key-updates?after=0", has_update).await;
+        let has_step = |path: &Value| path["steps"][0].is_object();
+        self.wait_for_json(ARCHIVE_NODE, "/v1/key-path?from=0&group=12", has_step).await;
+        for (query, status) in [("from=0&group=999999", 404), ("from=999999&group=0", 503)] {
+            self.get_json(ARCHIVE_NODE, &format!("/v1/key-path?{query}"), status).await;
+        }
     }
 
     /// Every documented parameter is parsed, and every path parameter can name an absent record.
@@ -191,7 +195,8 @@ impl Scenario {
             self.call_operation(self.get_endpoint(UNINDEXED_NODE), operation, "", 501).await;
         }
         let waiting_operations = (self.iter_operations(503))
-            .filter(|operation| operation.list_error_codes(503).contains(&"height_not_reached"));
+            .filter(|operation| operation.list_error_codes(503).contains(&"height_not_reached"))
+            .filter(|operation| operation.template != "/v1/key-path");
         let endpoint = self.get_endpoint(ARCHIVE_NODE);
         join_all(
             waiting_operations.map(|operation| {
@@ -247,6 +252,7 @@ impl Scenario {
         let cursor = page["next_cursor"].as_str().unwrap();
         for operation in self.iter_operations(410) {
             let query = match operation.template.as_str() {
+                "/v1/key-path" => continue,
                 "/v1/events" => "after=0".into(),
                 "/v1/transactions/{id}" => format!("expiry={}", self.transaction.body.expiry),
                 path if path.starts_with("/v1/accounts/") => format!("cursor={cursor}"),

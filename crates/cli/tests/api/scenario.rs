@@ -98,6 +98,7 @@ impl Scenario {
         let path = template.replace("{height}", "1").replace("{index}", "0").replace("{id}", &id);
         match template {
             "/v1/accounts" => format!("{path}?public_key={}&", "00".repeat(32)),
+            "/v1/key-path" => path + "?from=0&group=0&",
             _ => path + "?",
         }
     }

@@ -49,7 +49,8 @@ fn rejects_each_changed_field_with_its_reason() {
         assert_eq!(fixture.run_json(VERIFY_COMMAND, 0), expected_result);
 
         let other_hash = json!("11".repeat(32));
-        let other_signature = proof["state"]["certificate"]["signature"].clone();
+        let other_signature =
+            proof["anchor"]["certification"]["state"]["certificate"]["signature"].clone();
         let other_key = json!(derive_group_key(GroupId(99)).get_public_key());
         let mut changes = vec![
             ("/purchases/0/0", json!(2), "ticket list does not hash"),
@@ -59,10 +60,17 @@ fn rejects_each_changed_field_with_its_reason() {
             ("/winners/1/account", json!(2), "winners[1] differs"),
             ("/winners/0/ticket", json!(5), "winners[0] differs"),
             ("/winners", json!([proof["winners"][0]]), "winners[1] differs"),
-            ("/record/leaf/0/status/settled/winners/0/account", json!(2), "path of the record"),
-            ("/record/leaf/0/terms/prizes/0/coins", json!("6"), "path of the record"),
-            ("/record/leaf/0/terms/name", json!("other"), "path of the record"),
-            ("/record/leaf", json!([]), "path of the record"),
+            (
+                "/anchor/draw/record/leaf/draw/status/settled/winners/0/account",
+                json!(2),
+                "path of the record",
+            ),
+            (
+                "/anchor/draw/record/leaf/draw/terms/prizes/0/coins",
+                json!("6"),
+                "path of the record",
+            ),
+            ("/anchor/draw/record/leaf/draw/terms/name", json!("other"), "path of the record"),
             ("/draw_id", json!(1), "does not hold record 1"),
             ("/beacon/signature", other_signature, "invalid randomness"),
             ("/beacon/randomness", other_hash.clone(), "invalid randomness"),
@@ -70,15 +78,27 @@ fn rejects_each_changed_field_with_its_reason() {
             ("/beacon/height", json!(1), "has height 1"),
             ("/beacon/group_id", json!(99), "names group 99"),
             ("/beacon/group_public_key", other_key.clone(), "invalid group_public_key"),
-            ("/state/summary/ledger/draws/hash", other_hash.clone(), "certified state_root"),
-            ("/state/certificate/statement/timestamp_ms", json!(1), "invalid signature"),
+            (
+                "/anchor/certification/state/summary/ledger/draws/hash",
+                other_hash.clone(),
+                "certified state_root",
+            ),
+            (
+                "/anchor/certification/state/certificate/statement/timestamp_ms",
+                json!(1),
+                "invalid signature",
+            ),
             ("/genesis/group_keys/0/public_key", other_key.clone(), "hashes to chain_id"),
             ("/chain_id", other_hash, "hashes to chain_id"),
         ];
         if rotation_count > 0 {
             changes.extend([
-                ("/key_updates/1/changes/0/added/0/public_key", other_key, "other group keys"),
-                ("/key_updates", json!([]), "other group keys"),
+                (
+                    "/anchor/certification/key_path/steps/1/signer/leaf/public_key",
+                    other_key,
+                    "not a trusted group",
+                ),
+                ("/anchor/certification/key_path/steps", json!([]), "group keys do not match"),
             ]);
         }
         for (pointer, value, expected_text) in changes {
@@ -104,18 +124,18 @@ fn names_the_root_of_trust() {
         .env_clear()
         .output()
         .unwrap();
-    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
-    assert_eq!(
-        (&result["root_of_trust"], &result["chain_id"]),
-        (&json!("file"), &proof["chain_id"])
-    );
-    assert!(String::from_utf8_lossy(&output.stderr).contains("own genesis header is trusted"));
+    assert_eq!(output.status.code(), Some(10));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--chain-id"));
 
-    proof["checkpoint"] = fixture.run_json("checkpoint", 0);
-    fixture.write_file("checkpoint.json", &proof["checkpoint"].to_string());
+    // Without its certification, the proof needs a node or a link to the verifier's checkpoint.
+    proof["anchor"]["certification"] = Value::Null;
     fixture.write_file("proof.json", &proof.to_string());
-    assert_rejection(&fixture, VERIFY_COMMAND, 5, "a chain ID does not authenticate");
-    let arguments = format!("{VERIFY_COMMAND} --checkpoint-file checkpoint.json");
+    let arguments = format!("{VERIFY_COMMAND} --checkpoint-directory empty");
+    assert_rejection(&fixture, &arguments, 10, "neither verified nor forged");
+    assert_eq!(fixture.run_json("draw verify --file proof.json", 0)["verified"], true);
+    let result = fixture.run_json("draw anchor proof.json --output proof.json", 0);
+    let arguments =
+        format!("{VERIFY_COMMAND} --checkpoint {}", result["checkpoint"].as_str().unwrap());
     assert_eq!(fixture.run_json(&arguments, 0)["root_of_trust"], "checkpoint");
 }
 
@@ -136,7 +156,7 @@ fn reads_resaved_files_and_refuses_others() {
     }
 
     for (text, expected_text) in [
-        (r#"{"version": 2, "other": 0}"#, "version 2 is not supported"),
+        (r#"{"version": 3, "other": 0}"#, "version 3 is not supported"),
         (r#"{"version": 1, "other": 0}"#, "unknown field `other`"),
         (r#"{"version": 1, "purchases": [[1, "#, "EOF while parsing"),
     ] {

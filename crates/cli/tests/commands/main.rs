@@ -52,6 +52,7 @@ impl Fixture {
             .current_dir(&self.directory)
             .env_clear()
             .env("DERVANTA_ENDPOINT", &self.endpoint)
+            .env("XDG_STATE_HOME", self.directory.path())
             .env("DERVANTA_CHAIN_ID", chain_id.to_string())
             .output()
             .unwrap();

@@ -124,11 +124,11 @@ async fn client_and_empty_node_need_a_checkpoint_after_the_evidence_period() {
     let node = network.get_genesis_node(0);
     wait_for_status(&node, |status| status.height.0 >= 80 && status.oldest_height.0 > 1).await;
     let error = network.run_command(&node, 0, "account show 0").unwrap_err();
-    assert!(error.contains("supply a recent checkpoint"), "{error}");
+    assert!(error.contains("supply a current checkpoint"), "{error}");
 
     let (seed, mut empty_node) = (network.get_genesis_seed(3), network.create_node());
     empty_node.start_process(&["--seed", &seed]);
-    wait_for_status(&node, |_| empty_node.read_log().contains("without --checkpoint-file")).await;
+    wait_for_status(&node, |_| empty_node.read_log().contains("pass a current --checkpoint")).await;
     assert_eq!(empty_node.api.get_status().await.unwrap().height, Height(0));
     let path = empty_node.get_path("checkpoint.json");
     let checkpoint = network.run_command(&node, 0, "checkpoint --trust-endpoint").unwrap();

@@ -88,7 +88,8 @@ impl TestNetwork {
     pub async fn execute_operation(&self, node: &NodeClient, operation: Operation) -> Created {
         let chain_id = self.devnet.get_manifest().chain_id;
         let config = ClientConfig::new(vec![node.get_endpoint().to_owned()], chain_id);
-        let client = Client::connect(config).await.unwrap();
+        let client =
+            Client::connect(ClientConfig { checkpoint_directory: None, ..config }).await.unwrap();
         match client.execute_operation(&self.load_signer(), operation).await.unwrap().outcome {
             SendOutcome::Final { outcome: Outcome::Applied(created), .. } => created,
             outcome => panic!("the operation was not applied: {outcome:?}"),
@@ -117,6 +118,8 @@ impl TestNetwork {
         let seed = derive_account_seed(&manifest.account_seed, account);
         Wallet::from_seed(seed, Some(account)).save(&wallet_path).unwrap();
         command.arg("--wallet").arg(wallet_path);
+        let checkpoint_directory = tempfile::tempdir().unwrap();
+        command.env("DERVANTA_CHECKPOINT_DIRECTORY", checkpoint_directory.path());
         let output = command.output().unwrap();
         if !output.status.success() {
             return Err(String::from_utf8_lossy(&output.stderr).into_owned());

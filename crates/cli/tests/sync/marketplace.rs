@@ -121,7 +121,9 @@ async fn client_lists_a_block_and_finds_its_transactions_by_id() {
     cluster.send_load().await;
     let manifest = cluster.devnet.get_manifest();
     let endpoints = manifest.nodes.iter().map(|node| node.api_url.clone()).collect();
-    let client = Client::connect(ClientConfig::new(endpoints, manifest.chain_id)).await.unwrap();
+    let client = Client::connect(ClientConfig { endpoints, ..manifest.create_client_config() })
+        .await
+        .unwrap();
     let transactions = scan_blocks(&cluster.get_client(0)).await;
     let height = transactions[0].0;
     let expected_ids: Vec<_> = (transactions.iter())

@@ -1,16 +1,18 @@
 //! Verification of a draw's winners, from nodes or from a proof file.
 //!
-//! Both sources pass the same checks of [`Verifier`]: the state, the draw record, the beacon, the
-//! ticket list and the winners. They differ only in where the group keys come from.
+//! Both sources pass the same checks: the draw record, the beacon, the ticket list and the winners.
 
+mod anchor;
 mod fetch;
+mod file;
 mod proof;
 
 use dervanta_crypto::Hash;
 use dervanta_types::*;
 use serde::Serialize;
 
-pub use self::proof::DrawProof;
+pub use self::file::Version1Draw;
+pub use self::proof::{DrawAnchor, DrawProof, RootOfTrust};
 use crate::{VerificationError as Error, VerifiedBeacon, Verifier};
 
 /// Number of purchases that are hashed between two progress reports.
@@ -38,11 +40,9 @@ pub enum DrawStage {
     FetchingPurchases,
     /// Hashing of the ticket list.
     VerifyingPurchases,
-    /// Checks of the signatures that lead from the root of trust to the draw's group keys.
-    VerifyingKeyUpdates,
 }
 
-/// How many of its purchases or key updates a stage has processed.
+/// How many of its purchases a stage has processed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct DrawProgress {
     /// The stage.

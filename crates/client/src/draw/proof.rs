@@ -1,24 +1,21 @@
-//! The proof of a draw's winners that needs no node. `docs/draw-proofs.md` specifies it.
+//! The proof file of a draw's winners. `docs/draw-proofs.md` specifies it.
 
+use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::api::BeaconResponse;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
-use serde::de::Error as _;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
-use super::{DrawProgress, DrawStage, ProgressObserver, VerifiedDraw};
-use super::{get_beacon_height, recompute_winners};
-use crate::{VerificationError as Error, Verifier};
+use super::file::{DrawProofFile, Version1Draw, serialize_pairs};
+use super::{ProgressObserver, VerifiedDraw, get_beacon_height, recompute_winners};
+use crate::verifier::verify_finished_draw;
+use crate::{VerificationError as Error, VerifiedBeacon, Verifier};
 
-/// Maximum number of group keys in a proof's root of trust and key updates together. The default
-/// parameters change 5,600 keys in an evidence period.
-pub(super) const MAX_KEY_COUNT: usize = 1 << 16;
-
-/// Everything that leads from a root of trust to the winners of one draw.
+/// The winners of one draw, what decides them, and their link to the chain's history.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(from = "DrawProofFile")]
 pub struct DrawProof {
-    /// Equals [`Self::VERSION`].
-    #[serde(deserialize_with = "deserialize_version")]
+    /// [`Self::VERSION`], or 1 in a file of the first release.
     pub version: u32,
     /// The hash of `genesis`.
     pub chain_id: ChainId,
@@ -28,115 +25,153 @@ pub struct DrawProof {
     pub winners: Vec<Winner>,
     /// The chain's genesis header.
     pub genesis: GenesisHeader,
-    /// The exporter's root of trust, if `key_updates` does not start at genesis.
-    pub checkpoint: Option<Checkpoint>,
-    /// Ascending updates with every key change between the root of trust, `beacon` and `state`.
-    pub key_updates: Vec<KeyUpdate>,
-    /// A state in which the draw is closed or settled.
-    pub state: CertifiedState,
-    /// The draw record, under the draw table of `state`.
-    pub record: RecordProof<Draw>,
+    /// The link to a history root; `None` in a file of version 1.
+    pub anchor: Option<DrawAnchor>,
+    /// The creator and the terms that a file of version 1 states.
+    #[serde(skip)]
+    pub version1_draw: Option<Version1Draw>,
     /// The beacon of the height after the closing block.
     pub beacon: BeaconResponse,
     /// The ticket list, with each purchase as the pair `[buyer, ticket_count]`.
-    #[serde(serialize_with = "serialize_pairs", deserialize_with = "deserialize_pairs")]
+    #[serde(serialize_with = "serialize_pairs")]
     pub purchases: Vec<Purchase>,
+}
+
+/// The paths from a finished draw and from its beacon to one history root.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DrawAnchor {
+    /// The root. It counts only if the verifier's own root of trust confirms it.
+    pub history_root: MerkleRoot,
+    /// The draw's record.
+    pub draw: FinishedDrawProof,
+    /// The inputs of the beacon.
+    pub beacon: BeaconProof,
+    /// A certified state with that root.
+    pub certification: Option<Certification>,
+}
+
+/// The root of trust that confirms a [`DrawAnchor`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RootOfTrust {
+    /// The genesis keys, which have not expired.
+    ChainId,
+    /// The verifier's checkpoint.
+    Checkpoint,
 }
 
 impl DrawProof {
     /// Version of this format.
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
     /// Maximum size of a proof file. A purchase takes 6 to 24 bytes before any indentation.
     pub const MAX_FILE_BYTES: u64 = 512 * 1024 * 1024;
 
-    /// Verifies the proof on the chain `chain_id`, without I/O or a clock.
+    /// Verifies the proof on the chain `chain_id`, without a node.
     ///
-    /// Nothing authenticates the proof's own checkpoint. A proof that has one therefore needs
-    /// `trusted_checkpoint`, which replaces it. A proof that starts at genesis ignores that.
+    /// [`Error::NotAnchored`] means that the file is consistent, but that neither
+    /// `trusted_checkpoint` nor the genesis keys confirm it.
+    /// [`Client::verify_draw_proof`](crate::Client::verify_draw_proof) then decides it.
     pub fn verify_winners(
         self,
         chain_id: ChainId,
         trusted_checkpoint: Option<Checkpoint>,
         on_progress: ProgressObserver,
     ) -> Result<VerifiedDraw, Error> {
+        let result =
+            self.verify_offline(chain_id, trusted_checkpoint, get_unix_time_ms(), on_progress);
+        result.map(|(draw, _)| draw)
+    }
+
+    /// Performs [`Self::verify_winners`] at the time `now_ms`, and also returns the root of trust.
+    pub fn verify_offline(
+        &self,
+        chain_id: ChainId,
+        trusted_checkpoint: Option<Checkpoint>,
+        now_ms: u64,
+        on_progress: ProgressObserver,
+    ) -> Result<(VerifiedDraw, RootOfTrust), Error> {
+        self.check_chain_id(chain_id)?;
+        let anchor = self.anchor.as_ref().ok_or(Error::NotAnchored)?;
+        let draw = self.verify_contents(anchor, on_progress)?;
+        Ok((draw, self.find_root_of_trust(anchor, trusted_checkpoint, now_ms)?))
+    }
+
+    pub(super) fn check_chain_id(&self, chain_id: ChainId) -> Result<(), Error> {
         let actual = self.genesis.compute_chain_id();
-        if let Some(expected) = [chain_id, self.chain_id].into_iter().find(|id| *id != actual) {
-            return Err(Error::ChainIdMismatch { expected, actual });
+        match [chain_id, self.chain_id].into_iter().find(|id| *id != actual) {
+            Some(expected) => Err(Error::ChainIdMismatch { expected, actual }),
+            None => Ok(()),
         }
-        let checkpoint = (self.checkpoint)
-            .map(|own| trusted_checkpoint.ok_or(Error::UntrustedCheckpoint(own.height)))
-            .transpose()?;
-        let verifier = follow_keys(self.genesis, checkpoint, &self.key_updates, on_progress)?;
+    }
 
-        let Self { draw_id, purchases, .. } = self;
-        let state = verifier.verify_state(&self.state)?;
-        let draw = verifier.verify_record(&state, draw_id.0, &self.record)?;
-        let beacon_height = get_beacon_height(&draw).ok_or(Error::DrawNotClosed(draw_id))?;
-        let beacon = verifier.verify_beacon(beacon_height, &self.beacon)?;
-        verifier.verify_tickets(&draw, &purchases, on_progress)?;
-        let winners = recompute_winners(draw_id, &draw, &purchases, &beacon)?;
+    /// Checks everything that the file states against the root of `anchor`.
+    pub(super) fn verify_contents(
+        &self,
+        anchor: &DrawAnchor,
+        on_progress: ProgressObserver,
+    ) -> Result<VerifiedDraw, Error> {
+        let (verifier, root) = (Verifier::new(self.genesis.clone()), &anchor.history_root);
+        let draw = verify_finished_draw(root, self.draw_id, &anchor.draw)?;
+        let height = get_beacon_height(&draw).ok_or(Error::DrawNotClosed(self.draw_id))?;
+        let beacon =
+            verifier.verify_beacon_under_root(root, height, &self.beacon, Some(&anchor.beacon))?;
+        self.check_claims(&verifier, Height(root.leaf_count), draw, beacon, on_progress)
+    }
+
+    /// Compares the file's record, tickets and winners with the verified `draw` and `beacon`.
+    pub(super) fn check_claims(
+        &self,
+        verifier: &Verifier,
+        height: Height,
+        draw: Draw,
+        beacon: VerifiedBeacon,
+        on_progress: ProgressObserver,
+    ) -> Result<VerifiedDraw, Error> {
+        if self.anchor.as_ref().is_some_and(|anchor| anchor.draw.record.leaf.draw != draw)
+            || self.version1_draw.as_ref().is_some_and(|stated| !stated.matches_draw(&draw))
+        {
+            return Err(Error::FalseDrawRecord(self.draw_id));
+        }
+        verifier.verify_tickets(&draw, &self.purchases, on_progress)?;
+        let winners = recompute_winners(self.draw_id, &draw, &self.purchases, &beacon)?;
         let mut prize_indices = 0..winners.len().max(self.winners.len());
-        match prize_indices.find(|&index| winners.get(index) != self.winners.get(index)) {
-            Some(prize_index) => Err(Error::FalseWinner { prize_index }),
-            None => {
-                Ok(VerifiedDraw { height: state.get_height(), draw, purchases, beacon, winners })
-            }
+        if let Some(prize_index) =
+            prize_indices.find(|&index| winners.get(index) != self.winners.get(index))
+        {
+            return Err(Error::FalseWinner { prize_index });
         }
+        Ok(VerifiedDraw { height, draw, purchases: self.purchases.clone(), beacon, winners })
     }
-}
 
-/// Returns a verifier that knows the keys of every height that `updates` cover.
-///
-/// The hash chain authenticates the changes below `checkpoint`, and signatures those above it.
-pub(super) fn follow_keys(
-    genesis: GenesisHeader,
-    checkpoint: Option<Checkpoint>,
-    updates: &[KeyUpdate],
-    on_progress: ProgressObserver,
-) -> Result<Verifier, Error> {
-    if genesis.version > PROTOCOL_VERSION {
-        return Err(Error::UnsupportedVersion(genesis.version));
-    }
-    check_key_count(&genesis, updates)?;
-    let mut verifier = Verifier::new(genesis);
-    if let Some(checkpoint) = checkpoint {
-        verifier = verifier.with_checkpoint(checkpoint)?;
-        for update in updates.iter().rev() {
-            verifier.prepend_key_changes(&update.changes)?;
+    fn find_root_of_trust(
+        &self,
+        anchor: &DrawAnchor,
+        checkpoint: Option<Checkpoint>,
+        now_ms: u64,
+    ) -> Result<RootOfTrust, Error> {
+        let genesis_root = (Checkpoint::from_genesis(&self.genesis), RootOfTrust::ChainId);
+        let mut roots = [genesis_root]
+            .into_iter()
+            .chain(checkpoint.map(|root| (root, RootOfTrust::Checkpoint)))
+            .filter(|(root, _)| !root.is_expired(&self.genesis, now_ms));
+        let usable_certification = anchor.certification.as_ref().and_then(|certification| {
+            let start_keys = &certification.key_path.start_keys;
+            Some((
+                certification,
+                roots.find(|(root, _)| root.check_keys(&self.chain_id, start_keys).is_ok())?,
+            ))
+        });
+        let Some((certification, (start, root_of_trust))) = usable_certification else {
+            return (checkpoint
+                .filter(|root| root.has_history_root(&self.chain_id, &anchor.history_root)))
+            .map(|_| RootOfTrust::Checkpoint)
+            .ok_or(Error::NotAnchored);
+        };
+        certification.verify_state(&self.chain_id, &start)?;
+        if certification.state.summary.history != anchor.history_root {
+            return Err(Error::InvalidPath("history entry"));
         }
+        Ok(root_of_trust)
     }
-    let (stage, total_count) = (DrawStage::VerifyingKeyUpdates, updates.len());
-    for (update, completed_count) in updates.iter().zip(1..) {
-        // At time 0 no key is too old by the clock. The limit in heights still applies.
-        verifier.apply_key_update(update, 0)?;
-        on_progress(DrawProgress { stage, completed_count, total_count });
-    }
-    Ok(verifier)
-}
-
-pub(super) fn check_key_count(genesis: &GenesisHeader, updates: &[KeyUpdate]) -> Result<(), Error> {
-    let changed_count: usize = updates.iter().map(|update| update.count_keys().max(1)).sum();
-    match genesis.group_keys.len() + changed_count {
-        ..=MAX_KEY_COUNT => Ok(()),
-        key_count => Err(Error::TooManyKeys { key_count, max_key_count: MAX_KEY_COUNT }),
-    }
-}
-
-fn deserialize_version<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
-    match u32::deserialize(deserializer)? {
-        DrawProof::VERSION => Ok(DrawProof::VERSION),
-        version => Err(D::Error::custom(format!(
-            "draw proof version {version} is not supported; expected {}",
-            DrawProof::VERSION
-        ))),
-    }
-}
-
-fn serialize_pairs<S: Serializer>(list: &[Purchase], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_seq(list.iter().map(|purchase| (purchase.buyer, purchase.ticket_count)))
-}
-
-fn deserialize_pairs<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Purchase>, D::Error> {
-    let pairs = Vec::<(AccountId, u32)>::deserialize(input)?;
-    Ok(pairs.into_iter().map(|(buyer, ticket_count)| Purchase { buyer, ticket_count }).collect())
 }

@@ -1,5 +1,6 @@
 //! Tests of the SDK against mock nodes on loopback.
 
+mod checkpoints;
 mod draw_proof;
 mod marketplace;
 mod mock;

@@ -26,7 +26,7 @@ fn measure_send_throughput() {
     let config = node_runtime.block_on(create_config(&chain, &[Fault::Honest; ENDPOINT_COUNT]));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async {
-        let client = Client::connect(ClientConfig::new(config.endpoints, chain_id)).await.unwrap();
+        let client = Client::connect(ClientConfig { checkpoint_directory: None, ..ClientConfig::new(config.endpoints, chain_id) }).await.unwrap();
         let options = SendOptions { timeout: Duration::from_secs(60), first_endpoint_index: None };
         let mut ticks = tokio::time::interval(Duration::from_secs(1) / (RATE / BATCH_LENGTH) as u32);
         let mut tasks = tokio::task::JoinSet::new();

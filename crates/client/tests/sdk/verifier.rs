@@ -1,7 +1,6 @@
 //! The checks of `Verifier`, without a node.
 
 use dervanta_client::{VerificationError as Error, Verifier};
-use dervanta_crypto::Hash;
 use dervanta_types::api::BeaconResponse;
 use dervanta_types::*;
 
@@ -9,7 +8,7 @@ use crate::mock::*;
 use crate::send::TRANSFER;
 
 #[test]
-fn rejects_state_with_wrong_summary_group_or_keys() {
+fn rejects_state_with_wrong_summary_or_group() {
     let chain = create_chain(5000);
     let chain = chain.lock();
     let verifier = Verifier::new(chain.genesis.clone());
@@ -29,13 +28,6 @@ fn rejects_state_with_wrong_summary_group_or_keys() {
         error,
         Some(TrustError::UntrustedGroup { group_id: GroupId(99), height: Height(1) }.into())
     );
-    let error = verify_modified(&|CertifiedState { certificate, summary }| {
-        summary.group_keys_hash = Hash::ZERO;
-        certificate.statement.state_root = summary.compute_root();
-        let message = certificate.statement.compute_message(&chain.chain_id);
-        certificate.signature = derive_group_key(certificate.group_id).sign(&message.0);
-    });
-    assert_eq!(error, Some(TrustError::GroupKeysMismatch(Height(1)).into()));
 }
 
 #[test]
@@ -59,12 +51,18 @@ fn rejects_each_false_beacon_field() {
     let mut chain = chain.lock();
     chain.produce_block(&[]);
     let verifier = Verifier::new(chain.genesis.clone());
+    let state = verifier.verify_state(&chain.get_state()).unwrap();
     let other_key = derive_group_key(GroupId(99));
     let signature = other_key.sign(b"message");
     let randomness = compute_randomness(&chain.chain_id, Some(&signature));
     for beacon in &chain.beacons {
         let height = beacon.height;
-        assert_eq!(*verifier.verify_beacon(height, beacon).unwrap(), *beacon);
+        let history = chain.prove_history(Height(height.0 - 1), None);
+        let proof = history.map(|history| BeaconProof { history, headers: Vec::new() });
+        assert_eq!(
+            *verifier.verify_beacon(&state, height, beacon, proof.as_ref()).unwrap(),
+            *beacon
+        );
         let group_public_key = other_key.get_public_key();
         for (field, forged) in [
             ("signature", BeaconResponse { signature, randomness, ..beacon.clone() }),
@@ -76,7 +74,10 @@ fn rejects_each_false_beacon_field() {
             ),
         ] {
             let expected_error = Error::InvalidBeacon { height, field };
-            assert_eq!(verifier.verify_beacon(height, &forged), Err(expected_error));
+            assert_eq!(
+                verifier.verify_beacon(&state, height, &forged, proof.as_ref()),
+                Err(expected_error)
+            );
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use dervanta_crypto::Sampler;
 use dervanta_crypto::threshold::recover_signature;
+use dervanta_membership::{KeyLog, KeyUpdate};
 use dervanta_types::*;
 
 use crate::fixture::*;
@@ -28,10 +29,13 @@ fn create_chain(evidence_period: u64) -> (TestChain, GenesisHeader) {
 }
 
 fn summarize_state(chain: &TestChain) -> StateSummary {
+    let (active_keys, height) = (chain.membership.get_group_keys(), chain.membership.get_height());
     StateSummary {
         history: dervanta_crypto::merkle::MerkleTree::default().get_root(),
         ledger: chain.ledger.get_summary(),
-        group_keys_hash: chain.membership.get_key_log().get_group_keys_hash(),
+        group_keys: compute_list_root(
+            &chain.membership.get_key_log().list_signer_keys(&active_keys, height),
+        ),
         membership_hash: chain.membership.compute_hash(),
     }
 }
@@ -57,18 +61,17 @@ fn execute_block(chain: &mut TestChain, genesis: &GenesisHeader, is_certified: b
     chain.execute_transactions(Vec::new());
 }
 
-/// Follows the whole log from genesis, and checks the group of every height that it covers.
-fn follow_log(chain: &TestChain, genesis: &GenesisHeader) -> Checkpoint {
-    let mut history = KeyHistory::from_genesis(genesis);
-    for update in chain.membership.get_key_log().iter_updates_after(Height(0)) {
-        history.apply_update(update, 0).unwrap();
+/// Verifies the path from genesis to every group that the log covers, and returns the height of
+/// its newest update.
+fn follow_log(chain: &TestChain, genesis: &GenesisHeader) -> Height {
+    let (log, active_keys) = (chain.membership.get_key_log(), chain.membership.get_group_keys());
+    let changes = log.iter_updates_after(Height(0)).flat_map(|update| &update.changes);
+    for key in changes.flat_map(|change| &change.added) {
+        let path = log.find_path(&active_keys, Height(0), key.group_id).unwrap();
+        path.verify_keys(&genesis.compute_chain_id(), &Checkpoint::from_genesis(genesis)).unwrap();
+        assert!(path.group_keys.contains(key));
     }
-    for parent_height in (0..history.get_checkpoint().height.0).map(Height) {
-        let keys = history.get_keys(parent_height).unwrap();
-        let index = select_group_index(&derive_randomness(parent_height.get_next()), keys.len());
-        assert_eq!(keys[index], chain.selected_keys[parent_height.to_index()]);
-    }
-    history.get_checkpoint().clone()
+    log.iter_updates_after(Height(0)).last().map_or(Height(0), KeyUpdate::get_height)
 }
 
 fn count_genesis_keys(keys: &[GroupKey]) -> usize {
@@ -82,8 +85,8 @@ fn covers_every_change_when_half_of_the_signatures_are_omitted() {
     (0..80).for_each(|_| execute_block(&mut chain, &genesis, sampler.sample_below(2) == 0));
     let mut updates = chain.membership.get_key_log().iter_updates_after(Height(0));
     assert!(updates.any(|update| update.changes.len() > 1));
-    let checkpoint = follow_log(&chain, &genesis);
-    assert!(checkpoint.height > Height(60) && count_genesis_keys(&checkpoint.group_keys) == 0);
+    assert!(follow_log(&chain, &genesis) > Height(60));
+    assert_eq!(count_genesis_keys(&chain.membership.get_group_keys()), 0);
 }
 
 #[test]
@@ -91,9 +94,10 @@ fn keeps_the_minimum_of_logged_groups_until_one_certifies_their_successors() {
     let (mut chain, genesis) = create_chain(1000);
     (0..60).for_each(|_| execute_block(&mut chain, &genesis, false));
     assert_eq!(count_genesis_keys(&chain.membership.get_group_keys()), 4);
-    assert_eq!(follow_log(&chain, &genesis).height, Height(0));
+    assert_eq!(follow_log(&chain, &genesis), Height(0));
     (0..80).for_each(|_| execute_block(&mut chain, &genesis, true));
-    assert_eq!(count_genesis_keys(&follow_log(&chain, &genesis).group_keys), 0);
+    assert!(follow_log(&chain, &genesis) > Height(120));
+    assert_eq!(count_genesis_keys(&chain.membership.get_group_keys()), 0);
 }
 
 #[test]
@@ -104,4 +108,38 @@ fn prunes_updates_after_the_evidence_period() {
     let first_update = log.iter_updates_after(Height(0)).next().unwrap();
     assert!((1..40).contains(&log.get_pruned_height().0) && first_update.get_height().0 >= 40);
     assert_eq!(first_update.changes[0].previous_height, log.get_pruned_height());
+}
+
+/// The default parameters replace each of 200 groups twice a day. The search verifies no signature,
+/// so the keys are arbitrary bytes.
+#[test]
+fn skips_six_days_of_default_rotation_in_one_short_path() {
+    let (mut summary, mut sampler) =
+        (summarize_state(&create_chain(1).0), Sampler::new(derive_randomness(Height(0))));
+    let list_keys = |first_id: u32| -> Vec<_> {
+        let create_key =
+            |group_id| GroupKey { group_id, public_key: dervanta_crypto::BlsPublicKey([0; 96]) };
+        (first_id..first_id + 200).map(GroupId).map(create_key).collect()
+    };
+    let mut log = KeyLog::create_initial(&list_keys(0));
+    for index in 0..2400 {
+        let height = Height(43 * u64::from(index + 1));
+        log.record_change(height, &list_keys(index), &list_keys(index + 1));
+        summary.history.leaf_count = height.0;
+        let certificate = StateCertificate {
+            statement: StateStatement {
+                height,
+                block_id: BlockId([0; 32]),
+                timestamp_ms: 0,
+                state_root: summary.compute_root(),
+            },
+            group_id: GroupId(index + sampler.sample_below(200) as u32),
+            signature: dervanta_crypto::BlsSignature([0; 48]),
+        };
+        log.append_update(CertifiedState { certificate, summary });
+    }
+    let path = log.find_path(&list_keys(2400), Height(0), GroupId(2599)).unwrap();
+    assert_eq!(path.group_keys[1..], list_keys(2400));
+    assert!(path.steps.len() <= 15, "{} steps", path.steps.len());
+    assert!(encoding::get_encoded_size(&path) < 40_000);
 }

@@ -38,12 +38,30 @@ impl Backend for Chain {
         Ok(StateResponse { height: state.tip.height, state: self.get_certified_state(&state)? })
     }
 
-    fn read_key_updates(&self, after: Height) -> ReadResult<KeyUpdatePage> {
-        Ok(self.get_key_updates(after))
+    fn read_key_path(&self, start_height: Height, group_id: GroupId) -> ReadResult<KeyPath> {
+        Ok(self.find_key_path(start_height, group_id)?)
     }
 
-    fn read_checkpoint(&self) -> ReadResult<Checkpoint> {
-        Ok(self.read_state().create_checkpoint())
+    fn read_checkpoint(&self) -> ReadResult<CheckpointResponse> {
+        Ok(CheckpointResponse::new(self.genesis.chain_id, self.read_state().create_checkpoint()))
+    }
+
+    fn read_history_entry(
+        &self,
+        height: Height,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<LeafProof<HistoryEntry>>> {
+        self.prove_history(height, root_height, access)
+    }
+
+    fn read_finished_draw(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        access: Access,
+    ) -> ReadResult<HistoryResponse<FinishedDrawProof>> {
+        self.prove_finished_draw(id, root_height, access)
     }
 
     fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>> {

@@ -14,6 +14,8 @@ use crate::genesis::GenesisError;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message describes the fields of its variant")]
 pub enum ChainError {
+    #[error("cannot write the file draw-heights: {0}")]
+    DrawIndex(std::io::Error),
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error("cannot load the genesis state: {0}")]

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
 use dervanta_types::api::StatusResponse;
-use dervanta_types::{EventId, Height, StateCertificate, StateStatement};
+use dervanta_types::{
+    CertifiedState, EventId, Height, StateCertificate, StateStatement, StateSummary,
+};
 use tokio::sync::watch;
 
 use super::ChainState;
@@ -22,6 +24,9 @@ const MAX_LOOKAHEAD_HEIGHTS: u64 = 4;
 
 pub(super) struct Head {
     statement: StateStatement,
+    summary: Option<StateSummary>,
+    /// The newest certified state below the tip.
+    certified_ancestor: Option<CertifiedState>,
     validator_count: u32,
     active_group_count: u32,
     is_voting: bool,
@@ -41,6 +46,8 @@ impl Head {
         let round_interval_ms = genesis.header.parameters.round_interval_ms;
         let mut head = Self {
             statement: state.get_statement(),
+            summary: None,
+            certified_ancestor: None,
             validator_count: 0,
             active_group_count: 0,
             is_voting: false,
@@ -98,6 +105,12 @@ impl Head {
         (certificate.statement == self.statement).then_some(*certificate)
     }
 
+    pub fn get_newest_certified_state(&self) -> Option<CertifiedState> {
+        let tip = self.get_certificate().zip(self.summary);
+        tip.map(|(certificate, summary)| CertifiedState { certificate, summary })
+            .or(self.certified_ancestor)
+    }
+
     pub fn subscribe_progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
     }
@@ -138,7 +151,10 @@ impl Head {
 
     fn set_state(&mut self, state: &ChainState) {
         let height = state.tip.height;
-        self.statement = state.get_statement();
+        let ancestors =
+            self.get_newest_certified_state().into_iter().chain(state.certified_ancestor);
+        self.certified_ancestor = ancestors.max_by_key(CertifiedState::get_height);
+        (self.statement, self.summary) = (state.get_statement(), state.summary);
         // No validator's clock has confirmed the genesis timestamp.
         if height > Height(0) {
             self.clock.record_final_block(self.statement.timestamp_ms);

@@ -8,8 +8,8 @@ use dervanta_storage::HeightLog;
 use dervanta_types::api::*;
 use dervanta_types::*;
 
-use super::Chain;
 use super::recent::{IndexedResults, RecentBlocks};
+use super::{Chain, HistoryReader};
 
 impl Chain {
     pub(super) fn load_block_response(
@@ -51,11 +51,31 @@ impl Chain {
                 return Ok(state.describe_next_beacon(beacon));
             }
         }
-        let beacon = self.load_beacon(height, access)?;
-        let previous_height = height.get_previous().filter(|&height| height > Height(0));
-        let previous_beacon = previous_height.map(|height| self.load_beacon(height, access));
-        let previous_beacon = previous_beacon.transpose()?;
-        Ok(self.read_state().describe_past_beacon(height, beacon, previous_beacon.as_ref()))
+        let reader = self.open_history(access);
+        let (beacon, _) = self.load_beacon(&reader, height, access)?;
+        let parent_height = height.get_previous().unwrap_or_default();
+        let parent =
+            (parent_height > Height(0)).then(|| self.load_beacon(&reader, parent_height, access));
+        let (previous_beacon, recorded_group) = parent.transpose()?.unzip();
+        let group = match recorded_group.flatten() {
+            Some(group) => group,
+            None => {
+                access.require_disk()?;
+                let keys = self.version1_keys.list_active_keys(
+                    &reader,
+                    &self.genesis.header.group_keys,
+                    parent_height,
+                )?;
+                let randomness =
+                    compute_randomness(&self.genesis.chain_id, previous_beacon.as_ref());
+                keys[select_group_index(&randomness, keys.len())]
+            }
+        };
+        Ok(self.read_state().describe_beacon(height, beacon, previous_beacon.as_ref(), group))
+    }
+
+    pub(super) fn create_not_final_error(&self, height: Height) -> ApiError {
+        self.create_error(ErrorCode::NotFinal, format!("height {height} is not final at this node"))
     }
 
     /// Applies `read` to the block log, and explains why it found no block at `height`.
@@ -70,8 +90,7 @@ impl Chain {
             return Err(self.create_error(ErrorCode::NotFound, message.into()).into());
         }
         if height > self.get_height() {
-            let message = format!("height {height} is not final at this node");
-            return Err(self.create_error(ErrorCode::NotFinal, message).into());
+            return Err(self.create_not_final_error(height).into());
         }
         access.require_disk()?;
         read().ok_or_else(|| self.create_absence_error(&self.store.blocks, "block", height).into())
@@ -110,7 +129,18 @@ impl Chain {
         self.load_block_record(height, access, || self.store.read_block(height))
     }
 
-    fn load_beacon(&self, height: Height, access: Access) -> ReadResult<BlsSignature> {
-        Ok(self.load_block(height, access)?.block.header.beacon)
+    /// Returns the beacon of `height`, and the group that it selects if the history records that.
+    fn load_beacon(
+        &self,
+        reader: &HistoryReader,
+        height: Height,
+        access: Access,
+    ) -> ReadResult<(BlsSignature, Option<GroupKey>)> {
+        Ok(match reader.load_record(height)?.entry.block {
+            HistoryBlock::Recorded(block) => (block.beacon, Some(block.group)),
+            HistoryBlock::AncestorOf(_) => {
+                (self.load_block(height, access)?.block.header.beacon, None)
+            }
+        })
     }
 }

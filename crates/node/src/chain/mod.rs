@@ -11,10 +11,13 @@ mod admission;
 mod backend;
 mod error;
 mod events;
+mod finished_draws;
 mod head;
 mod history;
+mod history_proofs;
+mod history_store;
 mod index_source;
-mod key_updates;
+mod key_paths;
 mod pending;
 mod receipts;
 mod recent;
@@ -24,6 +27,7 @@ mod store;
 mod tickets;
 mod transfer;
 mod verification;
+mod version1_keys;
 mod views;
 mod writer;
 
@@ -38,12 +42,14 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 pub use self::error::ChainError;
 use self::head::Head;
+pub use self::history_proofs::HistoryReader;
 use self::pending::PendingSet;
 pub use self::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT};
 pub use self::state::{AppliedBlock, ChainState};
 use self::store::Store;
 use self::tickets::TicketListCache;
 pub use self::transfer::VerifiedSnapshot;
+use self::version1_keys::Version1Keys;
 pub use self::writer::ChainWriter;
 use crate::clock::NodeClock;
 use crate::diagnosis::SharedDiagnosis;
@@ -81,6 +87,7 @@ pub struct Chain {
     head: Mutex<Head>,
     clock: Arc<NodeClock>,
     ticket_list_cache: TicketListCache,
+    version1_keys: Version1Keys,
     diagnosis: SharedDiagnosis,
     submit: SubmitCallback,
     /// Pruning keeps the blocks above this height, which the marketplace index has yet to store.
@@ -94,7 +101,7 @@ pub fn open_chain(
     submit: SubmitCallback,
 ) -> Result<(Arc<Chain>, ChainWriter), ChainError> {
     let clock = Arc::new(NodeClock::new(&genesis.header.parameters));
-    let store = Store::open(&options.data_directory, &genesis.chain_id)?;
+    let store = Store::open(&options.data_directory, &genesis.chain_id, options.is_archive)?;
     let state = recovery::recover_state(&genesis, &store)?;
     let chain = Arc::new(Chain {
         head: Mutex::new(Head::new(&genesis, &state, clock.clone())),
@@ -102,6 +109,7 @@ pub fn open_chain(
         state: RwLock::new(state),
         pending: Mutex::default(),
         ticket_list_cache: TicketListCache::default(),
+        version1_keys: Version1Keys::default(),
         indexed_height: AtomicU64::new(u64::MAX),
         diagnosis: SharedDiagnosis::default(),
         genesis,

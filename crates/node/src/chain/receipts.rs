@@ -1,9 +1,9 @@
 //! Finds and proves the outcomes of transactions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use dervanta_api::{Access, ReadResult};
+use dervanta_api::{Access, ReadError, ReadResult};
 use dervanta_types::api::*;
 use dervanta_types::*;
 
@@ -29,6 +29,14 @@ pub(super) enum Finding {
 }
 
 impl Finding {
+    /// Returns the height whose history entry proves the outcome.
+    fn get_height(&self) -> Option<Height> {
+        match self {
+            Self::Included(height, _) | Self::Expired(height, _) => Some(*height),
+            _ => None,
+        }
+    }
+
     pub fn get_status(&self) -> TransactionStatus {
         match self {
             Self::Pending => TransactionStatus::Pending,
@@ -49,18 +57,24 @@ impl Chain {
         access: Access,
     ) -> ReadResult<ReceiptsResponse> {
         let findings = self.find_outcomes(queries, access)?;
-        // The history only grows, so the current state proves findings from an earlier one.
-        let state = self.read_state();
-        let certified_state = self.get_certified_state(&state).ok();
-        let prove_history =
-            |height| certified_state.and_then(|_| state.history.prove_entry(height));
+        let certified_state = self.get_newest_certified_state();
+        let root_height = certified_state.map_or(Height(0), |state| state.get_height());
+        let heights: BTreeSet<_> = findings.iter().filter_map(Finding::get_height).collect();
+        let (reader, mut proofs) = (self.open_history(access), BTreeMap::new());
+        for &height in heights.range(..=root_height) {
+            match reader.prove_entry(height, root_height) {
+                Ok(proof) => _ = proofs.insert(height, proof),
+                Err(ReadError::Api(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
         let results: Vec<_> = (queries.iter().zip(findings))
-            .map(|(query, finding)| build_result(query.id, finding, prove_history))
+            .map(|(query, finding)| build_result(query.id, finding, root_height, &proofs))
             .collect();
         let has_proof = (results.iter())
             .any(|result| result.receipt_proof.is_some() || result.expiry_proof.is_some());
         let certified_state = certified_state.filter(|_| has_proof);
-        Ok(ReceiptsResponse { height: state.tip.height, state: certified_state, results })
+        Ok(ReceiptsResponse { height: self.get_height(), state: certified_state, results })
     }
 
     /// Returns one finding for each query.
@@ -93,8 +107,11 @@ impl Chain {
 fn build_result(
     id: TransactionId,
     finding: Finding,
-    prove_history: impl Fn(Height) -> Option<LeafProof<HistoryEntry>>,
+    root_height: Height,
+    proofs: &BTreeMap<Height, LeafProof<HistoryEntry>>,
 ) -> ReceiptResult {
+    let prove_history = |height| proofs.get(&height).cloned();
+    let awaits_certificate = finding.get_height() > Some(root_height);
     let status = finding.get_status();
     let mut result = ReceiptResult { id, status, receipt_proof: None, expiry_proof: None };
     match finding {
@@ -115,7 +132,11 @@ fn build_result(
         Finding::Pending | Finding::NotIncluded | Finding::Unresolved => return result,
     }
     if result.receipt_proof.is_none() && result.expiry_proof.is_none() {
-        result.status = TransactionStatus::Pending;
+        result.status = if awaits_certificate {
+            TransactionStatus::Pending
+        } else {
+            TransactionStatus::Unknown
+        };
     }
     result
 }

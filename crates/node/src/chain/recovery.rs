@@ -25,6 +25,7 @@ pub(super) fn recover_state(genesis: &Genesis, store: &Store) -> Result<ChainSta
     if !is_connected(&store.results, base_height) {
         store.results.clear()?;
     }
+    store.history.align_log(&state.history)?;
     index_recent_results(store, &mut state);
     replay_blocks(store, &mut state)?;
 
@@ -103,6 +104,6 @@ fn replay_blocks(store: &Store, state: &mut ChainState) -> Result<(), ChainError
             );
             return Ok(store.blocks.truncate_after(state.tip.height.0)?);
         };
-        store.append_results(&state.execute_block(&block).results)?;
+        store.append_results(&state.execute_block(&block))?;
     }
 }

@@ -18,6 +18,8 @@ pub struct AppliedBlock {
     pub results: Arc<BlockResults>,
     /// The changes of validators and groups, in order.
     pub events: Vec<Event>,
+    /// The records that the block appended to the history.
+    pub history_records: Vec<Arc<HistoryRecord>>,
 }
 
 /// The replicated [`State`], to which it dereferences, and the local data about its newest blocks.
@@ -26,11 +28,13 @@ pub struct ChainState {
     pub(super) replicated: State,
     /// Copied on write, so that a search can continue without the state lock.
     pub(super) recent: Arc<RecentBlocks>,
+    /// The newest state whose certificate an executed header carried.
+    pub(super) certified_ancestor: Option<CertifiedState>,
 }
 
 impl From<State> for ChainState {
     fn from(replicated: State) -> Self {
-        Self { replicated, recent: Arc::default() }
+        Self { replicated, recent: Arc::default(), certified_ancestor: None }
     }
 }
 
@@ -47,14 +51,19 @@ impl ChainState {
     pub(super) fn execute_block(&mut self, block: &FinalBlock) -> AppliedBlock {
         let block_response = self.describe_block(&block.block);
         let beacon_response = self.describe_next_beacon(block.block.header.beacon);
-        let BlockOutput { executed_block, events } = self.replicated.execute_block(block);
+        let parent_signature = block.block.header.parent_state_signature;
+        let certified_parent =
+            parent_signature.and_then(|signature| self.attach_signature(signature));
+        self.certified_ancestor = certified_parent.or(self.certified_ancestor);
+        let BlockOutput { executed_block, events, history_records } =
+            self.replicated.execute_block(block);
 
         let indexed_results = IndexedResults::from(executed_block);
         let results = indexed_results.results.clone();
         let recent = Arc::make_mut(&mut self.recent);
         recent.insert_description(block_response, beacon_response);
         recent.insert_results(indexed_results);
-        AppliedBlock { results, events }
+        AppliedBlock { results, events, history_records }
     }
 
     pub(super) fn describe_block(&self, block: &Block) -> BlockResponse {
@@ -76,21 +85,7 @@ impl ChainState {
         self.describe_beacon(height.get_next(), beacon, previous_beacon.as_ref(), group.get_key())
     }
 
-    /// Describes `beacon`, which is that of a final `height`.
-    pub(super) fn describe_past_beacon(
-        &self,
-        height: Height,
-        beacon: BlsSignature,
-        previous_beacon: Option<&BlsSignature>,
-    ) -> BeaconResponse {
-        let parent_height = height.get_previous().unwrap_or_default();
-        let randomness = compute_randomness(&self.chain_id, previous_beacon);
-        let group = (self.membership.select_past_group(parent_height, &randomness))
-            .expect("a final height has an active group");
-        self.describe_beacon(height, beacon, previous_beacon, group)
-    }
-
-    fn describe_beacon(
+    pub(super) fn describe_beacon(
         &self,
         height: Height,
         signature: BlsSignature,

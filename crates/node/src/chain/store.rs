@@ -13,10 +13,11 @@ use dervanta_storage::{
 use dervanta_types::encoding::{
     decode_versioned, decode_with_version, encode_versioned, encode_with_version,
 };
-use dervanta_types::{BlockResults, ChainId, FinalBlock, Height};
+use dervanta_types::{BlockResults, ChainId, DrawStatus, FinalBlock, Height};
 use parking_lot::Mutex;
 
-use super::ChainError;
+use super::history_store::HistoryStore;
+use super::{AppliedBlock, ChainError};
 
 /// Version of the layout of the data directory.
 const DIRECTORY_VERSION: u8 = 1;
@@ -34,18 +35,24 @@ pub(super) struct Store {
     /// One [`BlockResults`] for each height. It is durable up to the newest snapshot, and recovery
     /// recomputes the rest.
     pub results: HeightLog,
+    pub history: HistoryStore,
     pub snapshots: SnapshotStore,
     damaged_heights: Mutex<BTreeSet<Height>>,
     _lock: DirectoryLock,
 }
 
 impl Store {
-    pub fn open(directory: &Path, chain_id: &ChainId) -> Result<Self, ChainError> {
+    pub fn open(
+        directory: &Path,
+        chain_id: &ChainId,
+        is_archive: bool,
+    ) -> Result<Self, ChainError> {
         let lock = DirectoryLock::acquire(directory)?;
         claim_directory(directory, chain_id)?;
         Ok(Self {
             blocks: HeightLog::open(directory.join("blocks"))?,
             results: HeightLog::open(directory.join("results"))?,
+            history: HistoryStore::open(directory, is_archive)?,
             snapshots: SnapshotStore::open(directory.join("snapshots"))?,
             damaged_heights: Mutex::default(),
             _lock: lock,
@@ -78,24 +85,34 @@ impl Store {
         (results.height == height).then_some(results)
     }
 
-    pub fn append_results(&self, results: &BlockResults) -> Result<(), ChainError> {
+    /// Appends the results and the history records of `block`.
+    pub fn append_results(&self, block: &AppliedBlock) -> Result<(), ChainError> {
+        let results = &*block.results;
+        block.history_records.iter().try_for_each(|record| self.history.append_record(record))?;
+        for change in &results.draw_changes {
+            if matches!(change.status, DrawStatus::Settled { .. } | DrawStatus::Cancelled) {
+                self.history.write_draw_height(change.draw, results.height)?;
+            }
+        }
         Ok(self.results.append(results.height.0, &encode_versioned(results))?)
     }
 
-    /// Removes the segments of both logs that lie below `height`.
+    /// Removes the segments of the logs that lie below `height`.
     pub fn prune_before(&self, height: Height) -> Result<(), ChainError> {
         self.blocks.prune_before(height.0)?;
         self.results.prune_before(height.0)?;
+        self.history.log.prune_before(height.0.saturating_sub(1))?;
         if let Some(range) = self.blocks.get_range() {
             self.damaged_heights.lock().retain(|height| height.0 >= *range.start());
         }
         Ok(())
     }
 
-    /// Removes every block and every result.
+    /// Removes every block, result and history record.
     pub fn clear_logs(&self) -> Result<(), ChainError> {
         self.blocks.clear()?;
         self.results.clear()?;
+        self.history.log.clear()?;
         self.damaged_heights.lock().clear();
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use dervanta_state::check_field;
 use dervanta_storage::SnapshotWriter;
 use dervanta_types::encoding::encode_versioned;
-use dervanta_types::{BlockResults, FinalBlock, Header, Height};
+use dervanta_types::{FinalBlock, Header, Height};
 
 use super::{AppliedBlock, Chain, ChainError, VerifiedSnapshot};
 
@@ -20,7 +20,7 @@ const MAX_INDEX_LAG_HEIGHTS: u64 = 8192;
 pub struct ChainWriter {
     chain: Arc<Chain>,
     /// The tip's results, until they are in the results log. Readers have them in memory.
-    unwritten_results: Option<Arc<BlockResults>>,
+    unwritten_results: Option<AppliedBlock>,
     /// The tip's header, while its snapshot is due.
     snapshot_header: Option<Arc<Header>>,
     snapshot_thread: Option<JoinHandle<Result<(), ChainError>>>,
@@ -51,7 +51,7 @@ impl ChainWriter {
         for event in &applied_block.events {
             tracing::info!(height = header.height.0, "{event}");
         }
-        self.unwritten_results = Some(applied_block.results.clone());
+        self.unwritten_results = Some(applied_block.clone());
         let is_snapshot_due =
             header.version > 1 && header.height.0.is_multiple_of(chain.options.snapshot_interval);
         self.snapshot_header = is_snapshot_due.then(|| header.clone());
@@ -160,6 +160,7 @@ fn finish_snapshot(
     let Chain { store, options, .. } = chain;
     // Recovery from this snapshot does not recompute the results at or below its height.
     store.results.sync()?;
+    store.history.sync_files()?;
     snapshot.finish()?;
     store.snapshots.retain_newest(RETAINED_SNAPSHOT_COUNT)?;
     // With a single snapshot the fallback is genesis, which needs the whole log.

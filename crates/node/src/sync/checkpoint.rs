@@ -1,59 +1,150 @@
-//! A block that the operator declares to be on the chain.
+//! The checkpoints that the operator gives a node.
 
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::thread::{self, JoinHandle};
 
-use dervanta_types::{BlockId, Header, Height};
+use anyhow::{Context, Result, ensure};
+use dervanta_client::{MAX_CHECKPOINT_BYTES, fetch_checkpoint, parse_checkpoint};
+use dervanta_crypto::merkle::MerkleRoot;
+use dervanta_storage::write_file_atomically;
+use dervanta_types::{BlockId, ChainId, Checkpoint, GenesisHeader, Height};
+use serde::{Deserialize, Serialize};
 
-/// The value of `--checkpoint`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Checkpoint {
-    /// Height of the block.
-    pub height: Height,
-    /// ID of the block.
-    pub block_id: BlockId,
-}
+use super::PinnedBlock;
+use crate::NodeOptions;
+use crate::json_file::{read_json_file, read_text_file};
+use crate::keys::KeyDirectory;
+
+/// Name of the [`Confirmation`] in the key directory, which is never part of a backup.
+const CONFIRMATION_FILE_NAME: &str = "confirmed-checkpoint.json";
 
 /// Reason that a checkpoint is unusable.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message describes the fields of its variant")]
 pub enum CheckpointError {
-    #[error("checkpoint {0:?} is not HEIGHT:BLOCK_ID with a positive height and 64 hex digits")]
+    #[error(
+        "checkpoint {0:?} is neither the text that `dervanta checkpoint` prints, nor \
+         HEIGHT:BLOCK_ID with a positive height and 64 hex digits"
+    )]
     Malformed(String),
     #[error("final block {height} has ID {actual}, but --checkpoint requires {expected}")]
     Contradicted { height: Height, actual: BlockId, expected: BlockId },
+    #[error("the final chain up to height {0} differs from the history of the trusted checkpoint")]
+    HistoryMismatch(Height),
 }
 
-impl FromStr for Checkpoint {
+/// The value of `--checkpoint`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CheckpointOption {
+    /// A root of trust, as clients also take it.
+    Root(Checkpoint),
+    /// A block that the chain must contain.
+    Block(PinnedBlock),
+}
+
+impl FromStr for CheckpointOption {
     type Err = CheckpointError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse_fields = |(height, block_id): (&str, &str)| {
-            let height = height.parse().ok().filter(|&height| height > Height(0))?;
-            Some(Self { height, block_id: block_id.parse().ok()? })
-        };
-        let checkpoint = text.split_once(':').and_then(parse_fields);
-        checkpoint.ok_or_else(|| CheckpointError::Malformed(text.into()))
+        text.parse().map(Self::Root).or_else(|_| text.parse().map(Self::Block))
     }
 }
 
-impl Checkpoint {
-    /// Returns whether a final block confirms the checkpoint, and fails if it contradicts it.
-    pub(crate) fn check_block(
-        &self,
-        height: Height,
-        block_id: BlockId,
-    ) -> Result<bool, CheckpointError> {
-        if height == self.height && block_id != self.block_id {
-            let expected = self.block_id;
-            return Err(CheckpointError::Contradicted { height, actual: block_id, expected });
+impl NodeOptions {
+    pub(crate) fn get_pinned_block(&self) -> Option<PinnedBlock> {
+        match self.checkpoint? {
+            CheckpointOption::Block(block) => Some(block),
+            CheckpointOption::Root(_) => None,
         }
-        Ok(height == self.height)
     }
 
-    /// Applies [`Self::check_block`] to the block of a final `header` and to its parent.
-    pub(crate) fn check_header(&self, header: &Header) -> Result<bool, CheckpointError> {
-        let parent_height = header.height.get_previous().unwrap_or_default();
-        Ok(self.check_block(parent_height, header.parent_id)?
-            || self.check_block(header.height, header.compute_id())?)
+    /// Returns the root of trust of `--checkpoint`, or else of `--checkpoint-file`.
+    pub fn load_checkpoint(&self) -> Result<Option<Checkpoint>> {
+        if let Some(CheckpointOption::Root(checkpoint)) = self.checkpoint {
+            return Ok(Some(checkpoint));
+        }
+        let checkpoint = self.checkpoint_file.as_deref().map(read_checkpoint_file).transpose();
+        checkpoint.context("--checkpoint-file")
+    }
+}
+
+/// Reads the text or the JSON object of a checkpoint from `path`.
+pub fn read_checkpoint_file(path: &Path) -> Result<Checkpoint> {
+    let text = read_text_file(path, MAX_CHECKPOINT_BYTES as u64)?;
+    parse_checkpoint(&text).with_context(|| format!("cannot parse {path:?}"))
+}
+
+/// Fails if the local `history_root` has the height of `checkpoint`, but not its history.
+pub(crate) fn check_history(
+    chain_id: &ChainId,
+    checkpoint: &Checkpoint,
+    history_root: &MerkleRoot,
+) -> Result<(), CheckpointError> {
+    if checkpoint.height.0 == history_root.leaf_count
+        && checkpoint.history_hash.is_some()
+        && !checkpoint.has_history_root(chain_id, history_root)
+    {
+        return Err(CheckpointError::HistoryMismatch(checkpoint.height));
+    }
+    Ok(())
+}
+
+/// The operator's statement that the chain had not advanced beyond `checkpoint` at one time.
+///
+/// No bond unlocks during a pause, so the keys age from that time. A stored confirmation therefore
+/// expires like any checkpoint.
+#[derive(Serialize, Deserialize)]
+struct Confirmation {
+    checkpoint: Checkpoint,
+    confirmation_time_ms: u64,
+}
+
+/// Lets the node of `key_directory` trust the old `checkpoint` as if it dated from `now_ms`.
+pub fn confirm_checkpoint(key_directory: &Path, checkpoint: Checkpoint, now_ms: u64) -> Result<()> {
+    ensure!(KeyDirectory::has_identity(key_directory), "{key_directory:?} is not a key directory");
+    let bytes = serde_json::to_vec(&Confirmation { checkpoint, confirmation_time_ms: now_ms })?;
+    Ok(write_file_atomically(key_directory.join(CONFIRMATION_FILE_NAME), &bytes, 0o644)?)
+}
+
+/// The roots of trust that do not come from the node's own chain.
+#[derive(Default)]
+pub(super) struct CheckpointSources {
+    pub checkpoint: Option<Checkpoint>,
+    pub urls: Vec<String>,
+    pub key_directory: PathBuf,
+    /// The thread that requests `urls`.
+    pub download: Option<JoinHandle<Result<Checkpoint>>>,
+}
+
+impl CheckpointSources {
+    /// Returns the checkpoint whose confirmation has not expired at `now_ms`.
+    pub fn load_confirmed_checkpoint(
+        &self,
+        genesis: &GenesisHeader,
+        now_ms: u64,
+    ) -> Option<Checkpoint> {
+        let Confirmation { checkpoint, confirmation_time_ms } =
+            read_json_file(&self.key_directory.join(CONFIRMATION_FILE_NAME)).ok()?;
+        (now_ms.abs_diff(confirmation_time_ms) <= genesis.get_max_key_age_ms())
+            .then_some(checkpoint)
+    }
+
+    /// Requests the trusted URLs in the background, unless a request is open.
+    pub fn start_download(&mut self, genesis: &GenesisHeader, now_ms: u64) {
+        if self.download.is_none() && !self.urls.is_empty() {
+            let (urls, genesis) = (self.urls.clone(), genesis.clone());
+            let download = move || {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+                Ok(runtime.block_on(fetch_checkpoint(&urls, &genesis, now_ms))?)
+            };
+            self.download = thread::Builder::new().name("checkpoint".into()).spawn(download).ok();
+        }
+    }
+
+    /// Returns the checkpoint of a finished download.
+    pub fn poll_download(&mut self) -> Option<Checkpoint> {
+        let result = self.download.take_if(|thread| thread.is_finished())?.join().ok()?;
+        result.inspect_err(|error| tracing::warn!(%error, "cannot use --checkpoint-url")).ok()
     }
 }

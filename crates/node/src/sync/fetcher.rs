@@ -15,8 +15,8 @@ use super::download::Download;
 use super::environment::{Effect, Environment};
 use super::message::SyncMessage;
 use super::survey::Survey;
-use super::trust::{Finality, FinalityVerifier};
-use super::{Checkpoint, CheckpointError};
+use super::trust::FinalityVerifier;
+use super::{CheckpointError, PinnedBlock};
 
 /// A snapshot this far above the tip is preferred to the blocks, even if peers retain them.
 pub(super) const FAR_BEHIND_HEIGHT_COUNT: u64 = 64;
@@ -28,7 +28,7 @@ pub(super) struct FetcherConfig {
     /// Height of the tip at the start.
     pub height: Height,
     pub is_archive: bool,
-    pub checkpoint: Option<Checkpoint>,
+    pub checkpoint: Option<PinnedBlock>,
     /// Whether the stored chain is known to contain `checkpoint`.
     pub is_checkpoint_confirmed: bool,
     pub seed: Hash,
@@ -51,8 +51,8 @@ pub(super) struct Fetcher<V> {
     env: Environment,
     verifier: V,
     is_archive: bool,
-    checkpoint: Option<Checkpoint>,
-    unconfirmed_checkpoint: Option<Checkpoint>,
+    checkpoint: Option<PinnedBlock>,
+    unconfirmed_checkpoint: Option<PinnedBlock>,
     height: Height,
     progress_time: Duration,
     has_claim: bool,
@@ -102,22 +102,11 @@ impl<V: FinalityVerifier> Fetcher<V> {
             (SyncMessage::Chunk(id, chunk), _, Some(download)) => {
                 download.handle_chunk(env, peer, id, chunk);
             }
-            (SyncMessage::Block(height, block, descendants), ..) => {
-                // The validators of the checkpoint's epoch may be unknown.
-                let checkpoint_header =
-                    (block.as_ref().map(|response| response.block.header.clone()))
-                        .filter(|header| {
-                            self.unconfirmed_checkpoint
-                                .is_some_and(|checkpoint| checkpoint.height == header.height)
-                        })
-                        .filter(|header| {
-                            verifier.verify_descendants(header, &descendants) == Finality::Proven
-                        });
+            (SyncMessage::Block(height, block), ..) => {
                 if let Some(block) = block_fetch.handle_block(env, verifier, peer, height, block) {
                     self.check_final_header(&block.block.header)?;
                     self.env.effects.push(Effect::RepairBlock(block));
                 }
-                checkpoint_header.map_or(Ok(()), |header| self.check_final_header(&header))?;
             }
             _ => {}
         }
@@ -159,8 +148,8 @@ impl<V: FinalityVerifier> Fetcher<V> {
             && (std::mem::take(&mut self.has_claim) || self.download.is_some())
         {
             self.next_survey_time = now + SURVEY_INTERVAL;
-            let key_height = self.verifier.get_key_height();
-            self.survey = Some(Survey::start(&mut self.env, self.checkpoint, key_height));
+            let trusted_height = self.verifier.select_root();
+            self.survey = Some(Survey::start(&mut self.env, self.checkpoint, trusted_height));
         }
         let mut heights = local.damaged_heights;
         heights.retain(|&height| !self.env.has_pending_repair(height));
@@ -183,6 +172,11 @@ impl<V: FinalityVerifier> Fetcher<V> {
     fn conclude_survey(&mut self, mut survey: Survey) -> Result<(), CheckpointError> {
         if survey.has_more_keys {
             (self.has_claim, self.next_survey_time) = (true, self.env.now);
+        }
+        if let Some(block_id) = survey.pinned_block_id
+            && let Some(pinned_block) = self.unconfirmed_checkpoint.take()
+        {
+            pinned_block.check_block(pinned_block.height, block_id)?;
         }
         for candidate in &survey.candidates {
             self.check_final_header(&candidate.offer.anchor)?;

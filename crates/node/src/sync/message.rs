@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dervanta_crypto::dkg::Dealing;
+use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_network::Priority;
 use dervanta_storage::SnapshotManifest;
-use dervanta_types::api::KeyUpdatePage;
-use dervanta_types::{Certificate, FinalBlock, Header, Height};
+use dervanta_types::{
+    Certificate, Certification, FinalBlock, Header, Height, HistoryEntry, LeafProof,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::key_setup::DealingId;
 
 /// Maximum number of offers in one response.
 pub(super) const MAX_OFFER_COUNT: usize = 2;
-/// Maximum number of headers that lead from a block to a state certificate.
-pub(super) const MAX_DESCENDANT_COUNT: usize = 8;
 
 /// A request or its response. A request may be dropped, so the requester needs a timeout.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,17 +26,20 @@ pub enum SyncMessage {
     Offers(Offers),
     /// Answers [`Request::Chunk`]; `None` if the snapshot is replaced or damaged.
     Chunk(ChunkId, Option<Bytes>),
-    /// Answers [`Request::Block`]; `None` if the block is not final, pruned or damaged. The
-    /// headers are as in [`Offer::descendants`].
-    Block(Height, Option<FinalBlock>, Vec<Arc<Header>>),
+    /// Answers [`Request::Block`]; `None` if the block is not final, pruned or damaged.
+    Block(Height, Option<FinalBlock>),
     /// Answers [`Request::Dealing`]; `None` if the peer does not hold it.
     Dealing(Option<Arc<Dealing>>),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// With the key updates above this height.
-    Offers(Height),
+    Offers {
+        /// Height of the requester's root of trust, from which the proofs start.
+        trusted_height: Height,
+        /// Height of a further block to prove.
+        pinned_height: Option<Height>,
+    },
     Chunk(ChunkId),
     Block(Height),
     Dealing(DealingId),
@@ -55,8 +58,18 @@ pub struct Offers {
     /// Lowest height whose block the peer retains.
     pub oldest_height: Height,
     pub snapshots: Vec<Offer>,
-    /// They lead to the keys that verify the descendants of the anchors.
-    pub key_updates: KeyUpdatePage,
+    /// The newest certified state, with the path to its signer from `trusted_height`.
+    pub certification: Option<Box<Certification>>,
+    /// Proof of the block of `pinned_height`.
+    pub pinned_proof: Option<Box<BlockProof>>,
+}
+
+/// A block's history entry, under the root of the requester's checkpoint if that covers the block,
+/// and otherwise under that of [`Offers::certification`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockProof {
+    pub root: MerkleRoot,
+    pub entry: LeafProof<HistoryEntry>,
 }
 
 /// A snapshot with its trust anchor.
@@ -69,9 +82,8 @@ pub struct Offer {
     pub anchor: Arc<Header>,
     /// A commit certificate of `anchor`.
     pub certificate: Certificate,
-    /// The headers after `anchor`, up to the first that carries a state certificate. It is empty if
-    /// the peer has no such header yet.
-    pub descendants: Vec<Arc<Header>>,
+    /// Proof of `anchor` for a node that does not know its validators.
+    pub anchor_proof: Option<Box<BlockProof>>,
 }
 
 impl SyncMessage {

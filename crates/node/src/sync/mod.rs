@@ -9,6 +9,7 @@ mod download;
 mod environment;
 mod fetcher;
 mod message;
+mod pinned_block;
 mod request_queue;
 mod scrub;
 mod server;
@@ -22,14 +23,20 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use dervanta_api::Access;
 use dervanta_crypto::Hash;
 use dervanta_membership::Identity;
 use parking_lot::Mutex;
 
-pub use self::checkpoint::{Checkpoint, CheckpointError};
+use self::checkpoint::CheckpointSources;
+pub(crate) use self::checkpoint::check_history;
+pub use self::checkpoint::{
+    CheckpointError, CheckpointOption, confirm_checkpoint, read_checkpoint_file,
+};
 use self::fetcher::{Fetcher, FetcherConfig};
 pub use self::message::{Request, SyncMessage};
+pub use self::pinned_block::PinnedBlock;
 use self::server::Server;
 use self::trust::TrustRoot;
 use self::worker::Worker;
@@ -37,7 +44,6 @@ use crate::NodeOptions;
 use crate::chain::Chain;
 use crate::executor::Executor;
 use crate::genesis::Genesis;
-use crate::json_file::read_json_file;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 
@@ -59,14 +65,24 @@ pub(crate) fn start_sync(
     let config = FetcherConfig {
         height: chain.get_height(),
         is_archive: options.archive,
-        checkpoint: options.checkpoint,
-        is_checkpoint_confirmed: (options.checkpoint)
+        checkpoint: options.get_pinned_block(),
+        is_checkpoint_confirmed: (options.get_pinned_block())
             .map_or(Ok(false), |checkpoint| check_local_chain(&chain, &checkpoint))?,
         seed: Hash(rand::random()),
     };
-    let trusted_keys = options.checkpoint_file.as_deref().map(read_json_file).transpose();
-    let trusted_keys = trusted_keys.context("--checkpoint-file")?;
-    let trust_root = TrustRoot::new(chain.clone(), genesis.header.clone(), trusted_keys)?;
+    let checkpoint = executor.lock().checkpoint;
+    if let Some(checkpoint) = &checkpoint
+        && let Ok(history_root) = chain.open_history(Access::Disk).load_root(checkpoint.height)
+    {
+        check_history(&genesis.chain_id, checkpoint, &history_root)?;
+    }
+    let sources = CheckpointSources {
+        checkpoint,
+        urls: options.checkpoint_urls.clone(),
+        key_directory: options.key_directory.clone(),
+        download: None,
+    };
+    let trust_root = TrustRoot::new(chain.clone(), genesis.header.clone(), sources);
     let inbox = Arc::new(Mailbox::new());
     let worker = Worker {
         chain_id: genesis.chain_id,
@@ -97,7 +113,7 @@ pub(crate) fn start_sync(
 }
 
 /// Returns whether the stored chain confirms `checkpoint`, and fails if it contradicts it.
-fn check_local_chain(chain: &Chain, checkpoint: &Checkpoint) -> Result<bool, CheckpointError> {
+fn check_local_chain(chain: &Chain, checkpoint: &PinnedBlock) -> Result<bool, CheckpointError> {
     let tip = chain.read_state().tip.clone();
     let block = chain.load_final_block(checkpoint.height);
     let block = block.or_else(|| chain.load_final_block(chain.get_oldest_height()));

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use dervanta_api::Access;
 use dervanta_membership::participant::GroupStore;
-use dervanta_types::{Header, Height};
+use dervanta_types::{Certification, Height};
 
-use super::message::{
-    ChunkId, MAX_DESCENDANT_COUNT, MAX_OFFER_COUNT, Offer, Offers, Request, SyncMessage,
-};
+use super::message::{BlockProof, ChunkId, MAX_OFFER_COUNT, Offer, Offers, Request, SyncMessage};
 use crate::chain::Chain;
 use crate::key_setup::{DealingId, FileStore};
 
@@ -17,18 +16,18 @@ pub(super) struct Server {
     group_store: FileStore,
     /// An offer costs the read of a whole block, which the size of the response does not pay for.
     cached_offers: BTreeMap<Height, Offer>,
-    /// Height of the tip when `cached_offers` was filled.
-    cache_height: Height,
 }
 
 impl Server {
     pub fn new(chain: Arc<Chain>, group_store: FileStore) -> Self {
-        Self { chain, group_store, cached_offers: BTreeMap::new(), cache_height: Height(0) }
+        Self { chain, group_store, cached_offers: BTreeMap::new() }
     }
 
     pub fn answer_request(&mut self, request: Request) -> SyncMessage {
         match request {
-            Request::Offers(key_height) => SyncMessage::Offers(self.list_offers(key_height)),
+            Request::Offers { trusted_height, pinned_height } => {
+                SyncMessage::Offers(self.list_offers(trusted_height, pinned_height))
+            }
             Request::Chunk(id @ ChunkId { height, index }) => SyncMessage::Chunk(
                 id,
                 self.chain.read_snapshot_chunk(height, index).map(Into::into),
@@ -37,31 +36,47 @@ impl Server {
                 SyncMessage::Dealing(self.group_store.read_dealing(group_id, &dealing_hash))
             }
             Request::Block(height) => {
-                let block = self.chain.load_final_block(height);
-                let descendants = block.as_ref().and_then(|_| self.read_descendants(height));
-                SyncMessage::Block(height, block, descendants.unwrap_or_default())
+                SyncMessage::Block(height, self.chain.load_final_block(height))
             }
         }
     }
 
-    fn list_offers(&mut self, key_height: Height) -> Offers {
+    fn list_offers(&mut self, trusted_height: Height, pinned_height: Option<Height>) -> Offers {
         let heights = self.chain.list_snapshot_heights().into_iter().rev().take(MAX_OFFER_COUNT);
-        let chain_height = self.chain.get_height();
-        // Descendants can appear until the chain has that many blocks after the anchor.
-        let is_complete = |offer: &&Offer| {
-            !offer.descendants.is_empty()
-                || self.cache_height == chain_height
-                || self.cache_height.0 > offer.anchor.height.0 + MAX_DESCENDANT_COUNT as u64
-        };
-        let load_offer = |height| {
-            let cached_offer = self.cached_offers.get(&height).filter(is_complete);
-            cached_offer.cloned().or_else(|| self.read_offer(height))
-        };
-        let snapshots: Vec<_> = heights.filter_map(load_offer).collect();
+        let load_offer =
+            |height| self.cached_offers.get(&height).cloned().or_else(|| self.read_offer(height));
+        let mut snapshots: Vec<_> = heights.filter_map(load_offer).collect();
         self.cached_offers = snapshots.iter().map(|offer| (offer.height, offer.clone())).collect();
-        self.cache_height = chain_height;
-        let key_updates = self.chain.get_key_updates(key_height);
-        Offers { oldest_height: self.chain.get_oldest_height(), snapshots, key_updates }
+
+        let certification = self.certify_state(trusted_height);
+        let prove_block = |height| {
+            let root_height = match &certification {
+                Some(certification) if height > trusted_height => certification.state.get_height(),
+                _ => trusted_height,
+            };
+            let reader = self.chain.open_history(Access::Disk);
+            let (root, entry) = (
+                reader.load_root(root_height).ok()?,
+                reader.prove_entry(height, root_height).ok()?,
+            );
+            Some(Box::new(BlockProof { root, entry }))
+        };
+        for offer in &mut snapshots {
+            offer.anchor_proof = prove_block(offer.anchor.height);
+        }
+        let pinned_proof = pinned_height.and_then(prove_block);
+        Offers {
+            oldest_height: self.chain.get_oldest_height(),
+            snapshots,
+            certification,
+            pinned_proof,
+        }
+    }
+
+    fn certify_state(&self, trusted_height: Height) -> Option<Box<Certification>> {
+        let state = self.chain.get_newest_certified_state()?;
+        let key_path = self.chain.find_key_path(trusted_height, state.certificate.group_id).ok()?;
+        Some(Box::new(Certification { key_path, state }))
     }
 
     fn read_offer(&self, height: Height) -> Option<Offer> {
@@ -72,20 +87,7 @@ impl Server {
             manifest,
             anchor: anchor.block.header,
             certificate: anchor.certificate,
-            descendants: self.read_descendants(height.get_next()).unwrap_or_default(),
+            anchor_proof: None,
         })
-    }
-
-    /// Returns the headers above the final `height`, up to the first with a state certificate.
-    fn read_descendants(&self, height: Height) -> Option<Vec<Arc<Header>>> {
-        let mut headers = Vec::new();
-        for height in (height.0 + 1..).take(MAX_DESCENDANT_COUNT) {
-            let header = self.chain.load_final_block(Height(height))?.block.header;
-            headers.push(header.clone());
-            if header.parent_state_signature.is_some() {
-                return Some(headers);
-            }
-        }
-        None
     }
 }

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use dervanta_types::{Height, ValidatorId};
+use dervanta_types::{BlockId, Height, ValidatorId};
 
-use super::Checkpoint;
+use super::PinnedBlock;
 use super::environment::Environment;
 use super::message::{MAX_OFFER_COUNT, Offer, Offers, Request};
 use super::trust::{Finality, FinalityVerifier};
@@ -32,25 +32,30 @@ pub(super) struct Survey {
     pub oldest_height: Height,
     /// Whether a respondent sent new keys, and has more than one response holds.
     pub has_more_keys: bool,
+    /// The proven ID of the final block at the pinned height.
+    pub pinned_block_id: Option<BlockId>,
     pending_peers: BTreeSet<ValidatorId>,
     respondent_count: usize,
     start_time: Duration,
-    checkpoint: Option<Checkpoint>,
+    checkpoint: Option<PinnedBlock>,
 }
 
 impl Survey {
     pub fn start(
         env: &mut Environment,
-        checkpoint: Option<Checkpoint>,
-        key_height: Height,
+        checkpoint: Option<PinnedBlock>,
+        trusted_height: Height,
     ) -> Self {
         let mut peers = BTreeSet::from_iter(env.sample_peers(SAMPLE_SIZE, &BTreeSet::new()));
         peers.extend(env.seeds.iter().filter(|&&seed| env.is_usable(seed)));
-        peers.iter().for_each(|&peer| env.send_request(peer, Request::Offers(key_height)));
+        let request =
+            Request::Offers { trusted_height, pinned_height: checkpoint.map(|block| block.height) };
+        peers.iter().for_each(|&peer| env.send_request(peer, request));
         Self {
             candidates: Vec::new(),
             oldest_height: Height(u64::MAX),
             has_more_keys: false,
+            pinned_block_id: None,
             pending_peers: peers,
             respondent_count: 0,
             start_time: env.now,
@@ -70,7 +75,7 @@ impl Survey {
         env: &mut Environment,
         verifier: &mut impl FinalityVerifier,
         peer: ValidatorId,
-        Offers { oldest_height, mut snapshots, key_updates }: Offers,
+        Offers { oldest_height, mut snapshots, certification, pinned_proof }: Offers,
     ) {
         if !self.pending_peers.remove(&peer) {
             return;
@@ -80,7 +85,12 @@ impl Survey {
         }
         snapshots.retain(|offer| offer.manifest.size_bytes <= MAX_DOWNLOAD_BYTES);
         self.has_more_keys |=
-            verifier.apply_key_updates(&key_updates) && key_updates.next_after.is_some();
+            certification.is_some_and(|proof| verifier.apply_certification(&proof));
+        if let (Some(block), Some(proof), None) =
+            (self.checkpoint, pinned_proof, self.pinned_block_id)
+        {
+            self.pinned_block_id = verifier.verify_block_proof(block.height, &proof);
+        }
         let mut proven_offers = Vec::new();
         for offer in snapshots {
             match self.verify_anchor(verifier, &offer) {
@@ -116,15 +126,20 @@ impl Survey {
     /// The checkpoint's own block needs no certificate, and neither does a repeated anchor.
     fn verify_anchor(&self, verifier: &mut impl FinalityVerifier, offer: &Offer) -> Finality {
         let (height, block_id) = (offer.anchor.height, offer.anchor.compute_id());
-        if self.checkpoint == Some(Checkpoint { height, block_id })
+        if self.checkpoint == Some(PinnedBlock { height, block_id })
             || self.candidates.iter().any(|candidate| candidate.offer.anchor == offer.anchor)
         {
             return Finality::Proven;
         }
+        let proven_id = offer
+            .anchor_proof
+            .as_ref()
+            .and_then(|proof| verifier.verify_block_proof(height, proof));
+        if proven_id == Some(block_id) {
+            return Finality::Proven;
+        }
         match verifier.verify_finality(&offer.anchor, &offer.certificate) {
-            Finality::Unverifiable => {
-                verifier.verify_descendants(&offer.anchor, &offer.descendants)
-            }
+            Finality::Proven if !verifier.has_bonded_validators() => Finality::Unverifiable,
             finality => finality,
         }
     }

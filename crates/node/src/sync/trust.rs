@@ -1,16 +1,17 @@
 //! Verifies the finality of blocks at heights that the node has not executed in order.
 //!
-//! The local state names the validators of three epochs only. Above those, a state certificate
-//! proves finality, under group keys that the key log yields. Below them, the hash chain does.
+//! A signature counts only while its signers' bonds are certainly locked, by the node's own clock and
+//! root of trust. That root leads to a history root, which proves every block up to its height.
 
 use std::sync::Arc;
 
+use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_membership::Membership;
-use dervanta_types::api::KeyUpdatePage;
 use dervanta_types::*;
 use tracing::{debug, warn};
 
-use super::message::MAX_DESCENDANT_COUNT;
+use super::checkpoint::CheckpointSources;
+use super::message::BlockProof;
 use crate::chain::{Chain, ChainState};
 use crate::validator_sets::ValidatorSetCache;
 
@@ -29,78 +30,62 @@ pub(super) trait FinalityVerifier {
     /// Checks a commit certificate of `header`.
     fn verify_finality(&mut self, header: &Header, certificate: &Certificate) -> Finality;
 
-    /// Checks that `descendants` extend `header`, and that the last certifies its parent's state.
-    fn verify_descendants(&mut self, header: &Header, descendants: &[Arc<Header>]) -> Finality;
+    /// Returns whether the validators that [`Self::verify_finality`] knows certainly have locked
+    /// bonds. Only then may they anchor a snapshot, whose state the node does not execute.
+    fn has_bonded_validators(&self) -> bool;
+
+    /// Returns the ID of the final block of `height`, if `proof` leads to a trusted history root.
+    fn verify_block_proof(&self, height: Height, proof: &BlockProof) -> Option<BlockId>;
 
     /// Returns the commit certificate of `header` that its stored child holds.
     fn find_stored_certificate(&self, header: &Header) -> Option<Certificate>;
 
-    /// Returns the height above which the verifier needs key updates.
-    fn get_key_height(&mut self) -> Height;
+    /// Selects the root of trust for the responses to one survey, and returns its height.
+    fn select_root(&mut self) -> Height;
 
-    /// Applies the valid prefix of `page`, and returns whether it added keys.
-    fn apply_key_updates(&mut self, page: &KeyUpdatePage) -> bool;
+    /// Trusts the history root of `certification` if that follows from the selected root. Returns
+    /// whether its key path is a valid prefix instead, which the next survey continues.
+    fn apply_certification(&mut self, certification: &Certification) -> bool;
 }
 
-/// What the node trusts: its own state, which descends from genesis, and `--checkpoint-file`.
+/// What the node trusts: its own state, which descends from genesis, and its operator's checkpoints.
 pub(super) struct TrustRoot {
     chain: Arc<Chain>,
     genesis: GenesisHeader,
     chain_id: ChainId,
     validator_sets: ValidatorSetCache,
-    keys: KeyHistory,
-    /// A height below the checkpoint whose keys a proof needed.
-    missing_key_height: Option<Height>,
+    sources: CheckpointSources,
+    /// The highest checkpoint that was downloaded or verified.
+    newest_checkpoint: Option<Checkpoint>,
+    /// The root of the current survey; `None` if every checkpoint has expired.
+    selected_root: Option<Checkpoint>,
+    /// The history root of the last valid certification.
+    certified_history: Option<MerkleRoot>,
     has_reported_expiry: bool,
 }
 
 impl TrustRoot {
-    pub fn new(
-        chain: Arc<Chain>,
-        genesis: GenesisHeader,
-        checkpoint: Option<Checkpoint>,
-    ) -> Result<Self, TrustError> {
-        let keys = match checkpoint {
-            Some(checkpoint) => KeyHistory::from_checkpoint(&genesis, checkpoint)?,
-            None => KeyHistory::from_genesis(&genesis),
-        };
-        Ok(Self {
+    pub fn new(chain: Arc<Chain>, genesis: GenesisHeader, sources: CheckpointSources) -> Self {
+        Self {
             chain,
             chain_id: genesis.compute_chain_id(),
             genesis,
             validator_sets: ValidatorSetCache::default(),
-            keys,
-            missing_key_height: None,
+            sources,
+            newest_checkpoint: None,
+            selected_root: None,
+            certified_history: None,
             has_reported_expiry: false,
-        })
-    }
-
-    fn find_signer(&self, header: &Header) -> Result<GroupKey, TrustError> {
-        self.keys.check_age(self.chain.get_clock().get_unix_time_ms())?;
-        let keys = self.keys.get_keys(header.height.get_previous().unwrap_or_default())?;
-        let randomness = compute_randomness(&self.chain_id, Some(&header.beacon));
-        Ok(keys[select_group_index(&randomness, keys.len())])
-    }
-
-    fn follow_page(&mut self, page: &KeyUpdatePage) -> Result<(), TrustError> {
-        let changes = page.updates.iter().flat_map(|update| update.changes.iter().cloned());
-        self.keys.prepend_changes(&changes.collect::<Vec<_>>())?;
-        let trusted_height = self.keys.get_checkpoint().height;
-        if page.pruned_height > trusted_height {
-            return Err(TrustError::Expired(trusted_height));
         }
-        let now_ms = self.chain.get_clock().get_unix_time_ms();
-        page.updates.iter().try_for_each(|update| self.keys.apply_update(update, now_ms))
     }
 
-    fn record_error(&mut self, error: &TrustError) {
-        match error {
-            TrustError::UnknownKeys(height) => self.missing_key_height = Some(*height),
-            TrustError::Expired(_) if !std::mem::replace(&mut self.has_reported_expiry, true) => {
-                warn!(%error, "cannot verify a peer's snapshot without --checkpoint-file");
-            }
-            _ => debug!(%error, "cannot follow the group keys"),
-        }
+    fn get_time_ms(&self) -> u64 {
+        self.chain.get_clock().get_unix_time_ms()
+    }
+
+    fn record_checkpoint(&mut self, checkpoint: Option<Checkpoint>) {
+        let checkpoints = self.newest_checkpoint.into_iter().chain(checkpoint);
+        self.newest_checkpoint = checkpoints.max_by_key(|checkpoint| checkpoint.height);
     }
 }
 
@@ -121,30 +106,21 @@ impl FinalityVerifier for TrustRoot {
         if is_valid { Finality::Proven } else { Finality::Invalid }
     }
 
-    fn verify_descendants(&mut self, header: &Header, descendants: &[Arc<Header>]) -> Finality {
-        let parents = std::iter::once(header).chain(descendants.iter().map(Arc::as_ref));
-        let links = parents.zip(descendants);
-        if descendants.len() > MAX_DESCENDANT_COUNT
-            || links.clone().any(|(parent, child)| child.parent_id != parent.compute_id())
-        {
-            return Finality::Invalid;
-        }
-        let Some((parent, child)) = links.last() else { return Finality::Unverifiable };
-        let Some(signature) = &child.parent_state_signature else { return Finality::Invalid };
-        let Ok(signer) = self.find_signer(parent).inspect_err(|error| self.record_error(error))
-        else {
-            return Finality::Unverifiable;
-        };
-        let statement = StateStatement {
-            height: parent.height,
-            block_id: child.parent_id,
-            timestamp_ms: parent.timestamp_ms,
-            state_root: child.parent_state_root,
-        };
-        // The signer may be wrong because an update is missing, so a failure proves nothing.
-        let is_valid =
-            signer.verify_signature(&statement.compute_message(&self.chain_id), signature);
-        if is_valid { Finality::Proven } else { Finality::Unverifiable }
+    fn has_bonded_validators(&self) -> bool {
+        let age_ms = self.get_time_ms().saturating_sub(self.chain.read_state().tip.timestamp_ms);
+        age_ms <= self.genesis.get_max_key_age_ms()
+    }
+
+    fn verify_block_proof(
+        &self,
+        height: Height,
+        BlockProof { root, entry }: &BlockProof,
+    ) -> Option<BlockId> {
+        let is_trusted = self.certified_history == Some(*root)
+            || self.selected_root?.has_history_root(&self.chain_id, root);
+        let HistoryBlock::Recorded(block) = entry.leaf.block else { return None };
+        let has_height = Some(Height(entry.path.leaf_index)) == height.get_previous();
+        (is_trusted && has_height && entry.is_under_root(root)).then_some(block.block_id)
     }
 
     fn find_stored_certificate(&self, header: &Header) -> Option<Certificate> {
@@ -152,24 +128,54 @@ impl FinalityVerifier for TrustRoot {
         child.parent_certificate.clone().filter(|_| child.parent_id == header.compute_id())
     }
 
-    fn get_key_height(&mut self) -> Height {
-        let local_checkpoint = self.chain.read_state().create_checkpoint();
-        if local_checkpoint.height > self.keys.get_checkpoint().height {
-            self.keys = KeyHistory::from_checkpoint(&self.genesis, local_checkpoint)
-                .expect("the local state has valid keys");
+    fn select_root(&mut self) -> Height {
+        let downloaded_checkpoint = self.sources.poll_download();
+        self.record_checkpoint(downloaded_checkpoint);
+        let (local_checkpoint, now_ms) =
+            (self.chain.read_state().create_checkpoint(), self.get_time_ms());
+        self.certified_history = None;
+        self.selected_root =
+            [Some(local_checkpoint), self.newest_checkpoint, self.sources.checkpoint]
+                .into_iter()
+                .flatten()
+                .filter(|checkpoint| !checkpoint.is_expired(&self.genesis, now_ms))
+                .chain(self.sources.load_confirmed_checkpoint(&self.genesis, now_ms))
+                .max_by_key(|checkpoint| checkpoint.height);
+        if self.selected_root.is_none() {
+            self.sources.start_download(&self.genesis, now_ms);
+            if self.sources.urls.is_empty()
+                && !std::mem::replace(&mut self.has_reported_expiry, true)
+            {
+                warn!(
+                    "cannot verify a peer's snapshot: every root of trust is older than \
+                     evidence_period; pass a current --checkpoint, --checkpoint-file or \
+                     --checkpoint-url, or run `dervanta confirm-checkpoint` if the chain is paused"
+                );
+            }
         }
-        // A height that a faulty peer named affects one survey, and none below the tip matters.
-        (self.missing_key_height.take())
-            .filter(|&height| height >= self.chain.get_height())
-            .unwrap_or(self.keys.get_checkpoint().height)
+        self.selected_root.unwrap_or(local_checkpoint).height
     }
 
-    fn apply_key_updates(&mut self, page: &KeyUpdatePage) -> bool {
-        let trusted_height = self.keys.get_checkpoint().height;
-        if let Err(error) = self.follow_page(page) {
-            self.record_error(&error);
+    fn apply_certification(&mut self, certification: &Certification) -> bool {
+        let Some(start) = self.selected_root else { return false };
+        let Certification { key_path, state } = certification;
+        if let Err(error) = key_path.verify_keys(&self.chain_id, &start) {
+            debug!(%error, "cannot follow a peer's key path");
+            return false;
         }
-        self.keys.get_checkpoint().height > trusted_height
+        if certification.verify_signature(&self.chain_id).is_err() {
+            let end = key_path.get_end_checkpoint(&self.chain_id);
+            self.record_checkpoint(end);
+            return end.is_some();
+        }
+        let statement = &state.certificate.statement;
+        self.record_checkpoint(Some(Checkpoint::from_state(
+            &self.chain_id,
+            statement,
+            &state.summary,
+        )));
+        self.certified_history = Some(state.summary.history);
+        false
     }
 }
 

@@ -252,10 +252,7 @@ async fn ends_at_a_lost_block_instead_of_skipping_it() {
     let mut reader = open_events(&node, "topics=block&after=30").await;
     assert_eq!(reader.read_ids(2).await, ["31-1", "32-1"]);
     assert_eq!(reader.read_frame().await, None);
-    assert_eq!(
-        node.api.get_refusal("/v1/events?last_event_id=32-4294967295").await,
-        (503, Unavailable)
-    );
+    assert_eq!(node.api.get_refusal("/v1/events?last_event_id=33-0").await, (503, Unavailable));
 }
 
 #[tokio::test]

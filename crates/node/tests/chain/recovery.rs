@@ -142,9 +142,11 @@ async fn withholds_a_corrupt_old_block_until_it_is_repaired() {
     corrupt_block(&fixture, &history.blocks[2]);
     let mut node = check_recovery(&fixture, &history, 12).await;
     assert_eq!(node.chain.read_final_block(Height(3)), None);
-    for path in ["/v1/blocks/3", "/v1/blocks/3/body", "/v1/beacons/3", "/v1/beacons/4"] {
+    for path in ["/v1/blocks/3", "/v1/blocks/3/body"] {
         assert_eq!(node.api.get_refusal(path).await, (503, Unavailable));
     }
+    let beacon: api::BeaconResponse = node.api.get_json("/v1/beacons/3").await;
+    assert_eq!(beacon.signature, history.blocks[2].block.header.beacon);
     assert_eq!(node.chain.get_damaged_heights(), [Height(3)]);
     node.writer.repair_block(&history.blocks[2]).unwrap();
     assert_eq!(node.chain.get_damaged_heights(), []);

@@ -1,6 +1,5 @@
 //! The membership state of version 1 as that of version 2.
 
-use dervanta_crypto::Hash;
 use dervanta_membership::Membership;
 use dervanta_types::{Height, LaneSchedule, Parameters, Region};
 use dervanta_version1::membership as version1;
@@ -43,15 +42,7 @@ pub(super) fn migrate_membership(source: &version1::Membership, timestamp_ms: u6
     let upgrade_height = source.height.get_next();
     let period = parameters.evidence_period;
     let bond_lock = (period, period * parameters.round_interval_ms);
-    let log = &groups.key_log;
-    let pruned_height = log
-        .updates
-        .back()
-        .map_or(log.pruned_height, |update| update.state.certificate.statement.height);
-    let key_log = (
-        (pruned_height, Hash::ZERO, Vec::<()>::new()),
-        (&log.pending_changes, log.change_height, log.group_keys_hash),
-    );
+    let key_log = super::history::migrate_key_log(source);
     reencode(&(
         (Parameters::from(parameters), source.height, upgrade_height, upgrade_height, bond_lock),
         (Vec::from_iter(0..next_id), &registry.validators, tenures),

@@ -16,11 +16,11 @@ use std::sync::{Arc, OnceLock};
 
 use dervanta_ledger::Ledger;
 use dervanta_membership::Membership;
-use dervanta_types::{Block, GenesisHeader};
+use dervanta_types::{Block, GenesisHeader, History, HistoryRecord};
 use dervanta_version1 as version1;
 
 pub use self::results::decode_results;
-use crate::{BlockOutput, History, SnapshotError, State, Tip};
+use crate::{BlockOutput, SnapshotError, State, Tip};
 
 /// Dereferences to the [`Ledger`].
 ///
@@ -108,14 +108,15 @@ impl State {
         let mut source = Arc::unwrap_or_clone(source);
         let executed_block = results::migrate_executed_block(source.execute_block(block));
         *self = Self::from_version1(source);
-        BlockOutput { executed_block, events: Vec::new() }
+        BlockOutput { executed_block, events: Vec::new(), history_records: Vec::new() }
     }
 
-    /// Ends version 1, if the tip has it. The first block of version 2 starts with this.
-    pub(crate) fn finish_version1(&mut self) {
-        if let Some(source) = self.version1.take() {
-            self.history = history::migrate_history(&source);
-        }
+    /// Ends version 1, if the tip has it, and returns the history records of all its heights. The
+    /// first block of version 2 starts with this.
+    pub(crate) fn finish_version1(&mut self) -> Vec<Arc<HistoryRecord>> {
+        let Some(source) = self.version1.take() else { return Vec::new() };
+        let entries = history::list_history_entries(&source, &self.tip);
+        entries.into_iter().map(|entry| self.history.append_entry(entry)).collect()
     }
 }
 

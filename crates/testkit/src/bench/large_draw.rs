@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use dervanta_client::{Client, ClientConfig, SendOptions, SendOutcome, Signer};
+use dervanta_client::{Client, SendOptions, SendOutcome, Signer};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{
     AccountId, Amount, Created, DrawId, DrawTerms, MAX_PURCHASE_COUNT, Operation, Outcome, Prize,
@@ -82,7 +82,7 @@ pub async fn create_large_draw(options: LargeDrawOptions) -> Result<LargeDrawRep
     );
     let manifest = DevnetManifest::read(&options.devnet)?;
     ensure!(manifest.account_count > 0, "{} has account_count 0", options.devnet.display());
-    let config = ClientConfig::new(manifest.list_api_urls(), manifest.chain_id);
+    let config = manifest.create_client_config();
     let client = Client::connect(config).await?;
     let buyer_count = manifest.account_count.min(MAX_BUYER_COUNT).min(purchase_count);
     let buyers = (0..buyer_count).into_par_iter().map(|id| manifest.create_signer(AccountId(id)));

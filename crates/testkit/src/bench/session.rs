@@ -87,7 +87,7 @@ impl Session {
     pub async fn connect_client(&self, timeout: Duration) -> Result<Client> {
         let config = ClientConfig {
             observer: self.observer.clone(),
-            ..ClientConfig::new(self.manifest.list_api_urls(), self.manifest.chain_id)
+            ..self.manifest.create_client_config()
         };
         let client = Client::connect(config).await.context("cannot connect to the devnet")?;
         self.history.catch_up_replay(&client, timeout).await?;

@@ -7,6 +7,7 @@ use anyhow::Result;
 
 use super::configuration::Configuration;
 use super::layout::Layout;
+use super::manifest::list_checkpoint_urls;
 use super::ports::Service;
 use crate::files::format_path;
 
@@ -53,6 +54,11 @@ impl CommandBuilder<'_> {
         let mut command = vec![format_path(&executable)?, "node".to_owned()];
         for (flag, value) in valued_flags {
             command.extend(value.into_iter().flat_map(|value| [flag.to_owned(), value]));
+        }
+        for url in list_checkpoint_urls(configuration.get_node_count(), |node| {
+            configuration.get_api_url(node)
+        }) {
+            command.extend(["--checkpoint-url".to_owned(), url]);
         }
         command.extend(configuration.is_wan.then(|| "--wan".to_owned()));
         if index < ARCHIVE_NODE_COUNT {

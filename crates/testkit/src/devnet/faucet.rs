@@ -11,7 +11,7 @@ use axum::http::Method;
 use dervanta_api::HttpError;
 use dervanta_client::{Client, ClientConfig, ClientError, NodeClient, SendOutcome, Signer};
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_types::api::{ApiError, ErrorCode, ReadOptions};
+use dervanta_types::api::{ApiError, CheckpointResponse, ErrorCode, ReadOptions};
 use dervanta_types::{AccountId, Amount, ChainId, Created, Height, Operation, Outcome};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select_ok};
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::DevnetManifest;
+use super::manifest::create_client_config;
 
 const GRANT_AMOUNT: Amount = Amount(100_000);
 /// Maximum number of well-formed requests within any [`RATE_WINDOW`], from all clients together.
@@ -118,20 +119,29 @@ impl Faucet {
         payment
     }
 
-    /// The faucet trusts the devnet's own nodes for the current keys, so it works on a chain of
-    /// any age and after any idle time.
-    async fn connect_client(&self) -> Result<Client, HttpError> {
+    /// Returns the checkpoint of the first synced node that answers.
+    pub async fn fetch_checkpoint(&self) -> Result<CheckpointResponse, HttpError> {
         let requests = self.endpoints.iter().map(|endpoint| {
             Box::pin(async move {
                 NodeClient::new(endpoint).get_checkpoint(ReadOptions::default()).await
             })
         });
-        let (checkpoint, _) = select_ok(requests).await.map_err(|error| {
+        let (response, _) = select_ok(requests).await.map_err(|error| {
             create_error(ErrorCode::Unavailable, format!("no node is synced: {error}"))
         })?;
-        let config = ClientConfig::new(self.endpoints.clone(), self.chain_id);
-        let config =
-            ClientConfig { checkpoint: Some(checkpoint), send_timeout: PAYMENT_TIMEOUT, ..config };
+        Ok(response)
+    }
+
+    /// The faucet trusts the devnet's own nodes for the current keys, so it works on a chain of
+    /// any age and after any idle time.
+    async fn connect_client(&self) -> Result<Client, HttpError> {
+        let response = self.fetch_checkpoint().await?;
+        let config = create_client_config(self.endpoints.clone(), self.chain_id);
+        let config = ClientConfig {
+            checkpoint: Some(response.checkpoint),
+            send_timeout: PAYMENT_TIMEOUT,
+            ..config
+        };
         Client::connect(config).await.map_err(convert_client_error)
     }
 

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use dervanta_client::Signer;
+use dervanta_client::{ClientConfig, Signer};
 use dervanta_crypto::Hash;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_node::describe_peer;
@@ -18,6 +18,8 @@ use super::ports::Service;
 use crate::files::{check_version, read_json_file};
 
 const MANIFEST_VERSION: u32 = 1;
+/// Maximum number of nodes that a client or a syncing node asks for a checkpoint.
+const MAX_CHECKPOINT_URL_COUNT: usize = 6;
 
 /// The content of `devnet.json`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +40,9 @@ pub struct DevnetManifest {
     /// Base URL of the explorer and the faucet. Only the `devnet` command serves them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub explorer_url: Option<String>,
+    /// Serves a current checkpoint, for a chain that is older than its evidence period.
+    #[serde(default)]
+    pub checkpoint_url: String,
     /// The nodes, in order of index.
     pub nodes: Vec<NodeManifest>,
 }
@@ -96,6 +101,7 @@ impl DevnetManifest {
             account_count: configuration.account_count,
             item_count: configuration.item_count,
             explorer_url: None,
+            checkpoint_url: format_checkpoint_url(&configuration.get_api_url(0)),
             nodes: (0..configuration.get_node_count()).map(describe_node).collect(),
         })
     }
@@ -118,6 +124,43 @@ impl DevnetManifest {
     pub fn list_api_urls(&self) -> Vec<String> {
         self.nodes.iter().map(|node| node.api_url.clone()).collect()
     }
+
+    /// Returns the URLs at which the network serves its checkpoint.
+    pub fn list_checkpoint_urls(&self) -> Vec<String> {
+        list_checkpoint_urls(self.nodes.len(), |index| self.nodes[index].api_url.clone())
+    }
+
+    /// Returns the settings of a client of every node, which works on a chain of any age.
+    pub fn create_client_config(&self) -> ClientConfig {
+        create_client_config(self.list_api_urls(), self.chain_id)
+    }
+}
+
+/// Returns the settings of a client that works on a test network of any age.
+///
+/// Whoever runs the network holds every key, so the client trusts its nodes for a checkpoint. It
+/// stores none, because a testnet that is started anew has the same chain ID.
+pub(crate) fn create_client_config(endpoints: Vec<String>, chain_id: ChainId) -> ClientConfig {
+    let checkpoint_urls = list_checkpoint_urls(endpoints.len(), |index| endpoints[index].clone());
+    ClientConfig {
+        checkpoint_urls,
+        checkpoint_directory: None,
+        ..ClientConfig::new(endpoints, chain_id)
+    }
+}
+
+/// Returns the checkpoint URLs of a few of `node_count` nodes, spread over their indices.
+pub(super) fn list_checkpoint_urls(
+    node_count: usize,
+    get_api_url: impl Fn(usize) -> String,
+) -> Vec<String> {
+    let indices = (0..node_count).step_by(node_count.div_ceil(MAX_CHECKPOINT_URL_COUNT).max(1));
+    indices.map(|index| format_checkpoint_url(&get_api_url(index))).collect()
+}
+
+/// The URL also answers while the chain is paused. Its reader refuses an expired checkpoint.
+fn format_checkpoint_url(api_url: &str) -> String {
+    format!("{api_url}/v1/checkpoint?allow_stale=true")
 }
 
 fn get_manifest_version() -> u32 {

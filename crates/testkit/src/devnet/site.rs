@@ -1,4 +1,4 @@
-//! The devnet's web site: the explorer's files, its `/config.json`, and the faucet.
+//! The devnet's web site: the explorer's files, its `/config.json`, a checkpoint, and the faucet.
 
 use std::env;
 use std::net::Ipv4Addr;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use axum::extract::Request;
+use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
@@ -78,11 +78,15 @@ pub(super) async fn serve_site(
         "version": CONFIG_VERSION,
         "chain_id": manifest.chain_id,
         "endpoints": endpoints,
+        "checkpoint_url": format!("http://{}/checkpoint.json", listener.local_addr()?),
         "faucet_url": format!("http://{}/faucet", listener.local_addr()?),
     });
     let faucet = Arc::new(Faucet::new(&manifest, endpoints));
+    let get_checkpoint =
+        async |State(faucet): State<Arc<Faucet>>| faucet.fetch_checkpoint().await.map(Json);
     let router = Router::new()
         .route("/config.json", get(|| async { Json(config) }))
+        .route("/checkpoint.json", get(get_checkpoint).with_state(faucet.clone()))
         .route("/faucet", any(handle_faucet_request).with_state(faucet))
         // The layer covers only the routes above, so another origin cannot read the files.
         .layer(CorsLayer::permissive())

@@ -24,10 +24,7 @@ impl Probe {
         manifest: &DevnetManifest,
         checkpoint: Option<Checkpoint>,
     ) -> Result<Self> {
-        let config = ClientConfig {
-            checkpoint,
-            ..ClientConfig::new(manifest.list_api_urls(), manifest.chain_id)
-        };
+        let config = ClientConfig { checkpoint, ..manifest.create_client_config() };
         let client = Client::connect(config).await.context("cannot connect to the devnet")?;
         Ok(Self { client, signer: manifest.create_signer(AccountId(manifest.account_count - 1)) })
     }

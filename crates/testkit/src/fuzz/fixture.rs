@@ -5,7 +5,8 @@ use std::sync::LazyLock;
 use dervanta_client::Verifier;
 use dervanta_crypto::{Hash, bls, ed25519};
 use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger, LedgerBuilder};
-use dervanta_state::History;
+use dervanta_membership::KeyLog;
+use dervanta_state::build_history_entry;
 use dervanta_types::api::BeaconResponse;
 use dervanta_types::*;
 
@@ -37,7 +38,7 @@ impl Fixture {
         let summarize_state = |ledger: &Ledger, history: &History| StateSummary {
             ledger: ledger.get_summary(),
             history: history.get_root(),
-            group_keys_hash: hash_group_keys(&[group]),
+            group_keys: compute_list_root(&[group]),
             membership_hash: Hash::ZERO,
         };
         let mut history = History::default();
@@ -48,7 +49,8 @@ impl Fixture {
             genesis_dealer_count: 1,
             group_keys: vec![group],
             state: GenesisState::Version2(summarize_state(&ledger, &history)),
-        });
+        })
+        .with_time(1);
         let (chain_id, height) = (verifier.get_chain_id(), Height(1));
 
         // Half of the IDs retire in block 1, and the others stay in the replay set.
@@ -60,20 +62,34 @@ impl Fixture {
         let transactions: Vec<_> =
             (0..).zip(list_operations(account)).map(sign_operation).collect();
         let block = execute_next_block(&mut ledger, chain_id, &transactions);
-        history.append_block(&block);
+        let beacon_signature =
+            group_secret.sign(&compute_beacon_message(&chain_id, height, None).0);
+        let block_id = BlockId([3; 32]);
+        let record = BlockRecord {
+            block_id,
+            timestamp_ms: 1,
+            beacon: beacon_signature,
+            group,
+            active_group_count: 1,
+        };
+        history.append_entry(build_history_entry(
+            record,
+            &block,
+            &ledger,
+            &KeyLog::create_initial(&[group]),
+        ));
 
         let summary = summarize_state(&ledger, &history);
-        let (block_id, state_root) = (BlockId([3; 32]), summary.compute_root());
+        let state_root = summary.compute_root();
         let statement = StateStatement { height, block_id, timestamp_ms: 1, state_root };
         let signature = group_secret.sign(&statement.compute_message(&chain_id).0);
         let certificate = StateCertificate { statement, group_id: group.group_id, signature };
 
-        let signature = group_secret.sign(&compute_beacon_message(&chain_id, height, None).0);
         let beacon = BeaconResponse {
             height,
-            signature,
+            signature: beacon_signature,
             previous_signature: chain_id.0.to_vec(),
-            randomness: compute_randomness(&chain_id, Some(&signature)),
+            randomness: compute_randomness(&chain_id, Some(&beacon_signature)),
             group_id: group.group_id,
             group_public_key: group.public_key,
         };
@@ -102,7 +118,8 @@ impl Fixture {
     }
 
     fn prove_history(&self) -> LeafProof<HistoryEntry> {
-        self.history.prove_entry(Height(1)).expect("block 1 is executed")
+        prove_history_entry(Height(1), Height(1), |height| self.history.get_record(height).cloned())
+            .expect("block 1 is executed")
     }
 }
 

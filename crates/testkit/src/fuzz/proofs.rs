@@ -43,7 +43,10 @@ fn verify_claim(claim: Claim) -> Result<(), VerificationError> {
             assert_eq!(claimed, FIXTURE.state);
         }
         Claim::Beacon(beacon) => {
-            assert_eq!(*verifier.verify_beacon(beacon.height, &beacon)?, FIXTURE.beacon);
+            assert_eq!(
+                *verifier.verify_beacon(&state, beacon.height, &beacon, None)?,
+                FIXTURE.beacon
+            );
         }
         Claim::Account(id, proof) => {
             assert_eq!(Some(verifier.verify_record(&state, id.0, &proof)?), ledger.get_account(id));

@@ -3,7 +3,6 @@
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::{BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, bls, hash_bytes};
 use dervanta_ledger::{BlockContext, Ledger, LedgerBuilder};
-use dervanta_state::History;
 use dervanta_testkit::replay::{BlockInput, Model, ReplayedBlock};
 use dervanta_types::*;
 
@@ -43,7 +42,7 @@ impl TestChain {
             state: GenesisState::Version2(StateSummary {
                 ledger: ledger.get_summary(),
                 history: History::default().get_root(),
-                group_keys_hash: hash_group_keys(&group_keys),
+                group_keys: compute_list_root(&group_keys),
                 membership_hash: Hash::ZERO,
             }),
             group_keys,

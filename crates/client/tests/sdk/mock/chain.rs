@@ -2,15 +2,17 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use dervanta_client::Signer;
 use dervanta_crypto::bls::SecretKey;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger, LedgerBuilder};
-use dervanta_state::History;
+use dervanta_membership::KeyLog;
+use dervanta_state::{build_history_entry, list_finished_draws};
 use dervanta_types::api::*;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -18,6 +20,7 @@ use tokio::sync::watch;
 pub const ACCOUNT_COUNT: u8 = 20;
 pub const INITIAL_BALANCE: u64 = 1_000_000_000;
 pub const GROUP_COUNT: u8 = 4;
+pub const EVIDENCE_PERIOD: Duration = Duration::from_secs(5 * 120_960);
 const NETWORK_DELAY_MS: u64 = 200;
 
 pub type SharedChain = Arc<Mutex<MockChain>>;
@@ -29,9 +32,8 @@ pub struct MockChain {
     /// Like `beacons` and `blocks`, it has height `h` at index `h - 1`.
     pub states: Vec<CertifiedState>,
     pub beacons: Vec<BeaconResponse>,
-    /// One update for each change.
-    pub updates: Vec<KeyUpdate>,
-    /// Nodes serve only the updates above it.
+    pub key_log: KeyLog,
+    /// Nodes serve no key path from below it.
     pub pruned_height: Height,
     pub pending: HashMap<TransactionId, Transaction>,
     pub block_events: watch::Sender<()>,
@@ -39,7 +41,9 @@ pub struct MockChain {
     pub clock_lag: Duration,
     /// Replaces the clock, which makes the chain reproducible.
     pub fixed_timestamp_ms: Option<u64>,
-    group_keys_hash: Hash,
+    /// The height and the group count of each rotation.
+    rotations: Vec<(Height, u32)>,
+    history_records: Vec<Arc<HistoryRecord>>,
     history: History,
     blocks: Vec<ExecutedBlock>,
     receipt_positions: HashMap<TransactionId, (Height, usize)>,
@@ -51,7 +55,7 @@ pub fn create_signer(index: u8) -> Signer {
 }
 
 pub fn derive_group_key(group_id: GroupId) -> SecretKey {
-    SecretKey::from_seed(&[group_id.0 as u8; 32])
+    SecretKey::from_seed(&encoding::hash_value("mock/group", &group_id).0)
 }
 
 fn list_group_keys(first_index: u32, count: u32) -> Vec<GroupKey> {
@@ -74,6 +78,21 @@ pub fn create_empty_chain(round_interval_ms: u64) -> MockChain {
 
 /// Returns a chain at height 0 with `network_delay_ms`.
 pub fn create_chain_with_delay(round_interval_ms: u64, network_delay_ms: u64) -> MockChain {
+    let parameters = Parameters { round_interval_ms, network_delay_ms, ..Default::default() };
+    create_chain_from_genesis(parameters, get_unix_time_ms())
+}
+
+/// Returns a chain at height 1 whose genesis and blocks are `age` old, until its `clock_lag` changes.
+pub fn create_old_chain(age: Duration) -> SharedChain {
+    let timestamp_ms = get_unix_time_ms() - age.as_millis() as u64;
+    let mut chain = create_chain_from_genesis(Parameters::default(), timestamp_ms);
+    chain.clock_lag = age;
+    chain.produce_block(&[]);
+    Arc::new(Mutex::new(chain))
+}
+
+/// Returns a chain at height 0 whose genesis has `parameters` and `timestamp_ms`.
+pub fn create_chain_from_genesis(parameters: Parameters, timestamp_ms: u64) -> MockChain {
     let mut builder = LedgerBuilder::new();
     for index in 0..ACCOUNT_COUNT {
         let public_key = SigningKey::from_seed(&[index; 32]).get_public_key();
@@ -83,25 +102,26 @@ pub fn create_chain_with_delay(round_interval_ms: u64, network_delay_ms: u64) ->
     let group_keys = list_group_keys(0, GROUP_COUNT.into());
     let genesis = GenesisHeader {
         version: PROTOCOL_VERSION,
-        parameters: Parameters { round_interval_ms, network_delay_ms, ..Default::default() },
-        timestamp_ms: 0,
+        parameters,
+        timestamp_ms,
         genesis_dealer_count: 1,
         state: GenesisState::Version2(StateSummary {
             ledger: ledger.get_summary(),
             history: History::default().get_root(),
-            group_keys_hash: hash_group_keys(&group_keys),
+            group_keys: compute_list_root(&group_keys),
             membership_hash: Hash::ZERO,
         }),
         group_keys,
     };
     MockChain {
         chain_id: genesis.compute_chain_id(),
-        group_keys_hash: hash_group_keys(&genesis.group_keys),
+        key_log: KeyLog::create_initial(&genesis.group_keys),
         genesis,
         ledger,
         states: Vec::new(),
         beacons: Vec::new(),
-        updates: Vec::new(),
+        rotations: Vec::new(),
+        history_records: Vec::new(),
         pruned_height: Height(0),
         pending: HashMap::new(),
         block_events: watch::Sender::new(()),
@@ -171,8 +191,11 @@ impl MockChain {
 
     /// Groups retire in order of ID, so this is also the lowest ID that is active after `height`.
     fn count_retired_groups(&self, height: Height) -> u32 {
-        let updates = self.updates.iter().filter(|update| update.get_height() <= height);
-        updates.map(|update| update.changes[0].removed.len() as u32).sum()
+        self.rotations
+            .iter()
+            .filter(|rotation| rotation.0 <= height)
+            .map(|rotation| rotation.1)
+            .sum()
     }
 
     /// Returns the group of `height`, whose randomness is `randomness`.
@@ -191,17 +214,48 @@ impl MockChain {
 
     /// Produces a block that replaces the oldest `group_count` groups.
     pub fn rotate_groups(&mut self, group_count: u32) {
-        let first_index = self.count_retired_groups(self.get_height());
-        let change = KeyChange {
-            height: self.get_height().get_next(),
-            previous_height: self.updates.last().map_or(Height(0), KeyUpdate::get_height),
-            previous_hash: self.group_keys_hash,
-            added: list_group_keys(first_index + u32::from(GROUP_COUNT), group_count),
-            removed: list_group_keys(first_index, group_count),
-        };
-        self.group_keys_hash = change.compute_hash();
+        let (height, old_keys) = (self.get_height().get_next(), self.get_keys(self.get_height()));
+        self.rotations.push((height, group_count));
+        self.key_log.record_change(height, &old_keys, &self.get_keys(height));
         self.produce_block(&[]);
-        self.updates.push(KeyUpdate { state: self.get_state(), changes: vec![change] });
+        self.key_log.append_update(self.get_state());
+    }
+
+    pub fn get_checkpoint(&self) -> Checkpoint {
+        let CertifiedState { certificate, summary } = self.get_state();
+        Checkpoint::from_state(&self.chain_id, &certificate.statement, &summary)
+    }
+
+    pub fn find_key_path(&self, start_height: Height, group_id: GroupId) -> Option<KeyPath> {
+        self.key_log.find_path(&self.get_keys(self.get_height()), start_height, group_id)
+    }
+
+    /// Proves the entry of `height` under the root of `root_height`, or else of the newest state.
+    pub fn prove_history(
+        &self,
+        height: Height,
+        root_height: Option<Height>,
+    ) -> Option<LeafProof<HistoryEntry>> {
+        let load_record = |height: Height| self.history_records.get(height.to_index() - 1).cloned();
+        prove_history_entry(height, root_height.unwrap_or(self.get_height()), load_record)
+    }
+
+    pub fn prove_finished_draw(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+    ) -> Option<FinishedDrawProof> {
+        self.blocks.iter().find_map(|block| {
+            let records = list_finished_draws(&self.ledger, &block.results);
+            let record = prove_list_element(
+                &records,
+                records.iter().position(|record| record.draw_id == id)?,
+            )?;
+            Some(FinishedDrawProof {
+                record,
+                history: self.prove_history(block.results.height, root_height)?,
+            })
+        })
     }
 
     /// Returns the beacon of `height` as `group_id` signs it, or else the selected group.
@@ -232,9 +286,10 @@ impl MockChain {
 
     pub fn produce_block(&mut self, transactions: &[Transaction]) {
         self.produce_beacon();
-        let BeaconResponse { height, randomness, .. } = *self.beacons.last().unwrap();
-        let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap() - self.clock_lag;
-        let timestamp_ms = self.fixed_timestamp_ms.unwrap_or(time.as_millis() as u64);
+        let BeaconResponse { height, randomness, signature: beacon, .. } =
+            *self.beacons.last().unwrap();
+        let time_ms = get_unix_time_ms() - self.clock_lag.as_millis() as u64;
+        let timestamp_ms = self.fixed_timestamp_ms.unwrap_or(time_ms);
         let parent_statement = self.states.last().map(|state| &state.certificate.statement);
         let context = BlockContext {
             chain_id: self.chain_id,
@@ -249,20 +304,30 @@ impl MockChain {
         for (index, receipt) in block.results.receipts.iter().enumerate() {
             self.receipt_positions.insert(receipt.transaction_id, (height, index));
         }
-        self.history.append_block(&block);
+        let group_id = self.select_group(height, &randomness);
+        let (group, active_group_count) = (list_group_keys(group_id.0, 1)[0], GROUP_COUNT.into());
+        let record = BlockRecord {
+            block_id: BlockId([0; 32]),
+            timestamp_ms,
+            beacon,
+            group,
+            active_group_count,
+        };
+        let entry = build_history_entry(record, &block, &self.ledger, &self.key_log);
+        self.history_records.push(self.history.append_entry(entry));
         self.blocks.push(block);
-        let (ledger, group_keys_hash) = (self.ledger.get_summary(), self.group_keys_hash);
+        let signer_keys = self.key_log.list_signer_keys(&self.get_keys(height), height);
+        let (ledger, group_keys) = (self.ledger.get_summary(), compute_list_root(&signer_keys));
         let history = self.history.get_root();
         let summary = StateSummary {
             ledger,
             history,
-            group_keys_hash,
+            group_keys,
             ..self.genesis.state.get_summary().unwrap()
         };
         let state_root = summary.compute_root();
         let statement =
             StateStatement { height, block_id: BlockId([0; 32]), timestamp_ms, state_root };
-        let group_id = self.select_group(height, &randomness);
         let signature =
             derive_group_key(group_id).sign(&statement.compute_message(&self.chain_id).0);
         let certificate = StateCertificate { statement, group_id, signature };
@@ -283,12 +348,12 @@ impl MockChain {
         let block = &self.blocks[height.to_index() - 1];
         let path = block.receipt_tree.prove_leaf(index)?;
         let receipt = LeafProof { leaf: block.results.receipts[index], path };
-        Some(ReceiptProof { receipt, history: self.history.prove_entry(height)? })
+        Some(ReceiptProof { receipt, history: self.prove_history(height, None)? })
     }
 
     /// Proves the IDs retired at `expiry` that surround `id`, whether or not it is itself retired.
     pub fn prove_expiry(&self, id: &TransactionId, expiry: Height) -> Option<ExpiryProof> {
-        let history = self.history.prove_entry(expiry)?;
+        let history = self.prove_history(expiry, None)?;
         let block = &self.blocks[expiry.to_index() - 1];
         let ids = &block.results.retired_ids;
         let prove_id = |index| {

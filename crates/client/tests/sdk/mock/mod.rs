@@ -16,7 +16,7 @@ pub async fn create_config(chain: &SharedChain, faults: &[Fault]) -> ClientConfi
         endpoints.push(start_node(chain, fault).await);
     }
     let config = ClientConfig::new(endpoints, chain.lock().chain_id);
-    ClientConfig { request_timeout: Duration::from_secs(1), ..config }
+    ClientConfig { request_timeout: Duration::from_secs(1), checkpoint_directory: None, ..config }
 }
 
 pub async fn connect_client(chain: &SharedChain, faults: &[Fault]) -> Client {

@@ -61,17 +61,15 @@ pub enum Fault {
     WithheldReceipts,
     /// Lacks its newest state certificate, and so every proof, unless a request for receipts waits.
     LateCertificate,
-    /// Replaces an added key in each key update.
+    /// Replaces the keys at the end of each key path.
     ForgedKey,
-    /// As `ForgedKey`, and makes the update's state commit to the result.
+    /// As `ForgedKey`, and makes the last step commit to the result.
     ForgedKeyAndState,
-    /// Omits the first key update of each page.
-    OmittedUpdate,
-    /// Serves empty pages of key updates, and always announces another.
-    TruncatedUpdates,
+    /// Omits the first step of each key path.
+    OmittedStep,
+    /// Serves only the keys of the client's own checkpoint.
+    TruncatedPath,
 }
-
-const UPDATES_PER_PAGE: usize = 5;
 
 #[derive(Clone)]
 struct Node {
@@ -94,7 +92,10 @@ pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
     let node = Node { chain: chain.clone(), fault };
     let router = Router::new()
         .route("/v1/state", get(get_state))
-        .route("/v1/key-updates", get(get_key_updates))
+        .route("/v1/key-path", get(get_key_path))
+        .route("/v1/checkpoint", get(get_checkpoint))
+        .route("/v1/history/blocks/{height}", get(get_history_entry))
+        .route("/v1/history/draws/{index}", get(get_finished_draw))
         .route("/v1/accounts", get(list_accounts))
         .route("/v1/accounts/{index}", get(get_account))
         .route("/v1/items/{index}", get(get_item))
@@ -164,6 +165,19 @@ impl Node {
             record: record.leaf[0].clone(),
             proof: Some(ProvenRecord { state: self.get_state(&chain), record }),
         }))
+    }
+
+    fn read_history<T>(
+        &self,
+        root_height: Option<Height>,
+        prove: impl FnOnce(&MockChain) -> Option<T>,
+    ) -> NodeResult<HistoryResponse<T>> {
+        let chain = self.chain.lock();
+        let (height, proof) =
+            (chain.get_height(), prove(&chain).ok_or(create_error(404, ErrorCode::NotFinal))?);
+        let root = chain.states[root_height.unwrap_or(height).to_index() - 1].summary.history;
+        let state = root_height.is_none().then(|| self.get_state(&chain));
+        Ok(Json(HistoryResponse { height, state, root, proof }))
     }
 
     fn read_receipt(&self, chain: &MockChain, query: &ReceiptQuery) -> ReceiptResult {
@@ -246,35 +260,65 @@ async fn get_state(State(node): State<Node>) -> Json<StateResponse> {
 }
 
 #[derive(serde::Deserialize)]
-struct KeyUpdateQuery {
-    after: Height,
+struct KeyPathQuery {
+    from: Height,
+    group: GroupId,
 }
 
-async fn get_key_updates(
+async fn get_key_path(
     State(node): State<Node>,
-    Query(KeyUpdateQuery { after }): Query<KeyUpdateQuery>,
-) -> Json<KeyUpdatePage> {
+    Query(KeyPathQuery { from, group }): Query<KeyPathQuery>,
+) -> NodeResult<KeyPath> {
     let chain = node.chain.lock();
-    let (height, pruned_height) = (chain.get_height(), chain.pruned_height);
-    let mut retained_updates =
-        chain.updates.iter().filter(|update| update.get_height() > after.max(pruned_height));
-    let mut updates: Vec<_> = retained_updates.by_ref().take(UPDATES_PER_PAGE).cloned().collect();
-    let next_after = retained_updates.next().and(updates.last().map(KeyUpdate::get_height));
-    match node.fault {
-        Fault::OmittedUpdate => _ = updates.remove(0),
-        Fault::TruncatedUpdates => updates.clear(),
-        Fault::ForgedKey | Fault::ForgedKeyAndState => {
-            for KeyUpdate { state, changes } in &mut updates {
-                changes[0].added[0].public_key = derive_group_key(GroupId(99)).get_public_key();
-                if node.fault == Fault::ForgedKeyAndState {
-                    state.summary.group_keys_hash = changes[0].compute_hash();
-                    state.certificate.statement.state_root = state.summary.compute_root();
-                }
-            }
+    if from < chain.pruned_height {
+        return Err(create_error(410, ErrorCode::Pruned));
+    }
+    let group =
+        if node.fault == Fault::TruncatedPath { chain.get_keys(from)[0].group_id } else { group };
+    let mut path =
+        chain.find_key_path(from, group).ok_or(create_error(404, ErrorCode::NotFound))?;
+    if matches!(node.fault, Fault::ForgedKey | Fault::ForgedKeyAndState) {
+        let public_key = derive_group_key(GroupId(99)).get_public_key();
+        path.group_keys.iter_mut().for_each(|key| key.public_key = public_key);
+    }
+    match (node.fault, path.steps.last_mut()) {
+        (Fault::OmittedStep, Some(_)) => _ = path.steps.remove(0),
+        (
+            Fault::ForgedKeyAndState,
+            Some(KeyStep { certificate, preimage: StatePreimage::Summary(summary), .. }),
+        ) => {
+            summary.group_keys = compute_list_root(&path.group_keys);
+            certificate.statement.state_root = summary.compute_root();
         }
         _ => {}
     }
-    Json(KeyUpdatePage { height, pruned_height, updates, next_after })
+    Ok(Json(path))
+}
+
+async fn get_checkpoint(State(node): State<Node>) -> Json<CheckpointResponse> {
+    let chain = node.chain.lock();
+    Json(CheckpointResponse::new(chain.chain_id, chain.get_checkpoint()))
+}
+
+#[derive(serde::Deserialize)]
+struct RootQuery {
+    root_height: Option<Height>,
+}
+
+async fn get_history_entry(
+    State(node): State<Node>,
+    Path(height): Path<Height>,
+    Query(RootQuery { root_height }): Query<RootQuery>,
+) -> NodeResult<HistoryResponse<LeafProof<HistoryEntry>>> {
+    node.read_history(root_height, |chain| chain.prove_history(height, root_height))
+}
+
+async fn get_finished_draw(
+    State(node): State<Node>,
+    Path(id): Path<DrawId>,
+    Query(RootQuery { root_height }): Query<RootQuery>,
+) -> NodeResult<HistoryResponse<FinishedDrawProof>> {
+    node.read_history(root_height, |chain| chain.prove_finished_draw(id, root_height))
 }
 
 async fn list_accounts(

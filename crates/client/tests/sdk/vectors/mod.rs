@@ -5,6 +5,7 @@
 mod primitives;
 mod proofs;
 mod transactions;
+mod trust;
 
 use std::{env, fs};
 
@@ -25,6 +26,7 @@ fn matches_committed_vectors() {
         "malformed_operations": transactions::list_malformed_operations(),
         "outcomes": transactions::list_outcomes(),
         "proofs": proofs::list_proofs(),
+        "trust": trust::list_trust_cases(),
     });
     // Another crate of the workspace can enable the `preserve_order` feature of `serde_json`.
     vectors.sort_all_objects();

@@ -3,7 +3,7 @@
 //! A case has a valid `input`. `mutations` maps the JSON pointer of each number and string in it to
 //! the verdict after [`mutate_scalar`]. Each of `variants` replaces the fields in its `patch`.
 
-use dervanta_client::{DrawProof, VerificationError, Verifier};
+use dervanta_client::{DrawAnchor, DrawProof, VerificationError, Verifier};
 use dervanta_crypto::Ed25519Signature;
 use dervanta_types::*;
 use serde::Deserialize;
@@ -14,6 +14,7 @@ use crate::mock::*;
 
 const DRAW_ID: DrawId = DrawId(0);
 const EXPIRY: Height = Height(3);
+pub const TIME_MS: u64 = 1_800_000_000_000;
 
 #[derive(Deserialize)]
 struct RecordInput<R> {
@@ -38,19 +39,22 @@ struct ExpiryInput {
 struct DrawInput {
     chain_id: ChainId,
     checkpoint: Option<Checkpoint>,
+    now_ms: u64,
     proof: DrawProof,
 }
 
 pub fn list_proofs() -> Value {
     let (chain, ids) = build_chain();
-    let verifier = Verifier::new(chain.genesis.clone());
-    chain.updates.iter().for_each(|update| verifier.apply_key_update(update, 0).unwrap());
+    let verifier = Verifier::new(chain.genesis.clone()).with_time(TIME_MS);
+    let key_path = chain.find_key_path(Height(0), chain.get_state().certificate.group_id).unwrap();
+    verifier.apply_key_path(&verifier.get_checkpoint(), &key_path).unwrap();
     let state = verifier.verify_state(&chain.get_state()).unwrap();
     let ledger = &chain.ledger;
     let absent_id = TransactionId([0x80; 32]);
     let prove_expiry = |id| json!({"/id": id, "/proof": chain.prove_expiry(&id, EXPIRY)});
     json!({
         "ledger": state.get_ledger(),
+        "history_root": state.get_history_root(),
         "account": describe_case(
             json!({"index": 17, "proof": ledger.prove_account(AccountId(17))}),
             json!({"record of another leaf": {"/index": 1}, "absent record": {"/index": 20}}),
@@ -83,14 +87,14 @@ pub fn list_proofs() -> Value {
             }),
             |input: ExpiryInput| verifier.verify_expiry(&state, &input.id, input.expiry, &input.proof),
         ),
-        "draw": describe_draw_case(&chain, verifier.get_checkpoint()),
+        "draw": describe_draw_case(&chain),
     })
 }
 
 /// Returns a chain that rotates groups before and after a draw, and the IDs of its transactions.
 fn build_chain() -> (MockChain, Vec<TransactionId>) {
-    let mut chain = create_empty_chain(5000);
-    chain.fixed_timestamp_ms = Some(1_800_000_000_000);
+    let mut chain = create_chain_from_genesis(Parameters::default(), TIME_MS);
+    chain.fixed_timestamp_ms = Some(TIME_MS);
     chain.rotate_groups(1);
     let terms = json!({
         "name": "Draw",
@@ -114,65 +118,77 @@ fn build_chain() -> (MockChain, Vec<TransactionId>) {
         Transaction { body, signature: Ed25519Signature([0; 64]) }
     });
     chain.produce_block(&transactions);
-    chain.rotate_groups(1);
+    chain.rotate_groups(GROUP_COUNT.into());
     chain.produce_block(&[]);
     let ids = transactions.map(|transaction| transaction.body.compute_id(&chain.chain_id));
     (chain, ids.into())
 }
 
-/// The draw's proof covers genesis, key updates, a state, a record, a beacon and a ticket list.
-fn describe_draw_case(chain: &MockChain, checkpoint: Checkpoint) -> Value {
+/// The draw's proof covers genesis, a key path, a state, a record, a beacon and a ticket list.
+fn describe_draw_case(chain: &MockChain) -> Value {
     let (state, beacon) = (chain.get_state(), &chain.beacons[2]);
     let purchases = chain.get_purchases(DRAW_ID);
+    let certify_state = |start_height| Certification {
+        key_path: chain.find_key_path(start_height, state.certificate.group_id).unwrap(),
+        state,
+    };
     let proof = DrawProof {
         version: DrawProof::VERSION,
         chain_id: chain.chain_id,
         draw_id: DRAW_ID,
         winners: select_winners(&beacon.randomness, DRAW_ID, &purchases, 2),
         genesis: chain.genesis.clone(),
-        checkpoint: None,
-        key_updates: chain.updates.clone(),
-        state,
-        record: chain.ledger.prove_draw(DRAW_ID).unwrap(),
+        anchor: Some(DrawAnchor {
+            history_root: state.summary.history,
+            draw: chain.prove_finished_draw(DRAW_ID, None).unwrap(),
+            beacon: BeaconProof {
+                history: chain.prove_history(Height(2), None).unwrap(),
+                headers: Vec::new(),
+            },
+            certification: Some(certify_state(Height(0))),
+        }),
+        version1_draw: None,
         beacon: beacon.clone(),
         purchases,
     };
     let other_group = GroupId(beacon.group_id.0 % u32::from(GROUP_COUNT) + 1);
-    let merged_update = |group_id| {
-        let changes = chain.updates.iter().flat_map(|update| update.changes.clone()).collect();
-        [KeyUpdate { state: chain.sign_state(state, GroupId(group_id)), changes }]
-    };
+    let (checkpoint, CertifiedState { certificate, summary }) =
+        (chain.get_checkpoint(), chain.states[0]);
+    let early_checkpoint =
+        Checkpoint::from_state(&chain.chain_id, &certificate.statement, &summary);
+    let foreign_checkpoint =
+        Checkpoint::from_state(&ChainId([7; 32]), &state.certificate.statement, &state.summary);
+    let expiry_ms = TIME_MS + chain.genesis.get_max_key_age_ms();
     let variants = json!({
         "beacon of an unselected group": {
             "/proof/beacon": chain.sign_beacon(beacon.height, Some(other_group)),
         },
         "beacon of another height": {"/proof/beacon": chain.beacons[3]},
-        "state of a retired group": {"/proof/state": chain.sign_state(state, GroupId(1))},
-        "missing first update": {"/proof/key_updates": chain.updates[1..]},
-        "missing last update": {"/proof/key_updates": chain.updates[..1]},
-        "merged update of a remaining group": {"/proof/key_updates": merged_update(2)},
-        "merged update of a removed group": {"/proof/key_updates": merged_update(0)},
-        "merged update of an added group": {"/proof/key_updates": merged_update(4)},
+        "state of a retired group": {
+            "/proof/anchor/certification/state": chain.sign_state(state, GroupId(0)),
+        },
+        "missing steps": {"/proof/anchor/certification/key_path/steps": []},
         "truncated ticket list": {"/proof/purchases": [[2, 1], [3, 3]]},
         "omitted winners": {"/proof/winners": []},
-        "trusted checkpoint": {"/proof/checkpoint": checkpoint, "/checkpoint": checkpoint},
-        "untrusted checkpoint": {"/proof/checkpoint": checkpoint},
-        "checkpoint without older keys": {
-            "/proof/checkpoint": checkpoint, "/checkpoint": checkpoint, "/proof/key_updates": [],
+        "no anchor": {"/proof/anchor": null},
+        "no certification": {"/proof/anchor/certification": null},
+        "last millisecond of genesis": {"/now_ms": expiry_ms},
+        "expired genesis": {"/now_ms": expiry_ms + 1},
+        "expired checkpoint of the root": {"/now_ms": expiry_ms + 1, "/checkpoint": checkpoint},
+        "checkpoint of another chain": {"/now_ms": expiry_ms + 1, "/checkpoint": foreign_checkpoint},
+        "path from a trusted checkpoint": {
+            "/proof/anchor/certification": certify_state(Height(1)), "/checkpoint": early_checkpoint,
         },
-        "checkpoint with a false older key": {
-            "/proof/checkpoint": checkpoint,
-            "/checkpoint": checkpoint,
-            "/proof/key_updates/1/changes/0/removed/0/group_id": 0,
-        },
+        "path from an unknown checkpoint": {"/proof/anchor/certification": certify_state(Height(1))},
     });
-    let input = json!({"chain_id": chain.chain_id, "checkpoint": null, "proof": proof});
-    describe_case(input, variants, |DrawInput { chain_id, checkpoint, proof }| {
-        proof.verify_winners(chain_id, checkpoint, &|_| {})
+    let input =
+        json!({"chain_id": chain.chain_id, "checkpoint": null, "now_ms": TIME_MS, "proof": proof});
+    describe_case(input, variants, |DrawInput { chain_id, checkpoint, now_ms, proof }| {
+        proof.verify_offline(chain_id, checkpoint, now_ms, &|_| {})
     })
 }
 
-fn describe_case<I: DeserializeOwned, T>(
+pub fn describe_case<I: DeserializeOwned, T>(
     input: Value,
     patches: Value,
     verify: impl Fn(I) -> Result<T, VerificationError>,

@@ -8,14 +8,14 @@ use dervanta_types::{BlockId, Height, ValidatorId};
 use super::simulation::Behavior::*;
 use super::simulation::{Simulation, create_block};
 use crate::sync::message::SyncMessage;
-use crate::sync::{Checkpoint, CheckpointError};
+use crate::sync::{CheckpointError, PinnedBlock};
 
-fn create_checkpoint(height: u64) -> Checkpoint {
+fn create_checkpoint(height: u64) -> PinnedBlock {
     let height = Height(height);
-    Checkpoint { height, block_id: create_block(height).block.header.compute_id() }
+    PinnedBlock { height, block_id: create_block(height).block.header.compute_id() }
 }
 
-fn start_with_checkpoint(checkpoint: Checkpoint) -> Simulation {
+fn start_with_checkpoint(checkpoint: PinnedBlock) -> Simulation {
     Simulation::with_options(1, vec![Correct; 3], false, Some(checkpoint))
 }
 
@@ -61,7 +61,7 @@ fn asks_only_other_peers_after_registration() {
 fn ignores_unsolicited_block() {
     let mut simulation = Simulation::new(1, vec![Silent; 3]);
     simulation.damaged_heights = vec![Height(100)];
-    let message = SyncMessage::Block(Height(100), Some(create_block(Height(100))), Vec::new());
+    let message = SyncMessage::Block(Height(100), Some(create_block(Height(100))));
     simulation.fetcher.handle_response(Duration::ZERO, ValidatorId(1), message).unwrap();
     simulation.run_for(1).unwrap();
     assert_eq!(simulation.damaged_heights, [Height(100)]);
@@ -87,7 +87,7 @@ fn does_not_skip_checkpoint_that_no_peer_confirms() {
 fn stops_when_final_block_contradicts_checkpoint() {
     for height in [150, 240, 241].map(Height) {
         let mut simulation =
-            start_with_checkpoint(Checkpoint { height, block_id: BlockId([9; 32]) });
+            start_with_checkpoint(PinnedBlock { height, block_id: BlockId([9; 32]) });
         let result = simulation.run_for(20);
         assert!(matches!(result, Err(CheckpointError::Contradicted { .. })), "height {height}");
         assert_eq!(simulation.download_heights, []);
@@ -96,9 +96,9 @@ fn stops_when_final_block_contradicts_checkpoint() {
 
 #[test]
 fn parses_only_well_formed_checkpoint() {
-    let checkpoint @ Checkpoint { block_id, .. } = create_checkpoint(7);
+    let checkpoint @ PinnedBlock { block_id, .. } = create_checkpoint(7);
     assert_eq!(format!("7:{block_id}").parse(), Ok(checkpoint));
     for text in ["7".into(), "7:ab".into(), format!("0:{block_id}"), format!("x:{block_id}")] {
-        assert_eq!(text.parse::<Checkpoint>(), Err(CheckpointError::Malformed(text)));
+        assert_eq!(text.parse::<PinnedBlock>(), Err(CheckpointError::Malformed(text)));
     }
 }

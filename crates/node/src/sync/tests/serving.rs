@@ -16,7 +16,7 @@ fn serve_flood(peer_count: u32) -> Vec<u64> {
     let mut sent_bytes = vec![0; peer_count as usize];
     for now in (0..1000 * DURATION_SECONDS).map(Duration::from_millis) {
         (0..peer_count)
-            .for_each(|id| queue.push_request(now, ValidatorId(id), Request::Offers(Height(0))));
+            .for_each(|id| queue.push_request(now, ValidatorId(id), Request::Block(Height(1))));
         while let Some((peer, _)) = queue.pop_request(now) {
             queue.charge_response(now, peer, RESPONSE_BYTES as usize);
             sent_bytes[peer.to_index()] += RESPONSE_BYTES;

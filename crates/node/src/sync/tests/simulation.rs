@@ -9,15 +9,14 @@ use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_crypto::{BlsSignature, Hash, Sampler, hash_bytes};
 use dervanta_storage::{SNAPSHOT_CHUNK_BYTES, SnapshotManifest};
-use dervanta_types::api::KeyUpdatePage;
 use dervanta_types::*;
 
 use crate::sync::environment::Effect;
 use crate::sync::fetcher::{Fetcher, FetcherConfig, LocalState};
-use crate::sync::message::{ChunkId, Offer, Offers, Request, SyncMessage};
+use crate::sync::message::{BlockProof, ChunkId, Offer, Offers, Request, SyncMessage};
 use crate::sync::survey::MAX_DOWNLOAD_BYTES;
 use crate::sync::trust::{Finality, FinalityVerifier};
-use crate::sync::{Checkpoint, CheckpointError};
+use crate::sync::{CheckpointError, PinnedBlock};
 
 const CHUNK_COUNT: usize = 12;
 const STEP: Duration = Duration::from_millis(100);
@@ -52,19 +51,23 @@ impl FinalityVerifier for StubVerifier {
         if certificate.signature == VALID_SIGNATURE { Finality::Proven } else { Finality::Invalid }
     }
 
-    fn verify_descendants(&mut self, _: &Header, _: &[Arc<Header>]) -> Finality {
-        Finality::Unverifiable
+    fn has_bonded_validators(&self) -> bool {
+        true
+    }
+
+    fn verify_block_proof(&self, _: Height, _: &BlockProof) -> Option<BlockId> {
+        None
     }
 
     fn find_stored_certificate(&self, _: &Header) -> Option<Certificate> {
         None
     }
 
-    fn get_key_height(&mut self) -> Height {
+    fn select_root(&mut self) -> Height {
         Height(0)
     }
 
-    fn apply_key_updates(&mut self, _: &KeyUpdatePage) -> bool {
+    fn apply_certification(&mut self, _: &Certification) -> bool {
         false
     }
 }
@@ -138,7 +141,7 @@ impl Simulation {
         seed: u8,
         behaviors: Vec<Behavior>,
         is_archive: bool,
-        checkpoint: Option<Checkpoint>,
+        checkpoint: Option<PinnedBlock>,
     ) -> Self {
         let config = FetcherConfig {
             height: Height(0),
@@ -264,7 +267,7 @@ impl Simulation {
             block
         };
         match request {
-            Request::Offers(_) => {
+            Request::Offers { .. } => {
                 let is_higher = is_false || behavior == Behavior::ForgedCertificate;
                 let distance = if is_higher { self.false_height_distance } else { 0 };
                 let height = Height(self.snapshot_height.0 + distance);
@@ -282,18 +285,13 @@ impl Simulation {
                     manifest,
                     anchor: block.header,
                     certificate,
-                    descendants: Vec::new(),
+                    anchor_proof: None,
                 }];
-                let key_updates = KeyUpdatePage {
-                    height,
-                    pruned_height: Height(0),
-                    updates: Vec::new(),
-                    next_after: None,
-                };
                 SyncMessage::Offers(Offers {
                     oldest_height: self.oldest_height,
                     snapshots,
-                    key_updates,
+                    certification: None,
+                    pinned_proof: None,
                 })
             }
             Request::Chunk(id @ ChunkId { height, index }) => {
@@ -307,11 +305,7 @@ impl Simulation {
                 if behavior == Behavior::WrongContent {
                     block.block.batches.push(Arc::default());
                 }
-                SyncMessage::Block(
-                    height,
-                    (height >= self.oldest_height).then_some(block),
-                    Vec::new(),
-                )
+                SyncMessage::Block(height, (height >= self.oldest_height).then_some(block))
             }
         }
     }

@@ -9,7 +9,7 @@ use std::path::{self, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use dervanta_client::{Client, ClientConfig, SendOptions, SendOutcome, Signer};
+use dervanta_client::{Client, SendOptions, SendOutcome, Signer};
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_membership::Identity;
 use dervanta_node::genesis::Genesis;
@@ -25,6 +25,7 @@ use super::timeline::{SAMPLE_INTERVAL, Timeline, convert_to_offset_ms};
 use super::{ChurnKind, Plan, PlannedRequest};
 use crate::devnet::configuration::Configuration;
 use crate::devnet::layout::Layout;
+use crate::devnet::manifest::create_client_config;
 use crate::devnet::ports::Service;
 use crate::devnet::{derive_account_seed, run_until_signal};
 use crate::files::write_compact_json;
@@ -181,7 +182,7 @@ impl Churn {
         operation: &Operation,
     ) -> Result<(Height, Outcome)> {
         let connect_client =
-            || Client::connect(ClientConfig::new(self.endpoints.clone(), self.chain_id));
+            || Client::connect(create_client_config(self.endpoints.clone(), self.chain_id));
         let client = self.client.get_or_try_init(connect_client).await?;
         let transaction = client.sign_operation(signer, operation.clone()).await?;
         loop {

@@ -1,0 +1,205 @@
+//! Verification of beacons against the history.
+//!
+//! A BLS signature is unique for its key and message. The history fixes both, so a beacon stays
+//! verifiable however long ago its group retired.
+
+use dervanta_crypto::BlsSignature;
+use dervanta_crypto::merkle::MerkleRoot;
+use dervanta_types::api::BeaconResponse;
+use dervanta_types::*;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+
+use crate::VerificationError as Error;
+use crate::verifier::{check_height, verify_history};
+use crate::{Client, ClientError, NodeClient, NodeError, VerifiedState, Verifier};
+
+/// Maximum number of headers of protocol version 1 that are requested at once.
+const MAX_CONCURRENT_HEADER_COUNT: usize = 16;
+
+/// A beacon that passed [`Verifier::verify_beacon`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct VerifiedBeacon(BeaconResponse);
+
+impl std::ops::Deref for VerifiedBeacon {
+    type Target = BeaconResponse;
+
+    fn deref(&self) -> &BeaconResponse {
+        &self.0
+    }
+}
+
+impl Verifier {
+    /// Checks that `beacon` has `height`, and that the group which the previous beacon selected
+    /// signed it. Only height 1 needs no `proof`.
+    pub fn verify_beacon(
+        &self,
+        state: &VerifiedState,
+        height: Height,
+        beacon: &BeaconResponse,
+        proof: Option<&BeaconProof>,
+    ) -> Result<VerifiedBeacon, Error> {
+        self.verify_beacon_under_root(state.get_history_root(), height, beacon, proof)
+    }
+
+    pub(crate) fn verify_beacon_under_root(
+        &self,
+        history_root: &MerkleRoot,
+        height: Height,
+        beacon: &BeaconResponse,
+        proof: Option<&BeaconProof>,
+    ) -> Result<VerifiedBeacon, Error> {
+        check_height(height, beacon.height)?;
+        if height == Height(1) {
+            return self.verify_beacon_with_keys(height, beacon, &self.get_genesis().group_keys);
+        }
+        let proof = proof.ok_or(Error::MissingField("beacon proof"))?;
+        let (previous_beacon, group) = verify_inputs(history_root, beacon, proof)?;
+        self.check_beacon(beacon, Some(previous_beacon), group)
+    }
+
+    /// Performs [`Self::verify_beacon`] for a caller that knows `groups`, the active keys of
+    /// [`get_beacon_key_height`]. The message covers the previous beacon, so that needs no proof.
+    pub fn verify_beacon_with_keys(
+        &self,
+        height: Height,
+        beacon: &BeaconResponse,
+        groups: &[GroupKey],
+    ) -> Result<VerifiedBeacon, Error> {
+        check_height(height, beacon.height)?;
+        let previous_beacon =
+            (height > Height(1)).then(|| parse_previous_beacon(beacon)).transpose()?;
+        let randomness = compute_randomness(&self.get_chain_id(), previous_beacon.as_ref());
+        let group = groups.get(select_group_index(&randomness, groups.len().max(1)));
+        self.check_beacon(beacon, previous_beacon, *group.ok_or(Error::MissingField("group_keys"))?)
+    }
+
+    fn check_beacon(
+        &self,
+        beacon: &BeaconResponse,
+        previous_beacon: Option<BlsSignature>,
+        group: GroupKey,
+    ) -> Result<VerifiedBeacon, Error> {
+        let (chain_id, height) = (self.get_chain_id(), beacon.height);
+        let reject_field = |field| Err(Error::InvalidBeacon { height, field });
+        if beacon.previous_signature != get_beacon_bytes(&chain_id, previous_beacon.as_ref()) {
+            return reject_field("previous_signature");
+        }
+        if beacon.group_id != group.group_id {
+            return Err(Error::WrongGroup { expected: group.group_id, actual: beacon.group_id });
+        }
+        if beacon.group_public_key != group.public_key {
+            return reject_field("group_public_key");
+        }
+        if beacon.randomness != compute_randomness(&chain_id, Some(&beacon.signature)) {
+            return reject_field("randomness");
+        }
+        let message = compute_beacon_message(&chain_id, height, previous_beacon.as_ref());
+        if !self.is_signature_valid(&group, &message, &beacon.signature) {
+            return reject_field("signature");
+        }
+        Ok(VerifiedBeacon(beacon.clone()))
+    }
+}
+
+/// Returns the previous beacon and the group key that must verify the signature of `beacon`.
+fn verify_inputs(
+    history_root: &MerkleRoot,
+    beacon: &BeaconResponse,
+    BeaconProof { history, headers }: &BeaconProof,
+) -> Result<(BlsSignature, GroupKey), Error> {
+    let (height, entry_height) = (beacon.height, verify_history(history_root, history)?);
+    let HistoryBlock::Recorded(block) = history.leaf.block else {
+        return Err(Error::MissingField("recorded block"));
+    };
+    let Some(first_header) = headers.first() else {
+        check_height(height, entry_height.get_next())?;
+        return Ok((block.beacon, block.group));
+    };
+    headers.iter().rev().try_fold(block.block_id, get_verified_parent_id)?;
+    check_height(height, first_header.height)?;
+    if first_header.beacon != beacon.signature {
+        return Err(Error::InvalidBeacon { height, field: "signature" });
+    }
+    // Nobody can find a second key or message that the true signature verifies under.
+    let group = GroupKey { group_id: beacon.group_id, public_key: beacon.group_public_key };
+    Ok((parse_previous_beacon(beacon)?, group))
+}
+
+fn parse_previous_beacon(beacon: &BeaconResponse) -> Result<BlsSignature, Error> {
+    (beacon.previous_signature[..].try_into().map(BlsSignature))
+        .map_err(|_| Error::InvalidBeacon { height: beacon.height, field: "previous_signature" })
+}
+
+/// Returns the height after whose block the signer of the beacon of `height` is selected.
+pub fn get_beacon_key_height(height: Height) -> Height {
+    Height(height.0.saturating_sub(2))
+}
+
+/// Returns the parent ID of `header`, if that has `block_id` and protocol version 1.
+fn get_verified_parent_id(block_id: BlockId, header: &Header) -> Result<BlockId, Error> {
+    let is_linked = header.version == 1 && header.compute_id() == block_id;
+    if is_linked { Ok(header.parent_id) } else { Err(Error::DisconnectedHeader(header.height)) }
+}
+
+impl Client {
+    /// Returns the beacon of `height`.
+    pub async fn get_beacon(&self, height: Height) -> Result<VerifiedBeacon, ClientError> {
+        self.read_history(|node| async move {
+            self.accept_beacon(node, height, &node.get_beacon(height).await?).await
+        })
+        .await
+    }
+
+    /// Verifies a `beacon` from any source, with a proof from a node.
+    pub async fn verify_beacon(
+        &self,
+        beacon: &BeaconResponse,
+    ) -> Result<VerifiedBeacon, ClientError> {
+        self.read_history(|node| self.accept_beacon(node, beacon.height, beacon)).await
+    }
+
+    async fn accept_beacon(
+        &self,
+        node: &NodeClient,
+        height: Height,
+        beacon: &BeaconResponse,
+    ) -> Result<VerifiedBeacon, NodeError> {
+        let (root, proof) = self.fetch_beacon_proof(node, height, None).await?.unzip();
+        let root = root.unwrap_or_else(|| History::default().get_root());
+        Ok(self.verifier.verify_beacon_under_root(&root, height, beacon, proof.as_ref())?)
+    }
+
+    /// Returns a trusted history root, which is `root` if that is given, and the proof of the beacon
+    /// of `height` under it. Height 1 needs neither.
+    pub(crate) async fn fetch_beacon_proof(
+        &self,
+        node: &NodeClient,
+        height: Height,
+        root: Option<MerkleRoot>,
+    ) -> Result<Option<(MerkleRoot, BeaconProof)>, NodeError> {
+        let Some(entry_height) = height.get_previous().filter(|&height| height > Height(0)) else {
+            return Ok(None);
+        };
+        let (root, history) = self.fetch_history_entry(node, entry_height, root).await?;
+        let HistoryBlock::AncestorOf(last_height) = history.leaf.block else {
+            return Ok(Some((root, BeaconProof { history, headers: Vec::new() })));
+        };
+        let (_, history) = self.fetch_history_entry(node, last_height, Some(root)).await?;
+        let HistoryBlock::Recorded(BlockRecord { mut block_id, .. }) = history.leaf.block else {
+            return Err(Error::MissingField("recorded block").into());
+        };
+        // Each header is verified as it arrives, so a node cannot fill the memory with false ones.
+        let mut blocks = stream::iter((height.0..=last_height.0).rev())
+            .map(|height| node.get_block(Height(height)))
+            .buffered(MAX_CONCURRENT_HEADER_COUNT);
+        let mut headers = Vec::new();
+        while let Some(block) = blocks.try_next().await? {
+            let header = block.header.ok_or(Error::MissingField("header"))?;
+            block_id = get_verified_parent_id(block_id, &header)?;
+            headers.push(header);
+        }
+        headers.reverse();
+        Ok(Some((root, BeaconProof { history, headers })))
+    }
+}

@@ -1,0 +1,111 @@
+//! The sources of a checkpoint: text, a trusted URL and the client's own store.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{env, fs};
+
+use dervanta_types::{ChainId, Checkpoint, GenesisHeader, ParseCheckpointError, TrustError};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::node::download_document;
+use crate::{ClientError, NodeError};
+
+/// Maximum size of a checkpoint file or response. One of format version 1 lists every group key.
+pub const MAX_CHECKPOINT_BYTES: usize = 4 * 1024 * 1024;
+/// Number of times that a stored checkpoint is replaced within the lifetime of its keys.
+const RENEWAL_COUNT: u64 = 1024;
+
+/// Parses the text form of a checkpoint, or its JSON object in any format version.
+pub fn parse_checkpoint(text: &str) -> Result<Checkpoint, ParseCheckpointError> {
+    let text = text.trim_start_matches('\u{feff}');
+    text.parse().or_else(|error| serde_json::from_str(text).map_err(|_| error))
+}
+
+/// Requests all of the trusted `urls` at once, and returns the first checkpoint to arrive that has
+/// not expired at `now_ms` on the chain of `genesis`.
+pub async fn fetch_checkpoint(
+    urls: &[String],
+    genesis: &GenesisHeader,
+    now_ms: u64,
+) -> Result<Checkpoint, ClientError> {
+    let fetch_url = async |url: &String| {
+        let body = download_document(url, MAX_CHECKPOINT_BYTES).await;
+        let checkpoint = body.and_then(|body| {
+            parse_checkpoint(&String::from_utf8_lossy(&body))
+                .map_err(|error| NodeError::InvalidResponse(error.to_string()))
+        });
+        let checkpoint = checkpoint.map_err(ClientError::CheckpointUrl)?;
+        if checkpoint.is_expired(genesis, now_ms) {
+            return Err(ClientError::Verification(TrustError::Expired(checkpoint.height).into()));
+        }
+        Ok(checkpoint)
+    };
+    let mut requests = FuturesUnordered::new();
+    for url in urls {
+        requests.push(fetch_url(url));
+    }
+    let mut result = Err(ClientError::NoEndpoints);
+    while result.is_err()
+        && let Some(next_result) = requests.next().await
+    {
+        result = next_result;
+    }
+    result
+}
+
+/// Returns `dervanta/checkpoints` in `$XDG_STATE_HOME`, or else in `~/.local/state`.
+pub fn get_default_checkpoint_directory() -> Option<PathBuf> {
+    let state_directory = (env::var_os("XDG_STATE_HOME").map(PathBuf::from))
+        .filter(|directory| directory.is_absolute())
+        .or_else(|| Some(env::home_dir()?.join(".local/state")))?;
+    Some(state_directory.join("dervanta/checkpoints"))
+}
+
+/// The file in which clients keep their newest checkpoint of one chain. Processes may share it.
+#[derive(Debug)]
+pub struct CheckpointStore {
+    directory: PathBuf,
+    path: PathBuf,
+    stored_timestamp_ms: AtomicU64,
+}
+
+impl CheckpointStore {
+    /// Returns the store of `chain_id` in `directory`, which need not exist.
+    pub fn new(directory: &Path, chain_id: &ChainId) -> Self {
+        let path = directory.join(chain_id.to_string());
+        Self { directory: directory.into(), path, stored_timestamp_ms: AtomicU64::new(0) }
+    }
+
+    /// Returns the stored checkpoint, or `None` if it is missing or damaged.
+    pub fn load_checkpoint(&self) -> Option<Checkpoint> {
+        let checkpoint = fs::read_to_string(&self.path).ok()?.parse::<Checkpoint>().ok()?;
+        self.stored_timestamp_ms.store(checkpoint.timestamp_ms, Ordering::Relaxed);
+        Some(checkpoint)
+    }
+
+    /// Stores the verified `checkpoint`, unless the stored one is nearly as recent. A failure only
+    /// shortens the time for which the client may stay offline, so it is logged and not returned.
+    pub(crate) fn renew_checkpoint(&self, checkpoint: &Checkpoint, max_key_age_ms: u64) {
+        let min_timestamp_ms =
+            checkpoint.timestamp_ms.saturating_sub(max_key_age_ms / RENEWAL_COUNT);
+        let claim_write =
+            |stored_ms| (stored_ms < min_timestamp_ms).then_some(checkpoint.timestamp_ms);
+        let stored_ms = &self.stored_timestamp_ms;
+        if stored_ms.fetch_update(Ordering::Relaxed, Ordering::Relaxed, claim_write).is_ok()
+            && let Err(error) = self.write_checkpoint(checkpoint)
+        {
+            tracing::warn!(path = ?self.path, %error, "cannot store the checkpoint");
+        }
+    }
+
+    fn write_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+        fs::create_dir_all(&self.directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
+        file.write_all(format!("{checkpoint}\n").as_bytes())?;
+        file.as_file().sync_data()?;
+        file.persist(&self.path)?;
+        Ok(())
+    }
+}

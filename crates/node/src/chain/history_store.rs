@@ -1,0 +1,87 @@
+//! The stored part of the history: its records, and the height at which each draw finished.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use dervanta_storage::HeightLog;
+use dervanta_types::encoding::{decode_versioned, encode_versioned};
+use dervanta_types::{DrawId, Height, History, HistoryRecord};
+
+use super::ChainError;
+
+/// Size of a draw's entry in the draw index: a little-endian height, or 0.
+const DRAW_SLOT_BYTES: u64 = 8;
+
+/// Like the results, it is durable up to the newest snapshot, and recovery recomputes the rest.
+pub(super) struct HistoryStore {
+    /// One [`HistoryRecord`] for each height.
+    pub log: HeightLog,
+    /// It grows with the chain's age, so only an archive has one.
+    draw_index: Option<File>,
+}
+
+impl HistoryStore {
+    pub fn open(directory: &Path, is_archive: bool) -> Result<Self, ChainError> {
+        let open_index = || {
+            let path = directory.join("draw-heights");
+            let file =
+                File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+            File::open(directory)?.sync_all().map(|()| file)
+        };
+        let draw_index = is_archive.then(open_index).transpose().map_err(ChainError::DrawIndex)?;
+        Ok(Self { log: HeightLog::open(directory.join("history"))?, draw_index })
+    }
+
+    /// Makes the log end at the newest record of `history`, and restores a lost tail from it.
+    pub fn align_log(&self, history: &History) -> Result<(), ChainError> {
+        self.log.truncate_after(history.get_root().leaf_count)?;
+        let last_height = self.log.get_range().map_or(0, |range| *range.end());
+        (history.iter_records().filter(|record| record.get_height().0 > last_height))
+            .try_for_each(|record| self.append_record(record))
+    }
+
+    /// Appends `record`. Records before a gap lead to no current root, so it removes them.
+    pub fn append_record(&self, record: &HistoryRecord) -> Result<(), ChainError> {
+        let height = record.get_height().0;
+        if self.log.get_range().is_some_and(|range| range.end() + 1 < height) {
+            self.log.clear()?;
+        }
+        Ok(self.log.append(height, &encode_versioned(record))?)
+    }
+
+    pub fn read_record(&self, height: Height) -> Option<HistoryRecord> {
+        let bytes = (self.log.read(height.0))
+            .inspect_err(|error| tracing::debug!(%height, %error, "cannot read a history record"));
+        let record: HistoryRecord = decode_versioned(&bytes.ok()??).ok()?;
+        (record.get_height() == height).then_some(record)
+    }
+
+    /// Records that the draw `id` finished at `height`.
+    pub fn write_draw_height(&self, id: DrawId, height: Height) -> Result<(), ChainError> {
+        self.write_index(|file| file.write_all_at(&height.0.to_le_bytes(), get_slot_offset(id)))
+    }
+
+    /// Returns the height at which the draw `id` finished. The index has no checksum, so the caller
+    /// confirms it in the results of that height.
+    pub fn read_draw_height(&self, id: DrawId) -> Option<Height> {
+        let mut bytes = [0; DRAW_SLOT_BYTES as usize];
+        self.draw_index.as_ref()?.read_exact_at(&mut bytes, get_slot_offset(id)).ok()?;
+        Some(Height(u64::from_le_bytes(bytes))).filter(|&height| height > Height(0))
+    }
+
+    /// Makes everything durable.
+    pub fn sync_files(&self) -> Result<(), ChainError> {
+        self.log.sync()?;
+        self.write_index(File::sync_data)
+    }
+
+    fn write_index(&self, write: impl FnOnce(&File) -> io::Result<()>) -> Result<(), ChainError> {
+        self.draw_index.as_ref().map_or(Ok(()), write).map_err(ChainError::DrawIndex)
+    }
+}
+
+fn get_slot_offset(id: DrawId) -> u64 {
+    u64::from(id.0) * DRAW_SLOT_BYTES
+}

@@ -1,0 +1,39 @@
+//! The groups of the heights of protocol version 1, whose history entries do not record them.
+
+use std::sync::Arc;
+
+use dervanta_api::ReadResult;
+use dervanta_types::{GroupKey, Height, HistoryRecord};
+use parking_lot::Mutex;
+
+use super::HistoryReader;
+
+/// The highest height that has been scanned, and the records up to it that change a key.
+#[derive(Default)]
+pub(super) struct Version1Keys(Mutex<(Height, Vec<Arc<HistoryRecord>>)>);
+
+impl Version1Keys {
+    /// Returns the keys that were active after `height`, ascending by ID. It reads each record once.
+    pub fn list_active_keys(
+        &self,
+        reader: &HistoryReader,
+        genesis_keys: &[GroupKey],
+        height: Height,
+    ) -> ReadResult<Vec<GroupKey>> {
+        let (scanned_height, records) = &mut *self.0.lock();
+        while *scanned_height < height {
+            let record = reader.load_record(scanned_height.get_next())?;
+            *scanned_height = record.get_height();
+            if !(record.entry.activated_keys.is_empty() && record.entry.retired_groups.is_empty()) {
+                records.push(record);
+            }
+        }
+        let mut keys = genesis_keys.to_vec();
+        for record in records.iter().take_while(|record| record.get_height() <= height) {
+            keys.extend(&record.entry.activated_keys);
+            keys.retain(|key| !record.entry.retired_groups.contains(&key.group_id));
+        }
+        keys.sort_by_key(|key| key.group_id);
+        Ok(keys)
+    }
+}
