@@ -17,7 +17,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parent.parent
 # The two slowest scenarios take most of the time, and no mutation needs them.
 TEST_COMMAND = shlex.split(
-    "cargo test -p dervanta-testkit --test simulator -- --skip long_pause --skip group_of_400"
+    "cargo test -p dervanta-simulator --test simulator -- --skip long_pause --skip group_of_400"
 )
 
 # Name: (file in crates/consensus/src, original text, replacement).

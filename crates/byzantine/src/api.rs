@@ -12,8 +12,8 @@ use dervanta_types::*;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::behaviour::Behaviour;
-use crate::control::Control;
+use dervanta_adversary::Behaviour;
+use dervanta_adversary::Control;
 
 const STALL_DURATION: Duration = Duration::from_secs(3);
 const STALL_PERCENT: u64 = 2;

@@ -14,7 +14,7 @@ use dervanta_types::{
     ChainId, ValidatorId, ValidatorOperation, ValidatorOperationKind as Kind, ValidatorTransaction,
 };
 
-use crate::behaviour::Behaviour;
+use dervanta_adversary::Behaviour;
 
 /// The behaviours that change a member's own transactions about a pending group, with the kinds
 /// that each applies to. The first one that applies acts.

@@ -1,121 +1,83 @@
 //! Passes the node's inputs and actions through each behaviour.
 
 use std::borrow::Cow;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use dervanta_adversary::{Control, DataPathAdversary, ReplicaAdversary};
 use dervanta_api::Backend;
 use dervanta_consensus::{Action, HeightContext, Input, Now, Replica, ReplicaConfig};
+use dervanta_lanes::{self as lanes, ChainTip, DataPath};
 use dervanta_membership::{Identity, Membership};
-use dervanta_node::{Extension, PeerMessage};
-use dervanta_types::ValidatorTransaction;
+use dervanta_node::{Extension, IdentitySigner, PeerMessage};
+use dervanta_types::{ChainId, ValidatorTransaction};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::api::FaultyBackend;
-use crate::control::Control;
 use crate::dkg::FaultyMember;
-use crate::environment::{Envelope, Environment};
-use crate::proposals::Proposer;
-use crate::sign_everything::UnconditionalSigner;
-use crate::signatures::ShareFlood;
-use crate::{relay, signatures, sync};
-
-/// The resolution of every behaviour's timers.
-const TICK_INTERVAL: Duration = Duration::from_millis(20);
-
-struct State {
-    env: Environment,
-    proposer: Proposer,
-    signer: UnconditionalSigner,
-    flood: ShareFlood,
-}
-
-impl State {
-    fn filter_envelope(&mut self, envelope: Envelope) -> Vec<Envelope> {
-        let env = &mut self.env;
-        let envelopes = self.proposer.filter_envelope(env, envelope).into_iter();
-        envelopes
-            .filter_map(|envelope| {
-                self.signer.observe_outgoing_message(env, &envelope.message);
-                let envelope = signatures::filter_envelope(env, envelope)?;
-                relay::filter_envelope(env, &self.proposer, envelope)
-            })
-            .collect()
-    }
-}
+use crate::sync;
 
 pub struct FaultyExtension {
     control: Arc<Control>,
     identity: Arc<Identity>,
-    state: Mutex<Option<State>>,
+    chain_id: OnceLock<ChainId>,
+    replica: Mutex<Option<ReplicaAdversary>>,
+    data_path: Mutex<Option<DataPathAdversary>>,
 }
 
 impl FaultyExtension {
     pub fn new(control: Arc<Control>, identity: Identity) -> Self {
-        Self { control, identity: Arc::new(identity), state: Mutex::new(None) }
+        let (chain_id, replica, data_path) = Default::default();
+        Self { control, identity: Arc::new(identity), chain_id, replica, data_path }
     }
+}
 
-    fn lock_state(&self) -> MappedMutexGuard<'_, State> {
-        MutexGuard::map(self.state.lock(), |state| state.as_mut().expect("the replica has started"))
-    }
+fn lock_adversary<T>(adversary: &Mutex<Option<T>>) -> MappedMutexGuard<'_, T> {
+    MutexGuard::map(adversary.lock(), |held| held.as_mut().expect("its state machine has started"))
 }
 
 impl Extension for FaultyExtension {
     fn start_replica(&self, config: &ReplicaConfig, context: &HeightContext) {
-        let mut env = Environment::new(self.control.clone(), self.identity.clone(), config);
-        env.start_height(context);
-        let (proposer, signer, flood) = Default::default();
-        *self.state.lock() = Some(State { env, proposer, signer, flood });
+        let config =
+            ReplicaConfig { signer: Box::new(IdentitySigner(self.identity.clone())), ..*config };
+        *self.replica.lock() = Some(ReplicaAdversary::new(self.control.clone(), config, context));
     }
 
     fn filter_input(&self, now: Now, input: Input) -> Option<Input> {
-        let State { env, proposer, signer, .. } = &mut *self.lock_state();
-        env.now = now;
         match &input {
-            Input::Executed { context, .. } => env.start_height(context),
-            Input::Message(peer, message) => {
-                signer.observe_incoming_message(env, *peer, message);
-                if proposer.intercept_message(env, *peer, message)
-                    || sync::intercept_message(env, *peer, message)
-                {
-                    return None;
-                }
+            Input::Message(peer, message)
+                if sync::intercept_message(&self.control, *peer, message) =>
+            {
+                None
             }
-            _ => {}
+            _ => lock_adversary(&self.replica).filter_input(now, input),
         }
-        relay::filter_input(env, input)
     }
 
     fn filter_actions(&self, replica: &Replica, now: Now, actions: Vec<Action>) -> Vec<Action> {
-        let state = &mut *self.lock_state();
-        let create_action = |Envelope { recipients, message }| Action::Send { recipients, message };
-        state.env.now = now;
-        let mut result = Vec::new();
-        for action in actions {
-            match &action {
-                Action::PublishBeacon(height, beacon) => state.env.record_beacon(*height, *beacon),
-                Action::SetNeighbours(peers) => state.env.neighbours.clone_from(peers),
-                Action::SendFinalBlock { .. } if relay::trigger_drop(&state.env) => continue,
-                _ => {}
-            }
-            if let Action::Send { recipients, message } = action {
-                let envelopes = state.filter_envelope(Envelope { recipients, message });
-                result.extend(envelopes.into_iter().map(create_action));
-            } else {
-                result.push(action);
-            }
-        }
-        let State { env, proposer, signer, flood } = state;
-        proposer.poll_timers(env, replica.get_view());
-        signer.poll_timers(env, replica.get_view());
-        flood.poll_timers(env, replica.get_view());
-        result.extend(env.take_due_messages().map(create_action));
-        result
+        lock_adversary(&self.replica).filter_actions(replica, now, actions)
     }
 
     fn filter_deadline(&self, deadline: Option<Duration>) -> Option<Duration> {
-        let tick_time = self.lock_state().env.now.monotonic + TICK_INTERVAL;
-        Some(deadline.map_or(tick_time, |time| time.min(tick_time)))
+        deadline.into_iter().chain(lock_adversary(&self.replica).get_next_deadline()).min()
+    }
+
+    fn start_data_path(&self, chain_id: ChainId, tip: &ChainTip) {
+        self.chain_id.get_or_init(|| chain_id);
+        *self.data_path.lock() =
+            Some(DataPathAdversary::new(self.control.clone(), chain_id, tip.clone()));
+    }
+
+    fn filter_lane_input(&self, input: lanes::Input) -> lanes::Input {
+        lock_adversary(&self.data_path).filter_input(input)
+    }
+
+    fn poll_data_path(
+        &self,
+        data_path: &mut DataPath,
+        now: Now,
+    ) -> (Vec<lanes::Action>, Option<Duration>) {
+        lock_adversary(&self.data_path).poll_data_path(data_path, now)
     }
 
     fn filter_message<'a>(&self, message: &'a PeerMessage) -> Option<Cow<'a, PeerMessage>> {
@@ -130,7 +92,7 @@ impl Extension for FaultyExtension {
         membership: &Membership,
         transactions: Vec<ValidatorTransaction>,
     ) -> Vec<ValidatorTransaction> {
-        let Some(chain_id) = self.state.lock().as_ref().map(|state| state.env.chain_id) else {
+        let Some(chain_id) = self.chain_id.get().copied() else {
             return Vec::new();
         };
         FaultyMember { chain_id, identity: &self.identity, membership }

@@ -4,27 +4,20 @@
 //! changes and adds messages and API answers.
 
 mod api;
-mod behaviour;
-mod control;
+mod control_files;
 mod dkg;
-mod environment;
 mod extension;
-mod partition;
-mod proposals;
-mod relay;
-mod sign_everything;
-mod signatures;
 mod sync;
 
 use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Parser;
+use dervanta_adversary::{Control, Settings};
 use dervanta_node::keys::KeyDirectory;
 use dervanta_node::{NodeOptions, run_node_with, start_logging};
 
-use crate::behaviour::parse_behaviours;
-use crate::control::Control;
+use crate::control_files::follow_control_files;
 use crate::extension::FaultyExtension;
 
 /// A faulty validator for fault tests on local devnets
@@ -54,14 +47,15 @@ fn main() -> Result<()> {
         Command::Node { options, behaviours, behaviour_seed } => {
             run_faulty_node(*options, &behaviours, behaviour_seed)
         }
-        Command::Check { names } => parse_behaviours(&names).map(drop),
+        Command::Check { names } => names.parse::<Settings>().map(drop),
     }
 }
 
 fn run_faulty_node(options: NodeOptions, behaviours: &str, behaviour_seed: u64) -> Result<()> {
     start_logging(options.log_format);
-    let default_behaviours = parse_behaviours(behaviours)?;
+    let default_settings = behaviours.parse()?;
     let identity = KeyDirectory::open(&options.key_directory)?.get_identity().clone();
-    let control = Control::start(&options, default_behaviours, behaviour_seed)?;
+    let control = Control::new(behaviour_seed);
+    follow_control_files(control.clone(), options.clone(), default_settings)?;
     run_node_with(options, Arc::new(FaultyExtension::new(control, identity)))
 }

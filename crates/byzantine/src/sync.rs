@@ -6,18 +6,17 @@ use dervanta_consensus::{Message, Status};
 use dervanta_node::{PeerMessage, SyncMessage};
 use dervanta_types::{FinalBlock, Height, ValidatorId, VoteKind};
 
-use crate::behaviour::Behaviour;
-use crate::control::Control;
-use crate::environment::Environment;
-use crate::proposals::create_invalid_batch;
+use dervanta_adversary::Behaviour;
+use dervanta_adversary::Control;
+use dervanta_adversary::create_invalid_batch;
 
 /// The claimed leads over the true height. A lead of 0 lets the node itself get repairs.
 const CLAIMED_LEADS: [u64; 4] = [0, 2, 1000, u64::MAX];
 
 /// Leaves half of the requests for final blocks unanswered, and returns whether this is one.
-pub fn intercept_message(env: &mut Environment, peer: ValidatorId, message: &Message) -> bool {
+pub fn intercept_message(control: &Control, peer: ValidatorId, message: &Message) -> bool {
     matches!(message, Message::FinalBlockRequest(height) if (height.0 ^ u64::from(peer.0)) % 2 == 0)
-        && env.control.trigger_action(Behaviour::FalseSync)
+        && control.trigger_action(Behaviour::FalseSync)
 }
 
 /// Returns the false replacement of `message`, if it has one.

@@ -9,7 +9,7 @@ use dervanta_overlay::Retry;
 use dervanta_types::{Bitmap, Conflict, Evidence, Vote, VoteKind};
 
 use crate::environment::Environment;
-use crate::roles::Recipients;
+use crate::roles::VoteRoles;
 use crate::{Action, Grid, Message, ValidatorSet};
 
 #[derive(Default)]
@@ -97,9 +97,14 @@ impl Aggregator {
             .collect();
         if let Some(&earlier) =
             earlier_votes.iter().find(|(kind, _)| kind.conflicts_with(&vote.kind))
-            && self.accused_positions.insert(position)
+            && !self.accused_positions.contains(&position)
         {
-            report_conflict(env, validators, position, vote, [earlier, (vote.kind, signature)]);
+            let votes = [earlier, (vote.kind, signature)];
+            let Some(evidence) = build_evidence(env, validators, position, vote, votes) else {
+                return env.ban_peer(validators.get_ids()[position], "invalid vote");
+            };
+            self.accused_positions.insert(position);
+            env.actions.push(Action::ReportEvidence(Box::new(evidence)));
         }
         if earlier_votes.iter().any(|(kind, _)| discriminant(kind) == discriminant(&vote.kind)) {
             return;
@@ -127,9 +132,10 @@ impl Aggregator {
         &mut self,
         env: &mut Environment,
         validators: &ValidatorSet,
-        collectors: &Recipients,
+        VoteRoles { aggregators, collectors, .. }: &VoteRoles,
         is_plausible: impl Fn(&Vote, usize) -> bool,
     ) {
+        let period = aggregators.get_attempt_period(env.local_id);
         for (vote, tally) in &mut self.tallies {
             if !is_plausible(vote, tally.signatures.len()) {
                 continue;
@@ -141,11 +147,12 @@ impl Aggregator {
             let Some(signature) = tally.verified_sum.filter(|_| tally.is_sum_valid) else {
                 continue;
             };
-            let attempt = tally.retry.poll_attempt(&mut env.clock, env.timing.retry_interval);
+            let interval = env.timing.retry_interval * period;
+            let attempt = tally.retry.poll_attempt(&mut env.clock, interval);
             if has_grown || attempt.is_some() {
                 let columns = tally.verified_columns.clone();
                 env.send_message(
-                    collectors.get_for_attempt(tally.retry.get_attempt()),
+                    &collectors.list_for_attempt(tally.retry.get_attempt()),
                     Message::RowAggregate { vote: *vote, columns, signature },
                 );
             }
@@ -153,21 +160,19 @@ impl Aggregator {
     }
 }
 
-/// Reports two conflicting votes in the height and view of `vote`, if both signatures are valid.
-fn report_conflict(
-    env: &mut Environment,
+/// Returns the proof of two conflicting votes in the view of `vote`, if both signatures are valid.
+fn build_evidence(
+    env: &Environment,
     validators: &ValidatorSet,
     position: usize,
     Vote { height, view, .. }: Vote,
     votes: [(VoteKind, BlsSignature); 2],
-) {
+) -> Option<Evidence> {
     let offender = validators.get_ids()[position];
     let is_valid = |&(kind, signature): &(VoteKind, BlsSignature)| {
         let message = Vote { height, view, kind }.compute_message(&env.chain_id);
         validators.get_keys().verify_votes(&[position], &message, &signature)
     };
-    if votes.iter().all(is_valid) {
-        let evidence = Evidence { offender, height, view, conflict: Conflict::Votes(votes) };
-        env.actions.push(Action::ReportEvidence(Box::new(evidence)));
-    }
+    let conflict = Conflict::Votes(votes);
+    votes.iter().all(is_valid).then_some(Evidence { offender, height, view, conflict })
 }

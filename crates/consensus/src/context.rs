@@ -8,13 +8,14 @@ use std::sync::Arc;
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_types::{
-    BlockId, Certificate, ChainId, GroupId, Height, StateStatement, ValidatorId, compute_quorum,
+    BlockId, Certificate, ChainId, GroupId, Height, LaneSchedule, PROTOCOL_VERSION, Parameters,
+    StateStatement, ValidatorId, compute_quorum,
 };
 
 /// The local validator's secret keys.
 pub trait Signer: Send {
-    /// Signs with the BLS vote key.
-    fn sign_vote(&self, message: &Hash) -> BlsSignature;
+    /// Signs with the BLS vote key. The protocol version of the vote's parent block selects the tag.
+    fn sign_vote(&self, parent_version: u32, message: &Hash) -> BlsSignature;
 
     /// Signs with the Ed25519 identity key.
     fn sign_identity(&self, namespace: &[u8], payload: &[u8]) -> Ed25519Signature;
@@ -121,6 +122,8 @@ pub struct Group {
 /// The newest executed block, or genesis.
 #[derive(Debug, Clone)]
 pub struct ParentBlock {
+    /// Protocol version of the block.
+    pub version: u32,
     /// The block and the state after it.
     pub statement: StateStatement,
     /// Its beacon; `None` for genesis.
@@ -136,6 +139,7 @@ impl ParentBlock {
     pub fn from_genesis(chain_id: ChainId, timestamp_ms: u64, state_root: Hash) -> Self {
         let (height, block_id) = (Height(0), BlockId(chain_id.0));
         Self {
+            version: PROTOCOL_VERSION,
             statement: StateStatement { height, block_id, timestamp_ms, state_root },
             beacon: None,
             certificate: None,
@@ -149,6 +153,10 @@ impl ParentBlock {
 pub struct HeightContext {
     /// The preceding block.
     pub parent: ParentBlock,
+    /// Protocol version of a fresh block at this height.
+    pub version: u32,
+    /// Protocol constants of this height.
+    pub parameters: Parameters,
     /// Validators of the parent's height.
     pub parent_validators: Arc<ValidatorSet>,
     /// Group of the parent's height. It signs the parent's state and this height's beacon.
@@ -157,6 +165,8 @@ pub struct HeightContext {
     pub validators: Arc<ValidatorSet>,
     /// Groups that this height's beacon selects from, ascending by ID.
     pub active_groups: Arc<[Arc<Group>]>,
+    /// The terms of the lanes after the parent.
+    pub lane_schedule: LaneSchedule,
     /// Lowest height whose block the host can serve.
     pub oldest_height: Height,
     /// Highest height of a vote or heartbeat of the local validator that the state records.
@@ -165,14 +175,22 @@ pub struct HeightContext {
 
 impl HeightContext {
     /// Returns the context of height 1 on a chain whose only group is `group`.
-    pub fn from_genesis(genesis: ParentBlock, validators: ValidatorSet, group: Group) -> Self {
+    pub fn from_genesis(
+        genesis: ParentBlock,
+        parameters: Parameters,
+        validators: ValidatorSet,
+        group: Group,
+    ) -> Self {
         let (validators, group) = (Arc::new(validators), Arc::new(group));
         Self {
+            version: genesis.version,
+            parameters,
             parent: genesis,
             parent_validators: validators.clone(),
             parent_group: group.clone(),
             validators,
             active_groups: Arc::new([group]),
+            lane_schedule: LaneSchedule::default(),
             oldest_height: Height(1),
             last_signed_height: Height(0),
         }

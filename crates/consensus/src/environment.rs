@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use dervanta_crypto::Sampler;
+use dervanta_lanes::LaneRequest;
 use dervanta_overlay::{Clock, RequestBudget, is_guest};
-use dervanta_types::{ChainId, Parameters, ValidatorId};
+use dervanta_types::{ChainId, Height, Parameters, ValidatorId};
 
 use crate::sources::Sources;
 use crate::subscribers::Subscribers;
 use crate::timing::Timing;
-use crate::{Action, Artifact, Grid, Message, ReplicaConfig, Route, Signer};
+use crate::{Action, Artifact, EpochSeed, Grid, Message, ReplicaConfig, Route, Signer};
 
 const BAN_DURATION: Duration = Duration::from_secs(600);
 
@@ -28,8 +29,6 @@ pub(crate) struct Environment {
     /// Empty while `is_in_both_grids`.
     pub sources: Sources,
     pub subscribers: Subscribers,
-    /// Limits the transactions that this node relays for each peer.
-    pub entry_budget: RequestBudget,
     /// Whether the local validator is in the current set and in that of the next epoch.
     pub is_in_both_grids: bool,
     is_in_grid: bool,
@@ -45,12 +44,12 @@ pub(crate) struct Environment {
 }
 
 impl Environment {
-    pub fn new(config: ReplicaConfig) -> Self {
-        let timing = Timing::new(&config.parameters);
+    pub fn new(config: ReplicaConfig, parameters: &Parameters) -> Self {
+        let timing = Timing::new(parameters);
         Self {
             chain_id: config.chain_id,
             timing,
-            parameters: config.parameters,
+            parameters: parameters.clone(),
             local_id: config.local_id,
             signer: config.signer,
             clock: Clock::default(),
@@ -59,7 +58,6 @@ impl Environment {
             inbox: VecDeque::new(),
             sources: Sources::default(),
             subscribers: Subscribers::default(),
-            entry_budget: RequestBudget::new(timing.network_delay),
             is_in_both_grids: false,
             is_in_grid: false,
             row_peers: Vec::new(),
@@ -70,6 +68,10 @@ impl Environment {
             batch_timeout_counts: BTreeMap::new(),
             request_budget: RequestBudget::new(timing.network_delay),
         }
+    }
+
+    pub fn set_parameters(&mut self, parameters: &Parameters) {
+        (self.parameters, self.timing) = (parameters.clone(), Timing::new(parameters));
     }
 
     /// Takes the local validator's row and column in `ids` as its neighbours, and keeps those in
@@ -102,7 +104,6 @@ impl Environment {
         if !is_connected && is_guest(peer) {
             self.ban_expiries.remove(&peer);
             self.request_budget.remove_peer(peer);
-            self.entry_budget.remove_peer(peer);
         }
     }
 
@@ -179,6 +180,14 @@ impl Environment {
         if !recipients.is_empty() {
             self.actions.push(Action::Send { recipients, message });
         }
+    }
+
+    pub fn compute_epoch_seed(&self, height: Height) -> EpochSeed {
+        EpochSeed::new(&self.chain_id, &self.parameters, height)
+    }
+
+    pub fn send_lane_request(&mut self, request: LaneRequest) {
+        self.actions.push(Action::Lane(request));
     }
 
     /// Dials `peers` before they are needed.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_lanes::{LaneEvent, LaneRequest};
 use dervanta_types::{
-    Batch, BatchReference, ChainId, Entry, Evidence, FinalBlock, Height, Parameters,
-    StateCertificate, TransactionId, ValidatorId,
+    Batch, BatchReference, ChainId, Evidence, FinalBlock, Height, StateCertificate, ValidatorId,
 };
 
 use crate::{
@@ -17,49 +17,12 @@ use crate::{
 pub struct ReplicaConfig {
     /// The chain.
     pub chain_id: ChainId,
-    /// Its protocol constants.
-    pub parameters: Parameters,
     /// The local validator, or [`UNREGISTERED_ID`](crate::UNREGISTERED_ID).
     pub local_id: ValidatorId,
     /// Its secret keys.
     pub signer: Box<dyn Signer>,
     /// Source of random choices. It must be new at each start: the restart fence derives from it.
     pub seed: Hash,
-}
-
-/// Where forwarded transactions go once they are verified.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Destination {
-    /// Into the block that the local validator is building.
-    LocalBlock,
-    /// On to another proposer.
-    Relay {
-        /// The proposer.
-        target: ValidatorId,
-        /// Number of further relays that may pass them on.
-        relay_count: u8,
-    },
-}
-
-/// Identifies a request to check forwarded transactions.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct CandidateOrigin {
-    /// The forwarding peer.
-    pub peer: ValidatorId,
-    /// Where the valid entries go.
-    pub destination: Destination,
-    pub(crate) height: Height,
-    pub(crate) entry_count: usize,
-}
-
-/// The result of checking forwarded transactions.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Candidates {
-    /// The entries that the next block should include.
-    pub entries: Vec<(TransactionId, Entry)>,
-    /// Whether the signature of a known signer was invalid. A signer's key never changes, so a
-    /// correct node cannot have passed that entry on, whatever its height.
-    pub has_forgery: bool,
 }
 
 /// An event that the host reports.
@@ -75,10 +38,8 @@ pub enum Input {
     },
     /// The registry or the next epoch changed. It precedes the [`Input::Executed`] of that state.
     OverlayChanged(Overlay),
-    /// Clients submitted these transactions, and the host has checked them.
-    Submitted(Vec<(TransactionId, Entry)>),
-    /// These submitted transactions are of no use any more.
-    Withdrawn(Vec<TransactionId>),
+    /// The data path reports an event.
+    Lane(LaneEvent),
     /// The chain has not seen the local validator for long, so it should send a heartbeat.
     HeartbeatRequested,
     /// Answers [`Action::VerifyBatch`].
@@ -87,20 +48,14 @@ pub enum Input {
         height: Height,
         /// The batch.
         reference: BatchReference,
-        /// IDs of its entries, or `None` if it is invalid.
-        ids: Option<Vec<TransactionId>>,
+        /// Whether every entry is well formed and signed.
+        is_valid: bool,
     },
-    /// Answers [`Action::FilterCandidates`].
-    CandidatesFiltered(CandidateOrigin, Candidates),
     /// Answers [`Action::CombineShares`].
     SharesCombined(CombineResult),
     /// The host's durable state has advanced, through [`Action::Execute`] or from a snapshot.
-    Executed {
-        /// The next height.
-        context: Box<HeightContext>,
-        /// Transactions that got a receipt, and the validator transactions of the block.
-        included_ids: Vec<TransactionId>,
-    },
+    /// It holds the context of the next height.
+    Executed(Box<HeightContext>),
 }
 
 /// An effect that the host carries out.
@@ -143,7 +98,7 @@ pub enum Action {
     AppendSafetyRecord(SafetyRecord),
     /// Makes the safety log durable.
     SyncSafetyLog,
-    /// Checks the form and signatures of a batch against the newest state.
+    /// Checks the form and signatures of a proposer's batch against the newest state.
     VerifyBatch {
         /// Height in progress.
         height: Height,
@@ -152,13 +107,8 @@ pub enum Action {
         /// The batch.
         batch: Arc<Batch>,
     },
-    /// Checks transactions that a peer forwarded. The host may drop a request for a relay.
-    FilterCandidates {
-        /// To be returned with the answer.
-        origin: CandidateOrigin,
-        /// Unverified entries.
-        entries: Vec<Entry>,
-    },
+    /// Passes a request to the data path.
+    Lane(LaneRequest),
     /// Runs [`CombineJob::combine_shares`], which takes milliseconds to a second.
     CombineShares(CombineJob),
     /// Stores a final block durably and executes it.

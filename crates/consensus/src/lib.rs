@@ -9,8 +9,6 @@
 //! block is chosen and how fast messages travel.
 
 mod aggregator;
-mod bodies;
-mod builder;
 mod catch_up;
 mod collector;
 mod context;
@@ -18,13 +16,12 @@ mod deferred;
 mod environment;
 mod fence;
 mod finality;
-mod forward_window;
-mod forwarder;
 mod interface;
-mod key_setup_queue;
+mod lane_store;
 mod message;
+mod notary;
 mod overlay;
-mod push_tree;
+mod proposer_batches;
 mod replica;
 mod roles;
 mod safety;
@@ -39,10 +36,10 @@ pub use context::{
 };
 pub use dervanta_overlay::{FIRST_GUEST_ID, Grid, Now, UNREGISTERED_ID, is_guest};
 pub use finality::{Finality, Justification};
-pub use interface::{Action, CandidateOrigin, Candidates, Destination, Input, ReplicaConfig};
-pub use message::{Artifact, Message, Notarization, Proposal, Route, Status, Stream, Subject};
+pub use interface::{Action, Input, ReplicaConfig};
+pub use message::{Artifact, Message, Notarization, Proposal, Route, Status, Subject};
 pub use overlay::Overlay;
 pub use replica::{HeldSignatures, Replica, RoundProgress, StepRoles};
-pub use roles::{GroupRoles, RANK_COUNT, Recipients, VoteRoles, rank_proposers};
+pub use roles::{EpochSeed, GroupRoles, RANK_COUNT, Recipients, VoteRoles, rank_proposers};
 pub use safety::{SafetyRecord, SafetyState};
 pub use shares::{CombineJob, CombineResult};

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
-use dervanta_types::encoding::{Versioned, hash_value};
+use dervanta_crypto::{BlsSignature, Ed25519Signature};
+use dervanta_types::encoding::Versioned;
 use dervanta_types::{
-    Batch, BatchReference, Bitmap, BlockId, Certificate, ChainId, Entry, FinalBlock, Header,
-    Height, ValidatorId, View, Vote,
+    Batch, BatchReference, Bitmap, BlockId, Certificate, FinalBlock, Header, Height, ValidatorId,
+    View, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,34 +21,6 @@ pub struct Proposal {
     pub header: Arc<Header>,
     /// Identity signature on [`compute_proposal_payload`](dervanta_types::compute_proposal_payload).
     pub signature: Ed25519Signature,
-}
-
-/// The batches that a proposer has published so far. Each update extends the one before.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stream {
-    /// The height.
-    pub height: Height,
-    /// The view.
-    pub view: View,
-    /// The proposer.
-    pub signer: ValidatorId,
-    /// Number of earlier updates.
-    pub sequence: u32,
-    /// A prefix of the coming block's body.
-    pub batches: Vec<BatchReference>,
-    /// Identity signature on [`Stream::compute_payload`].
-    pub signature: Ed25519Signature,
-}
-
-impl Stream {
-    /// Ed25519 namespace of streams.
-    pub const NAMESPACE: &[u8] = b"dervanta/stream";
-
-    /// Returns what the signer signs.
-    pub fn compute_payload(&self, chain_id: &ChainId) -> Hash {
-        let content = (chain_id, self.height, self.view, self.sequence, &self.batches);
-        hash_value("dervanta/stream", &content)
-    }
 }
 
 /// A group's choice of a block in one view.
@@ -82,8 +54,6 @@ pub enum Artifact {
     Beacon(Height, BlsSignature),
     /// The group's signature on the state after a height. Each node computes the statement.
     State(Height, BlsSignature),
-    /// An update of a stream.
-    Stream(Stream),
     /// A proposal.
     Proposal(Proposal),
     /// A notarization.
@@ -152,28 +122,12 @@ pub enum Message {
     HeaderRequest(BlockId),
     /// Answers [`Message::HeaderRequest`].
     Header(Arc<Header>),
-    /// The sender holds a batch of this height.
+    /// The sender holds a proposer's batch of this height.
     BatchAnnouncement(Height, BatchReference),
-    /// Asks for a batch.
+    /// Asks for a proposer's batch.
     BatchRequest(BatchReference),
-    /// Answers [`Message::BatchRequest`] or [`Message::BatchSubscription`].
+    /// Answers [`Message::BatchRequest`].
     Batch(Arc<Batch>),
-    /// Asks for each new batch of a height without a request, or withdraws that.
-    BatchSubscription {
-        /// The height.
-        height: Height,
-        /// Whether the subscription starts or ends.
-        is_active: bool,
-    },
-    /// Transactions on their way to a proposer.
-    Forward {
-        /// The proposer.
-        target: ValidatorId,
-        /// Number of relays that may still pass the message on.
-        relay_count: u8,
-        /// Entries whose signatures the sender has verified.
-        entries: Vec<Entry>,
-    },
     /// Asks for a final block.
     FinalBlockRequest(Height),
     /// Answers [`Message::FinalBlockRequest`].

@@ -1,22 +1,25 @@
-//! The roles that a height's randomness assigns.
+//! The roles of a height: proposers, share collectors, vote aggregators and vote collectors.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{ValidatorId, View};
+use dervanta_types::{ChainId, Height, Parameters, ValidatorId, View};
 
 use crate::{Grid, Group, ValidatorSet};
 
 /// Number of ranks that get a turn before a view times out. With 30% faulty, all of them are
 /// faulty in one view of two million.
 pub const RANK_COUNT: usize = 12;
+/// Number of ranks that propose at the round's end. With 30% faulty, all of them are faulty in one
+/// view of 400.
+pub(crate) const EARLY_RANK_COUNT: usize = 5;
 const COLLECTOR_COUNT: usize = 8;
 const AGGREGATOR_COUNT: usize = 6;
-/// Each retry doubles a set of recipients, up to this factor. With 30% faulty, 32 collectors are
-/// all faulty with probability 2^-55, which is about the chance that a group cannot sign.
-const MAX_WIDENING_FACTOR: usize = 4;
+/// Retries add one of this many further sets of recipients. With 30% faulty, 32 collectors are all
+/// faulty with probability 2^-55, which is about the chance that a group cannot sign.
+const BACKUP_SET_COUNT: usize = 3;
 
 /// Returns the first ranks of the shuffle of `validators` for `view`.
 pub fn rank_proposers(
@@ -32,28 +35,135 @@ fn sample_validators(seed: Hash, population: &[ValidatorId], count: usize) -> Ve
     indices.into_iter().map(|index| population[index as usize]).collect()
 }
 
-/// The holders of a role, in the order in which retries add them.
+/// Selects the primary collectors and aggregators of one epoch.
+///
+/// It depends on no beacon, so their links are open before they are needed. It ranks validator IDs,
+/// so no join, exit or change of position improves another validator's rank.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct EpochSeed(Hash);
+
+impl EpochSeed {
+    /// Returns the seed of the epoch of `height`.
+    pub fn new(chain_id: &ChainId, parameters: &Parameters, height: Height) -> Self {
+        Self(hash_value("dervanta/epoch-roles", &(chain_id, height.0 / parameters.epoch_length)))
+    }
+
+    /// Groups of one class rank their members alike. In a small set a validator is in many groups,
+    /// which thus share collectors and links. In a large set the classes spread the inbound links.
+    fn select_share_collectors(self, group: &Group, validator_count: usize) -> Vec<ValidatorId> {
+        let class_count = (validator_count / (2 * group.members.len())).max(1);
+        let role = ("share-collectors", group.id.to_index() % class_count);
+        self.select_validators(role, &group.members, COLLECTOR_COUNT)
+    }
+
+    fn select_vote_collectors(self, validators: &[ValidatorId]) -> Vec<ValidatorId> {
+        self.select_validators(("vote-collectors", 0), validators, COLLECTOR_COUNT)
+    }
+
+    fn select_aggregators(self, row_ids: &[ValidatorId]) -> Vec<ValidatorId> {
+        self.select_validators(("vote-aggregators", 0), row_ids, AGGREGATOR_COUNT)
+    }
+
+    fn select_validators(
+        self,
+        role: (&str, usize),
+        population: &[ValidatorId],
+        count: usize,
+    ) -> Vec<ValidatorId> {
+        let seed = hash_value("dervanta/role", &(self.0, role));
+        let seed = u64::from_le_bytes(*seed.0.first_chunk().expect("a hash has 32 bytes"));
+        let mut ranked_ids: Vec<_> =
+            population.iter().map(|&id| (compute_priority(seed, id), id)).collect();
+        if count < ranked_ids.len() {
+            ranked_ids.select_nth_unstable(count);
+            ranked_ids.truncate(count);
+        }
+        ranked_ids.sort_unstable();
+        ranked_ids.into_iter().map(|(_, id)| id).collect()
+    }
+
+    /// Returns the collectors to which `local_id` sends in this epoch while nothing times out.
+    pub(crate) fn list_collector_links(
+        self,
+        local_id: ValidatorId,
+        validators: &[ValidatorId],
+        groups: &[Arc<Group>],
+    ) -> BTreeSet<ValidatorId> {
+        let own_groups = groups.iter().filter(|group| group.members.contains(&local_id));
+        let mut collectors: BTreeSet<_> = own_groups
+            .flat_map(|group| self.select_share_collectors(group, validators.len()))
+            .collect();
+        let position = validators.iter().position(|&id| id == local_id);
+        if self.select_aggregators(&list_row_ids(validators, position)).contains(&local_id) {
+            collectors.extend(self.select_vote_collectors(validators));
+        }
+        collectors
+    }
+}
+
+/// Returns output `id` of SplitMix64. Each height ranks every validator, which would take
+/// milliseconds with a cryptographic hash, and nobody chooses either input.
+fn compute_priority(seed: u64, id: ValidatorId) -> u64 {
+    let value = seed.wrapping_add(u64::from(id.0).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+/// Returns the validators in the row of `position`.
+fn list_row_ids(validators: &[ValidatorId], position: Option<usize>) -> Vec<ValidatorId> {
+    let grid = Grid::new(validators.len());
+    let positions = position.into_iter().flat_map(|held| grid.iter_row(grid.get_row(held)));
+    positions.map(|position| validators[position]).collect()
+}
+
+/// The holders of a role: the epoch's primary ones, and then backups that the height's beacon
+/// samples, so that an attack on the known ones costs one retry.
 #[derive(Debug, Clone)]
 pub struct Recipients {
     ids: Vec<ValidatorId>,
-    initial_count: usize,
+    primary_count: usize,
 }
 
 impl Recipients {
-    fn sample(seed: Hash, population: &[ValidatorId], initial_count: usize) -> Self {
-        let ids = sample_validators(seed, population, initial_count * MAX_WIDENING_FACTOR);
-        Self { ids, initial_count }
+    fn new(mut ids: Vec<ValidatorId>, backup_seed: Hash, population: &[ValidatorId]) -> Self {
+        let (primary_count, total_count) = (ids.len(), ids.len() * (1 + BACKUP_SET_COUNT));
+        let mut backups = sample_validators(backup_seed, population, total_count);
+        backups.retain(|id| !ids.contains(id));
+        ids.append(&mut backups);
+        ids.truncate(total_count);
+        Self { ids, primary_count }
     }
 
-    /// Returns the recipients of the attempt with index `attempt`.
-    pub fn get_for_attempt(&self, attempt: usize) -> &[ValidatorId] {
-        let factor = 1 << attempt.min(MAX_WIDENING_FACTOR.ilog2() as usize);
-        &self.ids[..self.ids.len().min(self.initial_count * factor)]
+    /// Returns the recipients of the first attempt.
+    pub fn get_primary_ids(&self) -> &[ValidatorId] {
+        &self.ids[..self.primary_count]
+    }
+
+    /// Returns the recipients of all attempts.
+    pub fn get_all_ids(&self) -> &[ValidatorId] {
+        &self.ids
+    }
+
+    /// Returns the recipients of the attempt with index `attempt`. The sets of backups take turns,
+    /// so a retry costs at most twice as much as the first attempt.
+    pub fn list_for_attempt(&self, attempt: usize) -> Vec<ValidatorId> {
+        let (primary_ids, backup_ids) = self.ids.split_at(self.primary_count);
+        let mut backup_sets = backup_ids.chunks(self.primary_count.max(1));
+        let set_index =
+            attempt.checked_sub(1).and_then(|index| index.checked_rem(backup_sets.len()));
+        [primary_ids, set_index.and_then(|index| backup_sets.nth(index)).unwrap_or_default()]
+            .concat()
     }
 
     /// Returns whether `id` receives the first attempt.
     pub fn is_primary(&self, id: ValidatorId) -> bool {
-        self.get_for_attempt(0).contains(&id)
+        self.get_primary_ids().contains(&id)
+    }
+
+    /// Returns the number of attempts after which `id` is a recipient again.
+    pub(crate) fn get_attempt_period(&self, id: ValidatorId) -> u32 {
+        if self.is_primary(id) { 1 } else { BACKUP_SET_COUNT as u32 }
     }
 
     /// Returns whether `id` receives any attempt.
@@ -73,10 +183,17 @@ pub struct GroupRoles {
 }
 
 impl GroupRoles {
-    /// Assigns the collectors of `group`, which `randomness` selected.
-    pub fn new(group: Arc<Group>, randomness: &Hash) -> Self {
+    /// Assigns the collectors of `group`, which `randomness` selected at a height with
+    /// `validator_count` validators.
+    pub fn new(
+        group: Arc<Group>,
+        validator_count: usize,
+        epoch: EpochSeed,
+        randomness: &Hash,
+    ) -> Self {
+        let primary_ids = epoch.select_share_collectors(&group, validator_count);
         let seed = hash_value("dervanta/share-collectors", randomness);
-        let collectors = Recipients::sample(seed, &group.members, COLLECTOR_COUNT);
+        let collectors = Recipients::new(primary_ids, seed, &group.members);
         let member_indices = group.members.iter().copied().zip(0..).collect();
         Self { group, collectors, member_indices }
     }
@@ -99,22 +216,30 @@ pub struct VoteRoles {
 
 impl VoteRoles {
     /// Assigns the roles of the height that has `randomness`.
-    pub fn new(validators: &ValidatorSet, local_id: ValidatorId, randomness: &Hash) -> Self {
+    pub fn new(
+        validators: &ValidatorSet,
+        local_id: ValidatorId,
+        epoch: EpochSeed,
+        randomness: &Hash,
+    ) -> Self {
         let ids = validators.get_ids();
-        let grid = Grid::new(ids.len());
-        let sample_aggregators = |row: Option<usize>| {
-            let positions = row.into_iter().flat_map(|row| grid.iter_row(row));
-            let row_ids: Vec<_> = positions.map(|position| ids[position]).collect();
-            let seed = hash_value("dervanta/vote-aggregators", &(randomness, row));
-            Recipients::sample(seed, &row_ids, AGGREGATOR_COUNT)
+        let select_aggregators = |position: Option<usize>| {
+            let row_ids = list_row_ids(ids, position);
+            let seed = hash_value("dervanta/vote-aggregators", &(randomness, row_ids.first()));
+            Recipients::new(epoch.select_aggregators(&row_ids), seed, &row_ids)
         };
         let collector_seed = hash_value("dervanta/vote-collectors", randomness);
-        let collectors = Recipients::sample(collector_seed, ids, COLLECTOR_COUNT);
+        let collectors = Recipients::new(epoch.select_vote_collectors(ids), collector_seed, ids);
         // The first column has one cell in each row.
-        let rows = grid.iter_column(0).filter(|_| collectors.contains(local_id));
-        let reporters = rows.flat_map(|row| sample_aggregators(Some(row)).ids).collect();
-        let local_row = validators.get_position(local_id).map(|position| grid.get_row(position));
-        Self { aggregators: sample_aggregators(local_row), collectors, reporters }
+        let positions =
+            Grid::new(ids.len()).iter_column(0).filter(|_| collectors.contains(local_id));
+        let reporters =
+            positions.flat_map(|position| select_aggregators(Some(position)).ids).collect();
+        Self {
+            aggregators: select_aggregators(validators.get_position(local_id)),
+            collectors,
+            reporters,
+        }
     }
 
     /// Returns whether the local validator is a collector, and `sender` an aggregator of its row.

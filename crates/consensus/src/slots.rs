@@ -1,12 +1,12 @@
-//! The slots of one view: each rank's stream and proposal, and whose turn it is.
+//! The slots of one view: each rank's proposal, and the notarizations.
 
 use std::time::Duration;
 
-use dervanta_overlay::Clock;
-use dervanta_types::{BatchReference, BlockId, Conflict, Evidence, ValidatorId, View};
+use dervanta_types::{BlockId, Conflict, Evidence, ValidatorId, View};
 
+use crate::notary::Notary;
 use crate::timing::ViewSchedule;
-use crate::{Notarization, Proposal, RANK_COUNT, Stream};
+use crate::{Notarization, Proposal, RANK_COUNT};
 
 /// More notarizations than this add nothing: two already shorten the view timer.
 const MAX_NOTARIZATION_COUNT: usize = 4;
@@ -14,10 +14,8 @@ const MAX_NOTARIZATION_COUNT: usize = 4;
 /// What one ranked validator has published.
 pub(crate) struct Slot {
     pub proposer: ValidatorId,
-    pub stream: Option<Stream>,
     /// At most two, which prove equivocation.
     pub proposals: Vec<(BlockId, Proposal)>,
-    last_update_time: Option<Duration>,
 }
 
 impl Slot {
@@ -44,32 +42,9 @@ impl Slot {
         }))
     }
 
-    /// Returns the body as far as it is published.
-    pub fn get_batches(&self) -> &[BatchReference] {
-        match (self.get_proposal(), &self.stream) {
-            (Some((_, proposal)), _) => &proposal.header.batches,
-            (None, Some(stream)) => &stream.batches,
-            (None, None) => &[],
-        }
-    }
-
-    /// Returns whether `stream` continues what the proposer has published.
-    pub fn is_extended_by(&self, stream: &Stream) -> bool {
-        self.proposals.is_empty()
-            && self.stream.as_ref().is_none_or(|held| {
-                held.sequence < stream.sequence && stream.batches.starts_with(&held.batches)
-            })
-    }
-
     /// Returns whether a proposal of `block_id` would be new.
     pub fn accepts_proposal(&self, block_id: &BlockId) -> bool {
         !self.is_equivocating() && self.proposals.iter().all(|(held_id, _)| held_id != block_id)
-    }
-
-    /// Returns when the slot falls silent. The proposal counts as its stream's last update.
-    fn get_silence_time(&self, schedule: &ViewSchedule) -> Option<Duration> {
-        let last_update_time = self.last_update_time.filter(|_| !self.is_equivocating())?;
-        Some(last_update_time + schedule.silence_timeout)
     }
 }
 
@@ -80,14 +55,14 @@ pub(crate) struct Slots {
     pub ranks: Vec<Slot>,
     /// In order of arrival.
     pub notarizations: Vec<Notarization>,
+    pub notary: Notary,
 }
 
 impl Slots {
     pub fn new(view: View, schedule: ViewSchedule, ranking: Vec<ValidatorId>) -> Self {
-        let create_slot =
-            |proposer| Slot { proposer, stream: None, proposals: vec![], last_update_time: None };
+        let create_slot = |proposer| Slot { proposer, proposals: Vec::new() };
         let ranks = ranking.into_iter().map(create_slot).collect();
-        Self { view, schedule, ranks, notarizations: Vec::new() }
+        Self { view, schedule, ranks, notarizations: Vec::new(), notary: Notary::default() }
     }
 
     pub fn find_rank(&self, validator: ValidatorId) -> Option<usize> {
@@ -98,16 +73,6 @@ impl Slots {
     pub fn find_proposal(&self, block_id: &BlockId) -> Option<&Proposal> {
         let mut proposals = self.ranks.iter().flat_map(|slot| &slot.proposals);
         proposals.find(|(held_id, _)| held_id == block_id).map(|(_, proposal)| proposal)
-    }
-
-    pub fn add_stream(&mut self, rank: usize, stream: Stream, now: Duration) {
-        self.ranks[rank].stream = Some(stream);
-        self.ranks[rank].last_update_time = Some(now);
-    }
-
-    pub fn add_proposal(&mut self, rank: usize, id: BlockId, proposal: Proposal, now: Duration) {
-        self.ranks[rank].proposals.push((id, proposal));
-        self.ranks[rank].last_update_time = Some(now);
     }
 
     pub fn is_notarized(&self, block_id: &BlockId) -> bool {
@@ -128,24 +93,5 @@ impl Slots {
 
     pub fn count_proposals(&self) -> [u8; RANK_COUNT] {
         std::array::from_fn(|rank| self.ranks.get(rank).map_or(0, |s| s.proposals.len() as u8))
-    }
-
-    /// Returns the time from which `rank` may propose and be signed.
-    ///
-    /// A better rank's stream postpones it until the stream falls silent, but not beyond the hold
-    /// deadline. The rank delays in between run from there.
-    pub fn get_turn_time(&self, rank: usize) -> Duration {
-        let ViewSchedule { start, rank_delay, hold_deadline, .. } = self.schedule;
-        self.ranks[..rank].iter().fold(start, |turn_time, better_slot| {
-            let silence_time = better_slot.get_silence_time(&self.schedule).unwrap_or_default();
-            (turn_time + rank_delay).max(silence_time.min(hold_deadline))
-        })
-    }
-
-    /// Returns the best rank that has not fallen silent.
-    pub fn find_live_rank(&self, clock: &mut Clock) -> Option<usize> {
-        self.ranks.iter().position(|slot| {
-            slot.get_silence_time(&self.schedule).is_some_and(|time| !clock.has_reached(time))
-        })
     }
 }

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use dervanta_types::{Parameters, View};
 
-use crate::roles::RANK_COUNT;
+use crate::roles::{EARLY_RANK_COUNT, RANK_COUNT};
+
+/// One view in this many has no inclusion rule. A height therefore ends even if correct nodes
+/// permanently disagree about a batch.
+const INCLUSION_WAIVER_PERIOD: u32 = 4;
 
 /// Delays that are the same in every view.
 #[derive(Debug, Clone, Copy)]
@@ -18,16 +22,10 @@ pub(crate) struct Timing {
     pub stall_timeout: Duration,
     /// The same, once neighbours confirm an older stall. They have sent their certificates by then.
     pub confirmed_stall_timeout: Duration,
-    /// Time between two sends of a vote, an aggregate, a share or a transaction.
+    /// Time between two sends of a vote, an aggregate or a share.
     pub retry_interval: Duration,
-    /// Time between two updates of a stream.
-    pub stream_interval: Duration,
-    /// Time for which a node that hears of a batch waits for the push before it pulls.
-    pub push_timeout: Duration,
     /// Time between two status messages.
     pub status_interval: Duration,
-    /// Time for which an entry node gathers transactions into one message.
-    pub forward_interval: Duration,
     /// Time for which an aggregator gathers votes into one pairing check.
     pub aggregation_interval: Duration,
     /// Time after a row's first vote for which an aggregator waits for half of the row.
@@ -45,65 +43,94 @@ impl Timing {
             stall_timeout: 2 * round_interval + 10 * network_delay,
             confirmed_stall_timeout: 4 * network_delay,
             retry_interval: 3 * network_delay,
-            stream_interval: 4 * network_delay / 5,
-            push_timeout: network_delay / 2,
             status_interval: network_delay / 2,
-            forward_interval: network_delay / 12,
             aggregation_interval: network_delay / 12,
             first_report_timeout: network_delay / 2,
         }
     }
+}
 
-    /// Returns the time to a stream's next update. It shrinks towards the seal, because every vote
-    /// waits for the transfer and the verification of what the last interval gathers.
-    pub fn get_update_interval(&self, time_to_seal: Duration) -> Duration {
-        if time_to_seal > self.stream_interval / 2 {
-            self.stream_interval.min(time_to_seal * 2 / 3)
-        } else {
-            self.stream_interval
-        }
-    }
+/// What the proposers of a view wait for, besides the round's end.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum ViewDelay {
+    None,
+    /// The commit certificate of the previous view.
+    Commit,
+    /// The restart fences, which no lane carries after a mass restart.
+    Fences,
 }
 
 /// The deadlines of one view, on the monotonic clock.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct ViewSchedule {
-    /// Time between consecutive ranks. It grows with the view, up to three network delays.
+    /// Time between consecutive turns. It grows with the view, up to three network delays.
     pub rank_delay: Duration,
-    /// A stream that is silent for this long no longer holds back worse ranks.
-    pub silence_timeout: Duration,
-    /// Turn of rank 0.
-    pub start: Duration,
-    /// The round's end, when a proposer seals its block.
-    pub seal_time: Duration,
-    /// No stream holds back worse ranks beyond this.
-    pub hold_deadline: Duration,
+    /// Time in which a batch that one correct node holds reaches all.
+    pub hold_duration: Duration,
+    /// A fresh proposal whose timestamp is older than this is backdated.
+    pub max_proposal_age: Duration,
+    /// A complete proposal covers the batches that were verified before this.
+    pub inclusion_cutoff: Duration,
     /// Expiry of the view timer. It leaves the worst rank time to reach finality.
     pub skip_deadline: Duration,
+    /// When rank 0 proposes.
+    seal_time: Duration,
 }
 
 impl ViewSchedule {
-    /// `awaits_commit` delays the proposers, for a commit certificate from the previous view.
     pub fn new(
         timing: &Timing,
         view: View,
         entry_time: Duration,
         round_end: Duration,
-        awaits_commit: bool,
+        delay: ViewDelay,
     ) -> Self {
         let rank_delay = timing.network_delay * (2 + view.0.min(4)) / 2;
-        let start = entry_time + if awaits_commit { 4 * rank_delay } else { Duration::ZERO };
-        // A late view still leaves time to forward and stream transactions. With too little, an
-        // overloaded network would finalize nearly empty blocks and never drain its backlog.
-        let seal_time = round_end.max(start + (2 * rank_delay).max(timing.round_interval / 2));
-        let hold_deadline = seal_time + 3 * rank_delay;
-        let skip_deadline = hold_deadline + (RANK_COUNT as u32 + 6) * rank_delay;
-        let silence_timeout = 3 * rank_delay;
-        Self { rank_delay, silence_timeout, start, seal_time, hold_deadline, skip_deadline }
+        let delay = match delay {
+            ViewDelay::None => Duration::ZERO,
+            ViewDelay::Commit => 4 * rank_delay,
+            ViewDelay::Fences => (2 * rank_delay).max(timing.round_interval / 2),
+        };
+        let (seal_time, hold_duration) = (round_end.max(entry_time + delay), 3 * rank_delay);
+        let is_inclusion_waived = view.get_next().0.is_multiple_of(INCLUSION_WAIVER_PERIOD);
+        let inclusion_age = if is_inclusion_waived { Duration::MAX } else { hold_duration };
+        let last_turn_time = seal_time + count_rank_delays(RANK_COUNT - 1) * rank_delay;
+        Self {
+            rank_delay,
+            hold_duration,
+            max_proposal_age: timing.clock_tolerance + 2 * hold_duration,
+            inclusion_cutoff: seal_time.saturating_sub(inclusion_age),
+            skip_deadline: last_turn_time + hold_duration + 7 * rank_delay,
+            seal_time,
+        }
+    }
+
+    /// Returns the time from which members sign a complete proposal of `rank`.
+    pub fn get_turn_time(&self, rank: usize) -> Duration {
+        match rank {
+            0 => Duration::ZERO,
+            _ => self.seal_time + count_rank_delays(rank) * self.rank_delay,
+        }
+    }
+
+    /// Returns when `rank` proposes, so that its proposal is everywhere at its turn.
+    pub fn get_proposal_time(&self, rank: usize) -> Duration {
+        self.get_turn_time(rank).saturating_sub(self.rank_delay * 3 / 5).max(self.seal_time)
+    }
+
+    /// Returns until when a complete proposal of `rank` holds back worse ones, which is also the
+    /// turn of an incomplete or backdated one.
+    pub fn get_hold_deadline(&self, rank: usize) -> Duration {
+        self.get_proposal_time(rank) + self.hold_duration
     }
 
     /// Shortens the view timer, because two notarizations may have split the prepare votes.
     pub fn shorten_timer(&mut self, now: Duration) {
         self.skip_deadline = self.skip_deadline.min(now + 4 * self.rank_delay);
     }
+}
+
+/// Returns the turn of `rank`, which is above 0. The early ranks share the first.
+fn count_rank_delays(rank: usize) -> u32 {
+    1 + (rank + 1).saturating_sub(EARLY_RANK_COUNT) as u32
 }

@@ -45,8 +45,8 @@ pub(crate) fn check_range(
 }
 
 /// Maximum of `max_block_bytes`. A block with its header and certificate must fit the transport's
-/// largest message, 8 MiB.
-pub const MAX_BLOCK_BYTES: u64 = 7 * 1024 * 1024;
+/// largest message, 24 MiB.
+pub const MAX_BLOCK_BYTES: u64 = 20 * 1024 * 1024;
 
 /// Checks that each field of `parameters` is within its range.
 pub fn validate_parameters(parameters: &Parameters) -> Result<(), RangeError> {

@@ -49,6 +49,7 @@ impl ContextBuilder {
         let active_groups = active_groups.collect::<Result<Arc<[_]>, _>>()?;
         self.groups = active_groups.iter().map(|group| (group.id, group.clone())).collect();
         let parent = ParentBlock {
+            version: tip.version,
             statement: state.get_statement(),
             beacon: tip.beacon,
             certificate: tip.certificate.clone(),
@@ -56,10 +57,13 @@ impl ContextBuilder {
         };
         Ok(HeightContext {
             parent,
+            version: state.get_next_version(),
+            parameters: state.get_parameters().clone(),
             parent_validators,
             parent_group,
             validators,
             active_groups,
+            lane_schedule: membership.get_lane_schedule().clone(),
             oldest_height,
             last_signed_height: membership
                 .get_last_signed_height(self.local_id)

@@ -6,40 +6,36 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
-use dervanta_consensus::{Action, Destination, Input, Message, Replica, SafetyRecord, is_guest};
-use dervanta_network::{Handler, PeerId, Priority};
+use dervanta_consensus::{Action, Input, Message, Replica, SafetyRecord, is_guest};
+use dervanta_network::Priority;
 use dervanta_types::{FinalBlock, Height, ValidatorId};
 use rayon::ThreadPool;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tracing::{info, warn};
 
-use crate::bounded_pool::BoundedPool;
 use crate::chain::Chain;
 use crate::diagnosis::Monitor;
 use crate::duties::ValidatorDuties;
 use crate::key_setup::KeySetup;
+use crate::lanes::LaneMailbox;
 use crate::mailbox::{Event, Mailbox};
-use crate::peers::Peers;
+use crate::peers::{LinkOwner, Peers};
 use crate::safety_log::SafetyJournal;
 use crate::stages::StageTimer;
 use crate::wire::PeerMessage;
 
-const MALFORMED_MESSAGE_BAN: Duration = Duration::from_secs(600);
-/// Upper bound on a wait, in case the replica names no deadline.
-const MAX_WAIT: Duration = Duration::from_secs(1);
+/// Upper bound on a wait, in case a state machine names no deadline.
+pub(crate) const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Requests for final blocks beyond this many are dropped; the peer asks another node.
 pub(crate) const MAX_QUEUED_BLOCK_READS: usize = 16;
-/// Guests' transactions beyond this many messages are dropped; a guest repeats lost ones.
-pub(crate) const MAX_QUEUED_GUEST_JOBS: usize = 32;
-/// The same for transactions that validators forward through this node.
-pub(crate) const MAX_QUEUED_RELAY_JOBS: usize = 128;
 
 pub(crate) struct Driver {
     pub replica: Replica,
     pub origin: Instant,
     pub journal: SafetyJournal,
     pub mailbox: Arc<Mailbox>,
+    pub lanes: Arc<LaneMailbox>,
     pub sync_inbox: Arc<Mailbox>,
     pub peers: Peers,
     pub duties: Arc<ValidatorDuties>,
@@ -49,10 +45,6 @@ pub(crate) struct Driver {
     pub executor: Sender<FinalBlock>,
     /// Runs only work that a vote may wait for. Clients have their own pool.
     pub workers: ThreadPool,
-    /// A share of the clients' pool: guests cost nothing to create, so no vote waits for them.
-    pub guest_workers: BoundedPool,
-    /// A separate share of the same pool, so that guests cannot displace validators' transactions.
-    pub relay_workers: BoundedPool,
     pub disk_runtime: Handle,
     pub block_read_permits: Arc<Semaphore>,
 }
@@ -120,14 +112,11 @@ impl Driver {
         priority: Priority,
         bytes: Bytes,
     ) -> Option<Input> {
-        let message = PeerMessage::decode(&bytes, priority)
-            .inspect_err(|error| {
-                self.peers.ban_peer(peer, MALFORMED_MESSAGE_BAN, &error.to_string())
-            })
-            .ok()?;
-        self.peers.metrics.record_received(message.get_kind(), bytes.len());
-        let pass_to_sync = || self.sync_inbox.handle_message(PeerId(peer.0), priority, bytes);
+        let message = self.peers.decode_frame(peer, priority, &bytes)?;
+        let pass_to_sync = || self.sync_inbox.post_frame(peer, priority, bytes);
         match message {
+            // Only a tag with an over-long encoding leads here.
+            PeerMessage::Lane(_) => {}
             PeerMessage::Sync(_) => pass_to_sync(),
             PeerMessage::Diagnosis(message) => {
                 self.monitor.handle_message(self.origin.elapsed(), peer, message);
@@ -155,7 +144,7 @@ impl Driver {
                 self.send_final_block(recipient, height)
             }
             Action::SetNeighbours(peers) => {
-                self.peers.set_neighbours(&peers);
+                self.peers.set_persistent_peers(LinkOwner::Replica, &peers);
                 self.monitor.neighbours.set_peers(&peers);
             }
             Action::PrepareLinks(peers) => self.peers.prepare_links(&peers),
@@ -168,19 +157,14 @@ impl Driver {
                 self.journal.append_record(&record)?;
             }
             Action::SyncSafetyLog => self.journal.sync_records()?,
-            Action::VerifyBatch { height, reference, batch } => self.spawn_job(move |chain| {
-                Input::BatchVerified { height, reference, ids: chain.verify_batch(&batch) }
-            }),
-            Action::FilterCandidates { origin, entries } => {
-                let job = self.bind_job(move |chain| {
-                    Input::CandidatesFiltered(origin, chain.filter_candidates(entries))
-                });
-                match origin.destination {
-                    Destination::LocalBlock => self.workers.spawn_fifo(job),
-                    _ if is_guest(origin.peer) => self.guest_workers.offer_job(job),
-                    Destination::Relay { .. } => self.relay_workers.offer_job(job),
-                }
+            Action::VerifyBatch { height, reference, batch } => {
+                self.spawn_job(move |chain| Input::BatchVerified {
+                    height,
+                    reference,
+                    is_valid: chain.verify_batch(&batch).is_some(),
+                })
             }
+            Action::Lane(request) => self.lanes.post_request(request),
             Action::CombineShares(job) => {
                 self.spawn_job(|_| Input::SharesCombined(job.combine_shares()));
             }
@@ -198,16 +182,8 @@ impl Driver {
     }
 
     fn spawn_job(&self, job: impl FnOnce(&Chain) -> Input + Send + 'static) {
-        self.workers.spawn_fifo(self.bind_job(job));
-    }
-
-    /// Returns a closure that runs `job` and posts its result to the replica.
-    fn bind_job<Job: FnOnce(&Chain) -> Input + Send>(
-        &self,
-        job: Job,
-    ) -> impl FnOnce() + Send + use<Job> {
         let (chain, mailbox) = (self.chain.clone(), self.mailbox.clone());
-        move || mailbox.post_input(job(&chain))
+        self.workers.spawn_fifo(move || mailbox.post_input(job(&chain)));
     }
 
     fn send_final_block(&self, recipient: ValidatorId, height: Height) {

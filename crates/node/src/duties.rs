@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dervanta_consensus::Input;
-use dervanta_membership::Identity;
+use dervanta_lanes::LaneRequest;
+use dervanta_membership::{Identity, Membership};
 use dervanta_types::{
-    ChainId, Entry, Evidence, ValidatorId, ValidatorOperation, ValidatorTransactionBody,
+    ChainId, Entry, Evidence, Region, ValidatorId, ValidatorOperation, ValidatorTransaction,
+    ValidatorTransactionBody,
 };
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tracing::warn;
 
 use crate::chain::Chain;
+use crate::lanes::LaneMailbox;
 use crate::registry::find_local_id;
 
 const MAX_HELD_EVIDENCE_COUNT: usize = 64;
@@ -25,23 +27,47 @@ pub(crate) struct ValidatorDuties {
     pub identity: Arc<Identity>,
     /// The value of `--advertise`.
     pub advertised_address: Option<String>,
+    /// The value of `--region`.
+    pub region: Option<Region>,
+    /// What the data path holds: at most one transaction of each kind.
+    pub submissions: Mutex<Vec<ValidatorTransaction>>,
     /// One proof against each offender, until the chain has no use for it.
     pub evidence: Mutex<BTreeMap<ValidatorId, Box<Evidence>>>,
 }
 
 impl ValidatorDuties {
-    /// Returns what the state calls for at its next height: a heartbeat, an address change, and
-    /// evidence.
-    pub fn list_due_inputs(&self, chain: &Chain) -> impl Iterator<Item = Input> {
-        let needs_heartbeat = {
-            let membership = &chain.read_state().membership;
-            membership.needs_heartbeat(find_local_id(membership, &self.identity))
-        };
-        let address_change = (self.advertised_address.clone()).and_then(|address| {
-            self.sign_if_useful(chain, ValidatorOperation::SetAddress { address })
-        });
-        let heartbeat = needs_heartbeat.then_some(Input::HeartbeatRequested);
-        [heartbeat, address_change, self.select_evidence(chain)].into_iter().flatten()
+    pub fn needs_heartbeat(&self, chain: &Chain) -> bool {
+        let membership = &chain.read_state().membership;
+        membership.needs_heartbeat(find_local_id(membership, &self.identity))
+    }
+
+    /// Makes the data path hold the address change, the region change and the evidence that the
+    /// state calls for, and withdraws those that it has no use for any more.
+    pub fn submit_transactions(&self, chain: &Chain, lanes: &LaneMailbox) {
+        let membership = &chain.read_state().membership;
+        let mut submissions = self.submissions.lock();
+        let compute_id = |held: &ValidatorTransaction| held.body.compute_id(&self.chain_id);
+        for transaction in submissions.extract_if(.., |held| !membership.is_useful(held)) {
+            lanes.post_request(LaneRequest::Withdraw(vec![compute_id(&transaction)]));
+        }
+        let operations = [
+            self.advertised_address
+                .clone()
+                .map(|address| ValidatorOperation::SetAddress { address }),
+            self.region.map(ValidatorOperation::SetRegion),
+            self.select_evidence(membership),
+        ];
+        for operation in operations.into_iter().flatten() {
+            if submissions.iter().all(|held| held.body.operation.get_kind() != operation.get_kind())
+            {
+                submissions.extend(self.sign_if_useful(membership, operation));
+            }
+        }
+        // The data path drops what a block includes, even if that block did not execute it.
+        for transaction in submissions.iter() {
+            let entry = Entry::Validator(Box::new(transaction.clone()));
+            lanes.post_request(LaneRequest::Submit(vec![(compute_id(transaction), entry)]));
+        }
     }
 
     pub fn hold_evidence(&self, evidence: Box<Evidence>) {
@@ -54,32 +80,33 @@ impl ValidatorDuties {
     }
 
     /// Returns the submission of one random proof, if this node is among the height's submitters.
-    fn select_evidence(&self, chain: &Chain) -> Option<Input> {
-        let height = chain.get_height();
-        let validator_count = chain.read_state().membership.get_validator_set(height).len();
+    fn select_evidence(&self, membership: &Membership) -> Option<ValidatorOperation> {
+        let validator_count = membership.get_validator_set(membership.get_height()).len();
         if rand::random_range(0..validator_count) >= EVIDENCE_SUBMITTER_COUNT {
             return None;
         }
         loop {
             let evidence = self.evidence.lock().values().choose(&mut rand::rng())?.clone();
             let offender = evidence.offender;
-            match self.sign_if_useful(chain, ValidatorOperation::SubmitEvidence(evidence)) {
-                Some(submission) => return Some(submission),
+            let operation = ValidatorOperation::SubmitEvidence(evidence);
+            match self.sign_if_useful(membership, operation) {
+                Some(transaction) => return Some(transaction.body.operation),
                 None => _ = self.evidence.lock().remove(&offender),
             }
         }
     }
 
-    /// Returns the submission of `operation`, unless the next block would ignore it.
-    fn sign_if_useful(&self, chain: &Chain, operation: ValidatorOperation) -> Option<Input> {
-        let state = chain.read_state();
-        let validator =
-            state.membership.find_validator(&self.identity.signing_key.get_public_key())?;
-        let signed_height = state.tip.height.get_next();
+    /// Signs `operation`, unless the next block would ignore it.
+    fn sign_if_useful(
+        &self,
+        membership: &Membership,
+        operation: ValidatorOperation,
+    ) -> Option<ValidatorTransaction> {
+        let validator = membership.find_validator(&self.identity.signing_key.get_public_key())?;
+        let signed_height = membership.get_height().get_next();
         let body = ValidatorTransactionBody { validator, signed_height, operation };
-        let id = body.compute_id(&self.chain_id);
-        let transaction = Box::new(self.identity.sign_transaction(&self.chain_id, body));
-        let is_useful = state.membership.is_useful(&transaction);
-        is_useful.then(|| Input::Submitted(vec![(id, Entry::Validator(transaction))]))
+        let transaction = self.identity.sign_transaction(&self.chain_id, body);
+        let entry = Entry::Validator(Box::new(transaction.clone()));
+        membership.verify_entry(&self.chain_id, &entry).is_ok().then_some(transaction)
     }
 }

@@ -13,6 +13,7 @@ use crate::chain::{Chain, ChainWriter, VerifiedSnapshot};
 use crate::context::ContextBuilder;
 use crate::duties::ValidatorDuties;
 use crate::key_setup::KeySetup;
+use crate::lanes::{LaneMailbox, TipBuilder};
 use crate::mailbox::Mailbox;
 use crate::registry::RegistryFollower;
 use crate::sync::{PinnedBlock, check_history};
@@ -24,12 +25,14 @@ pub(crate) struct Executor {
     pub chain: Arc<Chain>,
     pub writer: ChainWriter,
     pub contexts: ContextBuilder,
+    pub tips: TipBuilder,
     pub registry: RegistryFollower,
     pub duties: Arc<ValidatorDuties>,
     pub key_setup: Arc<KeySetup>,
     pub mailbox: Arc<Mailbox>,
     pub pinned_block: Option<PinnedBlock>,
     pub checkpoint: Option<dervanta_types::Checkpoint>,
+    pub lanes: Arc<LaneMailbox>,
 }
 
 impl Executor {
@@ -80,8 +83,13 @@ impl Executor {
     fn report_progress(&mut self, included_ids: Vec<TransactionId>) -> Result<()> {
         let context = Box::new(self.contexts.build_context(&self.chain)?);
         self.registry.follow_state(&self.chain);
-        self.mailbox.post_input(Input::Executed { context, included_ids });
-        self.duties.list_due_inputs(&self.chain).for_each(|input| self.mailbox.post_input(input));
+        let tip = Box::new(self.tips.build_tip(&self.chain.read_state()));
+        self.lanes.post_input(dervanta_lanes::Input::Executed { tip, included_ids });
+        self.mailbox.post_input(Input::Executed(context));
+        if self.duties.needs_heartbeat(&self.chain) {
+            self.mailbox.post_input(Input::HeartbeatRequested);
+        }
+        self.duties.submit_transactions(&self.chain, &self.lanes);
         self.key_setup.publish_state(self.chain.read_state().membership.clone());
         self.contexts.prepare_next_epoch(&self.chain);
         Ok(())

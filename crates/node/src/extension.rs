@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use dervanta_api::Backend;
 use dervanta_consensus::{Action, HeightContext, Input, Now, Replica, ReplicaConfig};
+use dervanta_lanes::{self as lanes, ChainTip, DataPath};
 use dervanta_membership::Membership;
-use dervanta_types::ValidatorTransaction;
+use dervanta_types::{ChainId, ValidatorTransaction};
 
 use crate::wire::PeerMessage;
 
@@ -29,6 +30,23 @@ pub trait Extension: Send + Sync {
     /// Returns the monotonic time of the next poll, given the replica's `deadline`.
     fn filter_deadline(&self, deadline: Option<Duration>) -> Option<Duration> {
         deadline
+    }
+
+    /// Receives the arguments with which the data path starts.
+    fn start_data_path(&self, _chain_id: ChainId, _tip: &ChainTip) {}
+
+    /// Returns what the data path receives instead of `input`.
+    fn filter_lane_input(&self, input: lanes::Input) -> lanes::Input {
+        input
+    }
+
+    /// Polls `data_path`, and returns what the node carries out, with the time of the next poll.
+    fn poll_data_path(
+        &self,
+        data_path: &mut DataPath,
+        now: Now,
+    ) -> (Vec<lanes::Action>, Option<Duration>) {
+        (data_path.poll_actions(now), data_path.get_next_deadline())
     }
 
     /// Returns what the node sends instead of `message`. Any thread may call it.

@@ -17,7 +17,7 @@ pub(crate) const KEYS_ARE_VALID: &str = "keys are validated before they enter th
 pub struct IdentitySigner(pub Arc<Identity>);
 
 impl Signer for IdentitySigner {
-    fn sign_vote(&self, message: &Hash) -> BlsSignature {
+    fn sign_vote(&self, _parent_version: u32, message: &Hash) -> BlsSignature {
         self.0.vote_key.sign(&message.0)
     }
 

@@ -1,7 +1,6 @@
 //! Wiring of the state machines to sockets, disks and clocks.
 
 mod allocator;
-mod bounded_pool;
 pub mod chain;
 pub mod clock;
 mod configuration;
@@ -17,6 +16,7 @@ pub mod json_file;
 mod key_setup;
 mod keyring;
 pub mod keys;
+mod lanes;
 mod logging;
 mod mailbox;
 mod metrics;
@@ -35,6 +35,7 @@ mod wire;
 pub use configuration::{ConfigurationError, NodeArguments};
 pub use diagnosis::DiagnosisMessage;
 pub use extension::Extension;
+pub use keyring::IdentitySigner;
 pub use logging::{LogFormat, LogQueue, start_logging, start_node_logging};
 pub use options::{NodeOptions, parse_address};
 pub use registry::describe_peer;

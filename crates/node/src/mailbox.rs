@@ -1,4 +1,4 @@
-//! The replica's input queue: bounded, prioritized, and fair between peers.
+//! The input queue of a thread: bounded, prioritized, and fair between peers.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use dervanta_consensus::{Input, is_guest};
-use dervanta_network::{Handler, PeerId, Priority};
+use dervanta_network::Priority;
 use dervanta_types::ValidatorId;
 use parking_lot::{Condvar, Mutex};
 
@@ -17,9 +17,9 @@ const MESSAGE_OVERHEAD_BYTES: usize = 256;
 /// share or a certificate.
 const GUARANTEED_FRAME_BYTES: usize = 2 * 1024;
 
-/// Something for the driver to do.
-pub(crate) enum Event {
-    Input(Input),
+/// Something for the thread to do.
+pub(crate) enum Event<I = Input> {
+    Input(I),
     /// Queued undecoded, so that the bounds count the memory that is really held.
     Frame {
         peer: ValidatorId,
@@ -67,7 +67,7 @@ impl FairQueue {
         self.total_bytes += size_bytes;
     }
 
-    fn pop_frame(&mut self) -> Option<Event> {
+    fn pop_frame<I>(&mut self) -> Option<Event<I>> {
         let peer = self.turns.pop_front()?;
         let Entry::Occupied(mut entry) = self.peers.entry(peer) else { return None };
         let (peer_bytes, frames) = entry.get_mut();
@@ -83,19 +83,19 @@ impl FairQueue {
     }
 }
 
-struct Queues {
+struct Queues<I> {
     /// Bounded by the requests that cause them, and by admission control.
-    local_events: Vec<Event>,
+    local_events: Vec<Event<I>>,
     /// Indexed by priority.
     frames: [FairQueue; 3],
     /// Guests have their own capacity and few turns, so they cannot displace a validator's frames.
     guest_frames: [FairQueue; 3],
 }
 
-impl Queues {
+impl<I> Queues<I> {
     /// Takes few enough frames that the rules are polled every few milliseconds, and some of each
     /// priority, so that no priority starves another.
-    fn take_events(&mut self) -> Vec<Event> {
+    fn take_events(&mut self) -> Vec<Event<I>> {
         let mut events = std::mem::take(&mut self.local_events);
         let queues = self.frames.iter_mut().zip([128, 8, 1]);
         for (queue, count) in queues.chain(self.guest_frames.iter_mut().zip([8, 1, 1])) {
@@ -105,19 +105,19 @@ impl Queues {
     }
 }
 
-pub(crate) struct Mailbox {
-    queues: Mutex<Queues>,
+pub(crate) struct Mailbox<I = Input> {
+    queues: Mutex<Queues<I>>,
     is_not_empty: Condvar,
 }
 
-impl Mailbox {
+impl<I> Mailbox<I> {
     pub fn new() -> Self {
         let queues = Queues {
             local_events: Vec::new(),
             frames: [
                 FairQueue::new(Priority::Control, MIB / 4, 16 * MIB),
                 FairQueue::new(Priority::Normal, 4 * MIB, 32 * MIB),
-                FairQueue::new(Priority::Bulk, 16 * MIB, 64 * MIB),
+                FairQueue::new(Priority::Bulk, 48 * MIB, 96 * MIB),
             ],
             guest_frames: [
                 FairQueue::new(Priority::Control, MIB / 16, 4 * MIB),
@@ -128,17 +128,17 @@ impl Mailbox {
         Self { queues: Mutex::new(queues), is_not_empty: Condvar::new() }
     }
 
-    pub fn post_input(&self, input: Input) {
+    pub fn post_input(&self, input: I) {
         self.post_event(Event::Input(input));
     }
 
-    pub fn post_event(&self, event: Event) {
+    pub fn post_event(&self, event: Event<I>) {
         self.queues.lock().local_events.push(event);
         self.is_not_empty.notify_one();
     }
 
     /// Returns the next events, or none if `deadline` passes first.
-    pub fn wait_for_events(&self, deadline: Instant) -> Vec<Event> {
+    pub fn wait_for_events(&self, deadline: Instant) -> Vec<Event<I>> {
         let mut queues = self.queues.lock();
         loop {
             let events = queues.take_events();
@@ -148,19 +148,14 @@ impl Mailbox {
             }
         }
     }
-}
 
-impl Handler for Mailbox {
-    fn handle_message(&self, from: PeerId, priority: Priority, message: Bytes) {
+    /// Queues a frame from `peer`, unless a limit is reached.
+    pub fn post_frame(&self, peer: ValidatorId, priority: Priority, bytes: Bytes) {
         let mut queues = self.queues.lock();
-        let frames = if from.is_guest() { &mut queues.guest_frames } else { &mut queues.frames };
-        frames[priority as usize].push_frame(ValidatorId(from.0), message);
+        let frames = if is_guest(peer) { &mut queues.guest_frames } else { &mut queues.frames };
+        frames[priority as usize].push_frame(peer, bytes);
         drop(queues);
         self.is_not_empty.notify_one();
-    }
-
-    fn handle_link_change(&self, peer: PeerId, is_connected: bool) {
-        self.post_input(Input::LinkChanged { peer: ValidatorId(peer.0), is_connected });
     }
 }
 
@@ -175,7 +170,7 @@ mod tests {
         (0..1000).for_each(|_| queue.push_frame(ValidatorId(1), Bytes::new()));
         queue.push_frame(ValidatorId(2), Bytes::new());
 
-        let senders: Vec<_> = std::iter::from_fn(|| match queue.pop_frame()? {
+        let senders: Vec<_> = std::iter::from_fn(|| match queue.pop_frame::<()>()? {
             Event::Frame { peer, .. } => Some(peer.0),
             _ => None,
         })

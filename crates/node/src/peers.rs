@@ -4,18 +4,54 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_network::{Network, PeerId};
+use bytes::Bytes;
+use dervanta_consensus::Input;
+use dervanta_network::{Handler, Network, PeerId, Priority};
 use dervanta_types::ValidatorId;
+use parking_lot::Mutex;
 use tracing::{info, warn};
 
 use crate::extension::Extension;
+use crate::lanes::LaneMailbox;
+use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::wire::PeerMessage;
 
+/// Length of a ban that does not come from the replica.
+pub(crate) const BAN_DURATION: Duration = Duration::from_secs(600);
 const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 fn to_peer_ids(validators: &[ValidatorId]) -> Vec<PeerId> {
     validators.iter().map(|validator| PeerId(validator.0)).collect()
+}
+
+/// Passes the transport's events to the thread that handles them, so that no vote waits for a batch.
+pub(crate) struct FrameRouter {
+    pub replica: Arc<Mailbox>,
+    pub lanes: Arc<LaneMailbox>,
+}
+
+impl Handler for FrameRouter {
+    fn handle_message(&self, from: PeerId, priority: Priority, bytes: Bytes) {
+        if PeerMessage::is_lane_frame(&bytes) {
+            self.lanes.post_frame(ValidatorId(from.0), priority, bytes);
+        } else {
+            self.replica.post_frame(ValidatorId(from.0), priority, bytes);
+        }
+    }
+
+    fn handle_link_change(&self, peer: PeerId, is_connected: bool) {
+        let peer = ValidatorId(peer.0);
+        self.replica.post_input(Input::LinkChanged { peer, is_connected });
+        self.lanes.post_input(dervanta_lanes::Input::LinkChanged { peer, is_connected });
+    }
+}
+
+/// A state machine that keeps a set of peers connected.
+#[derive(Clone, Copy)]
+pub(crate) enum LinkOwner {
+    Replica,
+    DataPath,
 }
 
 #[derive(Clone)]
@@ -23,9 +59,34 @@ pub(crate) struct Peers {
     pub network: Network,
     pub metrics: Arc<Metrics>,
     pub extension: Arc<dyn Extension>,
+    /// Indexed by [`LinkOwner`].
+    persistent_peers: Arc<Mutex<[Vec<PeerId>; 2]>>,
 }
 
 impl Peers {
+    pub fn new(network: Network, extension: Arc<dyn Extension>) -> Self {
+        Self {
+            network,
+            metrics: Arc::new(Metrics::new()),
+            extension,
+            persistent_peers: Arc::default(),
+        }
+    }
+
+    /// Decodes and counts a frame. It bans `peer` if the frame is malformed.
+    pub fn decode_frame(
+        &self,
+        peer: ValidatorId,
+        priority: Priority,
+        bytes: &[u8],
+    ) -> Option<PeerMessage> {
+        let message = PeerMessage::decode(bytes, priority)
+            .inspect_err(|error| self.ban_peer(peer, BAN_DURATION, &error.to_string()))
+            .ok()?;
+        self.metrics.record_received(message.get_kind(), bytes.len());
+        Some(message)
+    }
+
     pub fn send_message(&self, recipients: &[ValidatorId], message: &PeerMessage) {
         let Some(message) = self.extension.filter_message(message) else { return };
         let bytes = message.encode();
@@ -38,8 +99,11 @@ impl Peers {
         }
     }
 
-    pub fn set_neighbours(&self, neighbours: &[ValidatorId]) {
-        self.network.set_persistent_peers(to_peer_ids(neighbours));
+    /// Replaces the peers that stay connected for `owner`.
+    pub fn set_persistent_peers(&self, owner: LinkOwner, peers: &[ValidatorId]) {
+        let mut persistent_peers = self.persistent_peers.lock();
+        persistent_peers[owner as usize] = to_peer_ids(peers);
+        self.network.set_persistent_peers(persistent_peers.concat());
     }
 
     /// Returns the current ID of each seed.

@@ -8,10 +8,11 @@ use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
-use dervanta_consensus::{Input, Replica, ReplicaConfig, UNREGISTERED_ID};
+use dervanta_consensus::{Replica, ReplicaConfig, UNREGISTERED_ID};
 use dervanta_crypto::Hash;
+use dervanta_lanes::LaneRequest;
 use dervanta_network::{Config, LinkConditions, Network};
-use dervanta_types::Entry;
+use dervanta_types::{Entry, Region};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
 use parking_lot::Mutex;
@@ -23,11 +24,10 @@ use tracing::info;
 
 use crate::NodeOptions;
 use crate::allocator::release_free_pages_periodically;
-use crate::bounded_pool::BoundedPool;
 use crate::chain::{ChainOptions, SubmitCallback, open_chain};
 use crate::context::ContextBuilder;
 use crate::diagnosis::Monitor;
-use crate::driver::{Driver, MAX_QUEUED_BLOCK_READS, MAX_QUEUED_GUEST_JOBS, MAX_QUEUED_RELAY_JOBS};
+use crate::driver::{Driver, MAX_QUEUED_BLOCK_READS};
 use crate::duties::ValidatorDuties;
 use crate::executor::Executor;
 use crate::extension::{Extension, NoExtension};
@@ -36,9 +36,9 @@ use crate::index::start_index;
 use crate::key_setup::KeySetup;
 use crate::keyring::IdentitySigner;
 use crate::keys::KeyDirectory;
+use crate::lanes::{LaneDriver, LaneMailbox, TipBuilder};
 use crate::mailbox::{Event, Mailbox};
-use crate::metrics::Metrics;
-use crate::peers::Peers;
+use crate::peers::{FrameRouter, Peers};
 use crate::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use crate::registry::{RegistryFollower, find_local_id, list_peers};
 use crate::safety_log::SafetyJournal;
@@ -62,7 +62,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let identity = Arc::new(keys.get_identity().clone());
     let (journal, safety) = SafetyJournal::open(&options.key_directory)?;
     keys.bind_chain(genesis.chain_id)?;
-    let mailbox = Arc::new(Mailbox::new());
+    let (mailbox, lanes) = (Arc::new(Mailbox::new()), Arc::new(LaneMailbox::new()));
 
     let admission_pool =
         Arc::new(build_pool("admission", pool_sizes.admission, CLIENT_NICE_INCREMENT)?);
@@ -71,9 +71,9 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         is_archive: options.archive,
         snapshot_interval: options.snapshot_interval.get(),
         retained_block_count: options.retained_blocks,
-        verification_pool: admission_pool.clone(),
+        verification_pool: admission_pool,
     };
-    let submit = create_submit_callback(mailbox.clone());
+    let submit = create_submit_callback(lanes.clone());
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
     let local_id = find_local_id(&chain.read_state().membership, &identity);
     let key_setup =
@@ -93,9 +93,10 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         seeds: options.seeds.clone(),
         conditions: if options.wan { LinkConditions::wan() } else { LinkConditions::default() },
     };
-    let network = (peer_runtime.block_on(Network::start(network_config, mailbox.clone())))
+    let router = Arc::new(FrameRouter { replica: mailbox.clone(), lanes: lanes.clone() });
+    let network = (peer_runtime.block_on(Network::start(network_config, router)))
         .with_context(|| format!("cannot listen for peers on {}", options.listen))?;
-    let peers = Peers { network, metrics: Arc::new(Metrics::new()), extension };
+    let peers = Peers::new(network, extension);
     let mut registry = RegistryFollower::new(identity.clone(), peers.clone(), mailbox.clone());
     registry.follow_state(&chain);
     if let Some(path) = options.partition_file.clone() {
@@ -120,20 +121,36 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         chain_id: genesis.chain_id,
         identity: identity.clone(),
         advertised_address: options.advertise.clone(),
+        region: options.region.map(Region),
+        submissions: Mutex::default(),
         evidence: Mutex::default(),
     });
-    key_setup.start_thread(chain.clone(), peers.clone(), mailbox.clone())?;
+    key_setup.start_thread(chain.clone(), peers.clone(), lanes.clone())?;
+    let mut tips = TipBuilder::new(identity.clone());
+    let tip = tips.build_tip(&chain.read_state());
+    let lane_driver = LaneDriver {
+        origin,
+        mailbox: lanes.clone(),
+        replica_mailbox: mailbox.clone(),
+        peers: peers.clone(),
+        duties: duties.clone(),
+        chain: chain.clone(),
+        workers: build_pool("verification", pool_sizes.consensus, 0)?,
+    };
+    lane_driver.start_thread(tip)?;
     let (block_sender, block_receiver) = mpsc::channel();
     let executor = Arc::new(Mutex::new(Executor {
         chain: chain.clone(),
         writer,
         contexts,
+        tips,
         key_setup: key_setup.clone(),
         registry,
         duties: duties.clone(),
         mailbox: mailbox.clone(),
         pinned_block: options.get_pinned_block(),
         checkpoint: options.load_checkpoint()?,
+        lanes: lanes.clone(),
     }));
     let sync_inbox =
         start_sync(&options, &genesis, identity.clone(), peers.clone(), executor.clone())?;
@@ -154,7 +171,6 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     );
     let config = ReplicaConfig {
         chain_id: genesis.chain_id,
-        parameters: genesis.header.parameters.clone(),
         local_id,
         signer: Box::new(IdentitySigner(identity)),
         seed: Hash(rand::random()),
@@ -165,6 +181,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         origin,
         journal,
         mailbox,
+        lanes,
         sync_inbox,
         monitor: Monitor::new(chain.clone(), peers.clone(), &genesis.header.parameters),
         peers,
@@ -173,8 +190,6 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         key_setup,
         executor: block_sender,
         workers: build_pool("consensus", pool_sizes.consensus, 0)?,
-        guest_workers: BoundedPool::new(admission_pool.clone(), MAX_QUEUED_GUEST_JOBS),
-        relay_workers: BoundedPool::new(admission_pool, MAX_QUEUED_RELAY_JOBS),
         disk_runtime: peer_runtime.handle().clone(),
         block_read_permits: Arc::new(Semaphore::new(MAX_QUEUED_BLOCK_READS)),
     };
@@ -184,11 +199,11 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     result
 }
 
-fn create_submit_callback(mailbox: Arc<Mailbox>) -> SubmitCallback {
+fn create_submit_callback(lanes: Arc<LaneMailbox>) -> SubmitCallback {
     Box::new(move |transactions| {
         let entries =
             transactions.into_iter().map(|(id, transaction)| (id, Entry::Account(transaction)));
-        mailbox.post_input(Input::Submitted(entries.collect()));
+        lanes.post_request(LaneRequest::Submit(entries.collect()));
     })
 }
 

@@ -22,7 +22,12 @@ pub enum PeerMessage {
     Sync(SyncMessage),
     /// For the diagnosis of a pause.
     Diagnosis(DiagnosisMessage),
+    /// For the data path.
+    Lane(dervanta_lanes::Message),
 }
+
+/// The variant index of [`PeerMessage::Lane`], which follows the version byte.
+const LANE_TAG: u8 = 3;
 
 impl Versioned for PeerMessage {
     const FORMAT_VERSION: u8 = Message::FORMAT_VERSION;
@@ -50,6 +55,11 @@ impl PeerMessage {
         encode_versioned(self).into()
     }
 
+    /// Returns whether `bytes` can only decode to [`PeerMessage::Lane`].
+    pub(crate) fn is_lane_frame(bytes: &[u8]) -> bool {
+        bytes.get(1) == Some(&LANE_TAG)
+    }
+
     /// Decodes bytes that arrived with `priority`.
     pub fn decode(bytes: &[u8], priority: Priority) -> Result<Self, WireError> {
         let message: Self = decode_versioned(bytes)?;
@@ -63,7 +73,7 @@ impl PeerMessage {
     pub fn get_priority(&self) -> Priority {
         match self {
             Self::Consensus(Message::FinalBlock(_)) => Priority::Bulk,
-            Self::Consensus(Message::Batch(_) | Message::Forward { .. }) => Priority::Normal,
+            Self::Consensus(Message::Batch(_)) | Self::Lane(_) => Priority::Normal,
             Self::Consensus(_) => Priority::Control,
             Self::Sync(message) => message.get_priority(),
             Self::Diagnosis(_) => Priority::Normal,
@@ -82,6 +92,7 @@ impl PeerMessage {
     pub fn get_kind(&self) -> &'static str {
         let message = match self {
             Self::Consensus(message) => message,
+            Self::Lane(message) => return message.content.get_kind(),
             Self::Sync(message) => return message.get_kind(),
             Self::Diagnosis(DiagnosisMessage::Query(_)) => return "diagnosis_query",
             Self::Diagnosis(DiagnosisMessage::Report(_)) => return "diagnosis_report",
@@ -89,7 +100,6 @@ impl PeerMessage {
         match message {
             Message::Artifact(_, Artifact::Beacon(..)) => "beacon",
             Message::Artifact(_, Artifact::State(..)) => "state_certificate",
-            Message::Artifact(_, Artifact::Stream(_)) => "stream",
             Message::Artifact(_, Artifact::Proposal(_)) => "proposal",
             Message::Artifact(_, Artifact::Notarization(_)) => "notarization",
             Message::Artifact(_, Artifact::Certificate(_)) => "certificate",
@@ -103,8 +113,6 @@ impl PeerMessage {
             Message::BatchAnnouncement(..) => "batch_announcement",
             Message::BatchRequest(_) => "batch_request",
             Message::Batch(_) => "batch",
-            Message::BatchSubscription { .. } => "batch_subscription",
-            Message::Forward { .. } => "forward",
             Message::FinalBlockRequest(_) => "final_block_request",
             Message::FinalBlock(_) => "final_block",
         }

@@ -13,7 +13,7 @@ use crate::record::{Record, read_record, validate_payload_size, write_record};
 use crate::write_guard::WriteGuard;
 
 /// Maximum size of one record in a [`SafetyLog`].
-pub const MAX_SAFETY_RECORD_BYTES: usize = 8 << 20;
+pub const MAX_SAFETY_RECORD_BYTES: usize = 24 << 20;
 
 const FILE_MODE: u32 = 0o600;
 

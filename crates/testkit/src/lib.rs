@@ -9,7 +9,6 @@ mod files;
 pub mod fuzz;
 pub mod history;
 pub mod replay;
-pub mod simulator;
 pub mod testnet;
 mod views;
 

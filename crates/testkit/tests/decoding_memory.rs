@@ -4,7 +4,9 @@
 //! a vector has the most spare capacity. `--nocapture` prints the ratios.
 
 use dervanta_consensus::Message;
+use dervanta_lanes::Content;
 use dervanta_ledger::{Ledger, SNAPSHOT_VERSION};
+use dervanta_node::PeerMessage;
 use dervanta_testkit::fuzz::FINAL_BLOCK;
 use dervanta_types::api::{ReceiptsRequest, RecordResponse, SubmitRequest};
 use dervanta_types::encoding::{append_encoding, decode_versioned, encode_versioned};
@@ -28,8 +30,13 @@ fn assert_ratio<T>(name: &str, input: &[u8], max_ratio: f64, decode: impl FnOnce
     assert!(ratio <= max_ratio, "{name} has ratio {ratio:.1}; expected at most {max_ratio}");
 }
 
-fn assert_message_ratio(name: &str, message: &Message) {
-    assert_ratio(name, &encode_versioned(message), MAX_BINARY_RATIO, decode_versioned::<Message>);
+fn assert_message_ratio(name: &str, message: &PeerMessage) {
+    assert_ratio(
+        name,
+        &encode_versioned(message),
+        MAX_BINARY_RATIO,
+        decode_versioned::<PeerMessage>,
+    );
 }
 
 fn assert_json_ratio<T: DeserializeOwned>(field: &str, element: &str, max_ratio: f64) {
@@ -57,11 +64,12 @@ fn create_final_block(batch_count: usize) -> FinalBlock {
     final_block
 }
 
-fn create_forward(operation: Operation, entry_count: usize) -> Message {
+fn create_forward(operation: Operation, entry_count: usize) -> PeerMessage {
     let body = TransactionBody { sender: AccountId(0), expiry: Height(0), salt: 0, operation };
     let signature = dervanta_crypto::Ed25519Signature([0; 64]);
     let entries = vec![Entry::Account(Transaction { body, signature }); entry_count];
-    Message::Forward { target: ValidatorId(0), relay_count: 0, entries }
+    let content = Content::Forward { target: ValidatorId(0), relay_count: 0, entries };
+    PeerMessage::Lane(dervanta_lanes::Message { tips: Vec::new(), content })
 }
 
 #[test]
@@ -76,7 +84,10 @@ fn bounds_memory_of_peer_messages() {
         }))
     };
     let cancel_draw = Operation::CancelDraw { draw: DrawId(0) };
-    assert_message_ratio("batches", &Message::FinalBlock(create_final_block(ELEMENT_COUNT)));
+    assert_message_ratio(
+        "batches",
+        &PeerMessage::Consensus(Message::FinalBlock(create_final_block(ELEMENT_COUNT))),
+    );
     assert_message_ratio("entries", &create_forward(cancel_draw, ELEMENT_COUNT));
     assert_message_ratio("prizes", &create_forward(create_draw(ELEMENT_COUNT), 1));
     assert_message_ratio("draws", &create_forward(create_draw(MAX_TRANSACTION_BYTES / 2), 129));

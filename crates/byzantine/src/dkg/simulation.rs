@@ -16,7 +16,7 @@ use dervanta_types::{
 };
 
 use super::FaultyMember;
-use crate::behaviour::Behaviour;
+use dervanta_adversary::Behaviour;
 
 const VALIDATOR_COUNT: u8 = 13;
 pub const FAULTY_IDS: [ValidatorId; 3] = [ValidatorId(3), ValidatorId(7), ValidatorId(11)];

@@ -2,21 +2,30 @@
 
 use std::sync::Arc;
 
+use dervanta_lanes::LaneRequest;
 use dervanta_types::{
-    Block, BlockId, Certificate, FinalBlock, Header, Height, ValidatorId, VoteKind,
-    is_within_block_limits,
+    Block, BlockId, Certificate, FinalBlock, Header, Height, MAX_LANE_BATCH_COUNT, ValidatorId,
+    VoteKind, is_within_block_limits,
 };
 
 use super::Replica;
+use super::ranking::Ranking;
+use super::round::PendingBlock;
 use crate::fence::Finding;
-use crate::{Action, Message, SafetyRecord};
+use crate::{Action, Justification, Message, SafetyRecord};
 
 impl Replica {
-    /// Stores `header` if it is valid at the current height, and returns whether it is.
-    pub(super) fn accept_header(&mut self, block_id: BlockId, header: &Arc<Header>) -> bool {
-        let is_valid = self.round.headers.contains_key(&block_id) || self.is_header_valid(header);
+    /// Stores `header` from `peer` if it is valid at the current height, and returns whether it is.
+    pub(super) fn accept_header(
+        &mut self,
+        peer: ValidatorId,
+        block_id: BlockId,
+        header: &Arc<Header>,
+    ) -> bool {
+        let is_valid = self.round.blocks.contains_key(&block_id) || self.is_header_valid(header);
         if is_valid {
-            self.round.headers.insert(block_id, header.clone());
+            let pending = PendingBlock::new(header.clone(), Some(peer));
+            self.round.blocks.entry(block_id).or_insert(pending);
         }
         is_valid
     }
@@ -40,7 +49,7 @@ impl Replica {
                     || context.parent_group.keys.verify_signature(&message, &signature)
             })
             && header.parent_receipt_root == parent.receipt_root
-            && is_within_block_limits(&header.batches, self.env.parameters.max_block_bytes)
+            && self.is_body_permitted(header)
             && match &header.parent_certificate {
                 None => parent.statement.height == Height(0),
                 Some(held) => {
@@ -49,12 +58,52 @@ impl Replica {
             }
     }
 
-    /// Returns whether the block's header and whole body are valid, and its time has come.
-    pub(super) fn is_block_ready(&mut self, block_id: &BlockId) -> bool {
-        let Some(header) = self.round.headers.get(block_id) else { return false };
+    fn is_body_permitted(&self, header: &Header) -> bool {
+        let max_block_bytes = self.env.parameters.max_block_bytes;
+        let batch_counts = header.lanes.iter().map(|segment| u64::from(segment.batch_count));
+        let context = &self.round.context;
+        let is_permitted_by_version = if header.version == context.version {
+            header.batches.len() <= 1
+        } else {
+            (header.version, context.parent.version) == (1, 1) && header.lanes.is_empty()
+        };
+        is_permitted_by_version
+            && is_within_block_limits(&header.batches, max_block_bytes)
+            && context.lane_schedule.permits_segments(header.height, &header.lanes)
+            && batch_counts.sum::<u64>() <= MAX_LANE_BATCH_COUNT as u64
+            && header.sum_body_bytes() <= u64::from(max_block_bytes)
+    }
+
+    /// Returns why a block with a known header may be signed in the current view. One of an older
+    /// protocol version needs a prepare certificate.
+    pub(super) fn find_justification(&self, block_id: &BlockId) -> Option<Justification> {
+        let is_current = self.round.get_header(block_id)?.version == self.round.context.version;
+        let justification = self.get_height_safety().finality.find_justification(block_id);
+        justification.filter(|&reason| is_current || reason == Justification::Repeated)
+    }
+
+    /// Returns whether the block's header is known, and its timestamp is not in the future.
+    pub(super) fn is_timestamp_due(&mut self, block_id: &BlockId) -> bool {
+        let Some(header) = self.round.get_header(block_id) else { return false };
         let (clock, timing) = (&mut self.env.clock, &self.env.timing);
         let wait = clock.get_time_until(header.timestamp_ms).saturating_sub(timing.clock_tolerance);
-        self.round.bodies.is_body_valid(header) && clock.has_reached(clock.get_time() + wait)
+        clock.has_reached(clock.get_time() + wait)
+    }
+
+    /// Returns the block if its header and its whole body are present and valid.
+    pub(super) fn assemble_block(&mut self, block_id: &BlockId) -> Option<&Block> {
+        let pending = self.round.blocks.get_mut(block_id)?;
+        if pending.block.is_none() {
+            let header = pending.header.clone();
+            // A quorum has verified a justified block of an older version, under that one's rules.
+            let needs_verification = header.version == self.round.context.version;
+            let batches =
+                self.round.proposer_batches.assemble_batches(&header, needs_verification)?;
+            let segments = header.lanes.iter().map(|segment| self.lanes.assemble_segment(segment));
+            let lane_batches = segments.collect::<Option<Vec<_>>>()?.concat();
+            pending.block = Some(Block { header, batches, lane_batches });
+        }
+        pending.block.as_ref()
     }
 
     fn get_final_block_id(&self) -> Option<BlockId> {
@@ -74,7 +123,7 @@ impl Replica {
         notarizations.map(|notarization| notarization.block_id).chain(repeated_id).collect()
     }
 
-    pub(super) fn fetch_blocks(&mut self, eligible_rank: Option<usize>) {
+    pub(super) fn fetch_blocks(&mut self, ranking: &Ranking) {
         let is_executing = self.round.final_block.is_some();
         let height = self.round.height;
         self.catch_up
@@ -83,53 +132,54 @@ impl Replica {
             return;
         }
         let chosen_ids = self.list_chosen_blocks();
-        let live_rank = self.find_live_rank();
-        let (env, round) = (&mut self.env, &mut self.round);
-        let Some(selection) = &round.selection else { return };
-        if let Some(rank) = live_rank {
-            round.bodies.push_tree.set_root(env, height, selection.slots.ranks[rank].proposer);
+        self.round.header_retries.retain(|block_id, _| chosen_ids.contains(block_id));
+        if self.round.selection.is_some() {
+            let unchosen_ids = if chosen_ids.is_empty() { &ranking.missing_ids[..] } else { &[] };
+            chosen_ids.iter().chain(unchosen_ids).for_each(|block_id| self.fetch_block(block_id));
         }
-        round.header_retries.retain(|block_id, _| chosen_ids.contains(block_id));
-        for block_id in &chosen_ids {
-            if let Some(header) = round.headers.get(block_id) {
-                round.bodies.fetch_batches(env, &header.batches);
-                continue;
-            }
+    }
+
+    fn fetch_block(&mut self, block_id: &BlockId) {
+        if self.assemble_block(block_id).is_some() {
+            return;
+        }
+        let (env, round) = (&mut self.env, &mut self.round);
+        let Some(pending) = round.blocks.get_mut(block_id) else {
             let retry = round.header_retries.entry(*block_id).or_default();
             if retry.poll_attempt(&mut env.clock, env.timing.network_delay).is_some() {
                 let peers = env.sample_neighbours(2, &[]);
                 env.send_message(&peers, Message::HeaderRequest(*block_id));
             }
-        }
-        if !chosen_ids.is_empty() {
+            return;
+        };
+        round.proposer_batches.fetch_batches(env, &pending.header.batches);
+        if std::mem::replace(&mut pending.has_requested_segments, true) {
             return;
         }
-        // A worse rank's body is fetched only in its turn, so proposing early costs others nothing.
-        let slots = &selection.slots;
-        for (rank, slot) in slots.ranks.iter().enumerate().take(eligible_rank.unwrap_or(usize::MAX))
-        {
-            if Some(rank) == live_rank
-                || (slot.get_proposal().is_some()
-                    && env.clock.has_reached(slots.get_turn_time(rank)))
-            {
-                round.bodies.fetch_batches(env, slot.get_batches());
-            }
+        let mut segments = pending.header.lanes.clone();
+        segments.retain(|segment| self.lanes.assemble_segment(segment).is_none());
+        let proposer = Some(pending.header.proposer).filter(|&peer| env.is_neighbour(peer));
+        let mut holders: Vec<_> = proposer.into_iter().chain(pending.sender).collect();
+        holders.dedup();
+        if !segments.is_empty() {
+            env.send_lane_request(LaneRequest::FetchSegments { segments, holders });
         }
     }
 
     pub(super) fn handle_header(&mut self, peer: ValidatorId, header: Arc<Header>) {
         let block_id = header.compute_id();
-        if self.list_chosen_blocks().contains(&block_id) && !self.accept_header(block_id, &header) {
+        if self.list_chosen_blocks().contains(&block_id)
+            && !self.accept_header(peer, block_id, &header)
+        {
             self.env.ban_peer(peer, "invalid header");
         }
     }
 
-    /// Executes the decided block once its body is present. A quorum has verified it.
+    /// Executes the decided block once its body is present.
     pub(super) fn execute_final_block(&mut self) {
         if self.round.final_block.is_none()
             && let Some(block_id) = self.get_final_block_id()
-            && let Some(header) = self.round.headers.get(&block_id)
-            && let Some(block) = self.round.bodies.assemble_block(header)
+            && let Some(block) = self.assemble_block(&block_id).cloned()
         {
             self.start_execution(block);
         }
@@ -165,7 +215,11 @@ impl Replica {
 
     fn start_execution(&mut self, block: Block) {
         match self.fence.inspect_block(&block, self.env.local_id) {
-            Finding::FenceIsFinal => self.persist_record(SafetyRecord::MarkedComplete),
+            Finding::FenceIsFinal => {
+                self.persist_record(SafetyRecord::MarkedComplete);
+                self.env.send_lane_request(LaneRequest::SetFenceHeight(self.round.height));
+                self.withdraw_heartbeat();
+            }
             Finding::LogIsOld => self.mark_log_incomplete(),
             Finding::Nothing => {}
         }

@@ -83,7 +83,7 @@ impl Replica {
             height: round.height,
             view: self.get_view(),
             step: self.find_open_step(),
-            is_view_new: schedule.is_some_and(|held| now < held.hold_deadline),
+            is_view_new: schedule.is_some_and(|held| now < held.get_hold_deadline(0)),
             is_skip_overdue: !self.is_decided()
                 && schedule
                     .is_some_and(|held| now > held.skip_deadline + 2 * timing.retry_interval),
@@ -100,7 +100,7 @@ impl Replica {
             group_id: Some(group.id),
             signers: group.members.clone(),
             required_count: compute_threshold(group.members.len()),
-            collectors: collectors.get_for_attempt(COLLECTOR_ATTEMPT).to_vec(),
+            collectors: collectors.list_for_attempt(COLLECTOR_ATTEMPT),
         };
         let (selection, validators) =
             (self.round.selection.as_ref(), &self.round.context.validators);
@@ -111,11 +111,7 @@ impl Replica {
                 group_id: None,
                 signers: validators.get_ids().to_vec(),
                 required_count: validators.get_quorum(),
-                collectors: selection?
-                    .vote_roles
-                    .collectors
-                    .get_for_attempt(COLLECTOR_ATTEMPT)
-                    .to_vec(),
+                collectors: selection?.vote_roles.collectors.list_for_attempt(COLLECTOR_ATTEMPT),
             }),
             PauseReason::Proposal | PauseReason::BlockDownload | PauseReason::LocalWork => None,
         }

@@ -32,12 +32,10 @@ fn get_stage(message: &Message) -> Stage {
     match message {
         Message::Artifact(_, Artifact::Beacon(height, _))
         | Message::Share(Subject::Beacon(height), _)
-        | Message::BatchSubscription { height, .. }
         | Message::BatchAnnouncement(height, _) => Stage::Height(*height),
         Message::Artifact(_, Artifact::State(height, _))
         | Message::Share(Subject::State(height), _) => Stage::Height(height.get_next()),
         Message::Artifact(_, Artifact::Certificate(held)) => Stage::Height(held.vote.height),
-        Message::Artifact(_, Artifact::Stream(held)) => Stage::View(held.height, held.view),
         Message::Artifact(_, Artifact::Proposal(held)) => {
             Stage::View(held.header.height, held.view)
         }
@@ -52,7 +50,6 @@ fn get_stage(message: &Message) -> Stage {
         | Message::HeaderRequest(_)
         | Message::BatchRequest(_)
         | Message::Batch(_)
-        | Message::Forward { .. }
         | Message::FinalBlockRequest(_)
         | Message::FinalBlock(_) => Stage::Unbound,
     }
@@ -93,19 +90,12 @@ impl Replica {
             Message::Header(header) => self.handle_header(peer, header),
             Message::BatchAnnouncement(_, reference) => {
                 if self.env.is_neighbour(peer) || self.env.sources.contains_peer(peer) {
-                    self.round.bodies.handle_announcement(peer, reference);
-                }
-            }
-            Message::BatchSubscription { is_active, .. } => {
-                if self.env.is_neighbour(peer) {
-                    let is_loaded = self.round.is_large_block_likely(&self.env);
-                    self.round.bodies.push_tree.handle_subscription(peer, is_active, is_loaded);
+                    self.round.proposer_batches.handle_announcement(peer, reference);
                 }
             }
             Message::BatchRequest(reference) => self.handle_batch_request(peer, &reference),
-            Message::Batch(batch) => self.round.bodies.handle_batch(&mut self.env, peer, batch),
-            Message::Forward { target, relay_count, entries } => {
-                self.handle_forward(peer, target, relay_count, entries);
+            Message::Batch(batch) => {
+                self.round.proposer_batches.handle_batch(&mut self.env, peer, batch)
             }
             Message::FinalBlockRequest(height) => self.handle_final_block_request(peer, height),
             Message::FinalBlock(block) => self.catch_up.add_block(peer, block, self.round.height),
@@ -117,8 +107,7 @@ impl Replica {
         // collector would silence the others, and its row alone would feed the columns.
         let route = if self.is_primary_collector(&artifact) { Route::Row } else { route };
         let verdict = match &artifact {
-            Artifact::Stream(stream) => self.handle_stream(stream),
-            Artifact::Proposal(proposal) => self.handle_proposal(proposal),
+            Artifact::Proposal(proposal) => self.handle_proposal(peer, proposal),
             Artifact::Certificate(certificate) => self.handle_certificate(certificate),
             Artifact::Beacon(height, signature) => {
                 self.handle_group_signature(Subject::Beacon(*height), *signature)
@@ -148,20 +137,16 @@ impl Replica {
             Artifact::Beacon(..) | Artifact::State(..) => Some(&self.round.parent_roles.collectors),
             Artifact::Notarization(_) => selection.map(|held| &held.group_roles.collectors),
             Artifact::Certificate(_) => selection.map(|held| &held.vote_roles.collectors),
-            Artifact::Stream(_) | Artifact::Proposal(_) => None,
+            Artifact::Proposal(_) => None,
         };
         collectors.is_some_and(|collectors| collectors.is_primary(self.env.local_id))
     }
 
-    /// Returns whether a better rank makes a stream or proposal not worth relaying. Only an
-    /// eligible proposal supersedes a proposal: one without a body must not silence the rest.
+    /// Returns whether `artifact` is a proposal that is not worth relaying.
     fn is_superseded(&mut self, artifact: &Artifact) -> bool {
-        let (signer, best_rank) = match artifact {
-            Artifact::Stream(stream) => (stream.signer, self.find_live_rank()),
-            Artifact::Proposal(proposal) => (proposal.signer, self.find_eligible_rank()),
-            _ => return false,
-        };
-        let rank = self.round.get_slots().and_then(|slots| slots.find_rank(signer));
-        best_rank.is_some() && best_rank < rank
+        let Artifact::Proposal(proposal) = artifact else { return false };
+        let rank = self.round.get_slots().and_then(|slots| slots.find_rank(proposal.signer));
+        let ranking = self.rank_proposals();
+        rank.is_some_and(|rank| self.is_rank_superseded(&ranking, rank))
     }
 }

@@ -1,14 +1,16 @@
 //! One node's part in the protocol: the roles of the other modules, joined together.
 //!
-//! Handlers only validate and store. [`Replica::poll_actions`] then evaluates every rule against
-//! the stored state, so no rule depends on the order in which its preconditions arrive.
+//! Handlers validate and store a message, relay it, or answer a request. [`Replica::poll_actions`]
+//! then evaluates every rule against the stored state, so no rule depends on the order in which its
+//! preconditions arrive.
 
 mod blocks;
 mod diagnosis;
 mod dispatch;
-mod forwarding;
+mod links;
 mod observing;
 mod proposing;
+mod ranking;
 mod repair;
 mod restart;
 mod round;
@@ -19,6 +21,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dervanta_lanes::LaneEvent;
 use dervanta_overlay::Retry;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{Height, TransactionId, View};
@@ -29,7 +32,7 @@ use crate::catch_up::CatchUp;
 use crate::deferred::DeferredMessages;
 use crate::environment::Environment;
 use crate::fence::Fence;
-use crate::forwarder::Forwarder;
+use crate::lane_store::LaneStore;
 use crate::safety::HeightSafety;
 use crate::{
     Action, HeightContext, Input, Now, Overlay, ReplicaConfig, SafetyRecord, SafetyState, Subject,
@@ -46,12 +49,15 @@ pub struct Replica {
     overlay: Overlay,
     fence: Fence,
     round: Round,
-    forwarder: Forwarder,
+    lanes: LaneStore,
+    /// The ID of the newest heartbeat, with the time at which it was submitted.
+    heartbeat: Option<(TransactionId, Duration)>,
     catch_up: CatchUp,
     deferred: DeferredMessages,
     /// Outlives the round, because the next beacon's share leaves before that height starts.
     share_retries: BTreeMap<Subject, Retry>,
     status_retry: Retry,
+    link_retry: Retry,
 }
 
 impl Replica {
@@ -64,7 +70,7 @@ impl Replica {
     ) -> Self {
         let nonce_hash = hash_value("dervanta/fence-nonce", &config.seed);
         let nonce = *nonce_hash.0.first_chunk().expect("a hash has 32 bytes");
-        let mut env = Environment::new(config);
+        let mut env = Environment::new(config, &context.parameters);
         env.clock.set_time(now);
         let overlay = Overlay {
             local_id: env.local_id,
@@ -73,20 +79,22 @@ impl Replica {
             next_validators: context.validators.get_ids().into(),
         };
         env.join_grid(context.validators.get_ids(), &overlay.next_validators);
-        let round = Round::new(&env, context, &safety, None);
+        let round = Round::new(&mut env, context, &safety, None);
         let mut replica = Self {
             fence: Fence::new(nonce, &safety, now.monotonic),
             env,
             safety,
             overlay,
             round,
-            forwarder: Forwarder::default(),
+            lanes: LaneStore::default(),
+            heartbeat: None,
             catch_up: CatchUp::default(),
             deferred: DeferredMessages::default(),
             share_retries: BTreeMap::new(),
             status_retry: Retry::default(),
+            link_retry: Retry::default(),
         };
-        replica.check_log_against_state();
+        replica.apply_context();
         replica
     }
 
@@ -99,23 +107,15 @@ impl Replica {
                 self.handle_link_change(peer, is_connected)
             }
             Input::OverlayChanged(overlay) => self.set_overlay(overlay),
-            Input::Submitted(entries) => {
-                for (id, entry) in entries {
-                    self.forwarder.hold_entry(id, entry, self.round.height, now.monotonic);
-                }
-            }
-            Input::Withdrawn(ids) => self.forwarder.remove_entries(&ids),
+            Input::Lane(event) => self.handle_lane_event(event),
             Input::HeartbeatRequested => self.submit_heartbeat(),
-            Input::BatchVerified { height, reference, ids } => {
+            Input::BatchVerified { height, reference, is_valid } => {
                 if height == self.round.height {
-                    self.round.bodies.record_verdict(reference, ids);
+                    self.round.proposer_batches.record_verdict(reference, is_valid);
                 }
-            }
-            Input::CandidatesFiltered(origin, candidates) => {
-                self.handle_candidates(origin, candidates)
             }
             Input::SharesCombined(result) => self.handle_combined_shares(&result),
-            Input::Executed { context, included_ids } => self.start_height(*context, &included_ids),
+            Input::Executed(context) => self.start_height(*context),
         }
         self.drain_inbox();
     }
@@ -168,21 +168,21 @@ impl Replica {
         if may_sign {
             self.propose_block();
         }
-        let eligible_rank = self.find_eligible_rank();
-        self.send_shares(eligible_rank);
+        let ranking = self.rank_proposals();
+        self.send_shares(&ranking);
         if may_sign {
-            self.cast_votes(eligible_rank);
+            self.cast_votes(&ranking);
         }
         self.send_votes();
         self.send_aggregates();
-        self.fetch_blocks(eligible_rank);
+        self.fetch_blocks(&ranking);
         self.execute_final_block();
-        // The restart fence is signed anew at each height, until it is final.
+        // The restart fence is renewed until it is final.
         if self.overlay.needs_fence && !self.fence.is_final() && self.round.selection.is_some() {
             self.submit_heartbeat();
         }
-        self.forward_entries();
         self.send_status();
+        self.maintain_collector_links();
     }
 
     fn drain_inbox(&mut self) {
@@ -191,7 +191,7 @@ impl Replica {
         }
     }
 
-    fn start_height(&mut self, context: HeightContext, included_ids: &[TransactionId]) {
+    fn start_height(&mut self, context: HeightContext) {
         let height = context.get_height();
         if height <= self.round.height {
             return;
@@ -199,12 +199,32 @@ impl Replica {
         if !Arc::ptr_eq(&context.validators, &self.round.context.validators) {
             self.env.join_grid(context.validators.get_ids(), &self.overlay.next_validators);
         }
+        self.env.set_parameters(&context.parameters);
         self.fence.record_progress(context.parent.statement.height, self.env.clock.get_time());
-        self.round = Round::new(&self.env, context, &self.safety, Some(&self.round));
-        self.forwarder.start_height(height, included_ids);
+        self.round = Round::new(&mut self.env, context, &self.safety, Some(&self.round));
+        self.round.is_fence_final = self.fence.is_final();
         self.catch_up.start_height(height);
-        self.check_log_against_state();
+        self.apply_context();
         self.replay_deferred_messages();
+    }
+
+    fn apply_context(&mut self) {
+        let (round, max_block_bytes) = (&self.round, self.env.parameters.max_block_bytes);
+        self.lanes.start_height(round.height, &round.context.lane_schedule, max_block_bytes);
+        self.check_log_against_state();
+    }
+
+    fn handle_lane_event(&mut self, event: LaneEvent) {
+        match event {
+            LaneEvent::BatchVerified(id, batch) => {
+                self.lanes.add_batch(id, batch, self.env.clock.get_time());
+            }
+            LaneEvent::Equivocated(term) => self.lanes.record_equivocation(term),
+            LaneEvent::ProposerBatch(height, batch) if height == self.round.height => {
+                self.round.own_batch = Some(batch).filter(|batch| !batch.entries.is_empty());
+            }
+            LaneEvent::ProposerBatch(..) => {}
+        }
     }
 
     fn replay_deferred_messages(&mut self) {

@@ -1,5 +1,6 @@
 //! Following the chain from outside the validator set, and serving the nodes that do.
 
+use dervanta_lanes::LaneRequest;
 use dervanta_overlay::is_guest;
 use dervanta_types::ValidatorId;
 
@@ -35,6 +36,8 @@ impl Replica {
         let env = &mut self.env;
         if !env.sources.iter_peers().eq(&previous_peers) {
             env.publish_neighbours();
+            let sources = env.sources.iter_peers().copied().collect();
+            env.send_lane_request(LaneRequest::SetSources(sources));
         }
         let peers = env.sources.poll_renewals(&mut env.clock, &env.timing);
         if !peers.is_empty() {
@@ -74,7 +77,7 @@ impl Replica {
         }
     }
 
-    /// Returns whether `message` is handled. A guest can ask and forward, but its claims of a
+    /// Returns whether `message` is handled. A guest can make requests, but its claims of a
     /// height or of a batch are ignored. It leaves no state behind once it has disconnected.
     pub(super) fn is_allowed(&self, peer: ValidatorId, message: &Message) -> bool {
         let is_request = || match message {
@@ -82,8 +85,7 @@ impl Replica {
             Message::Subscribe
             | Message::HeaderRequest(_)
             | Message::BatchRequest(_)
-            | Message::FinalBlockRequest(_)
-            | Message::Forward { .. } => true,
+            | Message::FinalBlockRequest(_) => true,
             _ => false,
         };
         !self.env.is_banned(peer)

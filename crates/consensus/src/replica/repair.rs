@@ -141,7 +141,7 @@ impl Replica {
     pub(super) fn handle_header_request(&mut self, peer: ValidatorId, block_id: &BlockId) {
         let is_parent = *block_id == self.round.context.get_parent_id();
         let parent_header = self.round.parent_header.as_ref().filter(|_| is_parent);
-        if let Some(header) = self.round.headers.get(block_id).or(parent_header)
+        if let Some(header) = self.round.get_header(block_id).or(parent_header)
             && self.env.charge_request(peer, HEADER_REQUEST_RATE)
         {
             // A peer that lacks a notarized header may hold another proposal of the same signer.
@@ -157,7 +157,7 @@ impl Replica {
     }
 
     pub(super) fn handle_batch_request(&mut self, peer: ValidatorId, reference: &BatchReference) {
-        if let Some(batch) = self.round.bodies.get_batch(reference)
+        if let Some(batch) = self.round.proposer_batches.get_batch(reference)
             && self.env.charge_request(peer, BATCH_REQUEST_RATE)
         {
             self.env.send_message(&[peer], Message::Batch(batch.clone()));

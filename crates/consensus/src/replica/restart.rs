@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use dervanta_lanes::LaneRequest;
 use dervanta_types::{
     Entry, VALIDATOR_TRANSACTION_NAMESPACE, ValidatorTransaction, ValidatorTransactionBody,
 };
@@ -48,11 +49,15 @@ impl Replica {
         }
     }
 
-    /// Signs a heartbeat, at most once for each height.
+    /// Signs a heartbeat, at most once for each height. It replaces the previous one, once the data
+    /// path has had time to try all its routes for that.
     pub(super) fn submit_heartbeat(&mut self) {
-        if self.round.has_heartbeat {
+        let now = self.env.clock.get_time();
+        let is_recent = |(_, time)| now < time + 2 * self.env.timing.retry_interval;
+        if self.round.has_heartbeat || self.heartbeat.is_some_and(is_recent) {
             return;
         }
+        self.withdraw_heartbeat();
         self.round.has_heartbeat = true;
         self.persist_record(SafetyRecord::Signed(self.round.height));
         let body = ValidatorTransactionBody {
@@ -63,8 +68,14 @@ impl Replica {
         let id = body.compute_id(&self.env.chain_id);
         let signature = self.env.signer.sign_identity(VALIDATOR_TRANSACTION_NAMESPACE, &id.0);
         let transaction = Box::new(ValidatorTransaction { body, signature });
-        let (height, now) = (self.round.height, self.env.clock.get_time());
-        self.forwarder.hold_entry(id, Entry::Validator(transaction), height, now);
+        self.heartbeat = Some((id, now));
+        self.env.send_lane_request(LaneRequest::Submit(vec![(id, Entry::Validator(transaction))]));
+    }
+
+    pub(super) fn withdraw_heartbeat(&mut self) {
+        if let Some((id, _)) = self.heartbeat.take() {
+            self.env.send_lane_request(LaneRequest::Withdraw(vec![id]));
+        }
     }
 
     pub(super) fn mark_log_incomplete(&mut self) {

@@ -5,25 +5,38 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_lanes::LaneRequest;
 use dervanta_overlay::Retry;
 use dervanta_types::{
-    Block, BlockId, Header, Height, ValidatorId, Vote, VoteKind, compute_randomness,
-    select_group_index, sum_batch_sizes,
+    Batch, Block, BlockId, Header, Height, ValidatorId, Vote, VoteKind, compute_randomness,
+    select_group_index,
 };
 
 use crate::aggregator::Aggregator;
-use crate::bodies::Bodies;
-use crate::builder::Builder;
 use crate::collector::Collector;
 use crate::environment::Environment;
-use crate::roles::{GroupRoles, VoteRoles, rank_proposers};
+use crate::proposer_batches::ProposerBatches;
+use crate::roles::{EARLY_RANK_COUNT, GroupRoles, VoteRoles, rank_proposers};
 use crate::shares::ShareCollector;
 use crate::slots::Slots;
-use crate::timing::ViewSchedule;
+use crate::timing::{ViewDelay, ViewSchedule};
 use crate::{Action, Finality, HeightContext, SafetyState};
 
-/// Below the half of a block that a rank adopts when it replaces a full one.
-const LARGE_BLOCK_PERCENT: u64 = 45;
+/// A valid header, and the state of its body.
+pub(super) struct PendingBlock {
+    pub header: Arc<Header>,
+    /// The peer that delivered the header.
+    pub sender: Option<ValidatorId>,
+    pub has_requested_segments: bool,
+    /// The block, once its whole body is verified.
+    pub block: Option<Block>,
+}
+
+impl PendingBlock {
+    pub fn new(header: Arc<Header>, sender: Option<ValidatorId>) -> Self {
+        Self { header, sender, has_requested_segments: false, block: None }
+    }
+}
 
 /// What follows from the height's beacon.
 pub(super) struct Selection {
@@ -47,16 +60,18 @@ pub(super) struct Round {
     pub parent_header: Option<Arc<Header>>,
     pub state_signature: Option<BlsSignature>,
     pub selection: Option<Selection>,
-    /// Valid headers of this height.
-    pub headers: BTreeMap<BlockId, Arc<Header>>,
+    pub blocks: BTreeMap<BlockId, PendingBlock>,
     pub header_retries: BTreeMap<BlockId, Retry>,
-    pub bodies: Bodies,
-    pub builder: Option<Builder>,
+    pub proposer_batches: ProposerBatches,
+    /// The entries that the local validator adds to its proposal.
+    pub own_batch: Option<Arc<Batch>>,
     pub share_collector: ShareCollector,
     pub aggregator: Aggregator,
     pub collector: Collector,
     pub vote_retries: BTreeMap<Vote, Retry>,
     pub has_heartbeat: bool,
+    /// Whether the local restart fence was final at an earlier height.
+    pub is_fence_final: bool,
     /// The block that the host is executing.
     pub final_block: Option<Block>,
     pub is_final_block_fetched: bool,
@@ -64,7 +79,7 @@ pub(super) struct Round {
 
 impl Round {
     pub fn new(
-        env: &Environment,
+        env: &mut Environment,
         context: HeightContext,
         safety: &SafetyState,
         previous: Option<&Round>,
@@ -73,31 +88,39 @@ impl Round {
         let previous = previous.filter(|round| round.height.get_next() == height);
         let parent_block = previous.and_then(|round| round.final_block.as_ref());
         let parent_randomness = compute_randomness(&env.chain_id, context.parent.beacon.as_ref());
-        let mut bodies = Bodies::new(height, parent_block);
-        let mut headers = BTreeMap::new();
+        let mut proposer_batches = ProposerBatches::new(height, parent_block);
+        let mut blocks = BTreeMap::new();
         for (&block_id, block) in safety.get_height(height).iter_blocks() {
-            headers.insert(block_id, block.header.clone());
-            bodies.restore_block(block);
+            let pending = PendingBlock::new(block.header.clone(), None);
+            blocks.insert(block_id, PendingBlock { block: Some(block.clone()), ..pending });
+            proposer_batches.restore_block(block);
+            env.send_lane_request(LaneRequest::RestoreBatches(block.lane_batches.clone()));
         }
         Self {
             height,
             start_time: env.clock.get_time(),
             is_live: previous.is_some_and(|round| !round.is_final_block_fetched),
             neighbours_at_height: BTreeSet::new(),
-            parent_roles: GroupRoles::new(context.parent_group.clone(), &parent_randomness),
+            parent_roles: GroupRoles::new(
+                context.parent_group.clone(),
+                context.parent_validators.get_ids().len(),
+                env.compute_epoch_seed(context.parent.statement.height),
+                &parent_randomness,
+            ),
             parent_header: parent_block.map(|block| block.header.clone()),
             context,
             state_signature: None,
             selection: None,
-            headers,
+            blocks,
             header_retries: BTreeMap::new(),
-            bodies,
-            builder: None,
+            proposer_batches,
+            own_batch: None,
             share_collector: ShareCollector::default(),
             aggregator: Aggregator::default(),
             collector: Collector::default(),
             vote_retries: BTreeMap::new(),
             has_heartbeat: false,
+            is_fence_final: false,
             final_block: None,
             is_final_block_fetched: false,
         }
@@ -113,12 +136,8 @@ impl Round {
         Duration::from_millis(env.clock.get_unix_ms().saturating_sub(timestamp_ms))
     }
 
-    /// Returns whether the parent was large, or is so old that a backlog has formed.
-    pub fn is_large_block_likely(&self, env: &Environment) -> bool {
-        let parent_bytes =
-            self.parent_header.as_ref().map_or(0, |header| sum_batch_sizes(&header.batches));
-        parent_bytes * 100 > u64::from(env.parameters.max_block_bytes) * LARGE_BLOCK_PERCENT
-            || self.get_parent_age(env) > 2 * env.timing.round_interval
+    pub fn get_header(&self, block_id: &BlockId) -> Option<&Arc<Header>> {
+        self.blocks.get(block_id).map(|pending| &pending.header)
     }
 
     /// Returns the lowest timestamp that a block of this height may have.
@@ -136,23 +155,24 @@ impl Round {
         let randomness = compute_randomness(&env.chain_id, Some(&beacon));
         let groups = &self.context.active_groups;
         let group = groups[select_group_index(&randomness, groups.len())].clone();
-        let group_roles = GroupRoles::new(group, &randomness);
-        let vote_roles = VoteRoles::new(&self.context.validators, env.local_id, &randomness);
+        let (validators, epoch) = (&self.context.validators, env.compute_epoch_seed(self.height));
+        let group_roles = GroupRoles::new(group, validators.get_ids().len(), epoch, &randomness);
+        let vote_roles = VoteRoles::new(validators, env.local_id, epoch, &randomness);
         if group_roles.get_member_index(env.local_id).is_some() {
-            env.prepare_links(group_roles.collectors.get_for_attempt(0));
+            env.prepare_links(group_roles.collectors.get_primary_ids());
         }
         if group_roles.collectors.is_primary(env.local_id) {
             env.actions.push(Action::PrepareShareChecks(group_roles.group.clone()));
         }
         if vote_roles.aggregators.is_primary(env.local_id) {
-            env.prepare_links(vote_roles.collectors.get_for_attempt(0));
+            env.prepare_links(vote_roles.collectors.get_primary_ids());
         }
         let slots = self.create_slots(env, &randomness, finality);
         self.selection = Some(Selection { beacon, group_roles, vote_roles, slots, randomness });
     }
 
     /// Starts the view that `finality` has reached, and frees what only earlier views needed.
-    pub fn start_view(&mut self, env: &Environment, safety: &SafetyState) {
+    pub fn start_view(&mut self, env: &mut Environment, safety: &SafetyState) {
         let safety = safety.get_height(self.height);
         let Some(mut selection) = self.selection.take() else { return };
         selection.slots = self.create_slots(env, &selection.randomness, &safety.finality);
@@ -160,16 +180,15 @@ impl Round {
         let previous_view = safety.finality.get_view().get_previous();
         let prepared_id = previous_view.and_then(|view| safety.finality.get_prepared_block(view));
         let repeated_id = safety.finality.get_block_to_repeat();
-        self.headers.retain(|&id, _| {
+        self.blocks.retain(|&id, _| {
             safety.has_block(&id) || Some(id) == prepared_id || Some(id) == repeated_id
         });
-        let batches = self.headers.values().flat_map(|header| &header.batches);
-        self.bodies.retain_batches(&batches.copied().collect());
-        self.builder = None;
+        let batches = self.blocks.values().flat_map(|pending| &pending.header.batches);
+        self.proposer_batches.retain_batches(&batches.copied().collect());
         self.share_collector.end_view();
     }
 
-    fn create_slots(&self, env: &Environment, randomness: &Hash, finality: &Finality) -> Slots {
+    fn create_slots(&self, env: &mut Environment, randomness: &Hash, finality: &Finality) -> Slots {
         let view = finality.get_view();
         let now = env.clock.get_time();
         // A wall clock that is far behind must not postpone the view timer.
@@ -181,8 +200,15 @@ impl Round {
             !finality.is_skipped(ended)
                 && !finality.iter_own_votes().any(|vote| vote == (ended, VoteKind::Skip))
         });
-        let schedule = ViewSchedule::new(&env.timing, view, now, round_end, awaits_commit);
+        let delay = match (awaits_commit, self.is_fence_final) {
+            (true, _) => ViewDelay::Commit,
+            (false, false) => ViewDelay::Fences,
+            (false, true) => ViewDelay::None,
+        };
+        let schedule = ViewSchedule::new(&env.timing, view, now, round_end, delay);
         let ranking = rank_proposers(randomness, view, self.context.validators.get_ids());
+        let proposers = ranking.iter().copied().take(EARLY_RANK_COUNT).collect();
+        env.send_lane_request(LaneRequest::SetProposers { height: self.height, proposers });
         Slots::new(view, schedule, ranking)
     }
 }

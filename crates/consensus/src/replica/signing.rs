@@ -8,9 +8,11 @@ use dervanta_types::{
 
 use super::Replica;
 use super::dispatch::Verdict;
+use super::ranking::Ranking;
 use super::round::Round;
 use crate::environment::Environment;
 use crate::roles::GroupRoles;
+use crate::slots::Slots;
 use crate::{Action, Artifact, CombineResult, Message, Notarization, Route, Subject};
 
 impl Round {
@@ -49,7 +51,7 @@ impl Round {
 
 impl Replica {
     /// Returns what a member of the respective group signs in the current state.
-    fn list_share_duties(&self, eligible_rank: Option<usize>) -> Vec<Subject> {
+    fn list_share_duties(&self) -> Vec<Subject> {
         let height = self.round.height;
         let parent_height = self.round.context.parent.statement.height;
         let mut subjects = vec![Subject::Beacon(height), Subject::State(parent_height)];
@@ -59,17 +61,22 @@ impl Replica {
             subjects.push(Subject::Beacon(height.get_next()));
         } else if let Some(slots) = self.round.get_slots()
             && slots.notarizations.is_empty()
-            && let Some((block_id, _)) = eligible_rank.and_then(|r| slots.ranks[r].get_proposal())
         {
-            // A rank has one eligible proposal at most, so no rank is signed twice.
-            subjects.push(Subject::Notarization(height, slots.view, *block_id));
+            let ranks = (0..slots.ranks.len()).filter(|&rank| slots.notary.has_signed(rank));
+            let proposals = ranks.filter_map(|rank| slots.ranks[rank].get_proposal());
+            subjects
+                .extend(proposals.map(|(id, _)| Subject::Notarization(height, slots.view, *id)));
         }
         subjects
     }
 
     /// Sends each share that is due, until the group's signature is seen.
-    pub(super) fn send_shares(&mut self, eligible_rank: Option<usize>) {
-        let subjects = self.list_share_duties(eligible_rank);
+    pub(super) fn send_shares(&mut self, ranking: &Ranking) {
+        if let Some(selection) = &mut self.round.selection {
+            let Slots { notary, schedule, .. } = &mut selection.slots;
+            notary.choose_proposal(&ranking.eligible_candidates, schedule, &mut self.env.clock);
+        }
+        let subjects = self.list_share_duties();
         self.share_retries.retain(|subject, _| subjects.contains(subject));
         let (env, round) = (&mut self.env, &self.round);
         for subject in subjects {
@@ -85,8 +92,8 @@ impl Replica {
             if let Some(attempt) = retry.poll_attempt(&mut env.clock, env.timing.retry_interval)
                 && let Some(share) = roles.group.keys.sign_share(&message)
             {
-                let collectors = roles.collectors.get_for_attempt(attempt);
-                env.send_message(collectors, Message::Share(subject, share));
+                let collectors = roles.collectors.list_for_attempt(attempt);
+                env.send_message(&collectors, Message::Share(subject, share));
             }
         }
     }

@@ -5,6 +5,7 @@ use dervanta_types::{Bitmap, BlockId, Certificate, ValidatorId, View, Vote, Vote
 
 use super::Replica;
 use super::dispatch::Verdict;
+use super::ranking::Ranking;
 use crate::safety::HeightSafety;
 use crate::{Action, Artifact, Grid, Message, Route, SafetyRecord};
 
@@ -20,21 +21,24 @@ fn is_vote_needed(safety: &HeightSafety, vote: &Vote) -> bool {
 }
 
 impl Replica {
-    pub(super) fn cast_votes(&mut self, eligible_rank: Option<usize>) {
+    pub(super) fn cast_votes(&mut self, ranking: &Ranking) {
         self.cast_vote(self.get_height_safety().finality.decide_commit());
         let Some(slots) = self.round.get_slots() else { return };
         let skip_deadline = slots.schedule.skip_deadline;
         let notarized_ids: Vec<_> = slots.notarizations.iter().map(|held| held.block_id).collect();
         // Storing the likely block now overlaps its fsync with the notarization.
-        if notarized_ids.is_empty()
-            && let Some(&(id, _)) = eligible_rank.and_then(|rank| slots.ranks[rank].get_proposal())
-            && self.store_block(id)
+        if let Some(best) = ranking.eligible_candidates.first()
+            && self.store_block(best.block_id)
         {
             self.env.actions.push(Action::SyncSafetyLog);
         }
         for block_id in notarized_ids {
             let vote = self.get_height_safety().finality.decide_prepare(block_id);
-            if vote.is_some() && self.is_block_ready(&block_id) {
+            if vote.is_some()
+                && self.find_justification(&block_id).is_some()
+                && self.is_timestamp_due(&block_id)
+                && self.assemble_block(&block_id).is_some()
+            {
                 self.store_block(block_id);
                 self.cast_vote(vote);
             }
@@ -44,13 +48,12 @@ impl Replica {
         }
     }
 
-    /// Appends a ready block to the safety log, and returns whether it was absent.
+    /// Appends an assembled block to the safety log, and returns whether it was absent.
     fn store_block(&mut self, block_id: BlockId) -> bool {
         if self.get_height_safety().has_block(&block_id) {
             return false;
         }
-        let block = self.round.bodies.assemble_block(&self.round.headers[&block_id]);
-        let block = block.expect("a ready block has its whole body");
+        let block = self.assemble_block(&block_id).expect("the body is present").clone();
         self.append_record(SafetyRecord::Block(self.get_view(), block));
         true
     }
@@ -75,9 +78,10 @@ impl Replica {
             }
             let retry = round.vote_retries.entry(vote).or_default();
             if let Some(attempt) = retry.poll_attempt(&mut env.clock, env.timing.retry_interval) {
-                let signature = env.signer.sign_vote(&vote.compute_message(&env.chain_id));
-                let aggregators = selection.vote_roles.aggregators.get_for_attempt(attempt);
-                env.send_message(aggregators, Message::Vote(vote, signature));
+                let message = vote.compute_message(&env.chain_id);
+                let signature = env.signer.sign_vote(round.context.parent.version, &message);
+                let aggregators = selection.vote_roles.aggregators.list_for_attempt(attempt);
+                env.send_message(&aggregators, Message::Vote(vote, signature));
             }
         }
     }
@@ -107,9 +111,8 @@ impl Replica {
             VoteKind::Commit(id) => safety.finality.get_prepared_block(vote.view) == Some(id),
             VoteKind::Skip => has_expired || 2 * voter_count > row_length,
         };
-        let (validators, collectors) =
-            (&round.context.validators, &selection.vote_roles.collectors);
-        round.aggregator.send_aggregates(&mut self.env, validators, collectors, is_plausible);
+        let (validators, roles) = (&round.context.validators, &selection.vote_roles);
+        round.aggregator.send_aggregates(&mut self.env, validators, roles, is_plausible);
     }
 
     pub(super) fn handle_row_aggregate(
@@ -164,7 +167,7 @@ impl Replica {
         round.collector.retain_votes(|vote| is_vote_needed(safety, vote));
         round.vote_retries.retain(|vote, _| is_vote_needed(safety, vote));
         if safety.finality.get_view() != old_view {
-            round.start_view(&self.env, &self.safety);
+            round.start_view(&mut self.env, &self.safety);
             self.replay_deferred_messages();
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_consensus::{Artifact, Message, Notarization};
+use dervanta_consensus::{Action, Artifact, Message, Notarization};
 use dervanta_types::{BlockId, Height, ValidatorId, View, VoteKind};
 
 use crate::support::*;
@@ -15,7 +15,7 @@ const SHORT_DELAY: Duration = Duration::from_millis(100);
 /// Returns an aggregator outside the first two columns, with the others in its row.
 fn start_aggregator() -> (Host, Vec<ValidatorId>) {
     let aggregators = get_vote_roles(ValidatorId(0)).aggregators;
-    let id = *aggregators.get_for_attempt(0).iter().find(|id| id.0 >= 2 * ROW_LENGTH).unwrap();
+    let id = *aggregators.get_primary_ids().iter().find(|id| id.0 >= 2 * ROW_LENGTH).unwrap();
     (Host::new(id), list_row_peers(id))
 }
 
@@ -84,4 +84,27 @@ fn aggregator_reports_early_skip_votes_only_from_most_of_its_row() {
     assert_eq!(aggregate_votes(&mut host, &row_peers[..half], VoteKind::Skip), None);
     assert_eq!(host.get_pairing_count(), 0);
     assert_eq!(aggregate_votes(&mut host, &row_peers[half..=half], VoteKind::Skip), Some(half + 1));
+}
+
+/// Returns the numbers of bans and of evidence reports after prepare votes for different blocks.
+fn count_penalties(signature_validities: &[bool]) -> (usize, usize) {
+    let (mut host, row_peers) = start_aggregator();
+    let voter = row_peers[5];
+    for (&is_valid, index) in signature_validities.iter().zip(1..) {
+        let signature = encode_signature(get_vote_key(voter.to_index()) + i64::from(!is_valid));
+        let vote = create_vote(VoteKind::Prepare(BlockId([index; 32])));
+        host.deliver_message(voter, Message::Vote(vote, signature));
+    }
+    let actions = host.poll_after(Duration::ZERO);
+    let is_ban =
+        |action: &&Action| matches!(action, Action::BanPeer { peer, .. } if *peer == voter);
+    let is_report = |action: &&Action| matches!(action, Action::ReportEvidence(_));
+    (actions.iter().filter(is_ban).count(), actions.iter().filter(is_report).count())
+}
+
+#[test]
+fn aggregator_reports_or_bans_every_sender_of_conflicting_votes() {
+    assert_eq!(count_penalties(&[true, true, true]), (0, 1));
+    assert_eq!(count_penalties(&[true, false, true, true]), (1, 0));
+    assert_eq!(count_penalties(&[false, true, true]), (1, 0));
 }

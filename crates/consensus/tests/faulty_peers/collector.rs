@@ -10,7 +10,7 @@ use crate::support::*;
 /// Three validators in each ten claim that their whole row prepared each of 8 invented blocks.
 #[test]
 fn collector_checks_one_invalid_aggregate_for_each_faulty_aggregator() {
-    let local_id = get_vote_roles(ValidatorId(0)).collectors.get_for_attempt(0)[0];
+    let local_id = get_vote_roles(ValidatorId(0)).collectors.get_primary_ids()[0];
     let mut host = Host::new(local_id);
     let mut faulty_ids = list_validators();
     faulty_ids.retain(|&id| id != local_id && (id.0 / ROW_LENGTH) % 10 < 3);

@@ -4,6 +4,8 @@ mod aggregator;
 mod batches;
 mod catch_up;
 mod collector;
+mod notary;
 mod proposer;
+mod retries;
 mod stall;
 mod support;

@@ -1,101 +1,61 @@
-//! The stream and the block of a proposer, with and without a better rank that stops.
+//! When a proposer proposes, and which batches it names.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_consensus::{Artifact, Input, Message};
-use dervanta_crypto::Ed25519Signature;
+use dervanta_consensus::{Artifact, Message};
 use dervanta_types::*;
 
 use crate::support::*;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// What a proposer published, up to its proposal.
-struct Publications {
-    /// The batches of each stream update.
-    updates: Vec<Vec<BatchReference>>,
-    block_batches: Vec<BatchReference>,
-    /// Time from the last update to the proposal.
-    last_interval: Duration,
-}
-
-fn run_until_proposal(host: &mut Host) -> Publications {
-    let (mut updates, mut last_interval) = (Vec::new(), Duration::ZERO);
-    let is_artifact = |message: &Message| matches!(message, Message::Artifact(..));
-    for _ in 0..1000 {
-        last_interval += POLL_INTERVAL;
-        match host.poll_messages(POLL_INTERVAL, is_artifact).pop() {
-            Some((_, Message::Artifact(_, Artifact::Stream(stream)))) => {
-                updates.push(stream.batches);
-                last_interval = Duration::ZERO;
-            }
-            Some((_, Message::Artifact(_, Artifact::Proposal(proposal)))) => {
-                let block_batches = proposal.header.batches.clone();
-                return Publications { updates, block_batches, last_interval };
-            }
-            _ => {}
-        }
+fn run_until_proposal(host: &mut Host) -> Arc<Header> {
+    let is_proposal =
+        |message: &Message| matches!(message, Message::Artifact(_, Artifact::Proposal(_)));
+    match (0..400).find_map(|_| host.poll_messages(POLL_INTERVAL, is_proposal).pop()) {
+        Some((_, Message::Artifact(_, Artifact::Proposal(proposal)))) => proposal.header,
+        _ => panic!("no proposal within 400 polls"),
     }
-    panic!("no proposal within 1000 polls");
-}
-
-fn create_heartbeat_batch() -> Batch {
-    let operation = ValidatorOperation::Heartbeat { nonce: [0; 16] };
-    let body =
-        ValidatorTransactionBody { validator: ValidatorId(0), signed_height: Height(1), operation };
-    let transaction = ValidatorTransaction { body, signature: Ed25519Signature([0; 64]) };
-    Batch { entries: vec![Entry::Validator(Box::new(transaction))] }
 }
 
 #[test]
-fn probe_is_streamed_and_served_but_absent_from_the_block() {
-    let (mut host, probe) = (Host::new(get_proposer(0)), Batch::default());
-    let peer = list_row_peers(get_proposer(0))[0];
-    host.deliver_message(peer, Message::BatchRequest(probe.compute_reference()));
-    let answers =
-        host.poll_messages(Duration::ZERO, |message| matches!(message, Message::Batch(_)));
-    assert_eq!(answers, [(peer, Message::Batch(Arc::new(probe.clone())))]);
-
-    let Publications { mut updates, block_batches, .. } = run_until_proposal(&mut host);
-    updates.dedup();
-    assert_eq!(updates, [[probe.compute_reference()]]);
-    assert_eq!(block_batches, []);
+fn early_ranks_propose_together_and_later_ones_in_turn() {
+    let timestamps_ms = [0, 1, 4, 5, 6]
+        .map(|rank| run_until_proposal(&mut Host::new(get_proposer(rank))).timestamp_ms);
+    assert_eq!(timestamps_ms, [5000, 5200, 5200, 5700, 6200]);
 }
 
-/// Rank 0 has streamed the same probe, and the last batch that it named never arrives.
 #[test]
-fn later_rank_adopts_the_verified_batches_without_a_second_probe() {
-    let (mut host, height) = (Host::new(get_proposer(1)), Height(1));
-    let holder = list_row_peers(get_proposer(1))[0];
-    let batches = [Batch::default(), create_heartbeat_batch()];
-    let [probe, delivered] = batches.each_ref().map(Batch::compute_reference);
-    let withheld = BatchReference { id: BatchId([1; 32]), size_bytes: 100 };
-    host.deliver_stream(height, 0, &[probe, delivered, withheld]);
-    for batch in batches {
-        let reference = batch.compute_reference();
-        let ids = Some(batch.entries.iter().map(|entry| entry.compute_id(&CHAIN_ID)).collect());
-        host.deliver_message(holder, Message::BatchAnnouncement(height, reference));
-        host.poll_after(Duration::ZERO);
-        host.deliver_message(holder, Message::Batch(Arc::new(batch)));
-        host.deliver_input(Input::BatchVerified { height, reference, ids });
-    }
-
-    let Publications { mut updates, block_batches, .. } = run_until_proposal(&mut host);
-    updates.dedup();
-    assert_eq!(updates, [[probe, delivered]]);
-    assert_eq!(block_batches, [delivered]);
+fn worse_rank_proposes_only_if_a_complete_better_one_is_not_notarized_in_time() {
+    let mut host = Host::new(get_proposer(1));
+    host.deliver_proposal(0, |_| {});
+    assert_eq!(run_until_proposal(&mut host).timestamp_ms, 6500);
 }
 
-/// The start times cover one stream interval of 400 ms, from the turn of rank 1.
 #[test]
-fn last_update_interval_is_at_most_half_of_the_stream_interval() {
-    for start_delay_ms in (500..900).step_by(50) {
-        let mut host = Host::new(get_proposer(1));
-        host.poll_after(Duration::from_millis(start_delay_ms));
-        let Publications { updates, last_interval, .. } = run_until_proposal(&mut host);
-        assert!(last_interval <= Duration::from_millis(200), "{start_delay_ms}: {last_interval:?}");
-        // A constant interval gives 10 or 11 updates after the first.
-        assert!((10..=12).contains(&updates.len()), "{start_delay_ms}: {}", updates.len());
+fn full_block_is_shared_evenly_between_the_lanes_that_have_a_backlog() {
+    let mut host =
+        Host::start_with(get_proposer(0), |context| context.parameters.max_block_bytes = 3_200_000);
+    for (lane, batch_count) in [(0, 100), (1, 2), (4, 20), (7, 50)] {
+        host.deliver_batches(&create_batches(
+            lane,
+            batch_count,
+            100_000 - LANE_BATCH_OVERHEAD_BYTES,
+        ));
     }
+    let header = run_until_proposal(&mut host);
+    let batch_counts: Vec<_> = header.lanes.iter().map(|segment| segment.batch_count).collect();
+    assert_eq!(batch_counts, [10, 2, 10, 10]);
+}
+
+#[test]
+fn many_small_batches_of_one_lane_do_not_displace_another_lane() {
+    let mut host = Host::new(get_proposer(0));
+    host.deliver_batches(&create_batches(0, 3000, 1));
+    let batches = create_batches(1, 4, 120_000);
+    host.deliver_batches(&batches);
+    let header = run_until_proposal(&mut host);
+    assert_eq!(header.lanes[0].batch_count as usize, MAX_LANE_BATCH_COUNT - 4);
+    assert_eq!(Some(header.lanes[1]), LaneSegment::from_batches(&batches));
 }

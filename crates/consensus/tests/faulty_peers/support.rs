@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use dervanta_consensus::*;
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
+use dervanta_lanes::LaneEvent;
 use dervanta_types::*;
 
 pub const CHAIN_ID: ChainId = ChainId([0; 32]);
@@ -13,6 +14,7 @@ pub const BEACON: BlsSignature = BlsSignature([1; 48]);
 /// A grid of 40 by 40, so that some members of a row are not aggregators.
 pub const VALIDATOR_COUNT: u32 = 1600;
 pub const ROW_LENGTH: u32 = 40;
+pub const ROUND_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A vote signature is the sum of its signers' keys, and zero is the identity. In each row, the
 /// keys of the first two columns cancel each other.
@@ -34,7 +36,7 @@ struct TestKeys {
 }
 
 impl Signer for TestKeys {
-    fn sign_vote(&self, _: &Hash) -> BlsSignature {
+    fn sign_vote(&self, _: u32, _: &Hash) -> BlsSignature {
         encode_signature(get_vote_key(self.local_position))
     }
 
@@ -62,7 +64,7 @@ impl ValidatorKeys for TestKeys {
 
 impl GroupKeys for TestKeys {
     fn sign_share(&self, _: &Hash) -> Option<BlsSignature> {
-        None
+        Some(BEACON)
     }
 
     fn recover_signature(&self, _: &[(u16, BlsSignature)]) -> Option<BlsSignature> {
@@ -111,7 +113,12 @@ pub fn get_proposer(rank: usize) -> ValidatorId {
 
 pub fn get_vote_roles(id: ValidatorId) -> VoteRoles {
     let validators = ValidatorSet::new(list_validators().into(), Box::new(TestKeys::default()));
-    VoteRoles::new(&validators, id, &get_randomness())
+    VoteRoles::new(
+        &validators,
+        id,
+        EpochSeed::new(&CHAIN_ID, &Parameters::default(), Height(1)),
+        &get_randomness(),
+    )
 }
 
 pub struct Host {
@@ -131,22 +138,29 @@ impl Host {
 
     /// Like [`Self::new`], for a node that has loaded the blocks up to `parent_height`.
     pub fn start_after(local_id: ValidatorId, parent_height: Height) -> Self {
+        Self::start_with(local_id, |context| context.parent.statement.height = parent_height)
+    }
+
+    /// Like [`Self::new`], with a context that `edit_context` has changed.
+    pub fn start_with(
+        local_id: ValidatorId,
+        edit_context: impl FnOnce(&mut HeightContext),
+    ) -> Self {
         let keys = TestKeys { local_position: local_id.to_index(), ..TestKeys::default() };
         let config = ReplicaConfig {
             chain_id: CHAIN_ID,
-            parameters: Parameters::default(),
             local_id,
             signer: Box::new(keys.clone()),
             seed: Hash::ZERO,
         };
         let (mut context, now) = (create_context(&keys), Now::default());
-        context.parent.statement.height = parent_height;
+        edit_context(&mut context);
         let mut replica = Replica::new(config, SafetyState::default(), context.clone(), now);
         for peer in list_validators().into_iter().filter(|&peer| peer != local_id) {
             replica.handle_input(now, Input::LinkChanged { peer, is_connected: true });
         }
         let mut host = Self { replica, context, now, wall_clock_offset: Duration::ZERO, keys };
-        host.deliver_artifact(Artifact::Beacon(parent_height.get_next(), BEACON));
+        host.deliver_artifact(Artifact::Beacon(host.context.get_height(), BEACON));
         host.poll_after(Duration::ZERO);
         host
     }
@@ -154,8 +168,10 @@ impl Host {
     /// Moves the replica to the next height, with the same beacon, and returns that height.
     pub fn start_next_height(&mut self) -> Height {
         self.context.parent.statement.height = self.context.get_height();
+        let (vote, signers) = (create_vote(VoteKind::Skip), Bitmap::default());
+        self.context.parent.certificate = Some(Certificate { vote, signers, signature: BEACON });
         let (height, context) = (self.context.get_height(), Box::new(self.context.clone()));
-        self.replica.handle_input(self.now, Input::Executed { context, included_ids: vec![] });
+        self.replica.handle_input(self.now, Input::Executed(context));
         self.deliver_artifact(Artifact::Beacon(height, BEACON));
         height
     }
@@ -172,21 +188,45 @@ impl Host {
         self.deliver_message(ValidatorId(0), Message::Artifact(Route::Leaf, artifact));
     }
 
-    /// Delivers an update of the stream of rank 0 in view 0.
-    pub fn deliver_stream(&mut self, height: Height, sequence: u32, batches: &[BatchReference]) {
-        self.deliver_stream_of_rank(0, height, sequence, batches);
-    }
-
-    pub fn deliver_stream_of_rank(
+    /// Delivers the proposal of `rank` in view 0: an empty block that `edit_header` has changed.
+    pub fn deliver_proposal(
         &mut self,
         rank: usize,
-        height: Height,
-        sequence: u32,
-        batches: &[BatchReference],
-    ) {
-        let (view, signer, signature) = (View(0), get_proposer(rank), Ed25519Signature([0; 64]));
-        let stream = Stream { height, view, signer, sequence, batches: batches.into(), signature };
-        self.deliver_artifact(Artifact::Stream(stream));
+        edit_header: impl FnOnce(&mut Header),
+    ) -> BlockId {
+        let (context, signer) = (&self.context, get_proposer(rank));
+        let mut header = Header {
+            version: context.version,
+            height: context.get_height(),
+            parent_id: context.get_parent_id(),
+            timestamp_ms: self.now.unix_ms.max(context.parameters.round_interval_ms),
+            proposer: signer,
+            beacon: BEACON,
+            parent_certificate: context.parent.certificate.clone(),
+            parent_state_root: context.parent.statement.state_root,
+            parent_state_signature: None,
+            parent_receipt_root: context.parent.receipt_root,
+            batches: Vec::new(),
+            lanes: Vec::new(),
+        };
+        edit_header(&mut header);
+        let (block_id, signature) = (header.compute_id(), Ed25519Signature([0; 64]));
+        self.deliver_artifact(Artifact::Proposal(Proposal {
+            view: View(0),
+            signer,
+            header: Arc::new(header),
+            signature,
+        }));
+        block_id
+    }
+
+    pub fn deliver_batches(&mut self, batches: &[Arc<LaneBatch>]) {
+        for batch in batches {
+            self.deliver_input(Input::Lane(LaneEvent::BatchVerified(
+                batch.header.compute_id(),
+                batch.clone(),
+            )));
+        }
     }
 
     pub fn poll_after(&mut self, delay: Duration) -> Vec<Action> {
@@ -222,13 +262,31 @@ impl Host {
     }
 }
 
+/// Returns the first batches of `lane`, each of which claims a payload of `payload_bytes`.
+pub fn create_batches(lane: u8, batch_count: u32, payload_bytes: u32) -> Vec<Arc<LaneBatch>> {
+    let (term, mut previous_id) = (TermId { lane, start_height: Height(0) }, LaneBatchId::ZERO);
+    let payload = BatchReference { id: BatchId([0; 32]), size_bytes: payload_bytes };
+    let create_batch = |sequence| {
+        let header =
+            LaneBatchHeader { term, sequence, previous_id, check_height: Height(0), payload };
+        previous_id = header.compute_id();
+        Arc::new(LaneBatch {
+            header,
+            signature: Ed25519Signature([0; 64]),
+            payload: Batch::default(),
+        })
+    };
+    (0..batch_count).map(create_batch).collect()
+}
+
+/// Returns a context in which every lane has started. The first four validators are the group.
 fn create_context(keys: &TestKeys) -> HeightContext {
     let validators = ValidatorSet::new(list_validators().into(), Box::new(keys.clone()));
     let members = list_validators()[..4].to_vec();
     let group = Group { id: GroupId(0), members, keys: Box::new(keys.clone()) };
-    HeightContext::from_genesis(
-        ParentBlock::from_genesis(CHAIN_ID, 0, Hash::ZERO),
-        validators,
-        group,
-    )
+    let genesis = ParentBlock::from_genesis(CHAIN_ID, 0, Hash::ZERO);
+    let mut context =
+        HeightContext::from_genesis(genesis, Parameters::default(), validators, group);
+    context.lane_schedule.schedule_terms(&context.parameters, Height(0), || ValidatorId(9));
+    context
 }

@@ -1,5 +1,7 @@
 //! Admission of the transactions that clients submit.
 
+use std::sync::atomic::Ordering;
+
 use dervanta_api::{Access, ReadResult};
 use dervanta_types::api::*;
 use dervanta_types::encoding::decode_versioned;
@@ -136,6 +138,10 @@ impl Chain {
                  transaction_fee {fee}"
             );
             return Err(self.create_state_error(ErrorCode::InsufficientFee, message));
+        }
+        if self.is_overloaded.load(Ordering::Relaxed) {
+            let message = "every lane is full, and the node has a backlog".to_owned();
+            return Err(self.create_error(ErrorCode::Overloaded, message));
         }
         if !pending.insert_transaction(id, transaction) {
             let message = format!(

@@ -33,7 +33,7 @@ mod writer;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use dervanta_crypto::BlsSignature;
 pub use dervanta_state::Tip;
@@ -70,10 +70,10 @@ pub struct ChainOptions {
     pub verification_pool: Arc<rayon::ThreadPool>,
 }
 
-/// Hands newly admitted transactions to consensus.
+/// Hands newly admitted transactions to the data path.
 ///
 /// It is called with no lock held, so a transaction may have become final in the meantime.
-/// [`Chain::filter_candidates`] rejects such a transaction, and consensus drops it at its expiry.
+/// [`Chain::check_entries`] rejects such a transaction, and the data path drops it at its expiry.
 pub type SubmitCallback = Box<dyn Fn(Vec<(TransactionId, Transaction)>) + Send + Sync>;
 
 /// The shared view of the chain.
@@ -90,6 +90,7 @@ pub struct Chain {
     version1_keys: Version1Keys,
     diagnosis: SharedDiagnosis,
     submit: SubmitCallback,
+    is_overloaded: AtomicBool,
     /// Pruning keeps the blocks above this height, which the marketplace index has yet to store.
     indexed_height: AtomicU64,
 }
@@ -116,6 +117,7 @@ pub fn open_chain(
         options,
         store,
         submit,
+        is_overloaded: AtomicBool::new(false),
     });
     Ok((chain.clone(), ChainWriter::new(chain)))
 }
@@ -135,6 +137,11 @@ impl Chain {
     /// Serves a verified state certificate while the state that it signs is current.
     pub fn publish_state_certificate(&self, certificate: StateCertificate) {
         self.head.lock().insert_certificate(certificate);
+    }
+
+    /// Sets whether admission refuses new transactions because the lanes are full.
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        self.is_overloaded.store(is_overloaded, Ordering::Relaxed);
     }
 
     /// Sets the `voting` field of the status.

@@ -1,12 +1,10 @@
-//! Checks of block entries, for proposers and voters.
+//! Checks of block entries, for producers, relays and voters.
 //!
 //! They run on the caller's thread pool, so that work for votes never queues behind clients.
 
-use std::collections::{HashMap, HashSet};
-
-use dervanta_consensus::Candidates;
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_crypto::ed25519::{self, SignedMessage};
+use dervanta_lanes::{Admission, EntryVerdict, Payer};
 use dervanta_types::*;
 use rayon::prelude::*;
 
@@ -45,41 +43,26 @@ impl Chain {
         is_valid.then(|| entries.iter().map(|entry| entry.id).collect())
     }
 
-    /// Keeps, once each and in order, the valid entries that the next block can execute: inside
-    /// their validity window, not yet included, and with a sender that can pay their fees.
-    ///
-    /// What fails these checks is dropped before its signature costs anything.
-    pub fn filter_candidates(&self, mut entries: Vec<Entry>) -> Candidates {
-        self.retain_executable(&mut entries);
-        let signed_entries = self.resolve_signers(&entries);
-        let ids = verify_entries(&signed_entries);
-        let has_forgery =
-            signed_entries.iter().zip(&ids).any(|(signed, id)| signed.is_some() && id.is_none());
-        let entries = ids.into_iter().zip(entries).filter_map(|(id, entry)| Some((id?, entry)));
-        let mut seen_ids = HashSet::new();
-        Candidates {
-            entries: entries.filter(|(id, _)| seen_ids.insert(*id)).collect(),
-            has_forgery,
-        }
-    }
-
-    fn retain_executable(&self, entries: &mut Vec<Entry>) {
-        let state = self.read_state();
-        let mut counts_by_sender = HashMap::new();
-        entries.retain(|entry| {
-            let (id, expiry) = (entry.compute_id(&self.genesis.chain_id), entry.get_expiry());
-            is_within_validity_window(expiry, state.tip.height.get_next())
-                && match entry {
-                    Entry::Account(Transaction { body, .. }) => {
-                        !state.ledger.is_included(&id, expiry) && {
-                            let count = counts_by_sender.entry(body.sender).or_default();
-                            *count += 1;
-                            self.can_pay_fees(&state, body.sender, *count)
-                        }
-                    }
-                    Entry::Validator(transaction) => state.membership.is_useful(transaction),
-                }
-        });
+    /// Judges forwarded entries against the tip. One that the next block cannot execute is refused
+    /// before its signature costs anything.
+    pub fn check_entries(&self, entries: &[(TransactionId, Entry)]) -> Vec<EntryVerdict> {
+        let (admissions, signed_entries): (Vec<_>, Vec<_>) = {
+            let state = self.read_state();
+            let results = entries.iter().map(|&(id, ref entry)| {
+                let admission = find_admission(&state, &id, entry)?;
+                Some((
+                    admission,
+                    SignedEntry { id, public_key: get_signer_key(&state, entry)?, entry },
+                ))
+            });
+            results.map(Option::unzip).unzip()
+        };
+        let create_verdict = |result| match result {
+            (Some(admission), Some(_)) => EntryVerdict::Valid(admission),
+            (Some(_), None) => EntryVerdict::Forged,
+            (None, _) => EntryVerdict::Unusable,
+        };
+        admissions.into_iter().zip(verify_entries(&signed_entries)).map(create_verdict).collect()
     }
 
     /// Returns the IDs of the validator transactions in `block`, which get no receipts.
@@ -126,6 +109,30 @@ fn verify_chunk(entries: &[Option<SignedEntry<'_>>]) -> Vec<Option<TransactionId
         ids[indices[message_index]] = None;
     }
     ids
+}
+
+/// Returns the terms on which a producer takes `entry`, if it is inside its validity window, not
+/// yet included, and paid for.
+fn find_admission(state: &ChainState, id: &TransactionId, entry: &Entry) -> Option<Admission> {
+    if !is_within_validity_window(entry.get_expiry(), state.tip.height.get_next()) {
+        return None;
+    }
+    match entry {
+        Entry::Account(Transaction { body, .. }) => {
+            let payer = Payer { class: 0, index: body.sender.0, group_id: None };
+            let cost = state.get_parameters().transaction_fee.0;
+            let allowance = state.ledger.get_account(body.sender)?.balance.0;
+            let is_usable = cost <= allowance && !state.ledger.is_included(id, body.expiry);
+            is_usable.then_some(Admission { payer, cost, allowance, priority: 0 })
+        }
+        Entry::Validator(transaction) => {
+            let ValidatorTransactionBody { validator, operation, .. } = &transaction.body;
+            let class = 1 + operation.get_kind() as u8;
+            let payer = Payer { class, index: validator.0, group_id: operation.get_group_id() };
+            let admission = Admission { payer, cost: 1, allowance: 1, priority: 0 };
+            state.membership.is_useful(transaction).then_some(admission)
+        }
+    }
 }
 
 fn get_signer_key(state: &ChainState, entry: &Entry) -> Option<Ed25519PublicKey> {

@@ -20,7 +20,7 @@ use self::inbox::Inbox;
 pub(crate) use self::seats::{Seat, Seats};
 pub(crate) use self::store::FileStore;
 use crate::chain::Chain;
-use crate::mailbox::Mailbox;
+use crate::lanes::LaneMailbox;
 use crate::peers::Peers;
 
 /// What the key-setup thread shares with the other threads.
@@ -43,7 +43,7 @@ impl KeySetup {
         self: &Arc<Self>,
         chain: Arc<Chain>,
         peers: Peers,
-        mailbox: Arc<Mailbox>,
+        mailbox: Arc<LaneMailbox>,
     ) -> std::io::Result<()> {
         let (shared, membership) = (self.clone(), chain.read_state().membership.clone());
         let run = move || worker::run_worker(&shared, membership, &chain, &peers, &mailbox);

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use dervanta_consensus::Input;
 use dervanta_crypto::Hash;
+use dervanta_lanes::LaneRequest;
 use dervanta_membership::Membership;
 use dervanta_membership::participant::{CheckedSeat, Participant, Progress};
 use dervanta_types::{Entry, TransactionId, ValidatorTransaction};
@@ -15,7 +15,7 @@ use super::fetcher::{Download, Fetcher, REQUEST_TIMEOUT};
 use super::inbox::Updates;
 use super::{FileStore, KeySetup};
 use crate::chain::Chain;
-use crate::mailbox::Mailbox;
+use crate::lanes::LaneMailbox;
 use crate::peers::Peers;
 use crate::priority::{KEY_SETUP_NICE_INCREMENT, lower_thread_priority};
 use crate::sync::{Request, SyncMessage};
@@ -26,7 +26,7 @@ const POLL_INTERVAL: Duration = REQUEST_TIMEOUT.checked_div(4).unwrap();
 struct Worker<'a> {
     shared: &'a KeySetup,
     peers: &'a Peers,
-    mailbox: &'a Mailbox,
+    mailbox: &'a LaneMailbox,
     participant: Participant<FileStore>,
     fetcher: Fetcher,
     /// The participant's transactions at the last submission; `None` after a new state.
@@ -39,7 +39,7 @@ pub(super) fn run_worker(
     membership: Membership,
     chain: &Chain,
     peers: &Peers,
-    mailbox: &Mailbox,
+    mailbox: &LaneMailbox,
 ) {
     lower_thread_priority(KEY_SETUP_NICE_INCREMENT);
     let stall_timeout = Duration::from_millis(membership.get_parameters().round_interval_ms / 2);
@@ -84,7 +84,7 @@ impl Worker<'_> {
         if let Some(membership) = updates.membership {
             self.shared.seats.remove_unused_seats(&membership);
             self.participant.set_state(membership);
-            // The forwarder drops what a block includes, even if that block did not execute it.
+            // The data path drops what a block includes, even if that block did not execute it.
             self.due_transactions = None;
         }
         for (peer, dealing) in updates.dealings {
@@ -123,7 +123,7 @@ impl Worker<'_> {
         }
     }
 
-    /// Makes the forwarder hold exactly the transactions that are due.
+    /// Makes the data path hold exactly the transactions that are due.
     fn submit_transactions(&mut self) {
         let due_transactions = self.participant.list_due_transactions();
         if self.due_transactions.as_deref() == Some(due_transactions) {
@@ -144,9 +144,10 @@ impl Worker<'_> {
             })
             .collect();
         let ids: BTreeSet<_> = entries.iter().map(|(id, _)| *id).collect();
-        self.mailbox
-            .post_input(Input::Withdrawn((&self.submitted_ids - &ids).into_iter().collect()));
-        self.mailbox.post_input(Input::Submitted(entries));
+        self.mailbox.post_request(LaneRequest::Withdraw(
+            (&self.submitted_ids - &ids).into_iter().collect(),
+        ));
+        self.mailbox.post_request(LaneRequest::Submit(entries));
         self.submitted_ids = ids;
     }
 

@@ -1,5 +1,6 @@
 //! Submission of transactions, and the checks that consensus calls.
 
+use dervanta_lanes::EntryVerdict;
 use dervanta_node::chain::MAX_PENDING_BYTES;
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::TransactionStatus::*;
@@ -139,13 +140,7 @@ async fn verifies_batches_and_filters_candidates() {
     };
     let sign_transfer = |sender, expiry| Entry::Account(fixture.sign_transfer(sender, expiry, 0));
     let executable = [sign_heartbeat(1), sign_transfer(2, 2), sign_transfer(2, 62)];
-    let not_executable = [
-        executable[1].clone(),
-        Entry::Account(included),
-        sign_transfer(2, 3),
-        sign_transfer(0, 1),
-        sign_transfer(0, 63),
-    ];
+    let not_executable = [Entry::Account(included), sign_transfer(0, 1), sign_transfer(0, 63)];
     let invalid = [
         sign_heartbeat(2),
         sign_transfer(9, 5),
@@ -160,9 +155,11 @@ async fn verifies_batches_and_filters_candidates() {
         let entries = [entries.clone(), vec![entry]].concat();
         assert_eq!(node.chain.verify_batch(&Batch { entries }), None);
     }
-    let candidates = node.chain.filter_candidates([&invalid[..], &entries].concat());
-    assert_eq!(candidates.entries, executable.map(|entry| (entry.compute_id(chain_id), entry)));
-    assert!(candidates.has_forgery);
-    // An unknown sender or a stale entry can come from a correct node at another height.
-    assert!(!node.chain.filter_candidates([&invalid[1..2], &entries].concat()).has_forgery);
+    let check_entry =
+        |entry: &Entry| node.chain.check_entries(&[(entry.compute_id(chain_id), entry.clone())])[0];
+    assert!(executable.iter().all(|entry| matches!(check_entry(entry), EntryVerdict::Valid(_))));
+    assert!(not_executable.iter().all(|entry| check_entry(entry) == EntryVerdict::Unusable));
+    // An unknown sender can come from a correct node at another height.
+    assert_eq!(check_entry(&invalid[1]), EntryVerdict::Unusable);
+    assert_eq!(check_entry(&invalid[2]), EntryVerdict::Forged);
 }

@@ -19,7 +19,7 @@ use crate::record::validate_payload_size;
 use crate::write_guard::WriteGuard;
 
 /// Maximum size of one record in a [`HeightLog`].
-pub const MAX_HEIGHT_RECORD_BYTES: usize = 512 << 20;
+pub const MAX_HEIGHT_RECORD_BYTES: usize = 1024 << 20;
 
 /// A durable map from a contiguous range of heights to records.
 ///

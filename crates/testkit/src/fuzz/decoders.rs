@@ -3,10 +3,11 @@
 use std::fmt::Debug;
 use std::sync::LazyLock;
 
-use dervanta_consensus::{Message, SafetyRecord, SafetyState};
+use dervanta_consensus::{SafetyRecord, SafetyState};
 use dervanta_crypto::Hash;
 use dervanta_crypto::dkg::{self, Complaint, Dealing, DecodedDealing, DecryptionKey, Verdict};
 use dervanta_ledger::Ledger;
+use dervanta_node::PeerMessage;
 use dervanta_types::api::*;
 use dervanta_types::encoding::{Versioned, decode_versioned, encode_versioned};
 use dervanta_types::*;
@@ -28,19 +29,19 @@ impl<T> Versioned for Composite<T> {
 /// Decodes `input`, and checks that the canonical encoding is no longer and decodes the same.
 pub(super) fn decode_and_reencode<T>(input: &[u8]) -> Option<T>
 where
-    T: Versioned + Serialize + DeserializeOwned + PartialEq + Debug,
+    T: Versioned + Serialize + DeserializeOwned + Debug,
 {
     let value: T = decode_versioned(input).ok()?;
     let canonical = encode_versioned(&value);
     assert!(canonical.len() <= input.len(), "the canonical encoding of {value:?} is longer");
-    assert_eq!(decode_versioned(&canonical).as_ref(), Ok(&value));
+    assert_eq!(decode_versioned(&canonical).map(|copy: T| encode_versioned(&copy)), Ok(canonical));
     Some(value)
 }
 
-/// A peer's consensus message.
+/// A peer's message.
 pub const MESSAGE: Target = Target {
     name: "message",
-    check_input: |input| decode_and_reencode::<Message>(input).is_some(),
+    check_input: |input| decode_and_reencode::<PeerMessage>(input).is_some(),
     create_seeds: || RECORDING.messages.iter().map(encode_versioned).collect(),
 };
 

@@ -4,6 +4,8 @@
 
 use dervanta_consensus::{GroupKeys, Signer, ValidatorKeys};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
+use dervanta_lanes::LaneKeys;
+use dervanta_types::{PROTOCOL_VERSION, ValidatorId};
 
 pub(super) struct ForgeableKeys;
 
@@ -17,7 +19,7 @@ fn add_signatures(signatures: impl Iterator<Item = BlsSignature>) -> Option<BlsS
 
 impl Signer for ForgeableKeys {
     /// The signature depends on `message`, so that each height has its own beacon.
-    fn sign_vote(&self, message: &Hash) -> BlsSignature {
+    fn sign_vote(&self, _: u32, message: &Hash) -> BlsSignature {
         let mut signature = BlsSignature([0; 48]);
         signature.0[16..].copy_from_slice(&message.0);
         signature
@@ -44,7 +46,7 @@ impl ValidatorKeys for ForgeableKeys {
 
 impl GroupKeys for ForgeableKeys {
     fn sign_share(&self, message: &Hash) -> Option<BlsSignature> {
-        Some(self.sign_vote(message))
+        Some(self.sign_vote(PROTOCOL_VERSION, message))
     }
 
     fn recover_signature(&self, shares: &[(u16, BlsSignature)]) -> Option<BlsSignature> {
@@ -63,5 +65,21 @@ impl GroupKeys for ForgeableKeys {
                 .map(|&(member, _)| member)
                 .collect(),
         )
+    }
+}
+
+impl LaneKeys for ForgeableKeys {
+    fn sign_payload(&self, namespace: &[u8], payload: &Hash) -> Ed25519Signature {
+        self.sign_identity(namespace, &payload.0)
+    }
+
+    fn verify_payload(
+        &self,
+        _: ValidatorId,
+        _: &[u8],
+        _: &Hash,
+        signature: &Ed25519Signature,
+    ) -> bool {
+        is_valid(&signature.0)
     }
 }

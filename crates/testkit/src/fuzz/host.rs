@@ -1,10 +1,13 @@
-//! The smallest host of a live replica: it answers every action at once, and has no ledger.
+//! The smallest host of a replica and its data path: it answers every action at once, and has no ledger.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_consensus::*;
 use dervanta_crypto::Hash;
+use dervanta_lanes::{self as lanes, Admission, ChainTip, DataPath, EntryVerdict, Payer, Topology};
+use dervanta_node::PeerMessage;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 
@@ -20,7 +23,8 @@ pub(super) struct Host {
     pub safety_log: Vec<SafetyRecord>,
     pub final_blocks: Vec<FinalBlock>,
     /// Sent messages, each with its recipient.
-    pub outbox: Vec<(ValidatorId, Message)>,
+    pub outbox: Vec<(ValidatorId, PeerMessage)>,
+    data_path: DataPath,
     id: ValidatorId,
     context: HeightContext,
     now: Now,
@@ -36,6 +40,7 @@ impl Host {
             safety_log: Vec::new(),
             final_blocks: Vec::new(),
             outbox: Vec::new(),
+            data_path: start_data_path(id, &context, now),
             id,
             context,
             now,
@@ -48,6 +53,7 @@ impl Host {
     pub fn restart_replica(&mut self) {
         self.safety_log.truncate(self.synced_record_count);
         self.replica = start_replica(self.id, &self.safety_log, &self.context, self.now);
+        self.data_path = start_data_path(self.id, &self.context, self.now);
     }
 
     pub fn advance_time(&mut self, tick_count: u8) {
@@ -56,16 +62,59 @@ impl Host {
         self.execute_actions();
     }
 
-    pub fn deliver_input(&mut self, input: Input) {
-        self.replica.handle_input(self.now, input);
+    pub fn deliver_message(&mut self, peer: ValidatorId, message: PeerMessage) {
+        match message {
+            PeerMessage::Consensus(message) => {
+                self.replica.handle_input(self.now, Input::Message(peer, message))
+            }
+            PeerMessage::Lane(message) => {
+                self.deliver_lane_input(lanes::Input::Message(peer, message))
+            }
+            _ => {}
+        }
         self.execute_actions();
     }
 
+    pub fn deliver_lane_input(&mut self, input: lanes::Input) {
+        self.data_path.handle_input(self.now, input);
+    }
+
     fn execute_actions(&mut self) {
-        let actions = self.replica.poll_actions(self.now);
-        let answers: Vec<_> =
-            actions.into_iter().filter_map(|action| self.execute_action(action)).collect();
-        answers.into_iter().for_each(|answer| self.deliver_input(answer));
+        loop {
+            let (actions, lane_actions) =
+                (self.replica.poll_actions(self.now), self.data_path.poll_actions(self.now));
+            if actions.is_empty() && lane_actions.is_empty() {
+                return;
+            }
+            lane_actions.into_iter().for_each(|action| self.execute_lane_action(action));
+            for action in actions {
+                if let Some(answer) = self.execute_action(action) {
+                    self.replica.handle_input(self.now, answer);
+                }
+            }
+        }
+    }
+
+    fn execute_lane_action(&mut self, action: lanes::Action) {
+        match action {
+            lanes::Action::Send { recipients, message } => {
+                let message = PeerMessage::Lane(message);
+                self.outbox.extend(recipients.into_iter().map(|peer| (peer, message.clone())));
+            }
+            lanes::Action::VerifyBatch(id, batch) => {
+                let ids = batch.payload.entries.iter().map(|entry| entry.compute_id(&CHAIN_ID));
+                let (term, entry_ids) = (batch.header.term, Some(ids.collect()));
+                self.deliver_lane_input(lanes::Input::BatchVerified { term, id, entry_ids });
+            }
+            lanes::Action::CheckEntries(entries) => {
+                let payer = Payer { class: 0, index: 0, group_id: None };
+                let admission = Admission { payer, cost: 0, allowance: 0, priority: 0 };
+                let verdicts = vec![EntryVerdict::Valid(admission); entries.len()];
+                self.deliver_lane_input(lanes::Input::EntriesChecked(verdicts));
+            }
+            lanes::Action::Notify(event) => self.replica.handle_input(self.now, Input::Lane(event)),
+            _ => {}
+        }
     }
 
     fn execute_action(&mut self, action: Action) -> Option<Input> {
@@ -74,22 +123,20 @@ impl Host {
                 if let Message::Vote(vote, _) = message {
                     self.check_vote(vote);
                 }
+                let message = PeerMessage::Consensus(message);
                 self.outbox.extend(recipients.into_iter().map(|peer| (peer, message.clone())));
             }
             Action::SendFinalBlock { recipient, height } => {
                 let block = self.final_blocks.get(height.get_previous()?.to_index())?;
-                self.outbox.push((recipient, Message::FinalBlock(block.clone())));
+                self.outbox
+                    .push((recipient, PeerMessage::Consensus(Message::FinalBlock(block.clone()))));
             }
             Action::AppendSafetyRecord(record) => self.safety_log.push(record),
             Action::SyncSafetyLog => self.synced_record_count = self.safety_log.len(),
-            Action::VerifyBatch { height, reference, batch } => {
-                let ids = batch.entries.iter().map(|entry| entry.compute_id(&CHAIN_ID)).collect();
-                return Some(Input::BatchVerified { height, reference, ids: Some(ids) });
+            Action::VerifyBatch { height, reference, .. } => {
+                return Some(Input::BatchVerified { height, reference, is_valid: true });
             }
-            Action::FilterCandidates { origin, entries } => {
-                let candidates = Candidates { entries: attach_ids(entries), has_forgery: false };
-                return Some(Input::CandidatesFiltered(origin, candidates));
-            }
+            Action::Lane(request) => self.deliver_lane_input(lanes::Input::Request(request)),
             Action::CombineShares(job) => return Some(Input::SharesCombined(job.combine_shares())),
             Action::Execute(block) => return Some(self.execute_block(block)),
             _ => {}
@@ -116,9 +163,37 @@ impl Host {
         parent.beacon = Some(block.header.beacon);
         parent.certificate = Some(final_block.certificate.clone());
         let included_ids = block.iter_entries().map(|entry| entry.compute_id(&CHAIN_ID)).collect();
+        let (header, HeightContext { lane_schedule, parameters, .. }) =
+            (&block.header, &mut self.context);
+        let mut producers = VALIDATORS.into_iter().cycle();
+        let sample_producer = || producers.next().expect("the cycle has no end");
+        lane_schedule.schedule_terms(parameters, header.height, sample_producer);
+        lane_schedule.record_segments(parameters, header.height, &header.lanes);
+        let tip = Box::new(create_tip(self.id, &self.context));
+        self.deliver_lane_input(lanes::Input::Executed { tip, included_ids });
         self.final_blocks.push(final_block);
-        Input::Executed { context: Box::new(self.context.clone()), included_ids }
+        Input::Executed(Box::new(self.context.clone()))
     }
+}
+
+fn create_tip(local_id: ValidatorId, context: &HeightContext) -> ChainTip {
+    ChainTip {
+        height: context.parent.statement.height,
+        timestamp_ms: context.parent.statement.timestamp_ms,
+        parameters: context.parameters.clone(),
+        local_id,
+        schedule: context.lane_schedule.clone(),
+        topology: Arc::new(Topology::new(VALIDATORS.map(|id| (id, Region(0))).into())),
+        keys: Arc::new(ForgeableKeys),
+    }
+}
+
+fn start_data_path(local_id: ValidatorId, context: &HeightContext, now: Now) -> DataPath {
+    let mut data_path = DataPath::new(CHAIN_ID, create_tip(local_id, context), Hash::ZERO);
+    for peer in VALIDATORS.into_iter().filter(|&peer| peer != local_id) {
+        data_path.handle_input(now, lanes::Input::LinkChanged { peer, is_connected: true });
+    }
+    data_path
 }
 
 pub(super) fn attach_ids(entries: Vec<Entry>) -> Vec<(TransactionId, Entry)> {
@@ -133,11 +208,6 @@ fn start_replica(
 ) -> Replica {
     let config = ReplicaConfig {
         chain_id: CHAIN_ID,
-        parameters: Parameters {
-            round_interval_ms: 8 * TICK_MS,
-            network_delay_ms: 2 * TICK_MS,
-            ..Parameters::default()
-        },
         local_id,
         signer: Box::new(ForgeableKeys),
         seed: hash_value("dervanta/fuzz-seed", &(local_id, now.unix_ms)),
@@ -153,8 +223,14 @@ fn start_replica(
 fn create_genesis_context() -> HeightContext {
     let validators = ValidatorSet::new(VALIDATORS.into(), Box::new(ForgeableKeys));
     let group = Group { id: GroupId(0), members: VALIDATORS.into(), keys: Box::new(ForgeableKeys) };
+    let parameters = Parameters {
+        round_interval_ms: 8 * TICK_MS,
+        network_delay_ms: 2 * TICK_MS,
+        ..Parameters::default()
+    };
     HeightContext::from_genesis(
         ParentBlock::from_genesis(CHAIN_ID, 0, Hash::ZERO),
+        parameters,
         validators,
         group,
     )

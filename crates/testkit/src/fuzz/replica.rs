@@ -1,13 +1,15 @@
-//! Sequences of peer messages, delays and restarts for a live replica.
+//! Sequences of peer messages, delays and restarts for a replica and its data path.
 //!
 //! The input is a series of frames: an event byte, a little-endian `u16` size and that many bytes.
 //! A frame whose message does not decode is skipped, so one mutation does not end the sequence.
 
 use std::collections::{BTreeMap, HashSet};
-use std::mem::{discriminant, take};
+use std::mem::take;
 use std::sync::LazyLock;
 
-use dervanta_consensus::{Artifact, Input, Message, SafetyRecord, Subject};
+use dervanta_consensus::{Artifact, Message, SafetyRecord, Subject};
+use dervanta_lanes::{Input, LaneRequest};
+use dervanta_node::PeerMessage;
 use dervanta_types::encoding::{decode, encode};
 use dervanta_types::{Entry, FinalBlock, Height, ValidatorId, View, Vote, VoteKind};
 
@@ -45,7 +47,7 @@ fn check_input(mut input: &[u8]) -> bool {
                 {
                     continue;
                 }
-                host.deliver_input(Input::Message(ValidatorId(u32::from(*event)), message));
+                host.deliver_message(ValidatorId(u32::from(*event)), message);
             }
             _ => host.advance_time(event - LAST_PEER_EVENT),
         }
@@ -54,7 +56,8 @@ fn check_input(mut input: &[u8]) -> bool {
     host.replica.get_height() > Height(RECORDED_HEIGHT_COUNT)
 }
 
-fn get_vote(message: &Message) -> Option<Vote> {
+fn get_vote(message: &PeerMessage) -> Option<Vote> {
+    let PeerMessage::Consensus(message) = message else { return None };
     match message {
         Message::Vote(vote, _) | Message::RowAggregate { vote, .. } => Some(*vote),
         Message::Artifact(_, Artifact::Certificate(certificate))
@@ -68,7 +71,7 @@ fn get_vote(message: &Message) -> Option<Vote> {
 pub(super) struct Recording {
     traces: Vec<Vec<u8>>,
     /// One message of each kind.
-    pub messages: Vec<Message>,
+    pub messages: Vec<PeerMessage>,
     pub final_blocks: Vec<FinalBlock>,
     pub safety_logs: Vec<Vec<SafetyRecord>>,
 }
@@ -79,7 +82,10 @@ pub(super) static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
     let mut recording = Recording::default();
     recording.record_run(|_, _, _| false);
     recording.record_run(|_, _, message| {
-        matches!(message, Message::Share(Subject::Notarization(Height(1), View(0), _), _))
+        matches!(
+            message,
+            PeerMessage::Consensus(Message::Share(Subject::Notarization(Height(1), View(0), _), _))
+        )
     });
     recording.record_run(|_, _, message| {
         let vote = get_vote(message).map(|vote| (vote.height, vote.view, vote.kind));
@@ -87,19 +93,16 @@ pub(super) static RECORDING: LazyLock<Recording> = LazyLock::new(|| {
     });
     recording.record_run(|tick, recipient, _| recipient == LOCAL_ID && tick < 60);
     let mut kinds = HashSet::new();
-    recording.messages.retain(|message| match message {
-        Message::Artifact(_, artifact) => kinds.insert((None, Some(discriminant(artifact)))),
-        _ => kinds.insert((Some(discriminant(message)), None)),
-    });
+    recording.messages.retain(|message| kinds.insert(message.get_kind()));
     recording
 });
 
 impl Recording {
     /// `is_lost` takes the tick, the recipient and the message.
-    fn record_run(&mut self, is_lost: fn(usize, ValidatorId, &Message) -> bool) {
+    fn record_run(&mut self, is_lost: fn(usize, ValidatorId, &PeerMessage) -> bool) {
         let mut hosts = VALIDATORS.map(Host::new);
         let entries = FIXTURE.transactions[..2].iter().cloned().map(Entry::Account).collect();
-        hosts[1].deliver_input(Input::Submitted(attach_ids(entries)));
+        hosts[1].deliver_lane_input(Input::Request(LaneRequest::Submit(attach_ids(entries))));
         let mut trace = Vec::new();
         for tick in 0..MAX_RECORDED_TICK_COUNT {
             append_frame(&mut trace, LAST_PEER_EVENT + 1, &[]);
@@ -113,7 +116,7 @@ impl Recording {
                         append_frame(&mut trace, sender.0 as u8, &encode(&message));
                         self.messages.push(message.clone());
                     }
-                    hosts[recipient.to_index()].deliver_input(Input::Message(sender, message));
+                    hosts[recipient.to_index()].deliver_message(sender, message);
                 }
             }
             if hosts[0].replica.get_height() > Height(RECORDED_HEIGHT_COUNT) {

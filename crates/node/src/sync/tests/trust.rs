@@ -81,7 +81,9 @@ impl Fixture {
         let (Self { identities, genesis, .. }, state) = (self, self.chain.read_state());
         let message = vote.compute_message(&genesis.chain_id);
         let signers = identities[..signer_count].iter().cloned().map(Arc::new).map(IdentitySigner);
-        let signatures: Vec<_> = signers.map(|signer| signer.sign_vote(&message)).collect();
+        let signatures: Vec<_> = signers
+            .map(|signer| signer.sign_vote(dervanta_types::PROTOCOL_VERSION, &message))
+            .collect();
         let signature = aggregate_signatures(&signatures).unwrap();
         let get_position = |index| {
             let ids = state.membership.get_validator_set(vote.height);

@@ -1,0 +1,145 @@
+//! The names of the faults, and the text that selects them.
+
+use std::collections::BTreeSet;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, anyhow};
+use clap::ValueEnum;
+use dervanta_crypto::Sampler;
+use dervanta_types::AccountId;
+use serde::Serialize;
+
+/// Number of behaviours that [`Behaviour::Random`] enables at each height.
+const RANDOM_MIX_SIZE: usize = 3;
+
+/// A way in which the node departs from the protocol. `docs/byzantine-node.md` describes each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+#[expect(missing_docs, reason = "the manual describes each variant")]
+pub enum Behaviour {
+    Censor,
+    Equivocate,
+    LateProposal,
+    FutureProposal,
+    EmptyProposal,
+    UnfinishedProposal,
+    InvalidBatch,
+    EarlyProposal,
+    BackdatedProposal,
+    BorderlineProposal,
+    OmitLanes,
+    SplitView,
+    EquivocateBatches,
+    PadBatches,
+    InvalidLaneBatch,
+    AdmitEverything,
+    BatchesToProposer,
+    BatchesToGroup,
+    WithholdBatches,
+    DelayBatches,
+    SubscribeAll,
+    SignEverything,
+    Withhold,
+    InvalidShares,
+    InvalidVotes,
+    ShareFlood,
+    DropRelay,
+    SelectiveReveal,
+    DropTransactions,
+    ForgeTransactions,
+    FalseApi,
+    FalseSync,
+    DkgSilentDeal,
+    DkgSilentReport,
+    DkgBadShares,
+    DkgInvalidPoints,
+    DkgCopiedEphemeralKey,
+    DkgFalseComplaint,
+    DkgPaddedReport,
+    DkgLateComplaint,
+    DkgComplaintFlood,
+    DkgCensor,
+    FreeEntryFlood,
+    Random,
+}
+
+impl Behaviour {
+    /// Returns the name in kebab case.
+    pub fn get_name(self) -> String {
+        self.to_possible_value().expect("no variant is skipped").get_name().to_owned()
+    }
+}
+
+/// What a faulty validator does.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Settings {
+    /// The enabled behaviours.
+    pub behaviours: BTreeSet<Behaviour>,
+    /// The only sender that [`Behaviour::Censor`] targets. `None` targets every account.
+    pub censored_sender: Option<AccountId>,
+}
+
+impl FromIterator<Behaviour> for Settings {
+    fn from_iter<I: IntoIterator<Item = Behaviour>>(behaviours: I) -> Self {
+        Self { behaviours: behaviours.into_iter().collect(), censored_sender: None }
+    }
+}
+
+impl FromStr for Settings {
+    type Err = anyhow::Error;
+
+    /// Parses names that commas or white space separate. `censor=ACCOUNT` sets `censored_sender`.
+    /// `none` and the empty list are honest.
+    fn from_str(text: &str) -> Result<Self> {
+        let mut settings = Self::default();
+        let names = text.split(|character: char| character == ',' || character.is_whitespace());
+        for name in names.filter(|name| !["", "none"].contains(name)) {
+            if let Some(sender) = name.strip_prefix("censor=") {
+                let index = sender
+                    .parse()
+                    .with_context(|| format!("{sender:?} is not an account index"))?;
+                settings.censored_sender = Some(AccountId(index));
+                settings.behaviours.insert(Behaviour::Censor);
+            } else {
+                settings.behaviours.insert(parse_behaviour(name)?);
+            }
+        }
+        Ok(settings)
+    }
+}
+
+fn parse_behaviour(name: &str) -> Result<Behaviour> {
+    Behaviour::from_str(name, false).map_err(|_| {
+        let names: Vec<_> =
+            Behaviour::value_variants().iter().map(|variant| variant.get_name()).collect();
+        anyhow!("behaviour {name:?} is unknown; expected none or one of {}", names.join(", "))
+    })
+}
+
+/// Returns one height's mix. It omits the behaviours whose every message earns a ban of ten
+/// minutes, which would leave the node without peers for the later mixes.
+pub fn sample_behaviours(sampler: &mut Sampler) -> BTreeSet<Behaviour> {
+    use Behaviour::{ForgeTransactions, InvalidShares, InvalidVotes, Random};
+    let mut candidates = Behaviour::value_variants().to_vec();
+    candidates.retain(|behaviour| {
+        ![ForgeTransactions, InvalidShares, InvalidVotes, Random].contains(behaviour)
+    });
+    let indices = sampler.sample_distinct(candidates.len() as u64, RANDOM_MIX_SIZE);
+    indices.into_iter().map(|index| candidates[index as usize]).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_lists_and_rejects_unknown_names() {
+        let expected = Settings::from_iter([Behaviour::Censor, Behaviour::FalseApi]);
+        assert_eq!(Settings::from_str("false-api, censor\n").unwrap(), expected);
+        let expected = Settings { censored_sender: Some(AccountId(7)), ..expected };
+        assert_eq!(Settings::from_str("censor=7,false-api").unwrap(), expected);
+        assert_eq!(Settings::from_str("none").unwrap(), Settings::default());
+        let message = Settings::from_str("withhold,unknown-name").unwrap_err().to_string();
+        assert!(message.contains("\"unknown-name\""), "{message}");
+    }
+}

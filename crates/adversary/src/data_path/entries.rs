@@ -1,0 +1,132 @@
+//! Faults in which entries a node forwards, and which it puts into its batches.
+
+use std::collections::BTreeSet;
+use std::slice;
+
+use dervanta_lanes::{Admission, Content, EntryVerdict, Input, LaneRequest, Message, Payer};
+use dervanta_overlay::Retry;
+use dervanta_types::{
+    Entry, Height, LANE_COUNT, TransactionId, VALIDATOR_TRANSACTION_NAMESPACE, ValidatorOperation,
+    ValidatorTransaction, ValidatorTransactionBody,
+};
+
+use super::Environment;
+use crate::{Behaviour, create_invalid_batch};
+
+/// `forge-transactions` adds this many entries to each message that it forwards.
+const FORGERY_COUNT: u64 = 1000;
+/// The encoded size of a heartbeat, rounded down.
+const HEARTBEAT_BYTES: f64 = 80.0;
+
+/// Makes the local producer take an entry whatever its check says.
+const UNLIMITED_ADMISSION: Admission = Admission {
+    payer: Payer { class: 0, index: u32::MAX, group_id: None },
+    cost: 0,
+    allowance: u64::MAX,
+    priority: 0,
+};
+
+#[derive(Default)]
+pub struct EntryFaults {
+    injection_retry: Retry,
+    padding_count: u128,
+    /// The entries of the latest injection.
+    injected_ids: BTreeSet<TransactionId>,
+    /// For each entry of the check in progress, whether it is injected.
+    injection_flags: Vec<bool>,
+}
+
+impl EntryFaults {
+    pub fn filter_input(&mut self, env: &Environment, input: &mut Input) {
+        match input {
+            Input::Request(LaneRequest::Submit(entries)) => {
+                entries.retain(|(_, entry)| !trigger_drop(env, entry))
+            }
+            Input::Message(
+                _,
+                Message { content: Content::Forward { target, entries, .. }, .. },
+            ) => {
+                if *target != env.tip.local_id && env.control.trigger_action(Behaviour::DropRelay) {
+                    entries.clear();
+                }
+                entries.retain(|entry| !trigger_drop(env, entry));
+            }
+            Input::EntriesChecked(verdicts) => {
+                for (verdict, &is_injected) in verdicts.iter_mut().zip(&self.injection_flags) {
+                    let is_refused = *verdict == EntryVerdict::Unusable;
+                    if is_injected
+                        || (is_refused && env.control.trigger_action(Behaviour::AdmitEverything))
+                    {
+                        *verdict = EntryVerdict::Valid(UNLIMITED_ADMISSION);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn start_check(&mut self, entries: &[(TransactionId, Entry)]) {
+        self.injection_flags =
+            entries.iter().map(|(id, _)| self.injected_ids.contains(id)).collect();
+    }
+
+    /// Returns the input that gives the local producer its padding or its invalid entry.
+    pub fn poll_injection(&mut self, env: &mut Environment) -> Option<Input> {
+        let (tip, interval) = (&env.tip, env.get_network_delay());
+        let behaviours = [Behaviour::PadBatches, Behaviour::InvalidLaneBatch];
+        let behaviour =
+            behaviours.into_iter().find(|&behaviour| env.control.is_enabled(behaviour))?;
+        let mut terms = tip.schedule.get_terms().iter();
+        terms.find(|term| term.producer == tip.local_id && term.is_active(tip.height))?;
+        self.injection_retry.poll_attempt(&mut env.clock, interval)?;
+        env.control.record_action(behaviour);
+        let entries = if behaviour == Behaviour::PadBatches {
+            let share_bytes = f64::from(tip.parameters.max_block_bytes) / LANE_COUNT as f64;
+            let round_fraction =
+                interval.as_millis() as f64 / tip.parameters.round_interval_ms as f64;
+            let entry_count = (share_bytes * round_fraction / HEARTBEAT_BYTES) as usize;
+            (0..entry_count).map(|_| self.sign_padding(env)).collect()
+        } else {
+            create_invalid_batch(Height(tip.height.0 + 2)).entries
+        };
+        self.injected_ids = entries.iter().map(|entry| entry.compute_id(&env.chain_id)).collect();
+        let content = Content::Forward { target: tip.local_id, relay_count: 0, entries };
+        Some(Input::Message(tip.local_id, Message { tips: Vec::new(), content }))
+    }
+
+    /// Returns a valid heartbeat, which pays no fee.
+    fn sign_padding(&mut self, env: &Environment) -> Entry {
+        self.padding_count += 1;
+        let body = ValidatorTransactionBody {
+            validator: env.tip.local_id,
+            signed_height: env.tip.height,
+            operation: ValidatorOperation::Heartbeat { nonce: self.padding_count.to_le_bytes() },
+        };
+        let payload = dervanta_crypto::Hash(body.compute_id(&env.chain_id).0);
+        let signature = env.tip.keys.sign_payload(VALIDATOR_TRANSACTION_NAMESPACE, &payload);
+        Entry::Validator(Box::new(ValidatorTransaction { body, signature }))
+    }
+}
+
+/// Returns whether the node discards `entry`.
+fn trigger_drop(env: &Environment, entry: &Entry) -> bool {
+    let control = &env.control;
+    match entry {
+        Entry::Validator(transaction) => {
+            transaction.body.operation.is_key_setup()
+                && transaction.body.validator != env.tip.local_id
+                && control.trigger_action(Behaviour::DkgCensor)
+        }
+        _ if control.is_any_censored(slice::from_ref(entry)) => {
+            control.trigger_action(Behaviour::Censor)
+        }
+        _ => control.trigger_action(Behaviour::DropTransactions),
+    }
+}
+
+pub fn append_forgeries(env: &Environment, entries: &mut Vec<Entry>) {
+    if env.control.trigger_action(Behaviour::ForgeTransactions) {
+        let expiries = (0..FORGERY_COUNT).map(|index| Height(env.tip.height.0 + 2 + index % 8));
+        entries.extend(expiries.flat_map(|expiry| create_invalid_batch(expiry).entries));
+    }
+}

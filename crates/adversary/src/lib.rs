@@ -1,0 +1,19 @@
+//! Byzantine behaviours, as filters around the production state machines.
+//!
+//! A faulty validator runs an unmodified replica and data path. [`ReplicaAdversary`] and
+//! [`DataPathAdversary`] drop, delay, change and add to their inputs and actions. They do no I/O,
+//! so the simulator and `dervanta-byzantine` run the same code. `docs/byzantine-node.md` describes
+//! each [`Behaviour`].
+
+mod behaviour;
+mod control;
+mod data_path;
+mod delay_queue;
+mod forgery;
+mod replica;
+
+pub use behaviour::{Behaviour, Settings};
+pub use control::{Control, Partition};
+pub use data_path::DataPathAdversary;
+pub use forgery::create_invalid_batch;
+pub use replica::ReplicaAdversary;

@@ -1,0 +1,250 @@
+//! Faults of a proposer. They rewrite and sign again what the honest replica proposes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_consensus::{Artifact, Message, Proposal, Route, Subject, rank_proposers};
+use dervanta_types::{
+    Batch, BlockId, Header, Height, LaneBatchId, PROPOSAL_NAMESPACE, ValidatorId, View,
+    compute_notarization_message, compute_proposal_payload,
+};
+
+use super::environment::{Envelope, Environment};
+use super::segments::BatchHistory;
+use super::sign_everything::send_share;
+use crate::{Behaviour, create_invalid_batch};
+
+/// A complete proposal of view 0 covers the batches that are this many network delays old.
+const INCLUSION_DELAY_COUNT: u32 = 3;
+
+/// What the node sends instead of its proposal in one view.
+struct Plan {
+    height: Height,
+    view: View,
+    /// Two if the node equivocates, and none if it has proposed early.
+    proposals: Vec<Proposal>,
+    send_time: Duration,
+}
+
+#[derive(Default)]
+pub struct Proposer {
+    pub history: BatchHistory,
+    plan: Option<Plan>,
+    /// The blocks of the newest height whose variants `split-view` has signed.
+    signed_variants: BTreeSet<(Height, BlockId)>,
+}
+
+impl Proposer {
+    /// Returns whether the node's latest proposal names `batch`.
+    pub fn is_own_batch(&self, batch: &Batch) -> bool {
+        let mut proposals = self.plan.iter().flat_map(|plan| &plan.proposals);
+        proposals.any(|proposal| proposal.header.batches.contains(&batch.compute_reference()))
+    }
+
+    /// Serves the invalid batch, hides forged proposals from the replica, and returns whether it
+    /// has consumed `message`.
+    pub fn intercept_message(
+        &mut self,
+        env: &mut Environment,
+        peer: ValidatorId,
+        message: &Message,
+    ) -> bool {
+        match (message, &self.plan) {
+            (Message::BatchRequest(reference), Some(plan))
+                if env.control.is_enabled(Behaviour::InvalidBatch) =>
+            {
+                let batch = create_invalid_batch(plan.height);
+                if batch.compute_reference() == *reference {
+                    env.send_message(&[peer], Message::Batch(Arc::new(batch)));
+                }
+            }
+            (Message::Artifact(_, Artifact::Proposal(proposal)), _)
+                if env.control.is_enabled(Behaviour::SplitView) =>
+            {
+                self.sign_variants(env, proposal);
+            }
+            _ => {}
+        }
+        env.is_own_proposal(message)
+    }
+
+    pub fn filter_envelope(&mut self, env: &mut Environment, envelope: Envelope) -> Vec<Envelope> {
+        let (route, proposal) = match &envelope.message {
+            Message::Artifact(route, Artifact::Proposal(held)) if held.signer == env.local_id => {
+                (*route, held)
+            }
+            _ => return vec![envelope],
+        };
+        if !self.has_plan(proposal.header.height, proposal.view) {
+            self.plan = Some(self.create_plan(env, proposal));
+        }
+        let Some(plan) = &self.plan else { return Vec::new() };
+        // Each side of a partition gets one variant. Otherwise the parity of a peer's ID selects it.
+        let partition = env.control.get_partition();
+        let get_variant_index = |peer: ValidatorId| {
+            partition.get_side_index(peer).unwrap_or(peer.to_index()) % plan.proposals.len()
+        };
+        let envelopes = plan.proposals.iter().enumerate().map(|(index, variant)| {
+            let mut recipients = envelope.recipients.clone();
+            recipients.retain(|&peer| get_variant_index(peer) == index);
+            Envelope {
+                recipients,
+                message: Message::Artifact(route, Artifact::Proposal(variant.clone())),
+            }
+        });
+        let delay = plan.send_time.saturating_sub(env.clock.get_time());
+        if delay.is_zero() {
+            return envelopes.collect();
+        }
+        envelopes.for_each(|envelope| env.delay_message(delay, envelope));
+        Vec::new()
+    }
+
+    /// Proposes an empty block as soon as the view starts, whatever the node's rank.
+    pub fn propose_early(&mut self, env: &mut Environment, view: View) {
+        let round = env.get_round();
+        let (context, parent, height) =
+            (&round.context, &round.context.parent, round.context.get_height());
+        let Some(selection) = &round.selection else { return };
+        if self.has_plan(height, view) || !env.control.is_enabled(Behaviour::EarlyProposal) {
+            return;
+        }
+        self.plan = Some(Plan { height, view, proposals: Vec::new(), send_time: Duration::ZERO });
+        let ranking = rank_proposers(&selection.randomness, view, context.validators.get_ids());
+        if !ranking.contains(&env.local_id) {
+            return;
+        }
+        let header = Header {
+            version: context.version,
+            height,
+            parent_id: context.get_parent_id(),
+            timestamp_ms: get_min_timestamp_ms(env),
+            proposer: env.local_id,
+            beacon: selection.beacon,
+            parent_certificate: parent.certificate.clone(),
+            parent_state_root: parent.statement.state_root,
+            parent_state_signature: None,
+            parent_receipt_root: parent.receipt_root,
+            batches: Vec::new(),
+            lanes: Vec::new(),
+        };
+        let artifact = Artifact::Proposal(sign_proposal(env, view, header));
+        env.send_message(&env.neighbours.clone(), Message::Artifact(Route::Row, artifact));
+        env.control.record_action(Behaviour::EarlyProposal);
+    }
+
+    fn has_plan(&self, height: Height, view: View) -> bool {
+        self.plan.as_ref().is_some_and(|plan| (plan.height, plan.view) == (height, view))
+    }
+
+    fn create_plan(&mut self, env: &mut Environment, proposal: &Proposal) -> Plan {
+        let (height, view) = (proposal.header.height, proposal.view);
+        let mut header = Header::clone(&proposal.header);
+        forge_timestamp(env, &mut header);
+        self.forge_body(env, &mut header);
+        let mut send_time = env.clock.get_time();
+        if env.control.trigger_action(Behaviour::LateProposal) {
+            // Members sign the next rank after one network delay, and a better one after another.
+            send_time += env.network_delay * (2 + env.sampler.sample_below(8) as u32) / 4;
+        }
+        let is_splitting = env.control.trigger_action(Behaviour::SplitView);
+        let is_equivocating = env.control.trigger_action(Behaviour::Equivocate);
+        let headers = if is_splitting || is_equivocating || env.is_spanning_partition() {
+            header.timestamp_ms = header.timestamp_ms.next_multiple_of(2);
+            list_variants(&header).into()
+        } else {
+            vec![header]
+        };
+        let mut proposals: Vec<_> =
+            headers.into_iter().map(|header| sign_proposal(env, view, header)).collect();
+        if is_splitting {
+            self.split_group(env, &std::mem::take(&mut proposals));
+        }
+        Plan { height, view, proposals, send_time }
+    }
+
+    fn forge_body(&self, env: &mut Environment, header: &mut Header) {
+        let (control, delay) = (env.control.clone(), env.network_delay);
+        let cutoff_time = env.clock.get_time().saturating_sub(INCLUSION_DELAY_COUNT * delay);
+        if control.trigger_action(Behaviour::Censor) {
+            // The margin keeps the proposal complete at members that got a batch earlier.
+            self.history.truncate_segments(&mut header.lanes, |record| {
+                !record.has_censored_entry || record.verification_time < cutoff_time + delay / 2
+            });
+        }
+        if control.trigger_action(Behaviour::BorderlineProposal) {
+            self.history.truncate_segments(&mut header.lanes, |record| {
+                record.verification_time < cutoff_time + delay / 10
+            });
+        }
+        if control.trigger_action(Behaviour::OmitLanes) {
+            header.lanes.retain(|_| env.sampler.sample_below(2) == 0);
+        }
+        if control.trigger_action(Behaviour::EmptyProposal) {
+            (header.batches, header.lanes) = (Vec::new(), Vec::new());
+        }
+        let is_unfinished = control.trigger_action(Behaviour::UnfinishedProposal);
+        if let Some(segment) = header.lanes.first_mut().filter(|_| is_unfinished) {
+            segment.tip_id = LaneBatchId(env.sample_hash().0);
+        } else if is_unfinished || control.trigger_action(Behaviour::InvalidBatch) {
+            header.batches = vec![create_invalid_batch(header.height).compute_reference()];
+        }
+    }
+
+    /// Sends each half of the group one of `proposals`, marked as not to be relayed. No member
+    /// then sees the equivocation before it signs.
+    fn split_group(&mut self, env: &mut Environment, proposals: &[Proposal]) {
+        let members = env.control.get_group_members();
+        for (recipients, proposal) in
+            members.chunks(members.len().div_ceil(2).max(1)).zip(proposals)
+        {
+            let artifact = Artifact::Proposal(proposal.clone());
+            env.send_message(recipients, Message::Artifact(Route::Leaf, artifact));
+            self.sign_variants(env, proposal);
+        }
+    }
+
+    /// Signs notarization shares for both variants of `proposal`. Shares are not slashable.
+    fn sign_variants(&mut self, env: &mut Environment, proposal: &Proposal) {
+        let (round, height, view) = (env.get_round(), proposal.header.height, proposal.view);
+        let Some(selection) = &round.selection else { return };
+        self.signed_variants.retain(|&(signed_height, _)| signed_height == height);
+        for block_id in list_variants(&proposal.header).map(|header| header.compute_id()) {
+            if self.signed_variants.insert((height, block_id)) {
+                let message = compute_notarization_message(&env.chain_id, height, view, &block_id);
+                let subject = Subject::Notarization(height, view, block_id);
+                send_share(env, &selection.group_roles, subject, &message);
+            }
+        }
+    }
+}
+
+/// Returns the two headers that differ from `header` at most in the timestamp's lowest bit.
+fn list_variants(header: &Header) -> [Header; 2] {
+    [0, 1].map(|bit| Header { timestamp_ms: header.timestamp_ms ^ bit, ..header.clone() })
+}
+
+fn get_min_timestamp_ms(env: &Environment) -> u64 {
+    let context = &env.get_round().context;
+    context.parent.statement.timestamp_ms + context.parameters.round_interval_ms
+}
+
+fn forge_timestamp(env: &mut Environment, header: &mut Header) {
+    if env.control.trigger_action(Behaviour::BackdatedProposal) {
+        header.timestamp_ms = get_min_timestamp_ms(env);
+    }
+    if env.control.trigger_action(Behaviour::FutureProposal) {
+        // Within the clock tolerance, just beyond it, and far beyond it.
+        let delay_ms = env.network_delay.as_millis() as u64;
+        let offsets_ms = [2 * delay_ms, 4 * delay_ms, 3_600_000];
+        header.timestamp_ms += offsets_ms[env.sampler.sample_below(3) as usize];
+    }
+}
+
+fn sign_proposal(env: &Environment, view: View, header: Header) -> Proposal {
+    let payload =
+        compute_proposal_payload(&env.chain_id, header.height, view, &header.compute_id());
+    let signature = env.signer.sign_identity(PROPOSAL_NAMESPACE, &payload.0);
+    Proposal { view, signer: env.local_id, header: Arc::new(header), signature }
+}

@@ -1,0 +1,74 @@
+//! Withheld, invalid and excessive shares and votes.
+
+use std::time::Duration;
+
+use dervanta_consensus::{Grid, Message, Subject};
+use dervanta_types::{BlockId, View};
+
+use super::environment::{Envelope, Environment};
+use crate::behaviour::Behaviour;
+
+const FLOOD_INTERVAL: Duration = Duration::from_millis(20);
+const FLOOD_BURST_LENGTH: usize = 40;
+
+pub fn filter_envelope(env: &mut Environment, mut envelope: Envelope) -> Option<Envelope> {
+    let control = env.control.clone();
+    match &mut envelope.message {
+        Message::Share(..) | Message::Vote(..) | Message::RowAggregate { .. }
+            if control.trigger_action(Behaviour::Withhold) =>
+        {
+            return None;
+        }
+        Message::Share(_, share) if control.trigger_action(Behaviour::InvalidShares) => {
+            *share = env.sample_invalid_signature();
+        }
+        Message::Vote(_, signature) if control.trigger_action(Behaviour::InvalidVotes) => {
+            *signature = env.sample_invalid_signature();
+        }
+        Message::RowAggregate { columns, signature, .. }
+            if control.trigger_action(Behaviour::InvalidVotes) =>
+        {
+            // A collector prefers the largest aggregate of a row, so this one claims the whole row.
+            let validators = &env.get_round().context.validators;
+            let grid = Grid::new(validators.get_ids().len());
+            let row = grid.get_row(validators.get_position(env.local_id)?);
+            *columns = (0..grid.iter_row(row).len()).collect();
+            *signature = env.sample_invalid_signature();
+        }
+        _ => {}
+    }
+    Some(envelope)
+}
+
+/// Sends each collector 2,000 shares a second, for invented blocks of this and later views. No
+/// such block reaches a threshold, so no collector verifies a share and bans the sender.
+#[derive(Default)]
+pub struct ShareFlood {
+    next_burst_time: Duration,
+}
+
+impl ShareFlood {
+    pub fn poll_timers(&mut self, env: &mut Environment, view: View) {
+        let round = env.get_round();
+        let Some(selection) = &round.selection else { return };
+        if !env.control.is_enabled(Behaviour::ShareFlood)
+            || !env.clock.has_reached(self.next_burst_time)
+        {
+            return;
+        }
+        env.control.record_action(Behaviour::ShareFlood);
+        self.next_burst_time = env.clock.schedule_after(FLOOD_INTERVAL);
+        let (height, share) = (round.context.get_height(), env.sample_invalid_signature());
+        let collectors = selection.group_roles.collectors.get_primary_ids();
+        for index in 0..FLOOD_BURST_LENGTH {
+            let block_id = BlockId(env.sample_hash().0);
+            let subject = match index % 4 {
+                0 => Subject::Notarization(height, view, block_id),
+                1 => Subject::Notarization(height, view.get_next(), block_id),
+                2 => Subject::Notarization(height.get_next(), View(0), block_id),
+                _ => Subject::Notarization(height.get_next().get_next(), View(0), block_id),
+            };
+            env.send_message(collectors, Message::Share(subject, share));
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The verified lane batches that are not final: what a proposer names, what a member expects of a
+//! proposal, and the bodies of the proposals that others make.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_types::{
+    Height, LaneBatch, LaneBatchId, LaneSchedule, LaneSegment, MAX_BATCH_BYTES,
+    MAX_LANE_BATCH_COUNT, Term, TermId,
+};
+
+struct HeldBatch {
+    id: LaneBatchId,
+    batch: Arc<LaneBatch>,
+    verification_time: Duration,
+}
+
+/// Free space in a block, or in one term's share of it.
+#[derive(Clone, Copy)]
+struct Capacity {
+    size_bytes: u32,
+    batch_count: u32,
+}
+
+impl Capacity {
+    /// Subtracts `held` if it fits, and returns whether it does.
+    fn reserve_batch(&mut self, held: &HeldBatch) -> bool {
+        let size_bytes = held.batch.header.get_size_bytes();
+        let has_capacity = size_bytes <= self.size_bytes && self.batch_count > 0;
+        if has_capacity {
+            self.size_bytes -= size_bytes;
+            self.batch_count -= 1;
+        }
+        has_capacity
+    }
+}
+
+/// The minimum number of batches of each term in a complete proposal.
+#[derive(Default)]
+pub(crate) struct InclusionList(Vec<(TermId, usize)>);
+
+impl InclusionList {
+    /// A segment on another branch counts too, since its body proves an equivocation.
+    pub fn is_covered_by(&self, segments: &[LaneSegment]) -> bool {
+        self.0.iter().all(|&(term, min_batch_count)| {
+            let segment = segments.iter().find(|segment| segment.term == term);
+            segment.map_or(0, |segment| segment.batch_count as usize) >= min_batch_count
+        })
+    }
+}
+
+/// The data path's windows bound the size of the store.
+#[derive(Default)]
+pub(crate) struct LaneStore {
+    height: Height,
+    max_block_bytes: u32,
+    /// The terms that the block of `height` may name.
+    terms: Vec<Term>,
+    /// By term and sequence number. The branches of an equivocation are in order of arrival.
+    batches: BTreeMap<(TermId, u32), Vec<HeldBatch>>,
+    equivocated_terms: BTreeSet<TermId>,
+}
+
+impl LaneStore {
+    /// Drops the batches that are final, and those that no block from `height` on may name.
+    pub fn start_height(&mut self, height: Height, schedule: &LaneSchedule, max_block_bytes: u32) {
+        let terms = schedule.get_terms().iter().filter(|term| term.id.start_height < height);
+        (self.height, self.max_block_bytes) = (height, max_block_bytes);
+        self.terms = terms.copied().collect();
+        let is_pending = |term_id: TermId, sequence| match schedule.get_term(term_id) {
+            Some(term) => sequence >= term.final_batch_count,
+            None => term_id.start_height >= height,
+        };
+        self.batches.retain(|&(term_id, sequence), _| is_pending(term_id, sequence));
+        self.equivocated_terms.retain(|&term_id| is_pending(term_id, u32::MAX));
+    }
+
+    pub fn add_batch(&mut self, id: LaneBatchId, batch: Arc<LaneBatch>, now: Duration) {
+        let branches = self.batches.entry((batch.header.term, batch.header.sequence)).or_default();
+        if branches.iter().all(|held| held.id != id) {
+            branches.push(HeldBatch { id, batch, verification_time: now });
+        }
+    }
+
+    pub fn record_equivocation(&mut self, term: TermId) {
+        self.equivocated_terms.insert(term);
+    }
+
+    /// Returns the segments of a proposal whose own batch has `own_batch_bytes`.
+    ///
+    /// Each term first gets its share. What is left goes batch by batch to the smallest segment.
+    pub fn select_segments(&self, own_batch_bytes: u32) -> Vec<LaneSegment> {
+        let mut queue = Vec::new();
+        for (index, term) in self.terms.iter().enumerate() {
+            let (share_count, mut offset_bytes) = (self.iter_share(term).count(), 0);
+            // The rotation matters only if a share is smaller than one batch.
+            let turn = (index as u64 + self.height.0) % self.terms.len() as u64;
+            for (batch_index, held) in self.iter_chain(term).enumerate() {
+                queue.push(((batch_index >= share_count, offset_bytes, turn), index, held));
+                offset_bytes += u64::from(held.batch.header.get_size_bytes());
+            }
+        }
+        queue.sort_unstable_by_key(|&(priority, ..)| priority);
+
+        let mut capacity = Capacity {
+            size_bytes: self.max_block_bytes.saturating_sub(own_batch_bytes),
+            batch_count: MAX_LANE_BATCH_COUNT as u32,
+        };
+        let mut segments: Vec<_> = self.terms.iter().map(create_empty_segment).collect();
+        for (_, index, held) in queue {
+            let segment = &mut segments[index];
+            if held.batch.header.previous_id == segment.tip_id && capacity.reserve_batch(held) {
+                segment.batch_count += 1;
+                segment.size_bytes += held.batch.header.get_size_bytes();
+                segment.tip_id = held.id;
+            }
+        }
+        segments.retain(|segment| segment.batch_count > 0);
+        segments
+    }
+
+    /// Lists what was verified before `cutoff_time`, up to each term's share.
+    pub fn build_inclusion_list(&self, cutoff_time: Duration) -> InclusionList {
+        let is_due = |held: &&HeldBatch| held.verification_time < cutoff_time;
+        let terms = self.terms.iter().filter(|term| !self.equivocated_terms.contains(&term.id));
+        InclusionList(
+            terms.map(|term| (term.id, self.iter_share(term).take_while(is_due).count())).collect(),
+        )
+    }
+
+    /// Returns the batches of `segment`, if all are held, match it, and extend the final ones.
+    pub fn assemble_segment(&self, segment: &LaneSegment) -> Option<Vec<Arc<LaneBatch>>> {
+        let term = self.terms.iter().find(|term| term.id == segment.term)?;
+        let (mut batches, mut id, mut size_bytes) = (Vec::new(), segment.tip_id, 0);
+        for sequence in (segment.first_sequence..segment.get_end_sequence()).rev() {
+            let branches = self.batches.get(&(term.id, sequence))?;
+            let batch = &branches.iter().find(|held| held.id == id)?.batch;
+            id = batch.header.previous_id;
+            size_bytes += u64::from(batch.header.get_size_bytes());
+            batches.push(batch.clone());
+        }
+        batches.reverse();
+        let is_valid = id == term.final_tip_id
+            && size_bytes == u64::from(segment.size_bytes)
+            && batches.iter().all(|batch| batch.header.check_height < self.height);
+        is_valid.then_some(batches)
+    }
+
+    /// Returns the batches that extend the final part of `term`, on the branch that arrived first.
+    fn iter_chain(&self, term: &Term) -> impl Iterator<Item = &HeldBatch> {
+        let find_successor = |sequence, previous_id| {
+            self.batches.get(&(term.id, sequence))?.iter().find(|held| {
+                let header = &held.batch.header;
+                header.previous_id == previous_id && header.check_height < self.height
+            })
+        };
+        let first = find_successor(term.final_batch_count, term.final_tip_id);
+        std::iter::successors(first, move |held| {
+            find_successor(held.batch.header.sequence.checked_add(1)?, held.id)
+        })
+    }
+
+    /// Returns the prefix of the chain that fits a block even if every term has a backlog.
+    fn iter_share(&self, term: &Term) -> impl Iterator<Item = &HeldBatch> {
+        let term_count = self.terms.len() as u32;
+        let mut share = Capacity {
+            size_bytes: self.max_block_bytes.saturating_sub(MAX_BATCH_BYTES as u32) / term_count,
+            batch_count: MAX_LANE_BATCH_COUNT as u32 / term_count,
+        };
+        self.iter_chain(term).take_while(move |held| share.reserve_batch(held))
+    }
+}
+
+fn create_empty_segment(term: &Term) -> LaneSegment {
+    LaneSegment {
+        term: term.id,
+        first_sequence: term.final_batch_count,
+        batch_count: 0,
+        size_bytes: 0,
+        tip_id: term.final_tip_id,
+    }
+}

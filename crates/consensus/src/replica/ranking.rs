@@ -1,0 +1,84 @@
+//! Orders the proposals of the current view, and finds those that are eligible.
+
+use dervanta_types::BlockId;
+
+use super::Replica;
+use crate::Justification;
+use crate::notary::Candidate;
+
+/// The proposals whose turn has come, until the view has a notarization.
+#[derive(Default)]
+pub(super) struct Ranking {
+    /// Those that a member may sign, the best first.
+    pub eligible_candidates: Vec<Candidate>,
+    /// Those whose bodies are missing and worth fetching.
+    pub missing_ids: Vec<BlockId>,
+}
+
+impl Replica {
+    pub(super) fn rank_proposals(&mut self) -> Ranking {
+        let mut ranking = Ranking::default();
+        let slots = self.round.get_slots().filter(|slots| slots.notarizations.is_empty());
+        let Some(schedule) = slots.map(|slots| slots.schedule) else { return ranking };
+        let mut is_held_back = false;
+        for candidate in self.list_candidates() {
+            let Candidate { rank, block_id, .. } = candidate;
+            let hold_deadline = schedule.get_hold_deadline(rank);
+            let turn_time =
+                if candidate.is_preferred() { schedule.get_turn_time(rank) } else { hold_deadline };
+            if !self.env.clock.has_reached(turn_time) || !self.is_timestamp_due(&block_id) {
+                continue;
+            }
+            if self.assemble_block(&block_id).is_some() {
+                ranking.eligible_candidates.extend((!is_held_back).then_some(candidate));
+            } else if !self.is_rank_superseded(&ranking, rank) {
+                // A faulty producer may have given a batch only to this correct proposer.
+                is_held_back |= !self.env.clock.has_reached(hold_deadline);
+                ranking.missing_ids.push(block_id);
+            }
+        }
+        ranking
+    }
+
+    /// Returns whether a better rank is about to be notarized, so that a proposal of `rank` is not
+    /// worth making, relaying or fetching.
+    pub(super) fn is_rank_superseded(&mut self, ranking: &Ranking, rank: usize) -> bool {
+        let Some(slots) = self.round.get_slots() else { return false };
+        ranking.eligible_candidates.first().is_some_and(|best| {
+            best.is_preferred()
+                && best.rank < rank
+                && !self.env.clock.has_reached(slots.schedule.get_hold_deadline(best.rank))
+        })
+    }
+
+    /// Returns the justified proposals in ascending order.
+    fn list_candidates(&self) -> Vec<Candidate> {
+        let Some(slots) = self.round.get_slots() else { return Vec::new() };
+        let schedule = &slots.schedule;
+        let inclusion_list =
+            std::cell::LazyCell::new(|| self.lanes.build_inclusion_list(schedule.inclusion_cutoff));
+        let min_timestamp_ms = self
+            .env
+            .clock
+            .get_unix_ms()
+            .saturating_sub(schedule.max_proposal_age.as_millis() as u64);
+        let mut candidates = Vec::new();
+        for (rank, slot) in slots.ranks.iter().enumerate() {
+            let Some(&(block_id, ref proposal)) = slot.get_proposal() else { continue };
+            let header = &proposal.header;
+            let is_fresh = match self.find_justification(&block_id) {
+                Some(Justification::Repeated) => false,
+                Some(Justification::Fresh) if proposal.signer == header.proposer => true,
+                _ => continue,
+            };
+            candidates.push(Candidate {
+                is_backdated: is_fresh && header.timestamp_ms < min_timestamp_ms,
+                is_incomplete: is_fresh && !inclusion_list.is_covered_by(&header.lanes),
+                rank,
+                block_id,
+            });
+        }
+        candidates.sort_unstable();
+        candidates
+    }
+}

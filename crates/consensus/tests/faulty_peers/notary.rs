@@ -1,0 +1,149 @@
+//! Which proposals a group member signs, and when. The round ends at 5,000 ms.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_consensus::*;
+use dervanta_lanes::{LaneEvent, LaneRequest};
+use dervanta_types::*;
+
+use crate::support::*;
+
+const MEMBER_ID: ValidatorId = ValidatorId(1);
+const POLL_INTERVAL_MS: u64 = 100;
+
+/// Returns a member at the round's end, which has held the returned batches since its start.
+fn start_member() -> (Host, Vec<Arc<LaneBatch>>) {
+    let (mut host, batches) = (Host::new(MEMBER_ID), create_batches(0, 3, 100));
+    host.deliver_batches(&batches);
+    host.poll_after(ROUND_INTERVAL);
+    (host, batches)
+}
+
+fn propose_batches(host: &mut Host, rank: usize, batches: &[Arc<LaneBatch>]) -> BlockId {
+    host.deliver_proposal(rank, |header| header.lanes.extend(LaneSegment::from_batches(batches)))
+}
+
+/// Polls for `duration_ms`, and returns each signed block with the offset of its first share.
+fn list_shares(host: &mut Host, duration_ms: u64) -> Vec<(BlockId, u64)> {
+    let mut shares: Vec<(BlockId, u64)> = Vec::new();
+    for offset_ms in (0..=duration_ms).step_by(POLL_INTERVAL_MS as usize) {
+        let delay = Duration::from_millis(offset_ms.min(POLL_INTERVAL_MS));
+        for (_, message) in host.poll_messages(delay, |_| true) {
+            if let Message::Share(Subject::Notarization(_, _, block_id), _) = message
+                && shares.iter().all(|share| share.0 != block_id)
+            {
+                shares.push((block_id, offset_ms));
+            }
+        }
+    }
+    shares
+}
+
+#[test]
+fn four_dead_ranks_cost_one_delay() {
+    let (mut host, batches) = start_member();
+    let block_id = propose_batches(&mut host, 4, &batches);
+    assert_eq!(list_shares(&mut host, 1000), [(block_id, 500)]);
+}
+
+#[test]
+fn member_that_signed_a_complete_proposal_never_signs_an_incomplete_one() {
+    let (mut host, batches) = start_member();
+    propose_batches(&mut host, 0, &batches[..2]);
+    let complete_id = propose_batches(&mut host, 1, &batches);
+    assert_eq!(list_shares(&mut host, 8000), [(complete_id, 500)]);
+}
+
+#[test]
+fn incomplete_proposal_waits_three_delays() {
+    let (mut host, _) = start_member();
+    let block_id = propose_batches(&mut host, 0, &[]);
+    assert_eq!(list_shares(&mut host, 2000), [(block_id, 1500)]);
+}
+
+#[test]
+fn proposal_may_omit_recent_batches_equivocated_terms_and_the_excess_over_a_share() {
+    let mut host =
+        Host::start_with(MEMBER_ID, |context| context.parameters.max_block_bytes = 2 << 20);
+    let [backlog, equivocated, recent] = [0, 1, 2].map(|lane| create_batches(lane, 9, 100_000));
+    host.deliver_batches(&[&backlog[..], &equivocated].concat());
+    host.deliver_input(Input::Lane(LaneEvent::Equivocated(equivocated[0].header.term)));
+    host.poll_after(Duration::from_millis(3500));
+    host.deliver_batches(&recent);
+    host.poll_after(Duration::from_millis(1500));
+    let block_id = propose_batches(&mut host, 0, &backlog[..2]);
+    assert_eq!(list_shares(&mut host, 0), [(block_id, 0)]);
+}
+
+#[test]
+fn missing_batch_is_fetched_at_once_and_holds_back_worse_ranks_for_three_delays() {
+    for is_delivered in [true, false] {
+        let ((mut host, _), batches) = (start_member(), create_batches(0, 4, 100));
+        let best_id = propose_batches(&mut host, 0, &batches);
+        let next_id = propose_batches(&mut host, 1, &batches[..3]);
+        let is_fetch =
+            |action: &Action| matches!(action, Action::Lane(LaneRequest::FetchSegments { .. }));
+        assert!(host.poll_after(Duration::ZERO).iter().any(is_fetch));
+        assert_eq!(list_shares(&mut host, 1400), []);
+        if is_delivered {
+            host.deliver_batches(&batches);
+        }
+        let expected = if is_delivered { (best_id, 0) } else { (next_id, 100) };
+        assert_eq!(list_shares(&mut host, 1000), [expected]);
+    }
+}
+
+#[test]
+fn further_shares_wait_for_the_previous_one_to_become_a_notarization() {
+    let (mut host, batches) = start_member();
+    let [first_id, worse_id] = [1, 2].map(|rank| propose_batches(&mut host, rank, &batches));
+    assert_eq!(list_shares(&mut host, 500), [(first_id, 500)]);
+    let better_id = propose_batches(&mut host, 0, &batches);
+    let mut shares = list_shares(&mut host, 3000);
+    shares.retain(|share| share.0 != first_id);
+    assert_eq!(shares, [(better_id, 500), (worse_id, 2000)]);
+}
+
+#[test]
+fn segment_with_a_false_size_is_never_signed() {
+    let (mut host, batches) = start_member();
+    let segment = LaneSegment { size_bytes: 1, ..LaneSegment::from_batches(&batches).unwrap() };
+    host.deliver_proposal(0, |header| header.lanes.push(segment));
+    assert_eq!(list_shares(&mut host, 8000), []);
+}
+
+#[test]
+fn backdated_proposal_after_a_pause_is_ordered_after_a_worse_rank() {
+    let mut host = Host::new(MEMBER_ID);
+    host.wall_clock_offset = Duration::from_secs(60);
+    host.poll_after(ROUND_INTERVAL);
+    host.deliver_proposal(0, |header| header.timestamp_ms = 5000);
+    let current_id = host.deliver_proposal(3, |_| {});
+    assert_eq!(list_shares(&mut host, 1500), [(current_id, 500)]);
+}
+
+#[test]
+fn view_that_has_timed_out_gets_no_new_share() {
+    let (mut host, batches) = start_member();
+    host.poll_after(Duration::from_secs(60));
+    propose_batches(&mut host, 0, &batches);
+    assert_eq!(list_shares(&mut host, 3000), []);
+}
+
+#[test]
+fn fresh_block_of_version_1_gets_no_share_and_no_prepare_vote() {
+    for version in [1, 2] {
+        let mut host = Host::start_with(MEMBER_ID, |context| {
+            (context.parent.version, context.version) = (1, 2)
+        });
+        host.poll_after(ROUND_INTERVAL);
+        let block_id = host.deliver_proposal(0, |header| header.version = version);
+        assert_eq!(list_shares(&mut host, 3000).len(), usize::from(version == 2));
+        let notarization =
+            Notarization { height: Height(1), view: View(0), block_id, signature: BEACON };
+        host.deliver_artifact(Artifact::Notarization(notarization));
+        let votes = host.poll_messages(Duration::ZERO, |sent| matches!(sent, Message::Vote(..)));
+        assert_eq!(votes.is_empty(), version == 1);
+    }
+}

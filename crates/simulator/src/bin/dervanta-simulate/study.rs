@@ -1,0 +1,187 @@
+//! The `study` command, which prints each study as a Markdown table.
+
+use clap::{Args, ValueEnum, value_parser};
+use dervanta_simulator::Violation;
+use dervanta_simulator::study::{
+    BacklogCause, Minority, Scenario, measure_backlog, measure_finality, measure_latency,
+    measure_shares,
+};
+use rayon::prelude::*;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Topic {
+    /// Latency and block size while a backlog drains, after a pause or a rush.
+    Backlog,
+    /// Time to a receipt and traffic of batches, healthy and with 30% faulty.
+    Latency,
+    /// Double notarizations and finality in view 0, with and without forced races.
+    Races,
+    /// Traffic of threshold shares, healthy and with the first collectors down.
+    Shares,
+}
+
+#[derive(Args)]
+pub struct Study {
+    /// What to measure.
+    topic: Topic,
+    /// Number of validators.
+    #[arg(long, default_value_t = 100, value_parser = value_parser!(u16).range(100..=10_000))]
+    validators: u16,
+    /// Heights in each scenario. `races` rounds up to a multiple of 10, and `backlog` runs as many
+    /// backlogs.
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u64).range(1..=100_000))]
+    heights: u64,
+    /// Load of `latency`, in megabytes for each round.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=20))]
+    megabytes: u8,
+    /// What 30% of the nodes do in one row of `latency`: `crashed`, or comma-separated behaviours.
+    #[arg(long, value_parser = parse_minority, default_values = ["none", "crashed", "censor", "withhold-batches"])]
+    minority: Vec<(String, Minority)>,
+    /// Seed of the first simulation.
+    #[arg(long, default_value_t = 0)]
+    seed: u32,
+}
+
+fn parse_minority(text: &str) -> Result<(String, Minority), String> {
+    let minority = match text {
+        "crashed" => Minority::Crashed,
+        _ => Minority::Adversary(text.parse().map_err(|error| format!("{error}"))?),
+    };
+    Ok((text.to_owned(), minority))
+}
+
+impl Study {
+    pub fn print_results(&self) -> Result<(), Violation> {
+        let (seed, validator_count, height_count) =
+            (u64::from(self.seed), usize::from(self.validators), self.heights);
+        println!("Simulated, {validator_count} validators. Times are mean / p99 / max in ms.\n");
+        match self.topic {
+            Topic::Backlog => print_table(
+                &["Cause", "Backlog latency", "New latency", "Drain time", "Block bytes"],
+                &[
+                    BacklogCause::Pause,
+                    BacklogCause::LongPause,
+                    BacklogCause::PauseAndLiars,
+                    BacklogCause::PauseAndSlowHosts,
+                    BacklogCause::Rush,
+                ],
+                |cause| {
+                    let report =
+                        measure_backlog(seed..seed + height_count, validator_count, cause)?;
+                    Ok(format_row(&[
+                        &format!("{cause:?}"),
+                        &report.backlog_latency,
+                        &report.new_latency,
+                        &report.drain_time,
+                        &report.block_bytes,
+                    ]))
+                },
+            ),
+            Topic::Latency => print_table(
+                &[
+                    "Minority",
+                    "Receipt time",
+                    "Commit time",
+                    "Certification time",
+                    "Block bytes",
+                    "Received bytes",
+                    "Messages",
+                ],
+                &Vec::from_iter(&self.minority),
+                |(name, minority)| {
+                    let report = measure_latency(
+                        seed,
+                        validator_count,
+                        height_count,
+                        self.megabytes,
+                        minority,
+                    )?;
+                    Ok(format_row(&[
+                        name,
+                        &report.receipt_time,
+                        &report.commit_time,
+                        &report.certification_time,
+                        &report.block_bytes,
+                        &report.received_bytes,
+                        &report.message_count,
+                    ]))
+                },
+            ),
+            Topic::Races => print_table(
+                &[
+                    "Scenario",
+                    "Heights",
+                    "Block bytes",
+                    "Contested",
+                    "Two notarizations",
+                    "Final in view 0",
+                    "Time with one",
+                    "Time with two",
+                ],
+                &[Scenario::Healthy, Scenario::Crashed, Scenario::Race, Scenario::RaceAndCrashed],
+                |scenario| {
+                    let seeds = seed..seed + height_count.div_ceil(10);
+                    let report = measure_finality(seeds, validator_count, scenario)?;
+                    Ok(format_row(&[
+                        &format!("{scenario:?}"),
+                        &report.height_count,
+                        &report.block_bytes,
+                        &report.contested_count,
+                        &report.double_count,
+                        &report.first_view_count,
+                        &report.single_time,
+                        &report.double_time,
+                    ]))
+                },
+            ),
+            Topic::Shares => print_table(
+                &[
+                    "Collectors down",
+                    "Total bytes",
+                    "Node bytes",
+                    "Link bytes",
+                    "Gossip node bytes",
+                    "Gossip link bytes",
+                    "Bytes outside",
+                    "Late shares",
+                    "Commit time",
+                ],
+                &[false, true],
+                |are_down| {
+                    let report = measure_shares(seed, validator_count, height_count, are_down)?;
+                    Ok(format_row(&[
+                        &are_down,
+                        &report.total_bytes,
+                        &report.node_bytes,
+                        &report.link_bytes,
+                        &report.gossip_node_bytes,
+                        &report.gossip_link_bytes,
+                        &report.outside_bytes,
+                        &report.late_share_count,
+                        &report.commit_time,
+                    ]))
+                },
+            ),
+        }
+    }
+}
+
+fn print_table<T: Copy + Sync>(
+    columns: &[&str],
+    cases: &[T],
+    measure_row: impl Fn(T) -> Result<String, Violation> + Sync,
+) -> Result<(), Violation> {
+    let rows: Vec<_> = cases.par_iter().map(|&case| measure_row(case)).collect::<Result<_, _>>()?;
+    println!(
+        "| {} |\n|{}\n{}",
+        columns.join(" | "),
+        " --- |".repeat(columns.len()),
+        rows.join("\n")
+    );
+    Ok(())
+}
+
+fn format_row(cells: &[&dyn ToString]) -> String {
+    let cells: Vec<_> = cells.iter().map(|cell| cell.to_string()).collect();
+    format!("| {} |", cells.join(" | "))
+}

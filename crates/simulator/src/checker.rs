@@ -1,0 +1,364 @@
+//! Checks every action of every node against what the whole network has done.
+//!
+//! The rules are restated here and not imported, so that a defect in the production code cannot
+//! also disable its check.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dervanta_consensus::{Action, Artifact, Message, Proposal, Replica, SafetyRecord, Subject};
+use dervanta_lanes::{self as lanes, LaneEvent, LaneRequest};
+use dervanta_types::{
+    BlockId, Certificate, Entry, FinalBlock, Height, LaneBatchId, StateStatement, TermId,
+    TransactionId, ValidatorId, View, Vote, VoteKind,
+};
+
+use crate::block_store::BlockStore;
+use crate::node::Node;
+use crate::workload::Workload;
+use crate::{Membership, Violation};
+
+type Slot = (ValidatorId, Height, View);
+
+pub(crate) struct Checker {
+    /// The final chain, executed once more as the reference.
+    pub chain: BlockStore,
+    pub receipt_heights: BTreeMap<TransactionId, Height>,
+    pub settled_draw_count: u64,
+    /// The highest height whose beacon some node has published.
+    pub beacon_height: Height,
+    /// Validators that have, or have had, a faulty behaviour.
+    pub faulty_ids: BTreeSet<ValidatorId>,
+    /// Validators whose log has ever lacked a record without being marked incomplete.
+    pub stale_log_ids: BTreeSet<ValidatorId>,
+    statements: Vec<StateStatement>,
+    committed_ids: BTreeMap<Height, BlockId>,
+    certified_votes: BTreeSet<Vote>,
+    votes: BTreeMap<Slot, Vec<Vote>>,
+    proposals: BTreeMap<Slot, Vec<BlockId>>,
+    batch_ids: BTreeMap<(TermId, u32), LaneBatchId>,
+}
+
+impl Checker {
+    pub fn new(genesis: BlockStore) -> Self {
+        Self {
+            statements: vec![genesis.state.get_statement()],
+            chain: genesis,
+            receipt_heights: BTreeMap::new(),
+            settled_draw_count: 0,
+            beacon_height: Height(0),
+            faulty_ids: BTreeSet::new(),
+            stale_log_ids: BTreeSet::new(),
+            committed_ids: BTreeMap::new(),
+            certified_votes: BTreeSet::new(),
+            votes: BTreeMap::new(),
+            proposals: BTreeMap::new(),
+            batch_ids: BTreeMap::new(),
+        }
+    }
+
+    /// Checks an action that `node` is about to take.
+    pub fn check_action(
+        &mut self,
+        membership: &Membership,
+        workload: &Workload,
+        node: &Node,
+        action: &Action,
+    ) -> Result<(), Violation> {
+        let validator = node.id;
+        match action {
+            Action::AppendSafetyRecord(SafetyRecord::Certificate(certificate))
+            | Action::Send {
+                message: Message::Artifact(_, Artifact::Certificate(certificate)),
+                ..
+            } => self.record_certificate(certificate),
+            Action::Execute(block) => self.check_final_block(membership, workload, block),
+            Action::PublishBeacon(height, beacon) => {
+                if membership.get_beacon(*height) != Some(*beacon) {
+                    return Err(Violation::ConflictingBeacon { validator, height: *height });
+                }
+                self.beacon_height = self.beacon_height.max(*height);
+                self.check_beacon_release(validator, *height)
+            }
+            Action::PublishStateCertificate(certificate) => {
+                self.check_state(validator, &certificate.statement)
+            }
+            Action::ReportEvidence(evidence) => {
+                let offender = evidence.offender;
+                let is_faulty =
+                    self.faulty_ids.contains(&offender) || self.stale_log_ids.contains(&offender);
+                ensure(is_faulty, || Violation::CorrectPeerAccused { validator, offender })
+            }
+            _ if self.faulty_ids.contains(&validator) => Ok(()),
+            Action::Send { recipients, message } => {
+                self.check_message(membership, node, recipients, message)
+            }
+            Action::Lane(LaneRequest::Submit(entries)) => {
+                entries.iter().try_for_each(|(_, entry)| check_heartbeat(node, entry))
+            }
+            &Action::BanPeer { peer, cause, .. } if !self.faulty_ids.contains(&peer) => {
+                Err(Violation::CorrectPeerBanned { validator, peer, cause })
+            }
+            Action::AppendSafetyRecord(SafetyRecord::MarkedIncomplete)
+                if !self.stale_log_ids.contains(&validator) =>
+            {
+                Err(Violation::FalseRollbackEvidence { validator })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks an action of the data path of `node`. No loss of a disk excuses a producer.
+    pub fn check_lane_action(
+        &mut self,
+        node: &Node,
+        action: &lanes::Action,
+    ) -> Result<(), Violation> {
+        let (validator, is_faulty) = (node.id, |id| self.faulty_ids.contains(&id));
+        match *action {
+            lanes::Action::Notify(LaneEvent::BatchVerified(id, ref batch)) => {
+                let position @ (term, sequence) = (batch.header.term, batch.header.sequence);
+                let schedule = self.chain.state.membership.get_lane_schedule();
+                let Some(producer) = schedule.get_term(term).map(|held| held.producer) else {
+                    return Ok(());
+                };
+                ensure(
+                    is_faulty(producer) || *self.batch_ids.entry(position).or_insert(id) == id,
+                    || Violation::ConflictingBatches { producer, term, sequence },
+                )
+            }
+            lanes::Action::ReportEvidence(ref evidence) if !is_faulty(evidence.offender) => {
+                Err(Violation::CorrectPeerAccused { validator, offender: evidence.offender })
+            }
+            lanes::Action::BanPeer { peer, cause } if !is_faulty(peer) && !is_faulty(validator) => {
+                Err(Violation::CorrectPeerBanned { validator, peer, cause })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks a state that `validator` has computed.
+    pub fn check_state(
+        &self,
+        validator: ValidatorId,
+        statement: &StateStatement,
+    ) -> Result<(), Violation> {
+        let height = statement.height;
+        ensure(self.statements.get(height.to_index()) == Some(statement), || {
+            Violation::StateMismatch { validator, height }
+        })
+    }
+
+    /// Returns whether `node` falls back on a stale log, which the protocol cannot prevent.
+    fn may_equivocate(&self, node: &Node) -> bool {
+        self.stale_log_ids.contains(&node.id) && !node.get_replica().is_some_and(Replica::is_voting)
+    }
+
+    fn check_message(
+        &mut self,
+        membership: &Membership,
+        node: &Node,
+        recipients: &[ValidatorId],
+        message: &Message,
+    ) -> Result<(), Violation> {
+        match message {
+            Message::Vote(vote, _) => self.check_vote(node, *vote),
+            Message::Artifact(_, Artifact::Proposal(proposal)) if proposal.signer == node.id => {
+                self.check_proposal(node, proposal)
+            }
+            Message::Share(subject, _) => {
+                self.check_share(membership, node.id, recipients, *subject)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_vote(&mut self, node: &Node, vote: Vote) -> Result<(), Violation> {
+        let (validator, Vote { height, view, kind }) = (node.id, vote);
+        let may_equivocate = self.may_equivocate(node);
+        let earlier_votes = self.votes.entry((validator, height, view)).or_default();
+        if earlier_votes.contains(&vote) {
+            return Ok(());
+        }
+        if let Some(&first) = earlier_votes.iter().find(|earlier| is_conflict(earlier.kind, kind))
+            && !may_equivocate
+        {
+            let (first, second) = (Box::new(first), Box::new(vote));
+            return Err(Violation::ConflictingVotes { validator, first, second });
+        }
+        earlier_votes.push(vote);
+        check_synced(node, height, "the vote", |record| *record == SafetyRecord::Vote(vote))?;
+        match kind {
+            VoteKind::Prepare(block_id) => {
+                check_synced(node, height, "the prepared block", |record| {
+                    matches!(record, SafetyRecord::Block(_, block)
+                        if block.header.compute_id() == block_id)
+                })?;
+                ensure(self.is_justified(height, view, block_id), || Violation::UnjustifiedVote {
+                    validator,
+                    vote,
+                })
+            }
+            VoteKind::Commit(block_id) => {
+                let prepare = Vote { kind: VoteKind::Prepare(block_id), ..vote };
+                check_synced(node, height, "the prepare certificate", |record| match record {
+                    SafetyRecord::Certificate(certificate) => certificate.vote == prepare,
+                    _ => false,
+                })
+            }
+            VoteKind::Skip => Ok(()),
+        }
+    }
+
+    fn is_justified(&self, height: Height, view: View, block_id: BlockId) -> bool {
+        for view in (0..view.0).rev().map(View) {
+            let is_certified = |kind| self.certified_votes.contains(&Vote { height, view, kind });
+            if is_certified(VoteKind::Prepare(block_id)) {
+                return true;
+            }
+            if !is_certified(VoteKind::Skip) {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn check_proposal(&mut self, node: &Node, proposal: &Proposal) -> Result<(), Violation> {
+        let (validator, height, view) = (node.id, proposal.header.height, proposal.view);
+        let block_id = proposal.header.compute_id();
+        let may_equivocate = self.may_equivocate(node);
+        let earlier_ids = self.proposals.entry((validator, height, view)).or_default();
+        if earlier_ids.contains(&block_id) {
+            return Ok(());
+        }
+        ensure(earlier_ids.is_empty() || may_equivocate, || Violation::ConflictingProposals {
+            validator,
+            height,
+            view,
+        })?;
+        earlier_ids.push(block_id);
+        let expected_record = SafetyRecord::Proposal(height, view);
+        check_synced(node, height, "the proposal", |record| *record == expected_record)
+    }
+
+    fn check_share(
+        &self,
+        membership: &Membership,
+        validator: ValidatorId,
+        recipients: &[ValidatorId],
+        subject: Subject,
+    ) -> Result<(), Violation> {
+        let group_height = match subject {
+            Subject::Beacon(height) => {
+                self.check_beacon_release(validator, height)?;
+                Height(height.0 - 1)
+            }
+            Subject::State(height) | Subject::Notarization(height, ..) => height,
+        };
+        let members = membership.get_group_members(group_height);
+        match recipients.iter().find(|recipient| !members.contains(recipient)) {
+            Some(&recipient) => Err(Violation::ShareLeftGroup { validator, subject, recipient }),
+            None => Ok(()),
+        }
+    }
+
+    fn check_beacon_release(
+        &self,
+        validator: ValidatorId,
+        height: Height,
+    ) -> Result<(), Violation> {
+        ensure(
+            height == Height(1) || self.committed_ids.contains_key(&Height(height.0 - 1)),
+            || Violation::EarlyBeacon { validator, height },
+        )
+    }
+
+    fn record_certificate(&mut self, certificate: &Certificate) -> Result<(), Violation> {
+        self.certified_votes.insert(certificate.vote);
+        let Vote { height, kind: VoteKind::Commit(second_id), .. } = certificate.vote else {
+            return Ok(());
+        };
+        let first_id = *self.committed_ids.entry(height).or_insert(second_id);
+        ensure(first_id == second_id, || Violation::Fork { height, first_id, second_id })
+    }
+
+    fn check_final_block(
+        &mut self,
+        membership: &Membership,
+        workload: &Workload,
+        final_block: &FinalBlock,
+    ) -> Result<(), Violation> {
+        let FinalBlock { block, certificate } = final_block;
+        let (header, parameters) = (&block.header, &membership.parameters);
+        let height = header.height;
+        let check_field =
+            |field, is_valid| ensure(is_valid, || Violation::InvalidFinalBlock { height, field });
+        let is_certified = certificate.vote.height == height
+            && certificate.vote.kind == VoteKind::Commit(header.compute_id())
+            && membership
+                .get_validators(height)
+                .verify_certificate(&membership.chain_id, certificate);
+        check_field("certificate", is_certified)?;
+        check_field("body", block.is_body_consistent())?;
+        self.record_certificate(certificate)?;
+        if height <= self.chain.get_height() {
+            return Ok(());
+        }
+        let parent = self.chain.describe_newest_block();
+        let min_timestamp_ms = parent.statement.timestamp_ms + parameters.round_interval_ms;
+        check_field("height", height == parent.statement.height.get_next())?;
+        check_field("parent_id", header.parent_id == parent.statement.block_id)?;
+        check_field("timestamp_ms", header.timestamp_ms >= min_timestamp_ms)?;
+        check_field("beacon", Some(header.beacon) == membership.get_beacon(height))?;
+        check_field("parent_state_root", header.parent_state_root == parent.statement.state_root)?;
+        check_field("parent_receipt_root", header.parent_receipt_root == parent.receipt_root)?;
+        check_field("size", header.sum_body_bytes() <= parameters.max_block_bytes.into())?;
+        let schedule = self.chain.state.membership.get_lane_schedule();
+        let is_continuous = block.iter_segments().map(|batches| &batches[0].header).all(|first| {
+            schedule.get_term(first.term).is_some_and(|term| {
+                (term.final_batch_count, term.final_tip_id) == (first.sequence, first.previous_id)
+            })
+        });
+        check_field("lanes", is_continuous)?;
+        let is_signed = |entry| workload.verify_entry(membership, entry).is_some();
+        check_field("entry signature", block.iter_entries().all(is_signed))?;
+
+        let total_coins = self.chain.state.ledger.compute_total_coins();
+        let results = self.chain.append_block(final_block.clone())?;
+        check_field("coin total", self.chain.state.ledger.compute_total_coins() == total_coins)?;
+        self.statements.push(self.chain.state.get_statement());
+        self.settled_draw_count += results.settled_draws.len() as u64;
+        results.receipts.iter().map(|receipt| receipt.transaction_id).try_for_each(|id| {
+            let is_first = self.receipt_heights.insert(id, height).is_none();
+            ensure(is_first, || Violation::TransactionReplayed { id, height })
+        })
+    }
+}
+
+/// Returns whether two different votes of one view are slashable together.
+fn is_conflict(first: VoteKind, second: VoteKind) -> bool {
+    matches!(first, VoteKind::Prepare(_)) == matches!(second, VoteKind::Prepare(_))
+}
+
+fn check_heartbeat(node: &Node, entry: &Entry) -> Result<(), Violation> {
+    let Entry::Validator(transaction) = entry else { return Ok(()) };
+    let height = transaction.body.signed_height;
+    let is_match = |record: &_| matches!(*record, SafetyRecord::Signed(signed) if signed >= height);
+    check_synced(node, height, "the heartbeat", is_match)
+}
+
+fn check_synced(
+    node: &Node,
+    height: Height,
+    record: &'static str,
+    is_match: impl Fn(&SafetyRecord) -> bool,
+) -> Result<(), Violation> {
+    ensure(node.safety_log.has_synced_record(is_match), || Violation::UnsyncedRecord {
+        validator: node.id,
+        height,
+        record,
+    })
+}
+
+fn ensure(condition: bool, create_violation: impl FnOnce() -> Violation) -> Result<(), Violation> {
+    if condition { Ok(()) } else { Err(create_violation()) }
+}

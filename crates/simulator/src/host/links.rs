@@ -1,0 +1,100 @@
+//! The transport: sends messages, and reports which links are up.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use dervanta_consensus::Input;
+use dervanta_lanes as lanes;
+use dervanta_types::ValidatorId;
+
+use super::EventKind;
+use crate::network::sample_delay;
+use crate::node::Machine;
+use crate::{Corruption, Envelope, NodeIndex, Payload, Simulation};
+
+impl Simulation {
+    /// Makes every node notice, after a delay, which of its links have changed.
+    pub(crate) fn schedule_link_detection(&mut self) {
+        (0..self.nodes.len()).for_each(|index| self.schedule_link_event(index));
+    }
+
+    pub(super) fn set_persistent_peers(
+        &mut self,
+        index: NodeIndex,
+        machine: Machine,
+        peers: Vec<ValidatorId>,
+    ) {
+        let held_peers = &mut self.get_process(index).machines[machine as usize].persistent_peers;
+        let changed_peers =
+            &std::mem::replace(held_peers, peers.into_iter().collect()) ^ held_peers;
+        for peer in changed_peers {
+            self.iter_instances(peer).for_each(|instance| self.schedule_link_event(instance));
+            self.schedule_link_event(index);
+        }
+    }
+
+    pub(super) fn send_message(
+        &mut self,
+        sender: NodeIndex,
+        recipients: &[ValidatorId],
+        payload: Payload,
+    ) {
+        let payload = Rc::new(payload);
+        for &id in recipients {
+            for recipient in self.iter_instances(id) {
+                match &self.nodes[sender].corruption {
+                    Some(Corruption::Withhold(classes))
+                        if classes.contains(&payload.get_class()) => {}
+                    Some(Corruption::SendOnlyTo(nodes)) if !nodes.contains(&recipient) => {}
+                    _ => self.transmit_message(sender, recipient, &payload),
+                }
+            }
+        }
+    }
+
+    fn transmit_message(&mut self, sender: NodeIndex, recipient: NodeIndex, payload: &Rc<Payload>) {
+        let envelope = Envelope { sender, recipient, payload };
+        for _ in 0..self.network.sample_copy_count(&envelope, &mut self.random) {
+            let delay = sample_delay(self.network.quality.max_delay, &mut self.random)
+                + self.link_model.reserve_link(&envelope, self.queue.get_time(), &mut self.random);
+            let kind = EventKind::Message(self.nodes[sender].id, payload.clone());
+            self.push_event(recipient, delay, kind);
+        }
+    }
+
+    /// Returns the nodes that run the validator `id`.
+    fn iter_instances(&self, id: ValidatorId) -> impl Iterator<Item = NodeIndex> + use<> {
+        std::iter::once(id.to_index()).chain(self.twins.get(&id).copied())
+    }
+
+    fn schedule_link_event(&mut self, index: NodeIndex) {
+        if let Some(process) = &mut self.nodes[index].process
+            && !std::mem::replace(&mut process.has_link_event, true)
+        {
+            let delay = sample_delay(2 * self.network.quality.max_delay, &mut self.random);
+            self.push_event(index, delay, EventKind::DetectLinkChanges);
+        }
+    }
+
+    /// A link is up at the node that receives on it, so a one-way partition is asymmetric.
+    pub(super) fn detect_link_changes(&mut self, index: NodeIndex) {
+        self.get_process(index).has_link_event = false;
+        let local_node = &self.nodes[index];
+        let mut new_peers = BTreeSet::new();
+        for (peer_index, peer) in self.nodes.iter().enumerate() {
+            if let (Some(local), Some(remote)) = (&local_node.process, &peer.process)
+                && (local.is_persistent_peer(peer.id) || remote.is_persistent_peer(local_node.id))
+                && self.network.is_reachable(peer_index, index)
+            {
+                new_peers.insert(peer.id);
+            }
+        }
+        let old_peers =
+            std::mem::replace(&mut self.get_process(index).connected_peers, new_peers.clone());
+        for &peer in old_peers.symmetric_difference(&new_peers) {
+            let is_connected = new_peers.contains(&peer);
+            self.deliver_input(index, Input::LinkChanged { peer, is_connected });
+            self.deliver_lane_input(index, lanes::Input::LinkChanged { peer, is_connected });
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! A signature scheme that costs one multiplication and has the algebra of BLS.
+//!
+//! It is not cryptography. Signatures are unforgeable because secrets are private to this module,
+//! and a node, faulty or not, is given only the signers of its own validator.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use dervanta_consensus::{GroupKeys, Signer, ValidatorKeys};
+use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash, hash_parts};
+use dervanta_lanes::LaneKeys;
+use dervanta_types::{PROTOCOL_VERSION, ValidatorId};
+use rand::RngExt;
+
+use crate::Random;
+
+/// A secret key.
+#[derive(Clone, Copy)]
+pub(crate) struct Secret(u128);
+
+impl Secret {
+    pub fn generate(random: &mut Random) -> Self {
+        Self(random.random())
+    }
+
+    /// Linear in the key, so a sum of signatures verifies under exactly the sum of its keys. The
+    /// multiplier is odd and therefore invertible.
+    fn compute_tag(self, message: &Hash) -> u128 {
+        self.0.wrapping_mul(read_tag(&message.0) | 1)
+    }
+}
+
+impl Signer for Secret {
+    fn sign_vote(&self, _parent_version: u32, message: &Hash) -> BlsSignature {
+        encode_signature(self.compute_tag(message), &Hash::ZERO)
+    }
+
+    fn sign_identity(&self, namespace: &[u8], payload: &[u8]) -> Ed25519Signature {
+        let digest = hash_parts("identity", &[&self.0.to_le_bytes(), namespace, payload]);
+        Ed25519Signature(std::array::from_fn(|index| digest.0[index % 32]))
+    }
+}
+
+fn read_tag(bytes: &[u8]) -> u128 {
+    u128::from_le_bytes(*bytes.first_chunk().expect("hashes and signatures exceed 16 bytes"))
+}
+
+fn encode_signature(tag: u128, suffix: &Hash) -> BlsSignature {
+    let mut bytes = [0; 48];
+    bytes[..16].copy_from_slice(&tag.to_le_bytes());
+    bytes[16..].copy_from_slice(&suffix.0);
+    BlsSignature(bytes)
+}
+
+fn read_suffix(signature: &BlsSignature) -> Hash {
+    Hash(*signature.0.last_chunk().expect("a signature has 48 bytes"))
+}
+
+/// The keys of a validator set, by position.
+pub(crate) struct SetKeys(pub Vec<Secret>);
+
+impl ValidatorKeys for SetKeys {
+    fn verify_identity(
+        &self,
+        position: usize,
+        namespace: &[u8],
+        payload: &[u8],
+        signature: &Ed25519Signature,
+    ) -> bool {
+        self.0[position].sign_identity(namespace, payload) == *signature
+    }
+
+    fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
+        let is_well_formed = signatures.iter().all(|term| read_suffix(term) == Hash::ZERO);
+        let sum = signatures.iter().map(|term| read_tag(&term.0)).reduce(u128::wrapping_add);
+        sum.filter(|_| is_well_formed).map(|sum| encode_signature(sum, &Hash::ZERO))
+    }
+
+    fn verify_votes(&self, positions: &[usize], message: &Hash, signature: &BlsSignature) -> bool {
+        let sum = positions.iter().map(|&position| self.0[position].0).reduce(u128::wrapping_add);
+        sum.is_some_and(|sum| Secret(sum).sign_vote(PROTOCOL_VERSION, message) == *signature)
+    }
+}
+
+/// One validator's signer, and the identity keys of all, by ID.
+pub(crate) struct IdentityKeys {
+    pub local_id: ValidatorId,
+    pub secrets: Arc<[Secret]>,
+}
+
+impl LaneKeys for IdentityKeys {
+    fn sign_payload(&self, namespace: &[u8], payload: &Hash) -> Ed25519Signature {
+        self.secrets[self.local_id.to_index()].sign_identity(namespace, &payload.0)
+    }
+
+    fn verify_payload(
+        &self,
+        producer: ValidatorId,
+        namespace: &[u8],
+        payload: &Hash,
+        signature: &Ed25519Signature,
+    ) -> bool {
+        self.secrets[producer.to_index()].sign_identity(namespace, &payload.0) == *signature
+    }
+}
+
+/// The key of a group and the shares of all its members.
+pub(crate) struct GroupSecret {
+    key: Secret,
+    shares: Vec<Secret>,
+}
+
+impl GroupSecret {
+    pub fn generate(member_count: usize, random: &mut Random) -> Self {
+        let shares = (0..member_count).map(|_| Secret::generate(random)).collect();
+        Self { key: Secret::generate(random), shares }
+    }
+
+    /// Returns the unique signature of the group.
+    pub fn compute_signature(&self, message: &Hash) -> BlsSignature {
+        encode_signature(self.key.compute_tag(message), message)
+    }
+
+    /// A share carries its message, because recovery is not told what was signed.
+    fn compute_share(&self, member_index: u16, message: &Hash) -> BlsSignature {
+        encode_signature(self.shares[usize::from(member_index)].compute_tag(message), message)
+    }
+}
+
+/// One validator's access to a group's keys.
+pub(crate) struct MemberKeys {
+    pub secret: Arc<GroupSecret>,
+    pub member_index: Option<u16>,
+}
+
+impl GroupKeys for MemberKeys {
+    fn sign_share(&self, message: &Hash) -> Option<BlsSignature> {
+        self.member_index.map(|member_index| self.secret.compute_share(member_index, message))
+    }
+
+    /// Like interpolation, it returns an invalid signature unless the shares are valid, distinct
+    /// and from more than half of the group.
+    fn recover_signature(&self, shares: &[(u16, BlsSignature)]) -> Option<BlsSignature> {
+        let message = read_suffix(&shares.first()?.1);
+        let members: BTreeSet<_> = shares.iter().map(|share| share.0).collect();
+        let is_valid = 2 * members.len() > self.secret.shares.len()
+            && self.find_invalid_shares(&message, shares) == Some(Vec::new());
+        Some(if is_valid { self.secret.compute_signature(&message) } else { BlsSignature([0; 48]) })
+    }
+
+    fn verify_signature(&self, message: &Hash, signature: &BlsSignature) -> bool {
+        self.secret.compute_signature(message) == *signature
+    }
+
+    fn find_invalid_shares(
+        &self,
+        message: &Hash,
+        shares: &[(u16, BlsSignature)],
+    ) -> Option<Vec<u16>> {
+        (shares.iter())
+            .filter(|(member, share)| self.secret.compute_share(*member, message) != *share)
+            .map(|share| Some(share.0))
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    const MESSAGE: Hash = Hash([7; 32]);
+
+    #[test]
+    fn aggregate_verifies_only_for_its_signers_and_message() {
+        let mut random = Random::seed_from_u64(1);
+        let keys = SetKeys((0..4).map(|_| Secret::generate(&mut random)).collect());
+        let votes = [0, 2].map(|position| keys.0[position].sign_vote(PROTOCOL_VERSION, &MESSAGE));
+        let sum = keys.aggregate_votes(&votes).unwrap();
+        assert!(keys.verify_votes(&[0, 2], &MESSAGE, &sum));
+        assert!(!keys.verify_votes(&[0, 2], &Hash([9; 32]), &sum));
+        for positions in [&[0][..], &[0, 1], &[0, 2, 3], &[]] {
+            assert!(!keys.verify_votes(positions, &MESSAGE, &sum), "positions {positions:?}");
+        }
+    }
+
+    #[test]
+    fn recovery_needs_a_threshold_of_distinct_valid_shares() {
+        let secret = Arc::new(GroupSecret::generate(4, &mut Random::seed_from_u64(1)));
+        let keys = MemberKeys { secret: secret.clone(), member_index: None };
+        // Each pair is the claimed member and the actual signer.
+        let is_recovered = |pairs: &[(u16, u16)]| {
+            let sign_share = |&(claimed, signer)| (claimed, secret.compute_share(signer, &MESSAGE));
+            let shares: Vec<_> = pairs.iter().map(sign_share).collect();
+            keys.verify_signature(&MESSAGE, &keys.recover_signature(&shares).unwrap())
+        };
+        assert!(is_recovered(&[(0, 0), (1, 1), (2, 2)]));
+        assert!(is_recovered(&[(3, 3), (1, 1), (2, 2)]));
+        assert!(!is_recovered(&[(0, 0), (1, 1)]));
+        assert!(!is_recovered(&[(0, 0), (1, 1), (1, 1)]));
+        assert!(!is_recovered(&[(0, 0), (1, 1), (2, 1)]));
+        assert_eq!(keys.sign_share(&MESSAGE), None);
+    }
+}

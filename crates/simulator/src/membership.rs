@@ -1,0 +1,172 @@
+//! A synthetic membership: fixed validators and groups, and the [`HeightContext`] built from them.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use dervanta_consensus::{Group, HeightContext, Overlay, ValidatorSet, rank_proposers};
+use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_lanes::{ChainTip, Topology};
+use dervanta_state::State;
+use dervanta_types::{
+    ChainId, GroupId, Height, Parameters, Region, ValidatorId, View, compute_beacon_message,
+    compute_randomness, select_group_index,
+};
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::block_store::BlockStore;
+use crate::keys::{GroupSecret, IdentityKeys, MemberKeys, Secret, SetKeys};
+use crate::{Random, SimulationConfig};
+
+/// Validator `i` is in region `i % REGION_COUNT`, as in the link model.
+const REGION_COUNT: u32 = 8;
+
+/// The validators and groups of a simulation. It holds every key, so it can tell a scenario the
+/// roles of a height in advance.
+pub struct Membership {
+    pub(crate) chain_id: ChainId,
+    pub(crate) parameters: Parameters,
+    secrets: Arc<[Secret]>,
+    /// Two orders of the validators. Epochs alternate, so positions and neighbours change.
+    validator_sets: [Arc<ValidatorSet>; 2],
+    topologies: [Arc<Topology>; 2],
+    groups: Vec<(Vec<ValidatorId>, Arc<GroupSecret>)>,
+    /// The beacons computed so far, by height.
+    beacons: RefCell<Vec<Option<BlsSignature>>>,
+}
+
+impl Membership {
+    /// Each group has a majority of validators without a faulty behaviour.
+    pub(crate) fn generate(
+        config: &SimulationConfig,
+        chain_id: ChainId,
+        random: &mut Random,
+    ) -> Self {
+        let mut ids: Vec<_> = (0..config.validator_count as u32).map(ValidatorId).collect();
+        let secrets: Arc<[_]> = ids.iter().map(|_| Secret::generate(random)).collect();
+        let validator_sets: [_; 2] = std::array::from_fn(|parity| {
+            ids.shuffle(random);
+            let member_count = ids.len() - parity * config.observer_count;
+            let ids: Vec<_> =
+                ids.iter().copied().filter(|id| id.to_index() < member_count).collect();
+            let keys = SetKeys(ids.iter().map(|id| secrets[id.to_index()]).collect());
+            Arc::new(ValidatorSet::new(ids.into(), Box::new(keys)))
+        });
+        let mut groups = Vec::new();
+        while groups.len() < config.parameters.group_count as usize {
+            let members: Vec<_> =
+                ids.sample(random, config.parameters.group_size.into()).copied().collect();
+            let is_faulty = |id: &&ValidatorId| config.corruptions.contains_key(&id.to_index());
+            if 2 * members.iter().filter(is_faulty).count() < members.len() {
+                let secret = Arc::new(GroupSecret::generate(members.len(), random));
+                groups.push((members, secret));
+            }
+        }
+        let topologies = validator_sets.each_ref().map(|set| {
+            let members = set.get_ids().iter().map(|&id| (id, Region((id.0 % REGION_COUNT) as u8)));
+            Arc::new(Topology::new(members.collect()))
+        });
+        let parameters = config.parameters.clone();
+        let beacons = RefCell::new(vec![None]);
+        Self { chain_id, parameters, secrets, validator_sets, topologies, groups, beacons }
+    }
+
+    /// Returns the only valid beacon of `height`, or `None` for height 0.
+    pub fn get_beacon(&self, height: Height) -> Option<BlsSignature> {
+        let mut beacons = self.beacons.borrow_mut();
+        while beacons.len() <= height.to_index() {
+            let (next_height, previous) =
+                (Height(beacons.len() as u64), beacons[beacons.len() - 1]);
+            let message = compute_beacon_message(&self.chain_id, next_height, previous.as_ref());
+            let randomness = compute_randomness(&self.chain_id, previous.as_ref());
+            let (_, secret) = &self.groups[select_group_index(&randomness, self.groups.len())];
+            beacons.push(Some(secret.compute_signature(&message)));
+        }
+        beacons[height.to_index()]
+    }
+
+    /// Returns the members of the group that notarizes `height` and signs the next beacon.
+    pub fn get_group_members(&self, height: Height) -> &[ValidatorId] {
+        &self.groups[self.get_group_index(height)].0
+    }
+
+    /// Returns the ranked proposers of a view.
+    pub fn get_ranking(&self, height: Height, view: View) -> Vec<ValidatorId> {
+        rank_proposers(&self.get_randomness(height), view, self.get_validators(height).get_ids())
+    }
+
+    pub(crate) fn get_group_index(&self, height: Height) -> usize {
+        select_group_index(&self.get_randomness(height), self.groups.len())
+    }
+
+    pub(crate) fn get_validators(&self, height: Height) -> &Arc<ValidatorSet> {
+        &self.validator_sets[self.get_set_index(height)]
+    }
+
+    fn get_set_index(&self, height: Height) -> usize {
+        (height.0 / self.parameters.epoch_length % 2) as usize
+    }
+
+    pub(crate) fn get_secret(&self, id: ValidatorId) -> Secret {
+        self.secrets[id.to_index()]
+    }
+
+    /// Returns the groups with the shares of the validator `id`.
+    pub(crate) fn create_groups(&self, id: ValidatorId) -> Arc<[Arc<Group>]> {
+        (self.groups.iter().zip((0..).map(GroupId)))
+            .map(|((members, secret), group_id)| {
+                let member_index = members.iter().zip(0..).find(|pair| *pair.0 == id);
+                let member_index = member_index.map(|pair| pair.1);
+                let keys = Box::new(MemberKeys { secret: secret.clone(), member_index });
+                Arc::new(Group { id: group_id, members: members.clone(), keys })
+            })
+            .collect()
+    }
+
+    /// Returns the context of the height after `store`. `groups` is from `create_groups`.
+    pub(crate) fn create_context(
+        &self,
+        store: &BlockStore,
+        groups: &Arc<[Arc<Group>]>,
+    ) -> HeightContext {
+        let (parent, parent_height) = (store.describe_newest_block(), store.get_height());
+        HeightContext {
+            version: store.state.get_next_version(),
+            parent,
+            parameters: self.parameters.clone(),
+            parent_validators: self.get_validators(parent_height).clone(),
+            parent_group: groups[self.get_group_index(parent_height)].clone(),
+            validators: self.get_validators(parent_height.get_next()).clone(),
+            active_groups: groups.clone(),
+            lane_schedule: store.state.membership.get_lane_schedule().clone(),
+            oldest_height: Height(1),
+            last_signed_height: Height(0),
+        }
+    }
+
+    pub(crate) fn create_tip(&self, local_id: ValidatorId, state: &State) -> ChainTip {
+        ChainTip {
+            height: state.tip.height,
+            timestamp_ms: state.tip.timestamp_ms,
+            parameters: self.parameters.clone(),
+            local_id,
+            schedule: state.membership.get_lane_schedule().clone(),
+            topology: self.topologies[self.get_set_index(state.tip.height.get_next())].clone(),
+            keys: Arc::new(IdentityKeys { local_id, secrets: self.secrets.clone() }),
+        }
+    }
+
+    /// Returns the overlay of the validator `local_id` once it has executed `height`.
+    pub(crate) fn create_overlay(&self, local_id: ValidatorId, height: Height) -> Overlay {
+        let next_set = self.get_validators(Height(height.0 + self.parameters.epoch_length));
+        Overlay {
+            local_id,
+            needs_fence: true,
+            seeds: Vec::new(),
+            next_validators: next_set.get_ids().into(),
+        }
+    }
+
+    pub(crate) fn get_randomness(&self, height: Height) -> Hash {
+        compute_randomness(&self.chain_id, self.get_beacon(height).as_ref())
+    }
+}

@@ -1,0 +1,185 @@
+//! Decides whether and when a message arrives.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use dervanta_consensus::{Artifact, Message, Subject};
+use dervanta_lanes::{self as lanes, Content};
+use dervanta_types::VoteKind;
+use dervanta_types::encoding::get_encoded_size;
+use rand::RngExt;
+
+use crate::{NodeIndex, Random};
+
+/// A message for one of a node's two state machines.
+#[derive(Debug, Clone)]
+pub enum Payload {
+    /// For the replica.
+    Consensus(Message),
+    /// For the data path.
+    Lane(lanes::Message),
+}
+
+impl Payload {
+    /// Returns the message if it is for the replica.
+    pub fn get_message(&self) -> Option<&Message> {
+        match self {
+            Self::Consensus(message) => Some(message),
+            Self::Lane(_) => None,
+        }
+    }
+
+    /// Returns the class. A share or vote has the class of what it adds up to.
+    pub fn get_class(&self) -> MessageClass {
+        match self {
+            Self::Consensus(message) => MessageClass::from_message(message),
+            Self::Lane(lanes::Message { content: Content::Forward { .. }, .. }) => {
+                MessageClass::Forward
+            }
+            Self::Lane(_) => MessageClass::Lane,
+        }
+    }
+
+    pub(crate) fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Consensus(message) => get_encoded_size(message),
+            Self::Lane(message) => get_encoded_size(message),
+        }
+    }
+}
+
+/// A message on its way from one node to another.
+#[derive(Debug, Clone, Copy)]
+pub struct Envelope<'a> {
+    /// The sending node.
+    pub sender: NodeIndex,
+    /// The receiving node.
+    pub recipient: NodeIndex,
+    /// The message.
+    pub payload: &'a Payload,
+}
+
+/// The step of the protocol that a message serves.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant is a protocol term")]
+pub enum MessageClass {
+    Beacon,
+    StateCertificate,
+    Lane,
+    Proposal,
+    Notarization,
+    Prepare,
+    Commit,
+    Skip,
+    Body,
+    Forward,
+    Repair,
+}
+
+impl MessageClass {
+    /// Every class.
+    pub const ALL: [Self; 11] = [
+        Self::Beacon,
+        Self::StateCertificate,
+        Self::Lane,
+        Self::Proposal,
+        Self::Notarization,
+        Self::Prepare,
+        Self::Commit,
+        Self::Skip,
+        Self::Body,
+        Self::Forward,
+        Self::Repair,
+    ];
+
+    fn from_message(message: &Message) -> Self {
+        let classify_vote = |kind| match kind {
+            VoteKind::Prepare(_) => Self::Prepare,
+            VoteKind::Commit(_) => Self::Commit,
+            VoteKind::Skip => Self::Skip,
+        };
+        match message {
+            Message::Artifact(_, artifact) => match artifact {
+                Artifact::Beacon(..) => Self::Beacon,
+                Artifact::State(..) => Self::StateCertificate,
+                Artifact::Proposal(_) => Self::Proposal,
+                Artifact::Notarization(_) => Self::Notarization,
+                Artifact::Certificate(certificate) => classify_vote(certificate.vote.kind),
+            },
+            Message::Share(Subject::Beacon(_), _) => Self::Beacon,
+            Message::Share(Subject::State(_), _) => Self::StateCertificate,
+            Message::Share(Subject::Notarization(..), _) => Self::Notarization,
+            Message::Vote(vote, _) | Message::RowAggregate { vote, .. } => classify_vote(vote.kind),
+            Message::Header(_)
+            | Message::HeaderRequest(_)
+            | Message::BatchAnnouncement(..)
+            | Message::BatchRequest(_)
+            | Message::Batch(_) => Self::Body,
+            Message::Status(_)
+            | Message::Subscribe
+            | Message::FinalBlockRequest(_)
+            | Message::FinalBlock(_) => Self::Repair,
+        }
+    }
+}
+
+/// The conditions on every link. Delays are independent, so messages are also reordered.
+#[derive(Debug, Clone, Copy)]
+pub struct LinkQuality {
+    /// Upper bound of the uniform delay of one hop.
+    pub max_delay: Duration,
+    /// Probability that a message is lost.
+    pub loss_probability: f64,
+    /// Probability that a message arrives twice.
+    pub duplication_probability: f64,
+}
+
+impl LinkQuality {
+    /// Returns lossless links on which a broadcast of three hops stays within `network_delay`.
+    pub fn create_synchronous(network_delay: Duration) -> Self {
+        Self { max_delay: network_delay / 4, loss_probability: 0.0, duplication_probability: 0.0 }
+    }
+}
+
+pub(crate) type Filter = Box<dyn FnMut(&Envelope<'_>) -> bool>;
+
+pub(crate) struct Network {
+    pub quality: LinkQuality,
+    /// The nodes on one side of the partition; empty if there is none.
+    pub isolated_nodes: BTreeSet<NodeIndex>,
+    /// Whether `isolated_nodes` still receive.
+    pub is_one_way: bool,
+    /// Returns whether a message is delivered.
+    pub filter: Option<Filter>,
+}
+
+impl Network {
+    pub fn new(network_delay: Duration) -> Self {
+        let quality = LinkQuality::create_synchronous(network_delay);
+        Self { quality, isolated_nodes: BTreeSet::new(), is_one_way: false, filter: None }
+    }
+
+    pub fn is_reachable(&self, sender: NodeIndex, recipient: NodeIndex) -> bool {
+        let is_sender_isolated = self.isolated_nodes.contains(&sender);
+        is_sender_isolated == self.isolated_nodes.contains(&recipient)
+            || (self.is_one_way && !is_sender_isolated)
+    }
+
+    /// Returns how many copies of a message arrive.
+    pub fn sample_copy_count(&mut self, envelope: &Envelope<'_>, random: &mut Random) -> usize {
+        let mut sample_event = |probability| probability > 0.0 && random.random_bool(probability);
+        let is_delivered = self.filter.as_mut().is_none_or(|filter| filter(envelope))
+            && self.is_reachable(envelope.sender, envelope.recipient)
+            && !sample_event(self.quality.loss_probability);
+        if is_delivered {
+            1 + usize::from(sample_event(self.quality.duplication_probability))
+        } else {
+            0
+        }
+    }
+}
+
+/// Returns a uniform delay up to `max_delay`, in whole microseconds.
+pub(crate) fn sample_delay(max_delay: Duration, random: &mut Random) -> Duration {
+    Duration::from_micros(random.random_range(0..=max_delay.as_micros() as u64))
+}

@@ -1,0 +1,258 @@
+//! Draws a network and a sequence of faults from a seed, and requires recovery after them.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Once;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use dervanta_types::{Height, MAX_BATCH_BYTES};
+use rand::seq::{IndexedRandom, index};
+use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
+
+use crate::network::sample_delay;
+use crate::node::Node;
+use crate::{
+    Behaviour, Corruption, Fault, LinkQuality, MessageClass, NodeIndex, Random, Simulation,
+    SimulationConfig, Statistics, Violation,
+};
+
+/// A short round spends events on faults and not on idle time.
+const ROUND_INTERVAL_MS: u64 = 2000;
+const MAX_CLOCK_OFFSET_MS: i64 = 10_000;
+/// Four of the longest views. Faulty validators stay active, and can make a view fail.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(140);
+/// Faulty proposers can delay a transaction or a heartbeat for several consecutive heights.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// The schedule of `seed` broke a property.
+#[derive(Debug, thiserror::Error)]
+#[error("{violation}\nrepeat with: dervanta-simulate --trace {seed}")]
+pub struct ScheduleFailure {
+    /// Seed of the schedule.
+    pub seed: u64,
+    /// What it broke.
+    pub violation: Violation,
+}
+
+/// Runs the schedules of `seeds` in parallel, and returns their totals or one failure.
+pub fn run_schedules(seeds: Range<u64>) -> Result<Statistics, ScheduleFailure> {
+    (seeds.into_par_iter())
+        .map(|seed| run_schedule(seed, false))
+        .try_reduce(Statistics::default, |left, right| Ok(left.merge_with(right)))
+}
+
+/// Runs the schedule of `seed`. `is_tracing` prints every event to standard error.
+pub fn run_schedule(seed: u64, is_tracing: bool) -> Result<Statistics, ScheduleFailure> {
+    report_seed_on_panic(Some(seed));
+    let result = Schedule::generate(seed, is_tracing).run_faults_and_recovery();
+    report_seed_on_panic(None);
+    result.map_err(|violation| ScheduleFailure { seed, violation })
+}
+
+/// Uses a hook, because a release build aborts on panic and runs no destructor.
+fn report_seed_on_panic(seed: Option<u64>) {
+    thread_local!(static SEED: Cell<Option<u64>> = const { Cell::new(None) });
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let previous_hook = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |info| {
+            previous_hook(info);
+            if let Some(seed) = SEED.get() {
+                eprintln!("repeat with: dervanta-simulate --trace {seed}");
+            }
+        }));
+    });
+    SEED.set(seed);
+}
+
+struct Schedule {
+    simulation: Simulation,
+    random: Random,
+    /// 30% of the validators.
+    max_faulty_count: usize,
+}
+
+impl Schedule {
+    fn generate(seed: u64, is_tracing: bool) -> Self {
+        let mut random = Random::seed_from_u64(seed);
+        let validator_count = match random.random_range(0..100) {
+            0 => random.random_range(16..=40),
+            1..40 => 4,
+            _ => random.random_range(5..=10),
+        };
+        let mut config = SimulationConfig::new(random.random(), validator_count);
+        config.is_tracing = is_tracing;
+        config.parameters.round_interval_ms = ROUND_INTERVAL_MS;
+        // A padding producer fills its share of every block.
+        config.parameters.max_block_bytes = random.random_range(1..=4) * MAX_BATCH_BYTES as u32;
+        config.parameters.epoch_length = random.random_range(2..12);
+        if random.random() {
+            config.parameters.group_size =
+                random.random_range(3..=3.max(validator_count / 2)) as u16;
+        }
+        let max_faulty_count = validator_count * 3 / 10;
+        let faulty_count = random.random_range(0..=2 * max_faulty_count).min(max_faulty_count);
+        // Validators with the same behaviour reinforce each other.
+        let mut corruption = sample_corruption(validator_count, &mut random);
+        for index in index::sample(&mut random, validator_count, faulty_count) {
+            if random.random_bool(0.3) {
+                corruption = sample_corruption(validator_count, &mut random);
+            }
+            config.corruptions.insert(index, corruption.clone());
+        }
+        let simulation = Simulation::new(&config);
+        simulation.trace_event(format_args!("{config:?}"));
+        Self { simulation, random, max_faulty_count }
+    }
+
+    fn run_faults_and_recovery(mut self) -> Result<Statistics, Violation> {
+        for _ in 0..self.random.random_range(4..20) {
+            // Intervals range from a part of one step of the protocol to a whole view timeout.
+            let delay_count = *[1, 1, 4, 4, 4, 12, 40].choose(&mut self.random).expect("not empty");
+            let interval = self.sample_duration(delay_count);
+            let index = self.sample_node();
+            self.simulation.submit_transaction(index);
+            self.simulation.run_for(interval)?;
+            for fault in self.sample_faults() {
+                self.simulation.apply_fault(fault);
+            }
+        }
+        let interval = self.sample_duration(30);
+        let simulation = &mut self.simulation;
+        simulation.run_for(interval)?;
+        simulation.end_faults();
+        let old_height = simulation.get_final_height();
+        let resumption_time =
+            simulation.run_until(RESUMPTION_TIMEOUT, "a final block", |state| {
+                state.get_final_height() > old_height
+            })?;
+        let recovery_time = resumption_time + simulation.run_until_recovered(RECOVERY_TIMEOUT)?;
+        Ok(Statistics {
+            max_resumption_time: resumption_time,
+            max_recovery_time: recovery_time,
+            ..simulation.get_statistics()
+        })
+    }
+
+    fn sample_faults(&mut self) -> Vec<Fault> {
+        let (index, all_nodes) = (self.sample_node(), 0..self.simulation.nodes.len());
+        match self.random.random_range(0..24) {
+            0..3 => vec![Fault::HealNetwork],
+            3..5 => all_nodes.map(Fault::Start).collect(),
+            5 => vec![Fault::Crash(index)],
+            6 => vec![Fault::Crash(index), Fault::Start(index)],
+            7 => all_nodes.flat_map(|index| [Fault::Crash(index), Fault::Start(index)]).collect(),
+            8..10 => {
+                let probability = self.random.random_range(0.1..0.6);
+                let nodes = self.sample_nodes().into_iter();
+                nodes.map(|index| Fault::RestartDuringPoll(index, probability)).collect()
+            }
+            10 => vec![Fault::Pause(index, self.sample_duration(30))],
+            11 => {
+                let offset_ms =
+                    self.random.random_range(-MAX_CLOCK_OFFSET_MS..=MAX_CLOCK_OFFSET_MS);
+                let nodes = self.sample_nodes().into_iter();
+                nodes.map(|index| Fault::SetClockOffset(index, offset_ms)).collect()
+            }
+            12 => self.sample_data_loss(index),
+            13 if self.may_lose_safety_log(index) => {
+                let faults = vec![Fault::DeleteSafetyLog(index)];
+                [faults, self.sample_data_loss(index)].concat()
+            }
+            14 if self.may_lose_safety_log(index) => {
+                let faults = vec![Fault::RollBackSafetyLog(index)];
+                [faults, self.sample_data_loss(index)].concat()
+            }
+            13..15 => all_nodes.map(Fault::BackUpSafetyLog).collect(),
+            15..18 => vec![self.sample_partition()],
+            18..21 => {
+                let classes = sample_classes(&mut self.random);
+                vec![Fault::DropMessages { classes, recipients: self.sample_nodes() }]
+            }
+            21..23 => vec![Fault::SetLinkQuality(LinkQuality {
+                max_delay: self.sample_duration(10),
+                loss_probability: self.random.random_range(0.0..0.5),
+                duplication_probability: self.random.random_range(0.0..0.2),
+            })],
+            _ => vec![Fault::SetHostDelay(self.sample_duration(6))],
+        }
+    }
+
+    /// Restarts a node on an old, empty or intact data directory. It loses only blocks that
+    /// another correct node holds, since no protocol recovers the last copy.
+    fn sample_data_loss(&mut self, index: NodeIndex) -> Vec<Fault> {
+        let Simulation { nodes, checker, .. } = &self.simulation;
+        let height = nodes[index].block_store.get_height();
+        let has_copy = nodes.iter().any(|other| {
+            other.id != nodes[index].id
+                && !checker.faulty_ids.contains(&other.id)
+                && other.block_store.get_height() >= height
+        });
+        let max_lost_count = if has_copy { height.0 } else { 0 };
+        let lost_count = self.random.random_range(0..=2 * max_lost_count).min(max_lost_count);
+        vec![Fault::RestoreDataDirectory(index, Height(height.0 - lost_count)), Fault::Start(index)]
+    }
+
+    /// A validator counts as faulty while its log is incomplete, and permanently once it is stale.
+    fn may_lose_safety_log(&self, index: NodeIndex) -> bool {
+        let Simulation { nodes, checker, .. } = &self.simulation;
+        let is_incomplete = |node: &&Node| node.safety_log.load_state().is_incomplete();
+        let mut faulty_ids = &checker.faulty_ids | &checker.stale_log_ids;
+        faulty_ids.extend(nodes.iter().filter(is_incomplete).map(|node| node.id));
+        faulty_ids.insert(nodes[index].id);
+        faulty_ids.len() <= self.max_faulty_count
+    }
+
+    /// Puts the two nodes of each twin on opposite sides.
+    fn sample_partition(&mut self) -> Fault {
+        let mut isolated_nodes = self.sample_nodes();
+        for (id, second_index) in &self.simulation.twins {
+            isolated_nodes.insert(id.to_index());
+            isolated_nodes.remove(second_index);
+        }
+        Fault::Partition { isolated_nodes, is_one_way: self.random.random_bool(0.25) }
+    }
+
+    fn sample_node(&mut self) -> NodeIndex {
+        self.random.random_range(0..self.simulation.nodes.len())
+    }
+
+    fn sample_nodes(&mut self) -> BTreeSet<NodeIndex> {
+        sample_subset(self.simulation.nodes.len(), &mut self.random).collect()
+    }
+
+    fn sample_duration(&mut self, max_delay_count: u32) -> Duration {
+        sample_delay(max_delay_count * self.simulation.network_delay, &mut self.random)
+    }
+}
+
+/// Returns a non-empty subset of `0..length`, whose size is uniform.
+fn sample_subset(length: usize, random: &mut Random) -> impl Iterator<Item = usize> + use<> {
+    let size = random.random_range(1..=length);
+    index::sample(random, length, size).into_iter()
+}
+
+fn sample_classes(random: &mut Random) -> Vec<MessageClass> {
+    let count = random.random_range(1..=4);
+    MessageClass::ALL.sample(random, count).copied().collect()
+}
+
+fn sample_corruption(validator_count: usize, random: &mut Random) -> Corruption {
+    match random.random_range(0..16) {
+        0..4 => Corruption::Twin,
+        4..7 => [Behaviour::SignEverything, Behaviour::Equivocate].into(),
+        7 => Corruption::Withhold(MessageClass::ALL.to_vec()),
+        8 => Corruption::Withhold(sample_classes(random)),
+        9 => Corruption::SendOnlyTo(sample_subset(validator_count, random).collect()),
+        _ => {
+            // The later ones need an API, snapshots or a DKG, and a flood would only add events.
+            let mut behaviours = Behaviour::value_variants().to_vec();
+            behaviours.retain(|&held| held < Behaviour::FalseApi && held != Behaviour::ShareFlood);
+            let count = random.random_range(1..=4);
+            Corruption::Adversary(behaviours.sample(random, count).copied().collect())
+        }
+    }
+}

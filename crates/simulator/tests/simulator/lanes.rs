@@ -1,0 +1,75 @@
+//! Faulty and restarted producers, and proposers that omit lanes.
+
+use std::time::Duration;
+
+use dervanta_simulator::study::{Minority, measure_latency};
+use dervanta_simulator::{Fault, MessageClass, SimulationConfig};
+use dervanta_types::{Height, View};
+
+use crate::support::*;
+
+/// The checker fails on two batches with one sequence number, and on any evidence.
+#[test]
+fn producer_that_restarts_in_mid_term_signs_no_further_batch_whatever_its_disks() -> TestResult {
+    for (seed, is_disk_lost) in (0..8).zip([false, true].into_iter().cycle()) {
+        let (mut simulation, height) = start_network(&SimulationConfig::new(seed, 10))?;
+        let term = simulation.get_lane_schedule().get_terms()[0];
+        let index = term.producer.to_index();
+        simulation.run_for(Duration::from_secs(2))?;
+        if is_disk_lost {
+            simulation.apply_fault(Fault::DeleteSafetyLog(index));
+            simulation.apply_fault(Fault::RestoreDataDirectory(index, Height(0)));
+        }
+        restart_nodes(&mut simulation, [index]);
+        let mut segment_counts = Vec::new();
+        for height in (height.0..height.0 + 4).map(Height) {
+            run_to_height(&mut simulation, height)?;
+            let segments = &simulation.get_final_block(height).unwrap().block.header.lanes;
+            segment_counts.push(segments.iter().filter(|held| held.term == term.id).count());
+        }
+        assert_eq!(segment_counts, [1, 0, 0, 0], "seed {seed}");
+        simulation.run_until_recovered(TIMEOUT)?;
+    }
+    Ok(())
+}
+
+/// Node 3 has never seen the block, and is part of the only quorum after the restart.
+#[test]
+fn prepared_lane_batches_survive_a_mass_restart_and_reach_a_node_that_lacks_them() -> TestResult {
+    let (mut simulation, height) = start_network(&SimulationConfig::new(1, 4))?;
+    simulation.apply_fault(Fault::Crash(3));
+    let id = simulation.submit_transaction(0).unwrap();
+    drop_messages(&mut simulation, &[MessageClass::Commit]);
+    run_until_logged(&mut simulation, 0..3, |record| is_commit_vote(record, height))?;
+    restart_nodes(&mut simulation, 1..4);
+    simulation.apply_fault(Fault::Crash(0));
+    let is_block = |record: &_| {
+        matches!(record, dervanta_consensus::SafetyRecord::Block(view, block)
+            if *view > View(0) && !block.lane_batches.is_empty())
+    };
+    run_until_logged(&mut simulation, 3..4, is_block)?;
+    simulation.apply_fault(Fault::HealNetwork);
+    run_to_height(&mut simulation, height)?;
+    assert!(simulation.get_receipt_height(&id).is_some());
+    Ok(())
+}
+
+#[test]
+fn receipts_arrive_in_time_whatever_30_percent_do_in_the_lanes() -> TestResult {
+    for (behaviours, max_p99_s) in [
+        ("censor", 11),
+        ("censor=1", 11),
+        ("drop-transactions,empty-proposal", 11),
+        ("omit-lanes,withhold-batches,subscribe-all", 11),
+        ("batches-to-proposer,delay-batches,unfinished-proposal", 12),
+        ("batches-to-group,borderline-proposal", 12),
+        ("equivocate-batches,invalid-lane-batch", 12),
+    ] {
+        let report = measure_latency(0, 20, 6, 1, &Minority::Adversary(behaviours.parse()?))?;
+        assert!(
+            report.receipt_time.p99 < Duration::from_secs(max_p99_s),
+            "{behaviours}: {report:?}"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,12 @@
+//! Seeded and directed schedules. The simulator checks safety at every step of each.
+
+mod finality;
+mod groups;
+mod lanes;
+mod long_pause;
+mod observers;
+mod proposers;
+mod restart;
+mod seeds;
+mod studies;
+mod support;

@@ -1,0 +1,68 @@
+//! The ranking of proposers.
+
+use std::time::Duration;
+
+use dervanta_consensus::{Artifact, Message};
+use dervanta_simulator::{Behaviour, Fault, SimulationConfig};
+use dervanta_types::View;
+
+use crate::support::*;
+
+#[test]
+fn worse_ranks_that_propose_early_cannot_censor() -> TestResult {
+    for seed in 0..10 {
+        let (mut simulation, current_height) = start_network(&SimulationConfig::new(seed, 10))?;
+        let height = current_height.get_next();
+        let ranking = simulation.get_membership().get_ranking(height, View(0));
+        let signers = observe_messages(&mut simulation, move |envelope| {
+            match envelope.payload.get_message()? {
+                Message::Artifact(_, Artifact::Proposal(proposal)) => {
+                    (proposal.header.height == height).then_some(proposal.signer)
+                }
+                _ => None,
+            }
+        });
+        run_to_height(&mut simulation, current_height)?;
+        for id in &ranking[1..4] {
+            simulation.corrupt_node(id.to_index(), [Behaviour::EarlyProposal].into());
+        }
+        let id = simulation.submit_transaction(ranking[9].to_index()).unwrap();
+        simulation.run_for(Duration::from_secs(2))?;
+        assert!(signers.borrow().iter().all(|signer| ranking[1..4].contains(signer)));
+        assert_eq!(signers.borrow().len(), 3, "seed {seed}");
+
+        run_to_height(&mut simulation, height)?;
+        let block = simulation.get_final_block(height).unwrap();
+        assert_eq!(block.block.header.proposer, ranking[0], "seed {seed}");
+        assert_eq!(block.certificate.vote.view, View(0), "seed {seed}");
+        assert!(simulation.get_receipt_height(&id).is_some(), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn three_crashed_ranks_cost_one_network_delay() -> TestResult {
+    for seed in 0..10 {
+        let config = SimulationConfig::new(seed, 10);
+        let measure_round =
+            |first_crashed_rank: usize, expected_rank: usize| -> TestResult<Duration> {
+                let (mut simulation, current_height) = start_network(&config)?;
+                let height = current_height.get_next();
+                let ranking = simulation.get_membership().get_ranking(height, View(0));
+                run_to_height(&mut simulation, current_height)?;
+                for id in &ranking[first_crashed_rank..first_crashed_rank + 3] {
+                    simulation.apply_fault(Fault::Crash(id.to_index()));
+                }
+                let id = simulation.submit_transaction(ranking[9].to_index()).unwrap();
+                let duration = run_to_height(&mut simulation, height)?;
+                let header = &simulation.get_final_block(height).unwrap().block.header;
+                assert_eq!(header.proposer, ranking[expected_rank], "seed {seed}");
+                assert!(simulation.get_receipt_height(&id).is_some(), "seed {seed}");
+                Ok(duration)
+            };
+        let (baseline, duration) = (measure_round(1, 0)?, measure_round(0, 3)?);
+        let tolerance = Duration::from_millis(config.parameters.network_delay_ms * 3 / 2);
+        assert!(duration < baseline + tolerance, "seed {seed}: {duration:?} against {baseline:?}");
+    }
+    Ok(())
+}

@@ -1,0 +1,143 @@
+//! The restart fence and the fallback on the safety log.
+
+use dervanta_consensus::SafetyRecord;
+use dervanta_simulator::{Fault, MessageClass, Simulation, SimulationConfig};
+use dervanta_types::Height;
+
+use crate::support::*;
+
+/// Leaves node 0 where a vote would contradict its commit: in the same height, with the beacon
+/// and without the prepare certificate. No height can become final.
+fn withhold_certificates_from_node_0(simulation: &mut Simulation) {
+    simulation.set_filter(|envelope| match envelope.payload.get_class() {
+        MessageClass::Commit => false,
+        MessageClass::Beacon | MessageClass::Repair => true,
+        _ => envelope.recipient != 0,
+    });
+}
+
+/// The incomplete mark is durable. Otherwise the second start would find an ordinary log, fall
+/// back on it, and skip a view in which the node has committed.
+#[test]
+fn node_that_restarts_twice_on_a_lost_log_waits_for_its_fence() -> TestResult {
+    let (mut simulation, height) = start_network(&SimulationConfig::new(1, 4))?;
+    drop_messages(&mut simulation, &[MessageClass::Commit]);
+    run_until_logged(&mut simulation, 0..1, |record| is_commit_vote(record, height))?;
+    withhold_certificates_from_node_0(&mut simulation);
+    simulation.apply_fault(Fault::DeleteSafetyLog(0));
+    for _ in 0..2 {
+        restart_nodes(&mut simulation, [0]);
+        simulation.run_for(TIMEOUT)?;
+        assert!(simulation.get_replica(0).unwrap().get_status().has_beacon);
+        let is_signature = |record: &SafetyRecord| {
+            matches!(record, SafetyRecord::Vote(_) | SafetyRecord::Proposal(..))
+        };
+        assert!(!simulation.get_safety_records(0).iter().any(is_signature));
+    }
+    simulation.end_faults();
+    simulation.run_until_recovered(TIMEOUT)?;
+    assert!(!simulation.get_replica(0).unwrap().get_safety_state().is_incomplete());
+    Ok(())
+}
+
+#[test]
+fn node_that_committed_does_not_skip_the_view_after_a_restart() -> TestResult {
+    let (mut simulation, height) = start_network(&SimulationConfig::new(2, 4))?;
+    drop_messages(&mut simulation, &[MessageClass::Commit]);
+    run_until_logged(&mut simulation, 0..1, |record| is_commit_vote(record, height))?;
+    withhold_certificates_from_node_0(&mut simulation);
+    restart_nodes(&mut simulation, [0]);
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(simulation.get_replica(0).unwrap().get_view().0, 1);
+    simulation.end_faults();
+    simulation.run_until_recovered(TIMEOUT)?;
+    Ok(())
+}
+
+#[test]
+fn lost_logs_without_a_quorum_pause_the_chain_until_an_operator_acts() -> TestResult {
+    let (mut simulation, height) = start_network(&SimulationConfig::new(3, 7))?;
+    for index in 0..3 {
+        simulation.apply_fault(Fault::DeleteSafetyLog(index));
+        simulation.apply_fault(Fault::Start(index));
+    }
+    simulation.run_for(5 * TIMEOUT)?;
+    restart_nodes(&mut simulation, 0..7);
+    simulation.run_for(5 * TIMEOUT)?;
+    assert!(simulation.get_final_height() < height);
+
+    simulation.apply_fault(Fault::MarkSafetyLogComplete(0));
+    simulation.apply_fault(Fault::Start(0));
+    simulation.run_until_recovered(TIMEOUT)?;
+    Ok(())
+}
+
+/// At height 1 a node votes without a fence, and its log is empty. Neither may mislead it once
+/// the chain has moved on.
+#[test]
+fn genesis_validator_that_starts_late_joins_the_quorum() -> TestResult {
+    let mut simulation = Simulation::new(&SimulationConfig::new(4, 4));
+    simulation.apply_fault(Fault::Crash(0));
+    run_to_height(&mut simulation, Height(12))?;
+    simulation.apply_fault(Fault::Start(0));
+    simulation.run_until(TIMEOUT, "the fence of node 0", |state| {
+        state.get_replica(0).unwrap().is_voting()
+    })?;
+    let fence_height = simulation.get_replica(0).unwrap().get_height();
+    let get_signed_height = |record: &SafetyRecord| match record {
+        SafetyRecord::Vote(vote) => Some(vote.height),
+        SafetyRecord::Proposal(height, _) => Some(*height),
+        _ => None,
+    };
+    let mut heights = simulation.get_safety_records(0).iter().filter_map(get_signed_height);
+    assert!(heights.all(|height| height == Height(1) || height > fence_height));
+
+    simulation.apply_fault(Fault::Crash(1));
+    run_to_height(&mut simulation, Height(fence_height.0 + 3))?;
+    Ok(())
+}
+
+/// The fence of a node with a lost log proves where its old signatures end. Those signatures are
+/// no evidence of a rollback when it later fetches the chain again.
+#[test]
+fn recovered_log_stays_complete_when_the_chain_is_fetched_again() -> TestResult {
+    for seed in 0..20 {
+        let (mut simulation, height) = start_network(&SimulationConfig::new(seed, 4))?;
+        run_to_height(&mut simulation, Height(height.0 + 3))?;
+        simulation.apply_fault(Fault::DeleteSafetyLog(0));
+        simulation.apply_fault(Fault::Start(0));
+        simulation.run_until(TIMEOUT, "the fence of node 0", |state| {
+            state.get_replica(0).unwrap().is_voting()
+        })?;
+        simulation.apply_fault(Fault::RestoreDataDirectory(0, Height(0)));
+        simulation.apply_fault(Fault::Start(0));
+        simulation.run_until_recovered(TIMEOUT)?;
+    }
+    Ok(())
+}
+
+/// The node's signature is in a block on its own disk, which no peer will send it again.
+#[test]
+fn old_log_beside_a_current_data_directory_is_marked_at_start() -> TestResult {
+    let (mut simulation, height) = start_network(&SimulationConfig::new(5, 4))?;
+    // Every certificate now needs node 0.
+    simulation.apply_fault(Fault::Crash(3));
+    run_to_height(&mut simulation, Height(height.0 + 3))?;
+    simulation.apply_fault(Fault::RollBackSafetyLog(0));
+    simulation.apply_fault(Fault::Start(0));
+    assert!(simulation.get_replica(0).unwrap().get_safety_state().is_incomplete());
+    Ok(())
+}
+
+/// The bound is in virtual time, and below the stall timeout of 15 s.
+#[test]
+fn nodes_that_restart_into_a_stall_do_not_wait_for_another() -> TestResult {
+    let (mut simulation, _) = start_network(&SimulationConfig::new(6, 7))?;
+    (0..3).for_each(|index| simulation.apply_fault(Fault::Crash(index)));
+    simulation.run_for(TIMEOUT)?;
+    let next_height = simulation.get_final_height().get_next();
+    (0..3).for_each(|index| simulation.apply_fault(Fault::Start(index)));
+    let resume_time = run_to_height(&mut simulation, next_height)?;
+    assert!(resume_time.as_secs() < 10, "resumed after {resume_time:?}");
+    Ok(())
+}
