@@ -58,6 +58,7 @@ fn check_files(node: &NodeOptions, options: &GlobalOptions) -> Result<()> {
         "data_directory": std::path::absolute(&node.data_directory)?.to_string_lossy(),
         "listen": node.listen,
         "advertise": node.advertise,
+        "region": node.region,
         "api_listen": node.api_listen,
         "metrics_listen": node.metrics_listen,
         "seed_count": node.seeds.len(),
