@@ -56,3 +56,31 @@ impl State {
         if ids.is_empty() { validator_set.to_vec() } else { ids }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use dervanta_types::encoding::{decode, encode};
+    use dervanta_types::{AccountId, Parameters};
+
+    use super::*;
+    use crate::Identity;
+    use crate::ceremony::Ceremony;
+    use crate::local_ceremony::run_local_ceremony;
+
+    #[test]
+    fn omits_no_queued_exit_while_a_group_of_version_1_is_active() {
+        let identities: Vec<_> = (0..8).map(|index| Identity::from_seed(&[index; 32])).collect();
+        let registrations = (identities.iter())
+            .map(|identity| identity.create_registration("node.test:7000".into(), AccountId(0)));
+        let parameters = Parameters { group_count: 2, ..Parameters::default() };
+        let ceremony = Ceremony::new(parameters, registrations.collect(), 1).unwrap();
+        let membership = run_local_ceremony(ceremony, &identities, drop).unwrap().membership;
+        let mut state: State = decode(&encode(&membership)).unwrap();
+        state.churn.exit_queue = vec![ValidatorId(6), ValidatorId(2)];
+        state.version_2_height = Height(1);
+        for (index, expected) in [(0, None), (1, Some(ValidatorId(6)))] {
+            state.groups.active[index].status.activation_height = Height(9);
+            assert_eq!(state.list_omitted_exits(), Vec::from_iter(expected));
+        }
+    }
+}

@@ -1,4 +1,4 @@
-//! The groups that have qualified, and the keys of all that were ever active.
+//! The groups that have qualified, and the terms of those that retired recently.
 
 use std::sync::Arc;
 
@@ -194,6 +194,14 @@ impl Groups {
         let term = self.terms.edit_record(term_index.expect("an active group has a term"));
         term.retirement_height = Some(height);
         group
+    }
+
+    /// Removes the terms of the groups that retired below `height`.
+    pub fn prune_terms(&mut self, height: Height) {
+        let is_old = |term: &GroupTerm| term.retirement_height.is_some_and(|end| end < height);
+        let indices: Vec<_> =
+            (0..self.terms.len()).filter(|&index| is_old(&self.terms[index])).collect();
+        self.terms.remove_records(&indices);
     }
 
     pub fn compute_hash(&self) -> Hash {

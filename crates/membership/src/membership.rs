@@ -7,7 +7,6 @@ use dervanta_types::encoding::Versioned;
 use dervanta_types::{
     Amount, CertifiedState, ChainId, Entry, GroupId, GroupKey, Height, LaneSchedule, Parameters,
     Region, ValidatorId, ValidatorPriority, ValidatorTransaction, ValidatorTransactionBody,
-    select_group_index,
 };
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -201,23 +200,10 @@ impl Membership {
         self.state.groups.tip_group.as_deref()
     }
 
-    /// Returns the term of every group that was ever active, in order of activation.
+    /// Returns the terms of the groups that are active or retired within the evidence period, in
+    /// order of activation.
     pub fn get_group_terms(&self) -> &[GroupTerm] {
         &self.state.groups.terms
-    }
-
-    /// Returns the group of `height`, whose randomness is `randomness`, if the block before it is
-    /// executed. The time is linear in the number of groups that were ever active.
-    pub fn select_past_group(&self, height: Height, randomness: &Hash) -> Option<GroupKey> {
-        let parent_height = height.get_previous().unwrap_or(height);
-        let mut keys: Vec<_> = (self.get_group_terms().iter())
-            .take_while(|term| term.activation_height <= parent_height)
-            .filter(|term| term.retirement_height.is_none_or(|end| parent_height < end))
-            .map(|term| term.key)
-            .collect();
-        keys.sort_unstable_by_key(|key| key.group_id);
-        let is_known = parent_height <= self.state.height && !keys.is_empty();
-        is_known.then(|| keys[select_group_index(randomness, keys.len())])
     }
 
     /// Returns the entries of [`Self::get_active_groups`], in the same order.

@@ -40,6 +40,9 @@ impl<T: Clone + Serialize> Table<T> {
 
     /// Removes the records at `indices`, which ascend, and hashes all others again.
     pub fn remove_records(&mut self, indices: &[usize]) {
+        if indices.is_empty() {
+            return;
+        }
         let rows = self.records.iter().enumerate();
         let remaining_rows = rows.filter(|(index, _)| indices.binary_search(index).is_err());
         *self = Self::new(remaining_rows.map(|(_, record)| record.clone()).collect());

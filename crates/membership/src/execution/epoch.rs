@@ -54,6 +54,8 @@ impl BlockExecution<'_> {
         self.is_recount_due = true;
         self.penalize_absent_members();
         self.prune_registry();
+        let oldest_height = self.height.0.saturating_sub(self.state.bond_lock.height_count);
+        self.state.groups.prune_terms(Height(oldest_height));
     }
 
     /// Updates the stages of the validators that join or leave at the next height.

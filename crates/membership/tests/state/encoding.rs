@@ -27,7 +27,6 @@ fn decoding_rejects_or_exposes_every_changed_byte() {
         assert!(changed.compute_hash() != expected_hash || changed == *state, "byte {index}");
 
         let (height, randomness) = (changed.get_height(), hash_bytes(&[&changed_bytes]));
-        changed.select_past_group(height, &randomness);
         let members = &changed.select_group(&randomness).members;
         for &id in members.iter().chain(changed.get_validator_set(height).iter()) {
             assert!(changed.get_validator_status(id).is_some());

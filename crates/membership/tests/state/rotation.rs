@@ -29,11 +29,6 @@ fn replace_all_validators(validator_count: u32, parameters: Parameters, max_heig
     println!("replaced {validator_count} validators at height {}", chain.get_height());
     assert!(chain.membership.get_active_groups().iter().all(|group| group.id.0 >= group_count));
     assert_eq!(chain.list_slashings(), []);
-
-    for (height, expected) in (1..).map(Height).zip(&chain.selected_keys) {
-        let key = chain.membership.select_past_group(height, &derive_randomness(height));
-        assert_eq!(key.as_ref(), Some(expected), "height {height}");
-    }
 }
 
 #[test]
@@ -79,7 +74,12 @@ fn exit_waits_for_groups_without_exiting_validator() {
 
 #[test]
 fn genesis_lifetimes_are_staggered_and_replacements_are_on_time() {
-    let parameters = Parameters { group_count: 4, group_lifetime: 60, ..create_parameters() };
+    let parameters = Parameters {
+        group_count: 4,
+        group_lifetime: 60,
+        evidence_period: 150,
+        ..create_parameters()
+    };
     let mut chain = TestChain::new(4, parameters);
     let entries = chain.membership.get_active_entries();
     let expiry_heights: Vec<_> =
@@ -121,4 +121,13 @@ fn exits_wait_until_key_log_reaches_fit_group() {
     assert_eq!(chain.list_validators(), [0, 1, 2, 3, 4, 5]);
     chain.has_state_signatures = true;
     chain.advance_until(140, |chain| chain.list_validators() == [2, 3, 4, 5]);
+}
+
+#[test]
+fn retired_groups_leave_the_state_after_the_evidence_period() {
+    let mut chain = TestChain::new(4, Parameters { group_lifetime: 20, ..create_parameters() });
+    chain.advance_to(199);
+    let terms = chain.membership.get_group_terms();
+    let retirement_heights = terms.iter().map(|term| term.retirement_height.map(|height| height.0));
+    assert_eq!(Vec::from_iter(retirement_heights), [Some(180), Some(196), None, None]);
 }
