@@ -8,10 +8,9 @@ use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::Semaphore;
 
 use crate::endpoints::Endpoints;
-use crate::send::{MAX_CONCURRENT_RETRY_COUNT, Pacing};
+use crate::send::Pacing;
 use crate::{
     CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, SendOptions, SendOutcome,
     Signer, VerificationError, VerifiedState, Verifier,
@@ -55,8 +54,7 @@ pub struct Client {
     pub(crate) endpoints: Arc<Endpoints>,
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) checkpoint_store: Option<Arc<CheckpointStore>>,
-    pub(crate) pacing: Arc<Mutex<Pacing>>,
-    pub(crate) retry_permits: Arc<Semaphore>,
+    pub(crate) pacing: Arc<Pacing>,
     highest_statement: Arc<Mutex<Option<StateStatement>>>,
 }
 
@@ -77,15 +75,14 @@ impl Client {
             .await?;
         let checkpoint_store = (config.checkpoint_directory.as_ref())
             .map(|directory| Arc::new(CheckpointStore::new(directory, &expected)));
-        let round_interval_ms = verifier.get_genesis().parameters.round_interval_ms;
+        let pacing = Arc::new(Pacing::new(&verifier.get_genesis().parameters));
         let client = match verifier.get_genesis().version {
             1..=PROTOCOL_VERSION => Ok(Self {
                 config: Arc::new(config),
                 endpoints: Arc::new(endpoints),
                 verifier: Arc::new(verifier),
                 checkpoint_store,
-                retry_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_RETRY_COUNT)),
-                pacing: Arc::new(Pacing::new(Duration::from_millis(round_interval_ms)).into()),
+                pacing,
                 highest_statement: Arc::default(),
             }),
             version => Err(ClientError::UnsupportedVersion(version)),
@@ -100,8 +97,7 @@ impl Client {
     pub fn reset_endpoints(self) -> Self {
         Self {
             endpoints: Arc::new(Endpoints::new(&self.config).expect("`connect` accepted `config`")),
-            retry_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_RETRY_COUNT)),
-            pacing: Arc::new(Pacing::new(self.get_round_interval()).into()),
+            pacing: Arc::new(Pacing::new(&self.get_genesis().parameters)),
             ..self
         }
     }

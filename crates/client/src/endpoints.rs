@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::preferred::PreferredEndpoints;
 use crate::{ClientConfig, ClientError, NodeClient, NodeError};
 
 /// Time for which an endpoint is avoided after a failure. It doubles with each further one.
@@ -25,9 +24,6 @@ const MAX_READ_ATTEMPT_COUNT: usize = 32;
 /// Maximum number of nodes that must repeat an unverifiable answer. Eight random nodes are all
 /// faulty with probability `0.3^8`, below `10^-4`.
 const MAX_CONFIRMATION_COUNT: usize = 8;
-/// Number of preferred endpoints among which an attempt looks for one that is not avoided. It
-/// bounds the factor by which the load of the others rises when most are avoided.
-const PREFERRED_SAMPLE_COUNT: usize = 3;
 
 #[derive(Clone, Copy)]
 struct Health {
@@ -42,7 +38,6 @@ struct Health {
 pub(crate) struct Endpoints {
     nodes: Vec<NodeClient>,
     health: Mutex<Vec<Health>>,
-    preferred: Mutex<PreferredEndpoints>,
     read_timeout: Duration,
 }
 
@@ -62,8 +57,7 @@ impl Endpoints {
         let health =
             Health { failure_count: 0, avoided_until: now, retry_time: now, lacks_index: false };
         let health = Mutex::new(vec![health; nodes.len()]);
-        let preferred = Mutex::new(PreferredEndpoints::new(nodes.len()));
-        Ok(Self { nodes, health, preferred, read_timeout: config.read_timeout })
+        Ok(Self { nodes, health, read_timeout: config.read_timeout })
     }
 
     pub fn count_nodes(&self) -> usize {
@@ -80,28 +74,23 @@ impl Endpoints {
         (self.nodes.len() * 3 / 10 + 1).clamp(2, MAX_CONFIRMATION_COUNT).min(self.nodes.len())
     }
 
-    /// Records that the node proved the inclusion of a transaction that no other node received.
-    pub fn record_delivery(&self, endpoint_index: usize) {
+    /// Records that the node was the first to prove an outcome.
+    pub fn record_success(&self, endpoint_index: usize) {
         self.health.lock()[endpoint_index].failure_count = 0;
-        self.preferred.lock().insert_endpoint(endpoint_index, &mut rand::rng());
     }
 
+    /// Avoids the node for a time.
     pub fn record_failure(&self, endpoint_index: usize, error: &NodeError) {
         let endpoint = self.nodes[endpoint_index].get_endpoint();
         // The debug format escapes the text that the node supplied.
         tracing::debug!(endpoint, ?error, "failing over");
-        if let NodeError::Api { retry_after: Some(retry_after), .. } = error {
-            self.health.lock()[endpoint_index].retry_time =
-                Instant::now() + MAX_RETRY_AFTER.min(*retry_after);
-        }
-        self.preferred.lock().remove_endpoint(endpoint_index);
-        self.avoid_endpoint(endpoint_index);
-    }
-
-    /// Avoids the node for a time. Unlike after a failure, a preferred node stays preferred.
-    pub fn avoid_endpoint(&self, endpoint_index: usize) {
         let now = Instant::now();
         let health = &mut self.health.lock()[endpoint_index];
+        if let NodeError::Api { retry_after: Some(delay), .. }
+        | NodeError::Http { retry_after: Some(delay), .. } = error
+        {
+            health.retry_time = now + MAX_RETRY_AFTER.min(*delay);
+        }
         // Concurrent requests that fail together count as one failure.
         if health.avoided_until <= now {
             health.avoided_until =
@@ -209,9 +198,8 @@ impl Rotation<'_> {
     /// Returns the index of the next endpoint, and the time at which the backoff and its
     /// `Retry-After` allow a request. `busy_indices` must leave an endpoint, and are not selected.
     ///
-    /// Every endpoint is tried once before any is repeated: preferred ones first, and those with
-    /// recent failures last. Ties are random, so that the load of a failed range of nodes does not
-    /// move to one neighbor.
+    /// Every endpoint is tried once before any is repeated, and those with recent failures last. Ties
+    /// are random, so that the load of a failed range of nodes does not move to one neighbor.
     pub fn schedule_attempt(&mut self, busy_indices: &[usize]) -> (usize, Instant) {
         busy_indices.iter().for_each(|&index| self.is_tried[index] = true);
         if !self.is_tried.contains(&false) {
@@ -251,17 +239,11 @@ impl Rotation<'_> {
         let now = Instant::now();
         let health = self.endpoints.health.lock();
         let is_healthy = |index: &usize| health[*index].avoided_until <= now;
-        let sample_preferred = || {
-            let preferred = self.endpoints.preferred.lock();
-            let mut indices = preferred.sample_endpoints(PREFERRED_SAMPLE_COUNT, &mut rand::rng());
-            indices.retain(|&index| !self.is_tried[index]);
-            indices.iter().copied().find(is_healthy).or(indices.first().copied())
-        };
-        if let Some(index) = self.first_index.take().filter(is_healthy).or_else(sample_preferred) {
+        if let Some(index) = self.first_index.take().filter(is_healthy) {
             return (index, health[index].retry_time);
         }
         let untried = (0..health.len()).filter(|&index| !self.is_tried[index]);
-        // An endpoint that keeps failing is probed by first attempts only. After a missed block all
+        // An endpoint that keeps failing is probed by first attempts only. After an outage all
         // are avoided, and the failure count alone separates the faulty ones.
         let get_failure_count =
             |index: &usize| if self.attempt_count == 0 { 0 } else { health[*index].failure_count };

@@ -85,6 +85,15 @@ pub enum NodeError {
         /// Value of the `Retry-After` header.
         retry_after: Option<Duration>,
     },
+    /// The response has an error status without the API's body, as from a proxy. The node may have
+    /// received the request.
+    #[error("HTTP {status} without an error body")]
+    Http {
+        /// HTTP status.
+        status: u16,
+        /// Value of the `Retry-After` header.
+        retry_after: Option<Duration>,
+    },
     /// The node has no receipt for the transaction.
     #[error("the node has no receipt for transaction {0}")]
     NoReceipt(TransactionId),
@@ -96,7 +105,7 @@ pub enum NodeError {
         /// Highest verified height before the request.
         verified_height: Height,
     },
-    /// The node's answer to a submission, or its receipts, are overdue.
+    /// The node had not answered a submission when other nodes proved its outcomes.
     #[error("{0} transactions are still pending")]
     StillPending(usize),
     /// The node refused a transaction that a final block then included.

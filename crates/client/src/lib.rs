@@ -32,7 +32,6 @@ mod http;
 mod keys;
 mod marketplace;
 mod node;
-mod preferred;
 mod read;
 mod send;
 mod signer;

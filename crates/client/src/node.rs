@@ -340,7 +340,7 @@ impl NodeClient {
         }
         Err(match serde_json::from_slice(&body) {
             Ok(error) => NodeError::Api { status: status.as_u16(), error, retry_after },
-            Err(_) => NodeError::InvalidResponse(format!("HTTP {status} without an error body")),
+            Err(_) => NodeError::Http { status: status.as_u16(), retry_after },
         })
     }
 }
@@ -386,8 +386,7 @@ async fn read_response(
 ) -> Result<Response, NodeError> {
     let mut response = request.send().await.map_err(convert_error)?;
     let retry_after = (response.headers().get(RETRY_AFTER))
-        .and_then(|value| value.to_str().ok()?.parse().ok())
-        .map(Duration::from_secs);
+        .and_then(|value| parse_retry_after(value.to_str().ok()?));
     let mut body = BytesMut::new();
     while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
         if body.len() + chunk.len() > max_bytes {
@@ -396,6 +395,13 @@ async fn read_response(
         body.extend_from_slice(&chunk);
     }
     Ok(Response { status: response.status(), retry_after, body: body.freeze() })
+}
+
+/// Parses a number of seconds or an HTTP date.
+fn parse_retry_after(text: &str) -> Option<Duration> {
+    let parse_date =
+        || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
+    text.parse().ok().map(Duration::from_secs).or_else(parse_date)
 }
 
 fn convert_error(error: reqwest::Error) -> NodeError {

@@ -79,6 +79,8 @@ export class NodeError extends DervantaError<
   | 'false_refusal'
 > {
   override readonly name = 'NodeError';
+  /** Value of the `Retry-After` header of a response without the API's body, or 0. */
+  retryAfterMs = 0;
 }
 
 /** One node answered with an error, which is not verifiable. `code` is that of the HTTP API. */

@@ -216,24 +216,30 @@ describe('sending', () => {
       /receipts/,
       changeField('/results/0/receipt_proof/receipt/leaf/outcome', () => ({ failed: 'sold_out' })),
     ],
-    [
-      'still_pending',
-      /transactions|receipts/,
-      () => Response.json({ height: 1_000_000, results: [{ status: 'pending' }] }),
-    ],
     ['lagging', /transactions/, changeField('/height', () => 0)],
   ])('fails over after %s', async (code, pattern, handler) => {
+    // The correct node's receipt would otherwise end the send before the false answer arrives.
+    const delayedUrl = await startProxy(nodeUrl, /receipts/, async ({ forward }) => {
+      await vi.waitUntil(() => code === 'false_refusal' || errorCodes.includes(code), 60_000);
+      return forward();
+    });
     const { client, errorCodes } = await connectThroughProxy(pattern, handler, {
-      endpoints: [nodeUrl],
+      endpoints: [delayedUrl],
     });
     expect((await client.executeOperation(seller, TRANSFER)).status).toBe('applied');
     expect(errorCodes).toContain(code);
   });
 
-  test('fetches a withheld receipt from another node', async () => {
-    const withholdAnswer = () => new Promise<Response>(() => undefined);
+  test.each<[string, RegExp, ProxyHandler]>([
+    ['withholds the receipt', /receipts/, () => new Promise<Response>(() => undefined)],
+    [
+      'drops the transaction',
+      /transactions|receipts/,
+      () => Response.json({ height: 1_000_000, results: [{ status: 'pending' }] }),
+    ],
+  ])('succeeds if the first node %s', async (_, pattern, handler) => {
     const options = { endpoints: [nodeUrl], requestTimeoutMs: 3_600_000 };
-    const { client } = await connectThroughProxy(/receipts/, withholdAnswer, options);
+    const { client } = await connectThroughProxy(pattern, handler, options);
     expect((await client.executeOperation(seller, TRANSFER)).status).toBe('applied');
   });
 

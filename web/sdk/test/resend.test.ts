@@ -3,7 +3,6 @@
 import { afterEach, beforeEach, expect, test, vi } from 'vitest';
 import type { ChainView } from '../src/chain-view.js';
 import { Endpoints } from '../src/network/endpoints.js';
-import { PreferredNodes } from '../src/network/preferred-nodes.js';
 import { Pacing } from '../src/send/pacing.js';
 import { sendTransactions } from '../src/send/send.js';
 import { waitUntil } from '../src/timing.js';
@@ -14,7 +13,14 @@ const CHAIN_ID = '00'.repeat(32);
 const TRANSFER = { type: 'transfer', recipient: 2, amount: 5n } as const;
 const TRANSACTION = new Signer(1, new Uint8Array(32)).signOperation(CHAIN_ID, 50, TRANSFER);
 
-type Fault = 'silent' | 'lagging' | 'overloaded' | 'refusing';
+type Fault =
+  | 'silent'
+  | 'lagging'
+  | 'overloaded'
+  | 'proxy_delay'
+  | 'proxy_date'
+  | 'refusing'
+  | 'refusing_behind';
 
 beforeEach(() => {
   vi.useFakeTimers({ now: 1_000_000 });
@@ -27,37 +33,54 @@ afterEach(() => {
   vi.restoreAllMocks();
 });
 
-/** Simulates 12 nodes, of which the first have `faults`. Block 10 was sealed 1 s ago. */
-function simulateNetwork(faults: Fault[] = [], nodeCount = 12) {
-  const chain = { height: 10, timestampMs: Date.now() - 1000 };
+/** Simulates 12 nodes, of which the first have `faults`. Height 10 is verified. */
+function simulateNetwork(faults: Fault[] = [], nodeCount = 12, roundTripMs = 0) {
+  const chain = { height: 10 };
   const startTimeMs = performance.now();
   const submissions: { nodeIndex: number; timeMs: number }[] = [];
-  const counts = { poll: 0 };
+  const counts = { openPolls: 0, maxOpenPolls: 0, maxQueries: 0 };
 
   vi.spyOn(globalThis, 'fetch').mockImplementation(async (url, options) => {
     const [{ port, pathname }, signal] = [url as URL, options?.signal ?? undefined];
     const nodeIndex = Number(port) - 1;
     const fault = faults[nodeIndex];
+    const request = JSON.parse(options?.body as string) as {
+      wait_ms: number;
+      queries?: unknown[];
+      transactions: unknown[];
+    };
+    const results = (request.queries ?? request.transactions).map(() => ({ status: 'pending' }));
     if (pathname === '/v1/receipts') {
-      counts.poll++;
-      const request = JSON.parse(options?.body as string) as { wait_ms: number };
-      await waitUntil(performance.now() + request.wait_ms, signal);
+      counts.maxOpenPolls = Math.max(counts.maxOpenPolls, ++counts.openPolls);
+      counts.maxQueries = Math.max(counts.maxQueries, results.length);
+      await waitUntil(performance.now() + request.wait_ms, signal).finally(
+        () => counts.openPolls--,
+      );
     } else submissions.push({ nodeIndex, timeMs: performance.now() - startTimeMs });
-    if (fault === 'silent') await waitUntil(Infinity, signal);
+    await waitUntil(fault === 'silent' ? Infinity : performance.now() + roundTripMs, signal);
     const height = fault === 'lagging' ? chain.height - 2 : chain.height;
     if (fault === 'overloaded') {
       const headers = { 'retry-after': '1' };
       return Response.json({ code: 'overloaded', message: '', height }, { status: 429, headers });
     }
+    if (fault === 'proxy_delay' || fault === 'proxy_date') {
+      const value = fault === 'proxy_delay' ? '1' : new Date(Date.now() + 1000).toUTCString();
+      return new Response('<html>', { status: 503, headers: { 'retry-after': value } });
+    }
+    if (fault === 'refusing_behind') {
+      return Response.json(
+        { code: 'unknown_sender', message: '', height: height - 1 },
+        { status: 400 },
+      );
+    }
     if (fault === 'refusing') {
       return Response.json({ code: 'insufficient_fee', message: '', height }, { status: 400 });
     }
-    return Response.json({ height, results: [{ status: 'pending' }] });
+    return Response.json({ height, results });
   });
 
   const view = {
     keys: { chainId: CHAIN_ID },
-    highestStatement: { ...chain },
     highestHeight: chain.height,
   };
   const urls = Array.from({ length: nodeCount }, (_, index) => `http://127.0.0.1:${index + 1}`);
@@ -77,65 +100,78 @@ function simulateNetwork(faults: Fault[] = [], nodeCount = 12) {
   }
 
   const listTimes = () => submissions.map(({ timeMs }) => timeMs);
-  return { chain, context, submissions, counts, listTimes, sendUntilTimeout };
+  return { context, submissions, counts, listTimes, sendUntilTimeout };
 }
 
-test('submits and polls once until the receipts of the due block are expected', async () => {
-  const { submissions, counts, sendUntilTimeout } = simulateNetwork();
-  await sendUntilTimeout(5900);
-  expect([submissions.length, counts.poll]).toEqual([1, 1]);
+test('uses one node for a second, and then five', async () => {
+  const { submissions, listTimes, sendUntilTimeout } = simulateNetwork();
+  await sendUntilTimeout(6900);
+  expect(listTimes()).toEqual([0, 1000, 1020, 1060, 1140]);
+  expect(new Set(submissions.map(({ nodeIndex }) => nodeIndex)).size).toBe(5);
   expect(vi.getTimerCount()).toBe(0);
 });
 
-test('hedges each unanswered submission', async () => {
-  const { listTimes, sendUntilTimeout } = simulateNetwork(['silent', 'silent']);
+test('adds two nodes after each 250 ms without an acceptance', async () => {
+  const { listTimes, sendUntilTimeout } = simulateNetwork(['silent', 'silent', 'silent']);
   await sendUntilTimeout(5000);
-  expect(listTimes()).toEqual([0, 500, 1000]);
+  expect(listTimes()).toEqual([0, 250, 270, 500, 580]);
 });
 
 test('leaves a lagging node at once', async () => {
   const { listTimes, sendUntilTimeout } = simulateNetwork(['lagging']);
-  await sendUntilTimeout(5000);
+  await sendUntilTimeout(900);
   expect(listTimes()).toEqual([0, 10]);
 });
 
-test('resends one grace period after another receipt reveals the due block', async () => {
-  const { context, listTimes, sendUntilTimeout } = simulateNetwork();
-  setTimeout(() => (context.pacing.receiptHeight = 11), 4400);
-  await sendUntilTimeout(5900);
-  expect(listTimes()).toEqual([0, 5500, 5520]);
-});
-
-test('widens after each of two missed blocks', async () => {
-  const { chain, submissions, context, listTimes, sendUntilTimeout } = simulateNetwork();
-  for (const timeMs of [5000, 10_000, 15_000]) {
-    setTimeout(() => {
-      Object.assign(chain, { height: chain.height + 1, timestampMs: Date.now() - 1000 });
-      Object.assign(context.view, { highestStatement: { ...chain } });
-    }, timeMs);
-  }
-  await sendUntilTimeout(17_000);
-  expect(listTimes().map((timeMs) => Math.floor(timeMs / 1000))).toEqual([0, 6, 6, 11, 11, 11]);
-  expect(new Set(submissions.map(({ nodeIndex }) => nodeIndex)).size).toBe(6);
-});
-
-test('doubles the pending timeout during a pause', async () => {
+test('replaces one node after each pending timeout, which doubles', async () => {
   const { listTimes, sendUntilTimeout } = simulateNetwork();
-  await sendUntilTimeout(40_000);
-  expect(listTimes().map((timeMs) => Math.floor(timeMs / 1000))).toEqual([0, 7, 7, 21, 21]);
+  await sendUntilTimeout(60_000);
+  expect(listTimes().slice(5)).toEqual([7000, 21_000, 49_000]);
 });
 
-test('limits the resends of many transactions during a pause', async () => {
-  const { submissions, sendUntilTimeout } = simulateNetwork();
-  // Without the budget, the first pending timeout would cause 600 resends.
-  await sendUntilTimeout(8000, 300);
-  expect(submissions.length - 300).toBe(512);
+test('limits the redundant attempts of one send and of a client', async () => {
+  const single = simulateNetwork(['silent', ...Array<Fault>(11).fill('overloaded')]);
+  await single.sendUntilTimeout(60_000);
+  expect(single.submissions.length).toBe(1 + 8);
+  const many = simulateNetwork();
+  await many.sendUntilTimeout(6000, 300);
+  expect(many.submissions.length).toBe(300 + 384);
 });
 
-test('respects Retry-After', async () => {
-  const { listTimes, sendUntilTimeout } = simulateNetwork(['overloaded'], 1);
-  await sendUntilTimeout(2500);
-  expect(listTimes()).toEqual([0, 1000, 2000]);
+test('holds three connections to a node for any number of polls', async () => {
+  const { counts, sendUntilTimeout } = simulateNetwork([], 1);
+  await sendUntilTimeout(5000, 12);
+  expect(counts.maxOpenPolls).toBe(3);
+  expect(counts.maxQueries).toBeGreaterThanOrEqual(9);
+});
+
+test.each<Fault>(['overloaded', 'proxy_delay', 'proxy_date'])(
+  'respects Retry-After: %s',
+  async (fault) => {
+    const { listTimes, sendUntilTimeout } = simulateNetwork([fault], 1);
+    await sendUntilTimeout(2500);
+    expect(listTimes()).toEqual([0, 1000, 2000]);
+  },
+);
+
+test('does not believe a refusal from below the verified height', async () => {
+  expect(await simulateNetwork(['refusing_behind'], 1).sendUntilTimeout(9000)).toBe('unknown');
+});
+
+test('repeats a refused submission until the node could catch up', async () => {
+  const faults: Fault[] = ['refusing'];
+  const { counts, sendUntilTimeout } = simulateNetwork(faults, 1);
+  setTimeout(() => faults.pop(), 900);
+  expect([await sendUntilTimeout(5000), counts.maxOpenPolls]).toEqual(['unknown', 1]);
+});
+
+test('refuses a large batch in few requests, although each outlasts the hedge delay', async () => {
+  const { context, submissions } = simulateNetwork(Array<Fault>(12).fill('refusing'), 12, 600);
+  const transactions = Array.from({ length: 1000 }, () => TRANSACTION);
+  const results = sendTransactions(context, transactions, {});
+  await vi.advanceTimersByTimeAsync(61_000);
+  expect(new Set((await results).map(({ status }) => status))).toEqual(new Set(['refused']));
+  expect(submissions.length).toBeLessThan(100);
 });
 
 test.each<[Fault, string]>([
@@ -145,22 +181,4 @@ test.each<[Fault, string]>([
 ])('after a node that is %s, refusals give %s', async (fault, expectedStatus) => {
   const { sendUntilTimeout } = simulateNetwork([fault, 'refusing', 'refusing'], 3);
   expect(await sendUntilTimeout(3000)).toBe(expectedStatus);
-});
-
-test('starts at a node that has delivered a receipt', async () => {
-  vi.spyOn(Math, 'random').mockReturnValue(0.1);
-  const { context, submissions, sendUntilTimeout } = simulateNetwork();
-  for (const node of context.endpoints.nodes.slice(7, 8)) context.endpoints.recordDelivery(node);
-  await sendUntilTimeout(100);
-  expect(submissions).toEqual([{ nodeIndex: 7, timeMs: 0 }]);
-});
-
-test('applies the preference in proportion to the number of preferred nodes', () => {
-  const nodes = new PreferredNodes<number>(10_000);
-  for (let index = 0; index < 64; index++) nodes.addNode(index);
-  const countSamples = (randomValue: number) => {
-    vi.spyOn(Math, 'random').mockReturnValue(randomValue);
-    return nodes.sampleNodes(1).length;
-  };
-  expect([0.005, 0.01, 0.49, 0.5].map(countSamples)).toEqual([0, 1, 1, 0]);
 });

@@ -50,8 +50,8 @@ impl ToSchema for SubmitBody {
 
 /// Submits signed transactions.
 ///
-/// Sending the same bytes again, to any node, is harmless. If every transaction is refused, the
-/// response is the first one's error.
+/// Sending the same bytes again, to any node, is harmless. If every transaction is refused with the
+/// same code, the response is the first one's error.
 #[utoipa::path(
     post,
     path = "/v1/transactions",
@@ -73,9 +73,9 @@ async fn submit_transactions(
     };
     check_count(&context, "transaction count", transactions.len(), MAX_REQUEST_ENTRY_COUNT)?;
     let response = context.submit_transactions(transactions.into()).await?;
-    let is_refused = response.results.iter().all(|result| result.error.is_some());
+    let mut codes = response.results.iter().map(|result| Some(result.error.as_ref()?.code));
     match response.results.first().and_then(|result| result.error.as_ref()) {
-        Some(error) if is_refused => Err(HttpError(error.clone())),
+        Some(error) if codes.all(|code| code == Some(error.code)) => Err(HttpError(error.clone())),
         _ => Ok((Extension(HasEffect), Json(response))),
     }
 }

@@ -2,7 +2,6 @@
 
 use dervanta_types::Height;
 use dervanta_types::api::*;
-use futures::future::join_all;
 
 use crate::VerificationError::MissingField;
 use crate::read::check_entry_count;
@@ -10,11 +9,11 @@ use crate::{NodeClient, NodeError};
 
 /// Number of blocks by which a node may trail the verified height and still forward transactions.
 const MAX_LAG_BLOCK_COUNT: u64 = 1;
+/// Maximum number of characters of a message that is repeated for other transactions.
+const MAX_QUOTED_LENGTH: usize = 300;
 
 /// One node's answer to a batch.
 pub(super) struct Submission {
-    /// The height that the node stated, if it gave a result for each transaction.
-    pub height: Option<Height>,
     /// One admission for each transaction, in order.
     pub admissions: Vec<Admission>,
     /// Whether the node says that it has every outcome, so that a poll would not wait.
@@ -33,18 +32,21 @@ pub(super) enum Admission {
 }
 
 impl Admission {
-    fn from_error(error: NodeError) -> Self {
+    /// A node below `verified_height` may lack the sender, its key or its coins, so its refusal is
+    /// no verdict.
+    fn from_error(error: NodeError, verified_height: Height) -> Self {
         use ErrorCode::*;
         match error {
             NodeError::Api { error, .. }
-                if matches!(
-                    error.code,
-                    MalformedTransaction
-                        | InvalidSignature
-                        | UnknownSender
-                        | ExpiryTooFar
-                        | InsufficientFee
-                ) =>
+                if error.height >= verified_height
+                    && matches!(
+                        error.code,
+                        MalformedTransaction
+                            | InvalidSignature
+                            | UnknownSender
+                            | ExpiryTooFar
+                            | InsufficientFee
+                    ) =>
             {
                 Self::Refused(error)
             }
@@ -52,11 +54,12 @@ impl Admission {
         }
     }
 
-    fn from_result(result: SubmitResult) -> Self {
+    fn from_result(result: SubmitResult, verified_height: Height) -> Self {
         match (result.status, result.error) {
-            (TransactionStatus::Refused, Some(error)) => {
-                Self::from_error(NodeError::Api { status: 200, error, retry_after: None })
-            }
+            (TransactionStatus::Refused, Some(error)) => Self::from_error(
+                NodeError::Api { status: 200, error, retry_after: None },
+                verified_height,
+            ),
             (TransactionStatus::Refused, None) => Self::Failed(MissingField("error").into()),
             _ => Self::Accepted,
         }
@@ -77,34 +80,9 @@ pub(super) async fn submit_batch(
     transactions: Vec<EncodedTransaction>,
     verified_height: Height,
 ) -> Submission {
+    let transaction_count = transactions.len();
     let request = SubmitRequest { transactions };
-    match send_submission(node, &request, verified_height).await {
-        // A node that refuses a whole batch names only the first transaction's cause.
-        Submission { height: None, mut admissions, .. }
-            if matches!(admissions[0], Admission::Refused(_)) =>
-        {
-            let others = request.transactions.into_iter().skip(1).map(|transaction| async move {
-                let request = SubmitRequest { transactions: vec![transaction] };
-                send_submission(node, &request, verified_height).await
-            });
-            let others = join_all(others).await;
-            let height = others.iter().filter_map(|other| other.height).max();
-            admissions.truncate(1);
-            admissions.extend(others.into_iter().flat_map(|other| other.admissions));
-            Submission { height, admissions, is_decided: false }
-        }
-        submission => submission,
-    }
-}
-
-/// Sends one request. An error of the request as a whole is the admission of every transaction.
-async fn send_submission(
-    node: &NodeClient,
-    request: &SubmitRequest,
-    verified_height: Height,
-) -> Submission {
-    let transaction_count = request.transactions.len();
-    let response = node.submit_transactions(request).await.and_then(|response| {
+    let response = node.submit_transactions(&request).await.and_then(|response| {
         check_entry_count(transaction_count, response.results.len())?;
         match response.height {
             height if height.0.saturating_add(MAX_LAG_BLOCK_COUNT) < verified_height.0 => {
@@ -114,15 +92,28 @@ async fn send_submission(
         }
     });
     match response {
-        Ok(SubmitResponse { height, results }) => {
+        Ok(SubmitResponse { results, .. }) => {
             let is_decided =
                 results.iter().all(|result| result.status != TransactionStatus::Pending);
-            let admissions = results.into_iter().map(Admission::from_result).collect();
-            Submission { height: Some(height), admissions, is_decided }
+            let admissions = results
+                .into_iter()
+                .map(|result| Admission::from_result(result, verified_height))
+                .collect();
+            Submission { admissions, is_decided }
         }
         Err(error) => {
-            let admissions = vec![Admission::from_error(error); transaction_count];
-            Submission { height: None, admissions, is_decided: false }
+            let mut admissions =
+                vec![Admission::from_error(error, verified_height); transaction_count];
+            // The code applies to each transaction, but the message names only the first one's values.
+            for admission in &mut admissions[1..] {
+                if let Admission::Refused(error) = admission {
+                    error.message = format!(
+                        "as for an earlier transaction of the batch: {:.MAX_QUOTED_LENGTH$}",
+                        error.message
+                    );
+                }
+            }
+            Submission { admissions, is_decided: false }
         }
     }
 }

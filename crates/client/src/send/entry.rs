@@ -17,9 +17,10 @@ pub(super) struct Entry<'a> {
     /// Number of submissions, except those that certainly left the transaction with no node. It
     /// includes those that are unanswered or cancelled.
     pub holder_count: usize,
-    /// Distinct endpoints that refused the transaction while no other could hold it.
+    /// Whether a node has claimed to hold the transaction.
+    pub is_accepted: bool,
+    /// Distinct endpoints that refused the transaction.
     pub refusing_endpoints: Vec<usize>,
-    refusal: Option<ApiError>,
 }
 
 impl<'a> Entry<'a> {
@@ -30,8 +31,8 @@ impl<'a> Entry<'a> {
             transaction,
             is_resolved: false,
             holder_count: 0,
+            is_accepted: false,
             refusing_endpoints: Vec::new(),
-            refusal: None,
         }
     }
 
@@ -42,20 +43,17 @@ impl<'a> Entry<'a> {
     /// Records the answer to a submission that `holder_count` includes.
     pub fn record_admission(&mut self, endpoint_index: usize, admission: &Admission) {
         self.holder_count -= usize::from(!admission.is_possibly_accepted());
-        if let Admission::Refused(error) = admission
-            && self.holder_count == 0
+        self.is_accepted |= matches!(admission, Admission::Accepted);
+        if matches!(admission, Admission::Refused(_))
             && !self.refusing_endpoints.contains(&endpoint_index)
         {
             self.refusing_endpoints.push(endpoint_index);
-            self.refusal = Some(error.clone());
         }
     }
 
-    /// Returns the refusal if `confirmation_count` nodes gave one and none can hold the transaction.
-    pub fn get_confirmed_refusal(&self, confirmation_count: usize) -> Option<SendOutcome> {
-        let is_confirmed =
-            self.holder_count == 0 && self.refusing_endpoints.len() >= confirmation_count;
-        self.refusal.as_ref().filter(|_| is_confirmed).cloned().map(SendOutcome::Refused)
+    /// Returns whether `confirmation_count` nodes refused the transaction, and none accepted it.
+    pub fn has_enough_refusals(&self, confirmation_count: usize) -> bool {
+        !self.is_accepted && self.refusing_endpoints.len() >= confirmation_count
     }
 
     /// Returns the outcome that `result` proves, or `None` if it claims none.

@@ -8,7 +8,6 @@ mod attempt;
 mod chunk;
 mod entry;
 mod pacing;
-mod timing;
 
 use std::time::Duration;
 
@@ -20,14 +19,11 @@ use parking_lot::Mutex;
 use self::chunk::Chunk;
 use self::entry::Entry;
 pub(crate) use self::pacing::Pacing;
-use self::timing::Timing;
 use crate::Client;
 
 /// Maximum number of transactions in one request. At [`MAX_TRANSACTION_BYTES`] each, their hex
 /// encoding takes 1 MiB.
 const MAX_CHUNK_LENGTH: usize = 128;
-/// Maximum number of chunks that a client retries at once.
-pub(crate) const MAX_CONCURRENT_RETRY_COUNT: usize = 128;
 
 /// Settings of one [`Client::send_transactions`] call.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -106,9 +102,5 @@ impl Client {
         }
         // Genesis holds no transactions, and has no history entry to prove that.
         (body.expiry == Height(0)).then_some(SendOutcome::Expired)
-    }
-
-    fn get_timing(&self) -> Timing {
-        Timing::new(&self.get_genesis().parameters)
     }
 }

@@ -1,68 +1,85 @@
-//! What all sends of one client share: the evidence and the budget for resends.
+//! When a send uses further nodes, and the budgets for that, which all sends of a client share.
 
 use std::time::Duration;
 
-use dervanta_types::Height;
-use tokio::time::Instant;
+use dervanta_types::Parameters;
+use tokio::sync::Semaphore;
 
-/// Maximum number of tokens. Each pays for one submission to a further node.
-const MAX_TOKEN_COUNT: f64 = 512.0;
-/// Tokens that accrue without outcomes. They bound the resends during a pause.
-const TOKENS_PER_ROUND: f64 = 32.0;
-/// Reciprocal of the weight of a new sample in the mean submission time.
-const SMOOTHING_FACTOR: u32 = 16;
-/// Ratio of the hedge delay to the mean submission time.
-const HEDGE_FACTOR: u32 = 3;
+/// Maximum number of concurrent attempts for transactions that another attempt has too.
+const MAX_REDUNDANT_ATTEMPT_COUNT: usize = 512;
+/// The part of those that is reserved for transactions that no node has accepted.
+const HEDGE_RESERVE_COUNT: usize = 128;
+/// Maximum number of chunks that a client retries at once.
+const MAX_CONCURRENT_RETRY_COUNT: usize = 128;
+/// Number of nodes after one hedge delay without an acceptance.
+const HEDGED_WIDTH: usize = 3;
+/// Five random nodes are all faulty with probability `0.3^5`, or 0.24%.
+const FULL_WIDTH: usize = 5;
+/// Number of hedge delays after which an accepted transaction has [`FULL_WIDTH`] too. By then a
+/// correct node has put it in a lane, so that the others need not forward it.
+const SPREAD_STEP_COUNT: u32 = 4;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(10);
+/// Number of network delays from a block's timestamp to its receipts, with a margin.
+const RECEIPT_DELAY_COUNT: u32 = 4;
+/// The pending timeout doubles at most this many times.
+const MAX_DOUBLING_COUNT: u32 = 3;
 
-/// Limits resends to about one for each completed chunk, so that they cannot multiply the load of
-/// a chain that completes few.
 pub(crate) struct Pacing {
     round_interval: Duration,
-    token_count: f64,
-    refill_time: Instant,
-    mean_submission_time: Duration,
-    /// Highest block that is proven to include a transaction of this client.
-    pub(super) receipt_height: Height,
+    network_delay: Duration,
+    redundancy_permits: Semaphore,
+    retry_permits: Semaphore,
 }
 
+pub(super) type Permit<'a> = tokio::sync::SemaphorePermit<'a>;
+
 impl Pacing {
-    pub fn new(round_interval: Duration) -> Self {
+    pub fn new(parameters: &Parameters) -> Self {
         Self {
-            round_interval: round_interval.max(Duration::from_millis(1)),
-            token_count: MAX_TOKEN_COUNT,
-            refill_time: Instant::now(),
-            mean_submission_time: Duration::ZERO,
-            receipt_height: Height(0),
+            round_interval: Duration::from_millis(parameters.round_interval_ms),
+            network_delay: Duration::from_millis(parameters.network_delay_ms),
+            redundancy_permits: Semaphore::new(MAX_REDUNDANT_ATTEMPT_COUNT),
+            retry_permits: Semaphore::new(MAX_CONCURRENT_RETRY_COUNT),
         }
     }
 
-    /// Takes at most `max_count` tokens, and returns their number.
-    pub(super) fn take_tokens(&mut self, max_count: usize, now: Instant) -> usize {
-        let round_count = (now - self.refill_time).div_duration_f64(self.round_interval);
-        self.refill_time = self.refill_time.max(now);
-        self.add_tokens(round_count * TOKENS_PER_ROUND);
-        let count = max_count.min(self.token_count as usize);
-        self.token_count -= count as f64;
-        count
+    /// Returns the time between two steps of [`Self::get_width`].
+    pub(super) fn get_hedge_delay(&self) -> Duration {
+        (self.network_delay / 2).max(MIN_HEDGE_DELAY)
     }
 
-    pub(super) fn record_completed_chunk(&mut self) {
-        self.add_tokens(1.0);
+    /// Returns the time in which a transaction or a final block normally reaches every node.
+    pub(super) fn get_spread_delay(&self) -> Duration {
+        self.get_hedge_delay() * SPREAD_STEP_COUNT
     }
 
-    pub(super) fn record_submission_time(&mut self, time: Duration) {
-        self.mean_submission_time =
-            (self.mean_submission_time * (SMOOTHING_FACTOR - 1) + time) / SMOOTHING_FACTOR;
+    /// Returns the number of nodes that should have a transaction, `age` after its send started.
+    pub(super) fn get_width(&self, age: Duration, is_accepted: bool) -> usize {
+        match (age.div_duration_f64(self.get_hedge_delay()) as u32, is_accepted) {
+            (0, _) | (..SPREAD_STEP_COUNT, true) => 1,
+            (1, false) => HEDGED_WIDTH,
+            _ => FULL_WIDTH,
+        }
     }
 
-    /// Returns the time after which an unanswered submission also goes to another node. It grows
-    /// when all nodes are slow.
-    pub(super) fn get_hedge_delay(&self, network_delay: Duration) -> Duration {
-        network_delay.max(self.mean_submission_time * HEDGE_FACTOR)
+    /// Returns the time after which a chunk replaces one of its nodes, after `timeout_count` such
+    /// timeouts.
+    pub(super) fn get_pending_timeout(&self, timeout_count: u32) -> Duration {
+        (self.round_interval + self.network_delay * RECEIPT_DELAY_COUNT)
+            * (1 << timeout_count.min(MAX_DOUBLING_COUNT))
     }
 
-    fn add_tokens(&mut self, count: f64) {
-        self.token_count = MAX_TOKEN_COUNT.min(self.token_count + count);
+    /// Returns the permit of a redundant attempt, unless the budget is exhausted.
+    pub(super) fn take_redundancy_permit(&self, is_accepted: bool) -> Option<Permit<'_>> {
+        let reserved_count = if is_accepted { HEDGE_RESERVE_COUNT } else { 0 };
+        let permit = self.redundancy_permits.try_acquire().ok();
+        permit.filter(|_| self.redundancy_permits.available_permits() >= reserved_count)
+    }
+
+    /// Waits for the permit to start over after every attempt has failed. In an overload, thousands
+    /// of retries at once would all time out, and so keep the overload going.
+    pub(super) async fn acquire_retry_permit(&self) -> Permit<'_> {
+        self.retry_permits.acquire().await.expect("the semaphore is never closed")
     }
 }
 
@@ -70,27 +87,22 @@ impl Pacing {
 mod tests {
     use super::*;
 
-    const ROUND_INTERVAL: Duration = Duration::from_secs(5);
-
     #[test]
-    fn refills_tokens_by_time_and_by_completed_chunks() {
-        let mut pacing = Pacing::new(ROUND_INTERVAL);
-        let now = Instant::now();
-        assert_eq!(pacing.take_tokens(10_000, now), 512);
-        assert_eq!(pacing.take_tokens(1, now), 0);
-        pacing.record_completed_chunk();
-        assert_eq!(pacing.take_tokens(2, now), 1);
-        assert_eq!(pacing.take_tokens(10_000, now + 8 * ROUND_INTERVAL), 256);
-        assert_eq!(pacing.take_tokens(10_000, now + 1000 * ROUND_INTERVAL), 512);
+    fn widens_after_250_ms_without_an_acceptance_and_after_a_second_in_any_case() {
+        let pacing = Pacing::new(&Parameters::default());
+        let list_widths = |is_accepted| {
+            [249, 250, 500, 999, 1000]
+                .map(|age_ms| pacing.get_width(Duration::from_millis(age_ms), is_accepted))
+        };
+        assert_eq!([false, true].map(list_widths), [[1, 3, 5, 5, 5], [1, 1, 1, 1, 5]]);
     }
 
     #[test]
-    fn raises_hedge_delay_when_all_submissions_are_slow() {
-        let (mut pacing, network_delay) = (Pacing::new(ROUND_INTERVAL), Duration::from_millis(500));
-        let slow_time = Duration::from_secs(2);
-        pacing.record_submission_time(slow_time);
-        assert_eq!(pacing.get_hedge_delay(network_delay), network_delay);
-        (0..16).for_each(|_| pacing.record_submission_time(slow_time));
-        assert!(pacing.get_hedge_delay(network_delay) > slow_time);
+    fn reserves_permits_for_transactions_that_no_node_has_accepted() {
+        let pacing = Pacing::new(&Parameters::default());
+        let permits = [true, false].map(|is_accepted| {
+            std::iter::from_fn(|| pacing.take_redundancy_permit(is_accepted)).collect::<Vec<_>>()
+        });
+        assert_eq!(permits.each_ref().map(Vec::len), [384, 128]);
     }
 }

@@ -1,11 +1,12 @@
 //! When a transaction goes to further nodes. The tests produce each block, and a round and a
 //! request timeout last an hour, so only the rule under test can cause a resend.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_client::*;
-use dervanta_types::api::{EncodedTransaction, SubmitRequest};
+use dervanta_types::api::{EncodedTransaction, ReceiptsRequest, SubmitRequest};
 use dervanta_types::*;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -14,11 +15,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::mock::Fault::*;
 use crate::mock::*;
-use crate::send::{TRANSFER, is_applied};
+use crate::send::{TRANSFER, is_applied, send_all, sign_transfers};
 
 const HOUR: Duration = Duration::from_secs(3600);
-const NETWORK_DELAY: Duration = Duration::from_secs(1);
-/// Shorter than the longest poll, whose end would reveal the node's height.
+const NETWORK_DELAY: Duration = Duration::from_millis(200);
 const TEST_TIMEOUT: Duration = Duration::from_secs(25);
 
 struct Fixture {
@@ -35,20 +35,19 @@ struct PendingSend {
 
 impl Fixture {
     async fn start_nodes(faults: &[Fault]) -> Self {
-        Self::start_with_timing(faults, HOUR, Duration::ZERO).await
+        Self::start_with_timing(faults, HOUR, NETWORK_DELAY).await
     }
 
-    /// The client has verified height 3, whose timestamp is `block_age` old.
+    /// The client has verified height 3, unless a node fails reads.
     async fn start_with_timing(
         faults: &[Fault],
         round_interval: Duration,
-        block_age: Duration,
+        network_delay: Duration,
     ) -> Self {
         let mut chain = create_chain_with_delay(
             round_interval.as_millis() as u64,
-            NETWORK_DELAY.as_millis() as u64,
+            network_delay.as_millis() as u64,
         );
-        chain.clock_lag = block_age;
         (0..3).for_each(|_| chain.produce_block(&[]));
         let chain = Arc::new(Mutex::new(chain));
         let exchanges = Arc::new(Mutex::new(Vec::new()));
@@ -62,7 +61,10 @@ impl Fixture {
         let client = Client::connect(config).await.unwrap();
         // A stalled node would hold the read for the request timeout, and one that fails it would
         // be avoided.
-        if !faults.iter().any(|fault| matches!(fault, Stall | RetryLater | Overloaded)) {
+        if !faults
+            .iter()
+            .any(|fault| matches!(fault, Stall | RetryLater | ProxyDelay | ProxyDate | Overloaded))
+        {
             client.get_state().await.unwrap();
         }
         exchanges.lock().clear();
@@ -70,8 +72,16 @@ impl Fixture {
     }
 
     fn start_send(&self, first_endpoint_index: Option<usize>) -> PendingSend {
+        self.start_send_with_expiry(first_endpoint_index, Height(50))
+    }
+
+    fn start_send_with_expiry(
+        &self,
+        first_endpoint_index: Option<usize>,
+        expiry: Height,
+    ) -> PendingSend {
         let transaction =
-            create_signer(1).sign_operation(&self.client.get_chain_id(), Height(50), TRANSFER);
+            create_signer(1).sign_operation(&self.client.get_chain_id(), expiry, TRANSFER);
         let (client, copy) = (self.client.clone(), transaction.clone());
         let options = SendOptions { timeout: TEST_TIMEOUT, first_endpoint_index };
         let task = tokio::spawn(async move { client.send_transaction(&copy, options).await });
@@ -123,107 +133,91 @@ async fn hedges_unanswered_submission() {
 }
 
 #[tokio::test]
-async fn leaves_lagging_node_before_the_next_block() {
-    let fixture = Fixture::start_nodes(&[Lagging, Honest]).await;
+async fn leaves_lagging_node_at_once() {
+    let fixture = Fixture::start_with_timing(&[Lagging, Honest], HOUR, HOUR).await;
     assert_eq!(fixture.complete_send(fixture.start_send(Some(0)), 2).await, [0, 1]);
 }
 
-/// The node never answers the poll, so only the other transaction's receipt reveals the block.
 #[tokio::test]
-async fn fetches_late_receipt_from_another_node() {
+async fn reaches_the_next_block_and_its_receipt_with_one_correct_node_of_five() {
+    for fault in [DropPending, WithheldReceipts] {
+        let fixture = Fixture::start_nodes(&[fault, fault, fault, fault, Honest]).await;
+        assert_eq!(fixture.complete_send(fixture.start_send(Some(0)), 5).await.len(), 5);
+    }
+}
+
+#[tokio::test]
+async fn gets_every_receipt_of_a_large_chunk_from_a_standby_node() {
     let fixture = Fixture::start_nodes(&[WithheldReceipts, Honest]).await;
-    let sends = [fixture.start_send(Some(0)), fixture.start_send(Some(1))];
-    for send in &sends {
-        fixture.wait_for_submissions(send, 1).await;
-    }
-    fixture.include_transactions(&sends);
-    for send in sends {
-        assert!(is_applied(&send.task.await.unwrap()));
-    }
+    let transactions = sign_transfers(&fixture.client, 1, 50, 100);
+    let produce_block = async {
+        while fixture.exchanges.lock().len() < 2 {
+            sleep(Duration::from_millis(5)).await;
+        }
+        fixture.chain.lock().produce_block(&transactions);
+    };
+    let (outcomes, ()) =
+        tokio::join!(send_all(&fixture.client, &transactions, TEST_TIMEOUT), produce_block);
+    assert!(outcomes.iter().all(is_applied));
+    let count_queries = |exchange: &Exchange| {
+        serde_json::from_slice::<ReceiptsRequest>(&exchange.request_body).unwrap().queries.len()
+    };
+    assert_eq!(
+        fixture.exchanges.lock()[2..].iter().map(count_queries).collect::<Vec<_>>(),
+        [8, 92]
+    );
 }
 
 #[tokio::test]
-async fn resends_when_the_node_itself_reports_the_due_block() {
-    let block_age = HOUR - 3 * NETWORK_DELAY;
-    let fixture = Fixture::start_with_timing(&[DropPending, Honest], HOUR, block_age).await;
-    let send = fixture.start_send(Some(0));
-    fixture.wait_for_submissions(&send, 1).await;
-    fixture.include_transactions([]);
-    assert_eq!(fixture.complete_send(send, 2).await, [0, 1]);
-}
-
-#[tokio::test]
-async fn widens_after_each_of_two_missed_blocks() {
+async fn uses_five_distinct_nodes_until_the_pending_timeout() {
     let fixture = Fixture::start_nodes(&[Honest; 12]).await;
     let send = fixture.start_send(None);
-    for submission_count in [1, 3, 6] {
-        fixture.wait_for_submissions(&send, submission_count).await;
-        fixture.complete_send(fixture.start_send(None), 1).await;
-    }
-    sleep(3 * NETWORK_DELAY).await;
-    let mut endpoint_indices = fixture.complete_send(send, 6).await;
-    assert_eq!(endpoint_indices.len(), 6);
-    endpoint_indices.sort_unstable();
-    endpoint_indices.dedup();
-    assert_eq!(endpoint_indices.len(), 6);
+    sleep(6 * NETWORK_DELAY).await;
+    let endpoint_indices = fixture.complete_send(send, 5).await;
+    assert_eq!([endpoint_indices.len(), BTreeSet::from_iter(endpoint_indices).len()], [5, 5]);
 }
 
 #[tokio::test]
-async fn submits_and_polls_once_on_a_healthy_chain() {
-    let fixture = Fixture::start_nodes(&[Honest; 5]).await;
-    for _ in 0..3 {
-        let send = fixture.start_send(None);
-        sleep(NETWORK_DELAY * 3 / 2).await;
-        fixture.complete_send(send, 1).await;
-    }
-    let paths: Vec<_> = fixture.exchanges.lock().iter().map(|value| value.path.clone()).collect();
-    assert_eq!(paths, ["/v1/transactions", "/v1/receipts"].repeat(3));
+async fn replaces_a_node_after_the_pending_timeout() {
+    let fixture = Fixture::start_with_timing(&[Honest; 12], NETWORK_DELAY, NETWORK_DELAY).await;
+    let endpoint_indices = fixture.complete_send(fixture.start_send(None), 6).await;
+    assert_eq!(BTreeSet::from_iter(&endpoint_indices[..6]).len(), 6);
 }
 
-/// The pending timeouts are 4.1 s and then 8.2 s.
+/// The client has not verified the block that the node lacks, so only time reveals the lag.
 #[tokio::test]
-async fn resends_once_early_in_a_pause() {
-    let round_interval = Duration::from_millis(100);
-    let fixture = Fixture::start_with_timing(&[Honest; 8], round_interval, Duration::ZERO).await;
-    let send = fixture.start_send(None);
-    fixture.wait_for_submissions(&send, 3).await;
-    sleep(5 * NETWORK_DELAY).await;
-    assert_eq!(fixture.complete_send(send, 3).await.len(), 3);
+async fn repeats_a_refused_submission_after_the_node_could_catch_up() {
+    let fixture = Fixture::start_with_timing(&[Honest], HOUR, HOUR).await;
+    let send = fixture.start_send_with_expiry(None, Height(4 + MAX_EXPIRY_DISTANCE));
+    fixture.wait_for_submissions(&send, 1).await;
+    assert_eq!(fixture.exchanges.lock()[0].status, Ok(400));
+    fixture.include_transactions([]);
+    while fixture.chain.lock().pending.is_empty() {
+        assert!(!send.task.is_finished());
+        sleep(Duration::from_millis(5)).await;
+    }
+    fixture.complete_send(send, 2).await;
 }
 
 #[tokio::test]
-async fn respects_retry_after() {
-    let fixture = Fixture::start_nodes(&[RetryLater]).await;
-    fixture.wait_for_submissions(&fixture.start_send(None), 3).await;
-    for pair in fixture.exchanges.lock().windows(2) {
-        assert!(pair[1].start_time >= pair[0].end_time + Duration::from_millis(990));
-    }
-}
-
-/// Without the preference, 90 of 100 random choices would be among three of five nodes with a
-/// probability below `10^-10`. With it, each choice is another node with probability 1/320.
-#[tokio::test]
-async fn prefers_endpoints_that_delivered_receipts() {
-    let fixture = Fixture::start_nodes(&[Honest; 5]).await;
-    for endpoint_index in 0..3 {
-        fixture.complete_send(fixture.start_send(Some(endpoint_index)), 1).await;
-    }
-    let mut counts = [0; 5];
-    for _ in 0..100 {
-        let send = fixture.start_send(None);
-        fixture.wait_for_submissions(&send, 1).await;
-        send.task.abort();
-        counts[fixture.list_submissions(&send.transaction)[0]] += 1;
-    }
-    assert!(counts[3] + counts[4] <= 10 && !counts[..3].contains(&0), "{counts:?}");
+async fn respects_retry_after_from_a_node_or_a_proxy() {
+    let check_fault = async |fault| {
+        let fixture = Fixture::start_nodes(&[fault]).await;
+        fixture.wait_for_submissions(&fixture.start_send(None), 3).await;
+        for pair in fixture.exchanges.lock().windows(2) {
+            assert!(
+                pair[1].start_time >= pair[0].end_time + Duration::from_millis(990),
+                "{fault:?}"
+            );
+        }
+    };
+    join_all([RetryLater, ProxyDelay, ProxyDate].map(check_fault)).await;
 }
 
 /// Sends 200 transactions that first fail, and expects `expected_count` of them to be retried.
 async fn check_retry_count(is_included: bool, expected_count: usize) {
-    let fixture = Fixture::start_nodes(&[Overloaded, WithheldReceipts]).await;
-    let chain_id = fixture.client.get_chain_id();
-    let sign_transfer = |_| create_signer(1).sign_operation(&chain_id, Height(50), TRANSFER);
-    let transactions: Vec<_> = (0..200).map(sign_transfer).collect();
+    let fixture = Fixture::start_with_timing(&[Overloaded, WithheldReceipts], HOUR, HOUR).await;
+    let transactions = sign_transfers(&fixture.client, 1, 50, 200);
     if is_included {
         fixture.chain.lock().produce_block(&transactions);
     }
@@ -241,7 +235,7 @@ async fn check_retry_count(is_included: bool, expected_count: usize) {
         while count_retries() < expected_count {
             sleep(Duration::from_millis(5)).await;
         }
-        sleep(NETWORK_DELAY / 2).await;
+        sleep(2 * NETWORK_DELAY).await;
     };
     tokio::select! {
         _ = sends => panic!("found {} retries; expected {expected_count}", count_retries()),

@@ -15,7 +15,7 @@ const LONG_TIMEOUT: Duration = Duration::from_secs(30);
 const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
 pub const TRANSFER: Operation = Operation::Transfer { recipient: AccountId(2), amount: Amount(10) };
 
-fn sign_transfers(client: &Client, sender: u8, expiry: u64, count: usize) -> Vec<Transaction> {
+pub fn sign_transfers(client: &Client, sender: u8, expiry: u64, count: usize) -> Vec<Transaction> {
     let signer = create_signer(sender);
     (0..count)
         .map(|_| signer.sign_operation(&client.get_chain_id(), Height(expiry), TRANSFER))
@@ -23,7 +23,7 @@ fn sign_transfers(client: &Client, sender: u8, expiry: u64, count: usize) -> Vec
 }
 
 /// Starts at endpoint 0, and asserts that each transaction gets exactly one outcome.
-async fn send_all(
+pub async fn send_all(
     client: &Client,
     transactions: &[Transaction],
     timeout: Duration,
@@ -44,8 +44,8 @@ fn get_refusal_code(outcome: &SendOutcome) -> Option<ErrorCode> {
 }
 
 async fn check_failover(fault: Fault) {
-    // The hedge delay equals the request timeout, so a slow honest node causes no resend.
-    let chain = start_chain_with_delay(200, 1000);
+    // The hedge delay exceeds the request timeout, so the first node's fault always shows.
+    let chain = start_chain_with_delay(200, 2200);
     let mut config = create_config(&chain, &[fault, Honest]).await;
     let (faulty_endpoint, exchanges) =
         (config.endpoints[0].clone(), Arc::new(Mutex::new(Vec::new())));
@@ -59,8 +59,8 @@ async fn check_failover(fault: Fault) {
     let balance = client.get_account(AccountId(2)).await.unwrap().value.balance;
     assert_eq!(balance, Amount(INITIAL_BALANCE + 30), "{fault:?}");
 
-    // An answer of `unknown` is no failure, so that endpoint stays in use.
-    if fault != DropUnknown {
+    // Nothing proves that a node dropped a transaction, so that endpoint stays in use.
+    if !matches!(fault, DropPending | DropUnknown) {
         exchanges.lock().clear();
         let outcomes = send_all(&client, &sign_transfers(&client, 1, 60, 1), LONG_TIMEOUT).await;
         assert!(is_applied(&outcomes[0]), "{fault:?}: {outcomes:?}");
@@ -109,7 +109,6 @@ async fn reports_proven_expiry() {
     assert_eq!(outcomes, [SendOutcome::Expired, SendOutcome::Expired]);
 }
 
-/// A node that refuses a whole batch names only the first cause.
 #[tokio::test]
 async fn reports_confirmed_refusal_with_its_own_cause() {
     let client = connect_client(&create_chain(200), &[Honest, Dead, Honest, Honest]).await;
@@ -120,6 +119,29 @@ async fn reports_confirmed_refusal_with_its_own_cause() {
     let expected_codes =
         [ErrorCode::UnknownSender, ErrorCode::ExpiryTooFar, ErrorCode::MalformedTransaction];
     assert_eq!(outcomes.iter().map(get_refusal_code).collect::<Vec<_>>(), expected_codes.map(Some));
+}
+
+#[tokio::test]
+async fn refuses_large_batch_without_a_request_for_each_transaction() {
+    let request_count = Arc::new(Mutex::new(0));
+    let mut config = create_config(&create_chain(200), &[Honest; 4]).await;
+    let counter = request_count.clone();
+    config.observer = Some(Arc::new(move |_| *counter.lock() += 1));
+    config.request_timeout = LONG_TIMEOUT;
+    let client = Client::connect(config).await.unwrap();
+    let outcomes =
+        send_all(&client, &sign_transfers(&client, 1, 1 << 40, 1000), LONG_TIMEOUT).await;
+    let codes: Vec<_> = outcomes.iter().map(get_refusal_code).collect();
+    assert_eq!(codes, [Some(ErrorCode::ExpiryTooFar); 1000]);
+    assert!(*request_count.lock() < 200, "{request_count:?}");
+}
+
+#[tokio::test]
+async fn does_not_believe_a_refusal_from_below_the_verified_height() {
+    let client = connect_client(&create_chain(5000), &[OneBlockBehind]).await;
+    client.get_state().await.unwrap();
+    let outcomes = send_all(&client, &sign_transfers(&client, 1, 60, 1), SHORT_TIMEOUT).await;
+    assert_eq!(outcomes, [SendOutcome::Unknown]);
 }
 
 #[tokio::test]

@@ -17,14 +17,8 @@ const REFUSAL_CODES = [
 
 /** Number of blocks by which a node may trail the verified height and still forward transactions. */
 const MAX_LAG_BLOCK_COUNT = 1;
-
-/** One node's answer to a batch. */
-export interface Submission {
-  /** The height that the node stated, if it gave a result for each transaction. */
-  height?: number | undefined;
-  /** One admission for each transaction, in order. */
-  admissions: Admission[];
-}
+/** Maximum number of characters of a message that is repeated for other transactions. */
+const MAX_QUOTED_LENGTH = 300;
 
 /** One node's answer to the submission of one transaction. `failed` is no verdict on it. */
 export type Admission =
@@ -42,13 +36,16 @@ export function isPossiblyAccepted(admission: Admission): boolean {
   );
 }
 
-/** Submits `transactions` to `node`, which fails if it is far below `verifiedHeight`. */
+/**
+ * Submits `transactions` to `node`, and returns one admission for each. The node fails if it is far
+ * below `verifiedHeight`.
+ */
 export async function submitBatch(
   node: NodeClient,
   transactions: Hex[],
   verifiedHeight: number,
   signal: AbortSignal,
-): Promise<Submission> {
+): Promise<Admission[]> {
   try {
     const request = { path: 'transactions', body: { transactions } };
     const { height, results } = await node.fetchJson(SUBMIT_RESPONSE, request, signal);
@@ -57,28 +54,28 @@ export async function submitBatch(
       const message = `the node has height ${height}, but height ${verifiedHeight} is final`;
       throw new NodeError('lagging', message);
     }
-    const admissions = results.map(({ status, error }): Admission =>
+    return results.map(({ status, error }): Admission =>
       status === 'refused'
-        ? classifyError(new ResponseError(200, requireField(error, 'error')))
+        ? classifyError(new ResponseError(200, requireField(error, 'error')), verifiedHeight)
         : { type: 'accepted' },
     );
-    return { height, admissions };
   } catch (error) {
     signal.throwIfAborted();
-    const admission = classifyError(requireNodeFault(error));
-    if (admission.type !== 'refused') return { admissions: transactions.map(() => admission) };
-    // A node that refuses a whole batch names only the first transaction's cause.
-    const submission: Submission = { admissions: [admission] };
-    for (const other of transactions.slice(1)) {
-      const { height, admissions } = await submitBatch(node, [other], verifiedHeight, signal);
-      submission.height = height ?? submission.height;
-      submission.admissions.push(...admissions);
-    }
-    return submission;
+    const admission = classifyError(requireNodeFault(error), verifiedHeight);
+    if (admission.type !== 'refused') return transactions.map(() => admission);
+    // The code applies to each transaction, but the message names only the first one's values.
+    const quotedMessage = admission.error.message.slice(0, MAX_QUOTED_LENGTH);
+    const message = `as for an earlier transaction of the batch: ${quotedMessage}`;
+    const laterAdmission = { ...admission, error: { ...admission.error, message } };
+    return transactions.map((_, index) => (index === 0 ? admission : laterAdmission));
   }
 }
 
-function classifyError(error: DervantaError): Admission {
-  const isRefusal = error instanceof ResponseError && REFUSAL_CODES.includes(error.code);
+/** A node below `verifiedHeight` may lack the sender, its key or its coins, so it gives no verdict. */
+function classifyError(error: DervantaError, verifiedHeight: number): Admission {
+  const isRefusal =
+    error instanceof ResponseError &&
+    REFUSAL_CODES.includes(error.code) &&
+    error.body.height >= verifiedHeight;
   return isRefusal ? { type: 'refused', error: error.body } : { type: 'failed', error };
 }

@@ -11,8 +11,8 @@ import {
 import { NODE_STATUS } from '../schema/views.js';
 import { checkDuration, Deadline, waitUntil } from '../timing.js';
 import { NodeClient, requireNodeFault } from './node-client.js';
-import { PreferredNodes, sampleIndex } from './preferred-nodes.js';
 import { isDataAbsent, isNodeIncapable, ReadFailures } from './read-failures.js';
+import { ReceiptPoller } from './receipt-poller.js';
 
 /** Time for which an endpoint is avoided after a failure. It doubles with each further one. */
 const MIN_AVOIDANCE_MS = 5000;
@@ -27,11 +27,6 @@ const MIN_READ_ATTEMPT_COUNT = 6;
 const MAX_READ_ATTEMPT_COUNT = 32;
 /** Eight random nodes are all faulty with probability `0.3^8`, below `10^-4`. */
 const MAX_CONFIRMATION_COUNT = 8;
-/**
- * Number of preferred nodes among which an attempt looks for one that is not avoided. It bounds the
- * factor by which the load of the others rises when most are avoided.
- */
-const PREFERRED_SAMPLE_COUNT = 3;
 /** Time after which a node that denied having the indexes is asked again. */
 const INDEX_RECHECK_INTERVAL_MS = 300_000;
 /** The failures that a node would repeat, so a read asks it only once. */
@@ -51,6 +46,7 @@ export interface EndpointOptions {
 
 /** A node with its health. Times are values of `performance.now()`. */
 export class Endpoint extends NodeClient {
+  readonly poller = new ReceiptPoller(this);
   failureCount = 0;
   avoidedUntilMs = 0;
   retryTimeMs = 0;
@@ -78,7 +74,6 @@ export interface ReadOptions {
 /** The configured nodes. */
 export class Endpoints {
   readonly nodes: readonly Endpoint[];
-  readonly preferredNodes: PreferredNodes<Endpoint>;
   readonly requestTimeoutMs: number;
   readonly readTimeoutMs: number;
   readonly #onEndpointError: EndpointOptions['onEndpointError'];
@@ -89,7 +84,6 @@ export class Endpoints {
     // A repeated URL must not count as a second confirmation.
     this.nodes = [...new Map(nodes.map((node) => [node.endpoint, node])).values()];
     if (nodes.length === 0) throw new FormatError('expected at least one URL', ['endpoints']);
-    this.preferredNodes = new PreferredNodes(this.nodes.length);
     this.readTimeoutMs = checkDuration('readTimeoutMs', options.readTimeoutMs ?? 30_000);
     this.#onEndpointError = options.onEndpointError;
   }
@@ -104,23 +98,13 @@ export class Endpoints {
     return Math.min(count, this.nodes.length);
   }
 
-  /** Records that `node` proved the inclusion of a transaction that no other node received. */
-  recordDelivery(node: Endpoint): void {
-    node.failureCount = 0;
-    this.preferredNodes.addNode(node);
-  }
-
+  /** Avoids `node` for a time. */
   recordFailure(node: Endpoint, error: DervantaError): void {
-    if (error instanceof ResponseError) {
-      node.retryTimeMs = performance.now() + Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS);
-    }
-    this.preferredNodes.removeNode(node);
-    this.avoidNode(node, error);
-  }
-
-  /** Avoids `node` for a time. Unlike after a failure, a preferred node stays preferred. */
-  avoidNode(node: Endpoint, error: DervantaError): void {
     const nowMs = performance.now();
+    if (error instanceof ResponseError || error instanceof NodeError) {
+      const retryTimeMs = nowMs + Math.min(error.retryAfterMs, MAX_RETRY_AFTER_MS);
+      node.retryTimeMs = Math.max(node.retryTimeMs, retryTimeMs);
+    }
     // Concurrent requests that fail together count as one failure.
     if (node.avoidedUntilMs <= nowMs) {
       node.avoidedUntilMs =
@@ -142,7 +126,7 @@ export class Endpoints {
     const nodes = this.nodes.filter((node) => !excludedNodes.includes(node));
     const rotation = needsIndex
       ? new Rotation(preferNodes(nodes, (node) => node.unindexedUntilMs <= performance.now()))
-      : new Rotation(nodes, this.preferredNodes);
+      : new Rotation(nodes);
     const deadline = new Deadline(timeoutMs, signal);
     const failures = new ReadFailures<Endpoint>();
     let isTimedOut = false;
@@ -218,10 +202,7 @@ export class Rotation {
   #untriedNodes: readonly Endpoint[] = [];
   #nextAttemptTimeMs = 0;
 
-  constructor(
-    nodes: readonly Endpoint[],
-    private readonly preferredNodes?: PreferredNodes<Endpoint>,
-  ) {
+  constructor(nodes: readonly Endpoint[]) {
     this.#nodes = nodes;
   }
 
@@ -247,9 +228,8 @@ export class Rotation {
    * Returns the next node, and the time at which the backoff and its `Retry-After` allow a request.
    * `busyNodes` must leave a node, and are not selected.
    *
-   * Every node is tried once before any is repeated: preferred ones first, and those with recent
-   * failures last. Ties are random, so that the load of a failed range of nodes does not move to one
-   * neighbor.
+   * Every node is tried once before any is repeated, and those with recent failures last. Ties are
+   * random, so that the load of a failed range of nodes does not move to one neighbor.
    */
   scheduleAttempt(busyNodes: readonly Endpoint[]): { node: Endpoint; startTimeMs: number } {
     const isIdle = (node: Endpoint) => !busyNodes.includes(node);
@@ -267,13 +247,7 @@ export class Rotation {
 
   #sampleNode(untriedNodes: readonly Endpoint[]): Endpoint {
     const isHealthy = (node: Endpoint) => node.avoidedUntilMs <= performance.now();
-    const samples = this.preferredNodes?.sampleNodes(PREFERRED_SAMPLE_COUNT) ?? [];
-    const [preferredNode] = preferNodes(
-      samples.filter((node) => untriedNodes.includes(node)),
-      isHealthy,
-    );
-    if (preferredNode) return preferredNode;
-    // A node that keeps failing is probed by first attempts only. After a missed block all are
+    // A node that keeps failing is probed by first attempts only. After an outage all are
     // avoided, and the failure count alone separates the faulty ones.
     const minFailureCount = Math.min(...untriedNodes.map((node) => node.failureCount));
     const candidates = preferNodes(
@@ -282,7 +256,7 @@ export class Rotation {
       ),
       isHealthy,
     );
-    const node = candidates[sampleIndex(candidates.length)];
+    const node = candidates[Math.floor(Math.random() * candidates.length)];
     if (!node) throw new RangeError('the rotation has no node');
     return node;
   }

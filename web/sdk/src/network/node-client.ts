@@ -73,9 +73,18 @@ export class NodeClient {
       signal,
     }).catch(throwTransportError);
     if (response.ok) return response;
-    const retryAfterMs = 1000 * (Number(response.headers.get('retry-after')) || 0);
-    throw new ResponseError(response.status, await readJson(API_ERROR, response), retryAfterMs);
+    const retryAfterMs = parseRetryAfter(response.headers.get('retry-after') ?? '');
+    const error = await readJson(API_ERROR, response).catch((cause: unknown) => {
+      throw cause instanceof NodeError ? Object.assign(cause, { retryAfterMs }) : cause;
+    });
+    throw new ResponseError(response.status, error, retryAfterMs);
   }
+}
+
+/** Returns the delay in milliseconds for a number of seconds or an HTTP date, and otherwise 0. */
+function parseRetryAfter(text: string): number {
+  const delayMs = /^\d+$/.test(text) ? 1000 * Number(text) : Date.parse(text) - Date.now();
+  return delayMs > 0 ? delayMs : 0;
 }
 
 /** Yields the chunks of the body of `response`. The request's signal ends the download. */

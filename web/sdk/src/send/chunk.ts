@@ -1,31 +1,34 @@
 /**
  * Drives the concurrent attempts of transactions that share their requests.
  *
- * Invariant: each unresolved entry is in an attempt that is not overdue, unless every endpoint or
- * every attempt slot is in use. A failed attempt is replaced by one other. A late one continues,
- * and further attempts join it if the client's budget allows.
+ * A node can accept a transaction and then drop it or withhold its receipt, and nothing reveals that
+ * in time. So the number of attempts for each entry, its width, grows with time alone. Invariant:
+ * each unresolved entry has an attempt, unless every endpoint or attempt slot is in use.
  */
 
 import { Rotation } from '../network/endpoints.js';
 import { Deadline } from '../timing.js';
-import { Attempt, type SendContext } from './attempt.js';
+import { Attempt, type AttemptOwner, type SendContext } from './attempt.js';
 import type { Entry } from './entry.js';
 
 /** Maximum number of concurrent attempts, and so of connections, of one chunk. */
-const MAX_ATTEMPT_COUNT = 4;
+const MAX_ATTEMPT_COUNT = 8;
 /**
- * Number of further nodes after each missed block. Six nodes are all faulty with probability
- * `0.3^6`, below `10^-3`, so later misses are the chain's and only the pending timeout applies.
+ * Redundant attempts that a chunk may start before its first pending timeout. Four reach the full
+ * width, and the others replace those that fail.
  */
-const MISSED_BLOCK_WIDTHS = [2, 3];
-/** Number of further nodes after each pending timeout. */
-const TIMEOUT_WIDTH = 2;
+const INITIAL_REDUNDANCY_BUDGET = 8;
+/** The same after each pending timeout. */
+const RENEWED_REDUNDANCY_BUDGET = 2;
 
-export class Chunk {
+export class Chunk implements AttemptOwner {
+  readonly startTimeMs = performance.now();
+  timeoutTimeMs: number;
   readonly #rotation: Rotation;
   /** Oldest first. */
   readonly #attempts = new Set<Attempt>();
-  #missedBlockCount = 0;
+  /** Number of redundant attempts that may still start. */
+  #redundancyBudget: number;
   #timeoutCount = 0;
   /** Ends the wait for the next check. */
   #wakeLoop: (() => void) | undefined;
@@ -33,66 +36,82 @@ export class Chunk {
   #failure: { error: unknown } | undefined;
 
   constructor(
-    private readonly context: SendContext,
+    readonly context: SendContext,
     private readonly entries: Entry[],
   ) {
-    this.#rotation = new Rotation(context.endpoints.nodes, context.endpoints.preferredNodes);
+    const { endpoints, pacing } = context;
+    this.timeoutTimeMs = this.startTimeMs + pacing.getPendingTimeoutMs(0);
+    this.#rotation = new Rotation(endpoints.nodes);
+    this.#redundancyBudget = Math.min(INITIAL_REDUNDANCY_BUDGET, endpoints.nodes.length);
   }
 
   /** Returns once each entry has an outcome, `timeoutMs` elapses or `signal` aborts. */
   async resolveEntries(timeoutMs: number, signal?: AbortSignal): Promise<void> {
-    const deadline = new Deadline(timeoutMs, signal);
-    const timer = setInterval(() => this.#wakeLoop?.(), this.context.pacing.checkIntervalMs);
+    const [deadline, { hedgeDelayMs }] = [new Deadline(timeoutMs, signal), this.context.pacing];
     deadline.signal.addEventListener('abort', () => this.#wakeLoop?.());
     try {
-      while (this.entries.some((entry) => !entry.isResolved)) {
-        if (deadline.signal.aborted) return;
+      while (this.entries.some((entry) => !entry.isResolved) && !deadline.signal.aborted) {
         const nextCheck = new Promise<void>((resolve) => (this.#wakeLoop = resolve));
-        for (const attempt of this.#attempts) {
-          if (attempt.entries.every((entry) => entry.isResolved)) this.#removeAttempt(attempt);
-        }
-        this.#startAttempts(this.#listUncoveredEntries(), 1);
-        for (const attempt of this.#attempts) this.#checkAttempt(attempt);
+        const ageMs = performance.now() - this.startTimeMs;
+        this.#startAttempts(ageMs);
+        const timer = setTimeout(() => this.#wakeLoop?.(), hedgeDelayMs - (ageMs % hedgeDelayMs));
         await nextCheck;
+        clearTimeout(timer);
         if (this.#failure) throw this.#failure.error;
+        this.#cancelObsoleteAttempts();
       }
-      this.context.pacing.recordCompletedChunk();
     } finally {
-      clearInterval(timer);
       deadline.release();
       for (const attempt of this.#attempts) this.#removeAttempt(attempt);
     }
   }
 
-  /** Returns the unresolved entries that only overdue attempts have, or none. */
-  #listUncoveredEntries(): Entry[] {
-    const coveredEntries = new Set(
-      [...this.#attempts].flatMap((attempt) => (attempt.isOverdue ? [] : attempt.entries)),
-    );
-    return this.entries.filter((entry) => !entry.isResolved && !coveredEntries.has(entry));
+  handleReply(attempt: Attempt, hasProgress: boolean): void {
+    const [[oldestAttempt], nowMs] = [this.#attempts, performance.now()];
+    // The oldest attempt ends, so that another node takes its place.
+    if (!hasProgress && attempt === oldestAttempt && nowMs >= this.timeoutTimeMs) {
+      this.#removeAttempt(attempt);
+      this.timeoutTimeMs = nowMs + this.context.pacing.getPendingTimeoutMs(++this.#timeoutCount);
+      this.#redundancyBudget = Math.max(this.#redundancyBudget, RENEWED_REDUNDANCY_BUDGET);
+    }
+    this.#wakeLoop?.();
   }
 
-  /** Submits `entries` to at most `width` nodes that have no attempt. */
-  #startAttempts(entries: Entry[], width: number): void {
-    for (let count = 0; count < width && entries.length > 0; count++) {
-      const attempts = [...this.#attempts];
-      if (attempts.length === this.context.endpoints.nodes.length) return;
-      if (attempts.length === MAX_ATTEMPT_COUNT) {
-        const overdueAttempt = attempts.find((attempt) => attempt.isOverdue);
-        if (!overdueAttempt) return;
-        this.#removeAttempt(overdueAttempt);
+  /** Submits the entries that are below their width to further nodes, within the budgets. */
+  #startAttempts(ageMs: number): void {
+    const { endpoints, pacing } = this.context;
+    while (this.#attempts.size < Math.min(MAX_ATTEMPT_COUNT, endpoints.nodes.length)) {
+      const [attempts, attemptCounts] = [[...this.#attempts], new Map<Entry, number>()];
+      for (const entry of attempts.flatMap((attempt) => attempt.entries)) {
+        attemptCounts.set(entry, (attemptCounts.get(entry) ?? 0) + 1);
+      }
+      const entries = this.entries.filter(
+        (entry) => (attemptCounts.get(entry) ?? 0) < this.#getWidth(entry, ageMs),
+      );
+      const isRedundant = entries.every((entry) => attemptCounts.has(entry));
+      if (isRedundant) {
+        if (entries.length === 0 || this.#redundancyBudget === 0) return;
+        if (!pacing.takeRedundancyPermit(entries.every((entry) => entry.isAccepted))) return;
+        this.#redundancyBudget--;
       }
       const { node, startTimeMs } = this.#rotation.scheduleAttempt(
         attempts.map(({ node }) => node),
       );
-      void this.#runAttempt(new Attempt(this.context, node, startTimeMs, entries));
+      void this.#runAttempt(new Attempt(this, node, startTimeMs, entries, isRedundant));
     }
+  }
+
+  #getWidth(entry: Entry, ageMs: number): number {
+    if (entry.isResolved) return 0;
+    // The refusal counts only once no submission is unanswered.
+    if (entry.hasEnoughRefusals(this.context.endpoints.confirmationCount)) return 1;
+    return this.context.pacing.getWidth(ageMs, entry.isAccepted);
   }
 
   async #runAttempt(attempt: Attempt): Promise<void> {
     this.#attempts.add(attempt);
     try {
-      await attempt.resolveEntries(() => this.#wakeLoop?.());
+      await attempt.resolveEntries();
     } catch (error) {
       this.#failure ??= { error };
     }
@@ -100,37 +119,18 @@ export class Chunk {
     this.#wakeLoop?.();
   }
 
-  #removeAttempt(attempt: Attempt): void {
-    attempt.cancelRequests();
-    this.#attempts.delete(attempt);
+  #cancelObsoleteAttempts(): void {
+    for (const attempt of this.#attempts) {
+      if (attempt.entries.some((entry) => !entry.isResolved)) continue;
+      this.#removeAttempt(attempt);
+      attempt.recordSilence();
+    }
   }
 
-  /** Marks `attempt` as overdue if it is late, and resends what no other attempt covers. */
-  #checkAttempt(attempt: Attempt): void {
-    if (attempt.isOverdue) return;
-    const [nowMs, missedBlockWidth = 0] = [
-      performance.now(),
-      MISSED_BLOCK_WIDTHS[this.#missedBlockCount],
-    ];
-    const delay = attempt.findDelay(missedBlockWidth > 0, this.#timeoutCount, nowMs);
-    if (!delay) return;
-    attempt.isOverdue = true;
-    const entries = this.#listUncoveredEntries();
-    if (entries.length === 0) {
-      attempt.recordDelay();
-      return;
+  #removeAttempt(attempt: Attempt): void {
+    attempt.cancelRequests();
+    if (this.#attempts.delete(attempt) && attempt.isRedundant) {
+      this.context.pacing.releaseRedundancyPermit();
     }
-    const widths = { unanswered: 1, missed_block: missedBlockWidth, timeout: TIMEOUT_WIDTH };
-    const width = this.context.pacing.takeTokens(widths[delay], nowMs);
-    if (width === 0) {
-      // New deadlines keep a backlog from claiming each token that its own receipts release.
-      attempt.isOverdue = false;
-      attempt.renewDeadlines();
-      return;
-    }
-    attempt.recordDelay();
-    if (delay === 'missed_block') this.#missedBlockCount++;
-    if (delay === 'timeout') this.#timeoutCount++;
-    this.#startAttempts(entries, width);
   }
 }

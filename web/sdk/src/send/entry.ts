@@ -35,7 +35,9 @@ export class Entry {
    * includes those that are unanswered or cancelled.
    */
   holderCount = 0;
-  /** The nodes that refused the transaction while no other could hold it. */
+  /** Whether a node has claimed to hold the transaction. */
+  isAccepted = false;
+  /** The nodes that refused the transaction. */
   readonly refusingNodes = new Set<Endpoint>();
 
   constructor(
@@ -54,11 +56,21 @@ export class Entry {
   }
 
   /** Records the answer to a submission that `holderCount` includes. */
-  recordAdmission(node: Endpoint, admission: Admission, confirmationCount: number): void {
+  recordAdmission(node: Endpoint, admission: Admission): void {
     if (!isPossiblyAccepted(admission)) this.holderCount--;
-    if (admission.type !== 'refused' || this.holderCount > 0) return;
-    if (this.refusingNodes.add(node).size >= confirmationCount) {
-      this.outcome = { status: 'refused', error: admission.error };
+    if (admission.type === 'accepted') this.isAccepted = true;
+    if (admission.type === 'refused') this.refusingNodes.add(node);
+  }
+
+  /** Returns whether `confirmationCount` nodes refused the transaction, and none accepted it. */
+  hasEnoughRefusals(confirmationCount: number): boolean {
+    return !this.isAccepted && this.refusingNodes.size >= confirmationCount;
+  }
+
+  /** Makes `error` the outcome if enough nodes refused the transaction, and none can hold it. */
+  confirmRefusal(error: ApiError, confirmationCount: number): void {
+    if (this.holderCount === 0 && this.hasEnoughRefusals(confirmationCount)) {
+      this.outcome = { status: 'refused', error };
     }
   }
 

@@ -29,6 +29,10 @@ pub enum Fault {
     Overloaded,
     /// As `Overloaded`, with a `Retry-After` of 1 s.
     RetryLater,
+    /// A proxy that answers 429 with an HTML body and a `Retry-After` of 1 s.
+    ProxyDelay,
+    /// As `ProxyDelay`, with 503 and a date.
+    ProxyDate,
     NotSynced,
     /// Answers only the genesis, and `not_indexed` otherwise.
     NotIndexed,
@@ -57,6 +61,8 @@ pub enum Fault {
     DropUnknown,
     /// As `DropPending`, and states height 0 in answers to submissions.
     Lagging,
+    /// Answers submissions at the height below the chain's, at which it knows no sender.
+    OneBlockBehind,
     /// Forwards transactions, and never answers a request for receipts.
     WithheldReceipts,
     /// Lacks its newest state certificate, and so every proof, unless a request for receipts waits.
@@ -130,6 +136,13 @@ async fn inject_transport_fault(
         }
         Fault::RetryLater => {
             ([("retry-after", "1")], create_error(429, ErrorCode::Overloaded)).into_response()
+        }
+        Fault::ProxyDelay => {
+            (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "1")], "<html>").into_response()
+        }
+        Fault::ProxyDate => {
+            let headers = [("retry-after", "Fri, 31 Dec 2100 23:59:59 GMT")];
+            (StatusCode::SERVICE_UNAVAILABLE, headers, "<html>").into_response()
         }
         Fault::WithheldReceipts if request.uri().path() == "/v1/receipts" => {
             std::future::pending().await
@@ -219,6 +232,7 @@ impl Node {
         let id = transaction.body.compute_id(&chain.chain_id);
         let code = match chain.ledger.get_account(transaction.body.sender) {
             _ if self.fault == Fault::FalseRefusal => Some(ErrorCode::InvalidSignature),
+            _ if self.fault == Fault::OneBlockBehind => Some(ErrorCode::UnknownSender),
             None => Some(ErrorCode::UnknownSender),
             Some(_) if transaction.body.expiry.0 > chain.get_height().0 + MAX_EXPIRY_DISTANCE => {
                 Some(ErrorCode::ExpiryTooFar)
@@ -226,7 +240,9 @@ impl Node {
             Some(_) => None,
         };
         if let Some(code) = code {
-            let error = Some(create_error(400, code).1.0);
+            let height =
+                Height(chain.get_height().0 - u64::from(self.fault == Fault::OneBlockBehind));
+            let error = Some(ApiError { height, ..create_error(400, code).1.0 });
             return SubmitResult { id: Some(id), status: TransactionStatus::Refused, error };
         }
         if chain.ledger.is_included(&id, transaction.body.expiry) {
@@ -404,7 +420,11 @@ async fn submit_transactions(
 ) -> NodeResult<SubmitResponse> {
     let results: Vec<_> =
         request.transactions.iter().map(|value| node.admit_transaction(value)).collect();
-    if results.iter().all(|result| result.error.is_some()) {
+    let get_code = |result: &SubmitResult| result.error.as_ref().map(|error| error.code);
+    if results
+        .iter()
+        .all(|result| result.error.is_some() && get_code(result) == get_code(&results[0]))
+    {
         return Err((StatusCode::BAD_REQUEST, Json(results[0].error.clone().unwrap())));
     }
     let height =
