@@ -10,3 +10,4 @@ mod load;
 mod plan;
 mod support;
 mod testnet;
+mod version1;

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use dervanta_state::HeaderError;
+use dervanta_state::{HeaderError, SnapshotError};
 use dervanta_storage::StorageError;
 use dervanta_types::encoding::DecodeError;
 use dervanta_types::{ChainId, Height};
@@ -30,8 +30,27 @@ pub enum ChainError {
     WrongChain { directory: PathBuf, actual: ChainId, expected: ChainId },
     #[error(transparent)]
     Header(#[from] HeaderError),
+    #[error(
+        "the stored {record_name} of height {height} has a valid checksum, but this release cannot \
+         use it: {cause}; no block or snapshot was changed, so start the release that wrote it"
+    )]
+    UnusableRecord { record_name: &'static str, height: Height, cause: String },
     #[error("the snapshot is not the parent state of final block {anchor_height}: {cause}")]
     InvalidSnapshot { anchor_height: Height, cause: String },
     #[error("cannot write the snapshot of height {height}: {cause}")]
     SnapshotWrite { height: Height, cause: io::Error },
+}
+
+impl ChainError {
+    /// Returns the failure of the local disk, or else passes the fault of the content to `reject`.
+    pub(super) fn from_snapshot_error(
+        error: SnapshotError,
+        reject: impl FnOnce(String) -> Self,
+    ) -> Self {
+        match error.into_io_error().map(io::Error::downcast) {
+            Ok(Ok(error)) => Self::Storage(error),
+            Ok(Err(error)) => reject(error.to_string()),
+            Err(error) => reject(error.to_string()),
+        }
+    }
 }

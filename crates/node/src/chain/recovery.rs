@@ -1,38 +1,38 @@
 //! Rebuilds the state from the data directory.
 //!
-//! Every step removes only data that cannot be used, so a crash during recovery is harmless.
+//! A record that fails its checksum is damaged, and peers replace it. One that passes it but cannot
+//! be used shows a fault in this program, which every node would meet alike. Recovery then stops, and
+//! it removes no block or snapshot before it has ruled that out.
+//!
 //! Afterwards each log is empty or ends at the tip, and no snapshot is above the tip.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
 use dervanta_state::{SnapshotError, State};
-use dervanta_storage::HeightLog;
-use dervanta_types::Height;
+use dervanta_storage::{HeightLog, StorageError};
+use dervanta_types::encoding::decode_versioned;
+use dervanta_types::{FinalBlock, Height, History};
 
 use super::recent::RECENT_BLOCK_COUNT;
-use super::store::{Store, decode_block};
+use super::store::Store;
 use super::{ChainError, ChainState};
 use crate::genesis::Genesis;
 
 pub(super) fn recover_state(genesis: &Genesis, store: &Store) -> Result<ChainState, ChainError> {
-    let mut state = ChainState::from(load_base_state(genesis, store)?);
-    let base_height = state.tip.height;
-    if !is_connected(&store.blocks, base_height) {
-        store.blocks.clear()?;
-    }
-    store.results.truncate_after(base_height.0)?;
-    if !is_connected(&store.results, base_height) {
-        store.results.clear()?;
-    }
-    store.history.align_log(&state.history)?;
+    let (base_state, damaged_snapshots) = load_base_state(genesis, store)?;
+    let base_height = base_state.tip.height;
+    let mut state = ChainState::from(base_state);
     index_recent_results(store, &mut state);
     replay_blocks(store, &mut state)?;
 
     let height = state.tip.height;
-    for snapshot_height in store.snapshots.list_heights() {
-        if snapshot_height > height.0 {
-            store.snapshots.remove_snapshot(snapshot_height)?;
+    store.claim_directory(&genesis.chain_id)?;
+    align_log(&store.blocks, height)?;
+    align_results(store, height, &state.history)?;
+    for snapshot_height in store.snapshots.list_heights().into_iter().map(Height) {
+        if snapshot_height > height || damaged_snapshots.contains(&snapshot_height) {
+            store.snapshots.remove_snapshot(snapshot_height.0)?;
         }
     }
     if state.tip.certificate.is_none() && height > Height(0) {
@@ -53,28 +53,47 @@ pub(super) fn is_connected(log: &HeightLog, height: Height) -> bool {
         .is_some_and(|range| *range.start() <= height.get_next().0 && height.0 <= *range.end())
 }
 
-/// Loads the newest usable state. One that the block log connects to takes precedence, because
-/// any other costs the node its whole history.
-fn load_base_state(genesis: &Genesis, store: &Store) -> Result<State, ChainError> {
+/// Makes `log` end at `height`, or empties it if it does not reach that height.
+fn align_log(log: &HeightLog, height: Height) -> Result<(), StorageError> {
+    if is_connected(log, height) { log.truncate_after(height.0) } else { log.clear() }
+}
+
+/// Aligns the logs that execution writes with the state of `height`, which has `history`.
+fn align_results(store: &Store, height: Height, history: &History) -> Result<(), ChainError> {
+    align_log(&store.results, height)?;
+    store.history.align_log(history)
+}
+
+/// Loads the newest undamaged state, and lists the damaged snapshots that it passed over. A state
+/// that the block log connects to takes precedence, because any other costs the node its history.
+fn load_base_state(genesis: &Genesis, store: &Store) -> Result<(State, Vec<Height>), ChainError> {
     let mut heights: Vec<_> = store.snapshots.list_heights().into_iter().map(Height).collect();
     heights.push(Height(0));
     heights.sort_by_key(|&height| Reverse((is_connected(&store.blocks, height), height)));
+    let mut damaged_heights = Vec::new();
     for height in heights.into_iter().take_while(|&height| height > Height(0)) {
-        let result = match store.snapshots.open_snapshot(height.0) {
-            Ok(reader) => State::read_snapshot(genesis.chain_id, reader),
-            Err(error) if error.is_corruption() => Err(SnapshotError::Io(error.into())),
-            Err(error) => return Err(error.into()),
-        };
-        match result {
-            Ok(state) if state.tip.height == height => return Ok(state),
-            result => {
-                let error = result.err().unwrap_or(SnapshotError::Mismatch("height"));
-                tracing::warn!(height = height.0, %error, "removing an unusable snapshot");
-                store.snapshots.remove_snapshot(height.0)?;
+        match load_snapshot(genesis, store, height) {
+            Err(ChainError::Storage(error)) if error.is_corruption() => {
+                tracing::warn!(height = height.0, %error, "skipping a damaged snapshot");
+                damaged_heights.push(height);
             }
+            result => return Ok((result?, damaged_heights)),
         }
     }
-    Ok(genesis.load_state()?)
+    Ok((genesis.load_state()?, damaged_heights))
+}
+
+pub(super) fn load_snapshot(
+    genesis: &Genesis,
+    store: &Store,
+    height: Height,
+) -> Result<State, ChainError> {
+    let reject = |cause| ChainError::UnusableRecord { record_name: "snapshot", height, cause };
+    match State::read_snapshot(genesis.chain_id, store.snapshots.open_snapshot(height.0)?) {
+        Ok(state) if state.tip.height == height => Ok(state),
+        Ok(_) => Err(reject(SnapshotError::Mismatch("height").to_string())),
+        Err(error) => Err(ChainError::from_snapshot_error(error, reject)),
+    }
 }
 
 fn index_recent_results(store: &Store, state: &mut ChainState) {
@@ -86,24 +105,37 @@ fn index_recent_results(store: &Store, state: &mut ChainState) {
     }
 }
 
-/// Executes the log above the tip, and truncates it before the first unusable block.
+/// Executes the log above the tip up to its first damaged block, and restores missing results.
 fn replay_blocks(store: &Store, state: &mut ChainState) -> Result<(), ChainError> {
-    loop {
-        let height = state.tip.height.get_next();
-        let block = match store.blocks.read(height.0) {
-            Ok(None) => return Ok(()),
-            Ok(Some(record)) => decode_block(&record, height),
-            Err(error) if error.is_corruption() => None,
-            Err(error) => return Err(error.into()),
-        };
-        let Some(block) = block.filter(|block| state.check_header(&block.block.header).is_ok())
-        else {
-            tracing::warn!(
-                height = height.0,
-                "truncating the block log at a damaged or unconnected block"
-            );
-            return Ok(store.blocks.truncate_after(state.tip.height.0)?);
-        };
-        store.append_results(&state.execute_block(&block))?;
+    let mut next_block = read_next_block(store, state)?;
+    while let Some(block) = next_block {
+        let (parent_height, parent_history) = (state.tip.height, state.history.clone());
+        let applied_block = state.execute_block(&block);
+        // The next header confirms the execution before its results can replace the stored ones.
+        next_block = read_next_block(store, state)?;
+        if store.has_results(&applied_block) {
+            store.index_finished_draws(&applied_block.results)?;
+        } else {
+            align_results(store, parent_height, &parent_history)?;
+            store.append_results(&applied_block)?;
+        }
     }
+    Ok(())
+}
+
+/// Returns the stored block that extends `state`, or `None` if it is absent or damaged.
+fn read_next_block(store: &Store, state: &ChainState) -> Result<Option<FinalBlock>, ChainError> {
+    let height = state.tip.height.get_next();
+    let record = match store.blocks.read(height.0) {
+        Err(error) if error.is_corruption() => {
+            tracing::warn!(height = height.0, %error, "truncating the block log at a damaged block");
+            None
+        }
+        result => result?,
+    };
+    let Some(record) = record else { return Ok(None) };
+    let reject = |cause| ChainError::UnusableRecord { record_name: "block", height, cause };
+    let block: FinalBlock = decode_versioned(&record).map_err(|error| reject(error.to_string()))?;
+    state.check_header(&block.block.header).map_err(|error| reject(error.to_string()))?;
+    Ok(Some(block))
 }

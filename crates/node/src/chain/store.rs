@@ -1,12 +1,13 @@
 //! The data directory.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use dervanta_crypto::hash_bytes;
 use dervanta_ledger::compute_max_results_bytes;
 use dervanta_membership::MAX_BLOCK_BYTES;
+use dervanta_state::migration::decode_results;
 use dervanta_storage::{
     DirectoryLock, HeightLog, MAX_HEIGHT_RECORD_BYTES, SnapshotStore, write_file_atomically,
 };
@@ -19,8 +20,9 @@ use parking_lot::Mutex;
 use super::history_store::HistoryStore;
 use super::{AppliedBlock, ChainError};
 
-/// Version of the layout of the data directory.
-const DIRECTORY_VERSION: u8 = 1;
+/// Version of the data directory. It rises with each new format of a record, so that an older
+/// release refuses the directory: that of version 1 deletes the blocks that it cannot decode.
+const DIRECTORY_VERSION: u8 = 2;
 /// Holds [`DIRECTORY_VERSION`] and the chain ID, followed by their SHA-256.
 const MARKER_FILE_NAME: &str = "chain-id";
 /// Maximum number of damaged heights that await repair. Others are found again by later reads.
@@ -38,6 +40,7 @@ pub(super) struct Store {
     pub history: HistoryStore,
     pub snapshots: SnapshotStore,
     damaged_heights: Mutex<BTreeSet<Height>>,
+    marker_path: PathBuf,
     _lock: DirectoryLock,
 }
 
@@ -48,13 +51,14 @@ impl Store {
         is_archive: bool,
     ) -> Result<Self, ChainError> {
         let lock = DirectoryLock::acquire(directory)?;
-        claim_directory(directory, chain_id)?;
+        check_marker(directory, chain_id)?;
         Ok(Self {
             blocks: HeightLog::open(directory.join("blocks"))?,
             results: HeightLog::open(directory.join("results"))?,
             history: HistoryStore::open(directory, is_archive)?,
             snapshots: SnapshotStore::open(directory.join("snapshots"))?,
             damaged_heights: Mutex::default(),
+            marker_path: directory.join(MARKER_FILE_NAME),
             _lock: lock,
         })
     }
@@ -81,7 +85,7 @@ impl Store {
         let record = self.results.read(height.0);
         let record =
             record.inspect_err(|error| tracing::debug!(%height, %error, "cannot read results"));
-        let results: BlockResults = decode_versioned(&record.ok()??).ok()?;
+        let results = decode_results(&record.ok()??).ok()?;
         (results.height == height).then_some(results)
     }
 
@@ -89,12 +93,37 @@ impl Store {
     pub fn append_results(&self, block: &AppliedBlock) -> Result<(), ChainError> {
         let results = &*block.results;
         block.history_records.iter().try_for_each(|record| self.history.append_record(record))?;
+        self.index_finished_draws(results)?;
+        Ok(self.results.append(results.height.0, &encode_versioned(results))?)
+    }
+
+    pub fn index_finished_draws(&self, results: &BlockResults) -> Result<(), ChainError> {
         for change in &results.draw_changes {
             if matches!(change.status, DrawStatus::Settled { .. } | DrawStatus::Cancelled) {
                 self.history.write_draw_height(change.draw, results.height)?;
             }
         }
-        Ok(self.results.append(results.height.0, &encode_versioned(results))?)
+        Ok(())
+    }
+
+    /// Returns whether the logs hold the results and the history record of `block`.
+    pub fn has_results(
+        &self,
+        AppliedBlock { results, history_records, .. }: &AppliedBlock,
+    ) -> bool {
+        self.read_results(results.height).as_ref() == Some(results)
+            && self.history.read_record(results.height).as_ref()
+                == history_records.last().map(AsRef::as_ref)
+    }
+
+    /// Marks the directory as that of `chain_id`, which recovery has shown it to be.
+    pub fn claim_directory(&self, chain_id: &ChainId) -> Result<(), ChainError> {
+        let mut marker = encode_with_version(DIRECTORY_VERSION, chain_id);
+        marker.extend(hash_bytes(&[&marker]).0);
+        if !fs::read(&self.marker_path).is_ok_and(|stored| stored == marker) {
+            write_file_atomically(&self.marker_path, &marker, 0o644)?;
+        }
+        Ok(())
     }
 
     /// Removes the segments of the logs that lie below `height`.
@@ -139,9 +168,9 @@ pub(super) fn decode_block(record: &[u8], height: Height) -> Option<FinalBlock> 
 
 /// Refuses the directory of another chain or format version.
 ///
-/// A missing or damaged marker is rewritten. That is safe, because recovery accepts only snapshots
-/// and blocks that descend from this chain's genesis.
-fn claim_directory(directory: &Path, chain_id: &ChainId) -> Result<(), ChainError> {
+/// A missing or damaged marker passes. That is safe, because recovery accepts only snapshots and
+/// blocks that descend from this chain's genesis.
+fn check_marker(directory: &Path, chain_id: &ChainId) -> Result<(), ChainError> {
     let path = directory.join(MARKER_FILE_NAME);
     let bytes = match fs::read(&path) {
         Ok(bytes) => bytes,
@@ -151,7 +180,8 @@ fn claim_directory(directory: &Path, chain_id: &ChainId) -> Result<(), ChainErro
     if let Some((payload, checksum)) = bytes.split_last_chunk()
         && hash_bytes(&[payload]).0 == *checksum
     {
-        let actual = decode_with_version(DIRECTORY_VERSION, payload)
+        let version = payload.first().map_or(0, |&version| version.min(DIRECTORY_VERSION));
+        let actual = decode_with_version(version, payload)
             .map_err(|cause| ChainError::UnsupportedMarker { path, cause })?;
         if actual == *chain_id {
             return Ok(());
@@ -159,7 +189,5 @@ fn claim_directory(directory: &Path, chain_id: &ChainId) -> Result<(), ChainErro
         let directory = directory.to_owned();
         return Err(ChainError::WrongChain { directory, actual, expected: *chain_id });
     }
-    let mut marker = encode_with_version(DIRECTORY_VERSION, chain_id);
-    marker.extend(hash_bytes(&[&marker]).0);
-    Ok(write_file_atomically(path, &marker, 0o644)?)
+    Ok(())
 }

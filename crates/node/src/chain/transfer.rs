@@ -64,9 +64,7 @@ impl Chain {
     ) -> Result<VerifiedSnapshot, ChainError> {
         let reject = |cause| ChainError::InvalidSnapshot { anchor_height: anchor.height, cause };
         let mut state = State::read_snapshot(self.genesis.chain_id, download.open_reader()?)
-            .map_err(|error| {
-                extract_storage_error(error).map_or_else(reject, ChainError::Storage)
-            })?;
+            .map_err(|error| ChainError::from_snapshot_error(error, reject))?;
         state.check_header(anchor).map_err(|error| reject(error.to_string()))?;
         state.tip.certificate = anchor.parent_certificate.clone();
         Ok(VerifiedSnapshot { download, state: state.into() })
@@ -102,10 +100,4 @@ impl Chain {
         }
         result.ok()
     }
-}
-
-/// Returns the failure of the local disk, or else the description of the invalid content.
-fn extract_storage_error(error: SnapshotError) -> Result<StorageError, String> {
-    let error = error.into_io_error().map_err(|error| error.to_string())?;
-    error.downcast().map_err(|error| error.to_string())
 }

@@ -1,6 +1,8 @@
 //! Restarts, crashes between the stores' writes, damage and pruning.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -112,6 +114,66 @@ async fn truncates_the_log_at_a_corrupt_block_in_the_replay_range() {
     corrupt_block(&fixture, &history.blocks[12]);
     let node = check_recovery(&fixture, &history, 12).await;
     check_receipts(&fixture, &node, &history.blocks).await;
+}
+
+fn read_all_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| read_all_files(&entry.unwrap().path())).collect(),
+        Err(_) => [(path.to_owned(), fs::read(path).unwrap())].into(),
+    }
+}
+
+#[track_caller]
+fn assert_stops_without_a_change(fixture: &Fixture, expected_text: &str) {
+    // Opening a log makes its unsynced records durable, which updates the header of its tail.
+    for log_name in ["results", "history"] {
+        HeightLog::open(fixture.get_data_path(log_name)).unwrap();
+    }
+    let expected_files = read_all_files(&fixture.options.data_directory);
+    let message = fixture.get_open_error().to_string();
+    assert!(message.contains(expected_text), "{message}");
+    assert!(read_all_files(&fixture.options.data_directory) == expected_files, "{message}");
+}
+
+#[tokio::test]
+async fn stops_without_a_change_at_an_unusable_block_with_a_valid_checksum() {
+    let fixture = Fixture::new();
+    let mut block = write_history(&fixture, 15).await.blocks.remove(12);
+    Arc::make_mut(&mut block.block.header).parent_state_root = Hash::ZERO;
+    // Not even a damaged snapshot or a missing marker is dealt with.
+    corrupt_snapshot(&fixture, 10);
+    fs::remove_file(fixture.get_data_path("chain-id")).unwrap();
+    let other_root = encode_versioned(&block);
+    for record in [&other_root[..], &other_root[..40], &[99]] {
+        HeightLog::open(fixture.get_data_path("blocks")).unwrap().repair(13, record).unwrap();
+        assert_stops_without_a_change(&fixture, "block of height 13 has a valid checksum");
+    }
+}
+
+#[tokio::test]
+async fn stops_without_a_change_at_an_unusable_snapshot_with_a_valid_checksum() {
+    let fixture = Fixture::new();
+    let state_root = write_history(&fixture, 25).await.statements[19].state_root;
+    let snapshots = SnapshotStore::open(fixture.get_data_path("snapshots")).unwrap();
+    let mut other_root = Vec::new();
+    snapshots.open_snapshot(20).unwrap().read_to_end(&mut other_root).unwrap();
+    let offset = other_root.windows(32).position(|window| window == state_root.0).unwrap();
+    other_root[offset] ^= 1;
+    for payload in [&other_root[..], &other_root[..40], &[1, 0, 0, 0, 0, 0, 0, 0, 99]] {
+        let mut writer = snapshots.begin_snapshot(20).unwrap();
+        writer.write_all(payload).unwrap();
+        writer.finish().unwrap();
+        assert_stops_without_a_change(&fixture, "snapshot of height 20 has a valid checksum");
+    }
+}
+
+#[tokio::test]
+async fn keeps_the_data_of_another_chain_whose_marker_is_lost() {
+    let (fixture, mut other_fixture) = (Fixture::new(), Fixture::with_round_interval(7));
+    write_history(&fixture, 5).await;
+    fs::remove_file(fixture.get_data_path("chain-id")).unwrap();
+    other_fixture.options = fixture.options.clone();
+    assert_stops_without_a_change(&other_fixture, "block 1 has parent_id");
 }
 
 #[tokio::test]

@@ -1,0 +1,115 @@
+//! Resumes the devnet that the release of protocol version 1 stored in `fixtures/version-1`.
+
+use std::net::{Ipv4Addr, UdpSocket};
+use std::ops::Range;
+use std::process::Command;
+use std::time::Duration;
+use std::{fs, io};
+
+use dervanta_client::NodeClient;
+use dervanta_testkit::devnet::{Devnet, DevnetOptions};
+use dervanta_types::Height;
+use serde_json::Value;
+
+use crate::support::{Workspace, wait_until};
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/version-1");
+/// The stored state holds the validators' addresses, so the ports cannot be chosen.
+const PORTS: Range<u16> = 13_000..13_012;
+const DEVNET: &str = "--devnet devnet/devnet.json";
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
+/// Node 0 has executed this block, and the other nodes have only prepared it.
+const LAST_VERSION1_HEIGHT: Height = Height(55);
+
+struct StoredDevnet {
+    devnet: Devnet,
+    workspace: Workspace,
+    /// The locks that `find_free_base_port` observes.
+    _port_locks: Vec<UdpSocket>,
+}
+
+impl StoredDevnet {
+    async fn open_fixture() -> Self {
+        let mut port_locks = Vec::new();
+        wait_until("the fixture's ports are free", || {
+            let sockets = PORTS.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)));
+            sockets.collect::<io::Result<_>>().map(|sockets| port_locks = sockets).is_ok()
+        });
+        let workspace = Workspace::new();
+        for entry in fs::read_dir(FIXTURE_DIRECTORY).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), workspace.get_path("").join(entry.file_name())).unwrap();
+        }
+        let status = Command::new("tar")
+            .args(["-xf", "devnet.tar.gz"])
+            .current_dir(workspace.get_path(""))
+            .status();
+        assert!(status.unwrap().success());
+        let options = DevnetOptions {
+            directory: workspace.get_path("devnet"),
+            node_executable: Some(env!("CARGO_BIN_EXE_dervanta").into()),
+            ..DevnetOptions::default()
+        };
+        Self { devnet: Devnet::open(&options).await.unwrap(), workspace, _port_locks: port_locks }
+    }
+
+    async fn start_nodes(&mut self, indices: Range<usize>) {
+        indices.clone().for_each(|index| self.devnet.restart_node(index).unwrap());
+        self.devnet.wait_until_ready(indices, STARTUP_TIMEOUT).await.unwrap();
+        self.devnet.write_manifest().unwrap();
+    }
+
+    #[track_caller]
+    fn run_command(&self, arguments: &str) -> Value {
+        self.workspace.run_command(&format!("{arguments} {DEVNET}"))
+    }
+
+    /// Checks that every node holds the same last block of version 1 and first block of version 2.
+    async fn assert_common_upgrade(&self) {
+        let mut block_ids = Vec::new();
+        for node in &self.devnet.get_manifest().nodes {
+            let client = NodeClient::new(&node.api_url);
+            let parent = client.get_block(LAST_VERSION1_HEIGHT).await.unwrap();
+            let block = client.get_block(LAST_VERSION1_HEIGHT.get_next()).await.unwrap();
+            assert_eq!(block.parent_id, parent.block_id);
+            block_ids.push(block.block_id);
+            assert_eq!([parent, block].map(|block| block.header.unwrap().version), [1, 2]);
+        }
+        assert_eq!(block_ids, [block_ids[0]; 4]);
+    }
+
+    /// Draw 1 sold two of its four tickets under version 1.
+    fn settle_open_draw(&self) {
+        let outcome =
+            self.run_command("draw buy 1 --tickets 2 --wallet devnet/wallets/account-2.json");
+        assert_eq!(outcome["status"], "applied", "{outcome}");
+        self.workspace.wait_for_result(&format!("draw verify 1 {DEVNET}"), |_| true);
+        let winner = &self.run_command("draw verify 1")["winners"][0];
+        assert_eq!(winner["account"], 1 + winner["ticket"].as_u64().unwrap() / 2, "{winner}");
+    }
+}
+
+#[tokio::test]
+async fn continues_from_different_tips_with_the_stored_history() {
+    let mut chain = StoredDevnet::open_fixture().await;
+    chain.start_nodes(0..4).await;
+    chain.assert_common_upgrade().await;
+    chain.settle_open_draw();
+
+    let read_file = |name| fs::read_to_string(chain.workspace.get_path(name)).unwrap();
+    let proof: Value = serde_json::from_str(&read_file("draw-proof.json")).unwrap();
+    let result = chain.run_command("draw verify 0");
+assert_eq!(result["winners"][0]["ticket"], proof["winners"][0]["ticket"]);
+    let last_receipt: Value =
+        serde_json::from_str(read_file("receipts.jsonl").lines().last().unwrap()).unwrap();
+    let history = chain.run_command("account history 3").to_string();
+    assert!(history.contains(last_receipt["id"].as_str().unwrap()), "{history}");
+}
+
+#[tokio::test]
+async fn finishes_the_prepared_block_without_the_node_that_executed_it() {
+    let mut chain = StoredDevnet::open_fixture().await;
+    chain.start_nodes(1..4).await;
+    chain.start_nodes(0..1).await;
+    chain.assert_common_upgrade().await;
+    chain.settle_open_draw();
+}
