@@ -6,7 +6,7 @@ mod common;
 use std::time::Instant;
 
 use common::{MESSAGE, TestGroup, derive_seed};
-use dervanta_crypto::bls::{KeySet, SecretKey, VerifyingKey, aggregate_signatures};
+use dervanta_crypto::bls::{KeySet, SecretKey, VerifyingKey, VoteScheme, aggregate_signatures};
 use dervanta_crypto::dkg::{CombinedDealing, DealingBatch, Verdict, sum_polynomials};
 use dervanta_crypto::ed25519::{SignedMessage, SigningKey, find_invalid, verify_signature};
 use dervanta_crypto::threshold::recover_signature;
@@ -61,7 +61,7 @@ fn measure_multisignatures() {
     let aggregate = aggregate_signatures(&votes).unwrap();
     let signer_indices: Vec<_> = (0..votes.len()).collect();
     measure_cost("BLS: verify an aggregate of 6,667 of 10,000", || {
-        assert!(key_set.verify_aggregate(&signer_indices, MESSAGE, &aggregate));
+        assert!(key_set.verify_aggregate(VoteScheme::Basic, &signer_indices, MESSAGE, &aggregate));
     });
 }
 

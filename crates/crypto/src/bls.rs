@@ -10,11 +10,35 @@ use zeroize::ZeroizeOnDrop;
 use crate::curve::{decompress_g1, decompress_g2, hash_to_scalar, sum_g2};
 use crate::{BlsPublicKey, BlsSignature, CryptoError};
 
-/// Hash-to-curve domain separation tag of every signed message.
+/// Hash-to-curve domain separation tag of the basic scheme, which groups sign with.
 const SIGNATURE_DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 
 /// Hash-to-curve domain separation tag of proofs of possession.
 const POSSESSION_DST: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// The ciphersuite of a vote, as the IETF draft on BLS signatures defines them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum VoteScheme {
+    /// The suite of votes whose parent block has protocol version 1.
+    Basic,
+    /// The suite for aggregates of one message under keys with a proof of possession.
+    ProofOfPossession,
+}
+
+impl VoteScheme {
+    /// Returns the suite of the height after a block with `parent_version`. A skip vote names no
+    /// block, so the version of the height itself cannot select it.
+    pub fn from_parent_version(parent_version: u32) -> Self {
+        if parent_version == 1 { Self::Basic } else { Self::ProofOfPossession }
+    }
+
+    fn get_dst(self) -> &'static [u8] {
+        match self {
+            Self::Basic => SIGNATURE_DST,
+            Self::ProofOfPossession => b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_",
+        }
+    }
+}
 
 /// A vote key, or a member's share of a group key.
 #[derive(Clone, ZeroizeOnDrop)]
@@ -34,6 +58,11 @@ impl SecretKey {
     /// Signs `message`.
     pub fn sign(&self, message: &[u8]) -> BlsSignature {
         self.sign_with_dst(message, SIGNATURE_DST)
+    }
+
+    /// Signs the `message` of a vote.
+    pub fn sign_vote(&self, scheme: VoteScheme, message: &[u8]) -> BlsSignature {
+        self.sign_with_dst(message, scheme.get_dst())
     }
 
     /// Signs the public key, which shows that it was not derived from the keys of others.
@@ -80,6 +109,17 @@ impl VerifyingKey {
     #[must_use]
     pub fn verify(&self, message: &[u8], signature: &BlsSignature) -> bool {
         self.verify_with_dst(message, SIGNATURE_DST, signature)
+    }
+
+    /// Returns whether `signature` is the output of [`SecretKey::sign_vote`] for this key.
+    #[must_use]
+    pub fn verify_vote(
+        &self,
+        scheme: VoteScheme,
+        message: &[u8],
+        signature: &BlsSignature,
+    ) -> bool {
+        self.verify_with_dst(message, scheme.get_dst(), signature)
     }
 
     /// Returns whether `proof` is the output of [`SecretKey::prove_possession`] for this key.
@@ -151,19 +191,21 @@ impl KeySet {
         self.keys.get(signer_index).copied().map(VerifyingKey)
     }
 
-    /// Returns whether `signature` aggregates one signature on `message` from each signer.
+    /// Returns whether `signature` aggregates one vote on `message` from each signer.
     ///
     /// Returns `false` unless `signer_indices` is non-empty, strictly ascending and in range.
     #[must_use]
     pub fn verify_aggregate(
         &self,
+        scheme: VoteScheme,
         signer_indices: &[usize],
         message: &[u8],
         signature: &BlsSignature,
     ) -> bool {
         signer_indices.is_sorted_by(|left, right| left < right)
             && signer_indices.last().is_some_and(|&index| index < self.keys.len())
-            && VerifyingKey(self.sum_keys(signer_indices).into()).verify(message, signature)
+            && VerifyingKey(self.sum_keys(signer_indices).into())
+                .verify_vote(scheme, message, signature)
     }
 
     /// Adds up the signers or subtracts the non-signers, whichever are fewer.

@@ -4,7 +4,7 @@ mod common;
 
 use bls12_381::{G1Affine, G2Projective, Scalar};
 use common::*;
-use dervanta_crypto::bls::{KeySet, SecretKey, VerifyingKey, aggregate_signatures};
+use dervanta_crypto::bls::{KeySet, SecretKey, VerifyingKey, VoteScheme, aggregate_signatures};
 use dervanta_crypto::{BlsPublicKey, BlsSignature, CryptoError};
 
 fn create_key(index: u16) -> SecretKey {
@@ -71,7 +71,12 @@ fn rogue_key_forges_an_aggregate_but_fails_proof_of_possession() {
     let rogue_key =
         encode_g2(decode_g2(&attacker_key.get_public_key()) - decode_g2(&honest_public_key));
     let key_set = KeySet::decode_trusted([&honest_public_key, &rogue_key]).unwrap();
-    assert!(key_set.verify_aggregate(&[0, 1], MESSAGE, &attacker_key.sign(MESSAGE)));
+    assert!(key_set.verify_aggregate(
+        SCHEME,
+        &[0, 1],
+        MESSAGE,
+        &attacker_key.sign_vote(SCHEME, MESSAGE)
+    ));
 
     let mut negated_proof = honest_key.prove_possession();
     negated_proof.0[0] ^= 0x20;
@@ -90,9 +95,12 @@ fn verifies_aggregate_for_exactly_its_signers() {
         indices.sort_unstable();
         let aggregate =
             aggregate_signatures(indices.iter().map(|&index| &signatures[index])).unwrap();
-        assert!(key_set.verify_aggregate(&indices, MESSAGE, &aggregate), "{signer_count} signers");
-        assert!(!key_set.verify_aggregate(&indices[1..], MESSAGE, &aggregate));
-        assert!(!key_set.verify_aggregate(&indices, b"other", &aggregate));
+        assert!(
+            key_set.verify_aggregate(SCHEME, &indices, MESSAGE, &aggregate),
+            "{signer_count} signers"
+        );
+        assert!(!key_set.verify_aggregate(SCHEME, &indices[1..], MESSAGE, &aggregate));
+        assert!(!key_set.verify_aggregate(SCHEME, &indices, b"other", &aggregate));
     }
     assert!(key_set.get_key(7).unwrap().verify(MESSAGE, &signatures[7]));
     assert_eq!(key_set.get_key(100), None);
@@ -103,14 +111,30 @@ fn rejects_repeated_or_unordered_or_out_of_range_signers() {
     let (key_set, signatures) = create_key_set(6);
     for indices in [[0, 0], [1, 0]] {
         let aggregate = aggregate_signatures(indices.map(|index| &signatures[index])).unwrap();
-        assert!(!key_set.verify_aggregate(&indices, MESSAGE, &aggregate));
+        assert!(!key_set.verify_aggregate(SCHEME, &indices, MESSAGE, &aggregate));
     }
     let aggregate = aggregate_signatures(&signatures).unwrap();
-    assert!(!key_set.verify_aggregate(&[0, 1, 2, 3, 4, 5, 6], MESSAGE, &aggregate));
+    assert!(!key_set.verify_aggregate(SCHEME, &[0, 1, 2, 3, 4, 5, 6], MESSAGE, &aggregate));
 }
 
 #[test]
 fn refuses_to_aggregate_empty_or_malformed_input() {
     assert_eq!(aggregate_signatures([]), None);
-    assert_eq!(aggregate_signatures([&create_key(0).sign(MESSAGE), &BlsSignature([0; 48])]), None);
+    assert_eq!(
+        aggregate_signatures([&create_key(0).sign_vote(SCHEME, MESSAGE), &BlsSignature([0; 48])]),
+        None
+    );
+}
+
+#[test]
+fn signs_votes_with_the_ciphersuite_of_the_parent_version() {
+    let key = SecretKey::from_seed(&[1; 32]);
+    let public_key = blst::min_sig::PublicKey::from_bytes(&key.get_public_key().0).unwrap();
+    for (parent_version, suffix) in [(1, "NUL_"), (2, "POP_"), (3, "POP_")] {
+        let vote = key.sign_vote(VoteScheme::from_parent_version(parent_version), MESSAGE);
+        let dst = format!("BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_{suffix}");
+        let signature = blst::min_sig::Signature::from_bytes(&vote.0).unwrap();
+        let result = signature.verify(true, MESSAGE, dst.as_bytes(), &[], &public_key, true);
+        assert_eq!(result, blst::BLST_ERROR::BLST_SUCCESS, "parent_version {parent_version}");
+    }
 }

@@ -118,8 +118,12 @@ impl State {
         evidence: &Evidence,
     ) -> Result<(), Failure> {
         let offender = self.registry.get_record(evidence.offender);
-        let is_valid =
-            evidence.verify_signatures(chain_id, &offender.identity_key, &offender.vote_key);
+        let is_valid = evidence.verify_signatures(
+            chain_id,
+            &offender.identity_key,
+            &offender.vote_key,
+            self.get_vote_scheme(evidence.height),
+        );
         require(is_valid, Failure::InvalidEvidence)
     }
 

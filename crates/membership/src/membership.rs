@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use dervanta_crypto::bls::VoteScheme;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::encoding::Versioned;
 use dervanta_types::{
@@ -51,6 +52,11 @@ impl Membership {
     /// that version. While the tip has version 1, it is the next height.
     pub fn get_version_2_height(&self) -> Height {
         self.state.version_2_height
+    }
+
+    /// Returns the ciphersuite of the votes at `height`.
+    pub fn get_vote_scheme(&self, height: Height) -> VoteScheme {
+        self.state.get_vote_scheme(height)
     }
 
     /// Returns the record of `validator`, if it is registered.

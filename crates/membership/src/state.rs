@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
+use dervanta_crypto::bls::VoteScheme;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{GroupId, Height, LaneSchedule, Parameters, ValidatorId};
 use serde::{Deserialize, Serialize};
@@ -142,6 +143,10 @@ impl State {
 
     pub fn find_key_setup(&self, group_id: GroupId) -> Option<&KeySetup> {
         Some(&self.key_setups[self.find_key_setup_index(group_id)?])
+    }
+
+    pub fn get_vote_scheme(&self, height: Height) -> VoteScheme {
+        VoteScheme::from_parent_version(if height <= self.version_2_height { 1 } else { 2 })
     }
 
     /// Returns whether version 1 activated the group of `entry`. Its sample could be steered.

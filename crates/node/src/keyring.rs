@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use dervanta_consensus::{GroupKeys, Signer, ValidatorKeys};
-use dervanta_crypto::bls::{self, KeySet, VerifyingKey};
+use dervanta_crypto::bls::{self, KeySet, VerifyingKey, VoteScheme};
 use dervanta_crypto::threshold::{PublicPolynomial, recover_signature};
 use dervanta_crypto::{BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, ed25519};
 use dervanta_membership::{Group, Identity};
@@ -17,8 +17,8 @@ pub(crate) const KEYS_ARE_VALID: &str = "keys are validated before they enter th
 pub struct IdentitySigner(pub Arc<Identity>);
 
 impl Signer for IdentitySigner {
-    fn sign_vote(&self, _parent_version: u32, message: &Hash) -> BlsSignature {
-        self.0.vote_key.sign(&message.0)
+    fn sign_vote(&self, parent_version: u32, message: &Hash) -> BlsSignature {
+        self.0.vote_key.sign_vote(VoteScheme::from_parent_version(parent_version), &message.0)
     }
 
     fn sign_identity(&self, namespace: &[u8], payload: &[u8]) -> Ed25519Signature {
@@ -30,12 +30,17 @@ impl Signer for IdentitySigner {
 pub(crate) struct BlsValidatorKeys {
     identity_keys: Vec<Ed25519PublicKey>,
     vote_keys: Arc<KeySet>,
+    vote_scheme: VoteScheme,
 }
 
 impl BlsValidatorKeys {
     /// Both lists are in position order.
-    pub fn new(identity_keys: Vec<Ed25519PublicKey>, vote_keys: Arc<KeySet>) -> Self {
-        Self { identity_keys, vote_keys }
+    pub fn new(
+        identity_keys: Vec<Ed25519PublicKey>,
+        vote_keys: Arc<KeySet>,
+        vote_scheme: VoteScheme,
+    ) -> Self {
+        Self { identity_keys, vote_keys, vote_scheme }
     }
 }
 
@@ -55,7 +60,7 @@ impl ValidatorKeys for BlsValidatorKeys {
     }
 
     fn verify_votes(&self, positions: &[usize], message: &Hash, signature: &BlsSignature) -> bool {
-        self.vote_keys.verify_aggregate(positions, &message.0, signature)
+        self.vote_keys.verify_aggregate(self.vote_scheme, positions, &message.0, signature)
     }
 }
 

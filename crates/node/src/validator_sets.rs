@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use dervanta_consensus::ValidatorSet;
-use dervanta_crypto::bls::{KeySet, VerifyingKey};
+use dervanta_crypto::bls::{KeySet, VerifyingKey, VoteScheme};
 use dervanta_membership::Membership;
 use dervanta_types::{Height, ValidatorId};
 
@@ -15,15 +15,17 @@ const MAX_CACHED_SET_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct ValidatorSetCache {
-    /// Each set with the vote keys that it holds. The most recently built set is last.
-    sets: VecDeque<(Arc<ValidatorSet>, Arc<KeySet>)>,
+    /// Each set with its vote keys and their ciphersuite. The most recently built set is last.
+    sets: VecDeque<(Arc<ValidatorSet>, Arc<KeySet>, VoteScheme)>,
 }
 
 impl ValidatorSetCache {
     /// Returns the set of `height`. Equal sets are the same allocation.
     pub fn load_set(&mut self, membership: &Membership, height: Height) -> Arc<ValidatorSet> {
         let ids = membership.get_validator_set(height);
-        if let Some((set, _)) = self.sets.iter().find(|(set, _)| set.get_ids() == &ids[..]) {
+        let scheme = membership.get_vote_scheme(height);
+        let mut sets = self.sets.iter().filter(|(.., cached_scheme)| *cached_scheme == scheme);
+        if let Some((set, ..)) = sets.find(|(set, ..)| set.get_ids() == &ids[..]) {
             return set.clone();
         }
         let get_record = |id: &ValidatorId| membership.get_validator(*id).expect("id is in a set");
@@ -35,17 +37,17 @@ impl ValidatorSetCache {
         let vote_keys: Vec<_> = ids.iter().map(load_key).collect();
         let vote_keys = Arc::new(KeySet::from_trusted_keys(&vote_keys));
         let identity_keys = ids.iter().map(|id| get_record(id).identity_key).collect();
-        let keys = Box::new(BlsValidatorKeys::new(identity_keys, vote_keys.clone()));
+        let keys = Box::new(BlsValidatorKeys::new(identity_keys, vote_keys.clone(), scheme));
         let set = Arc::new(ValidatorSet::new(ids.clone(), keys));
         if self.sets.len() == MAX_CACHED_SET_COUNT {
             self.sets.pop_front();
         }
-        self.sets.push_back((set.clone(), vote_keys));
+        self.sets.push_back((set.clone(), vote_keys, scheme));
         set
     }
 
     fn find_vote_key(&self, id: ValidatorId) -> Option<VerifyingKey> {
-        let (set, vote_keys) = self.sets.back()?;
+        let (set, vote_keys, _) = self.sets.back()?;
         vote_keys.get_key(set.get_position(id)?)
     }
 }
@@ -79,7 +81,9 @@ mod tests {
 
         let message = Hash([1; 32]);
         for (position, id) in new_set.get_ids().iter().enumerate() {
-            let signature = identities[id.to_index()].vote_key.sign(&message.0);
+            let signature = identities[id.to_index()]
+                .vote_key
+                .sign_vote(VoteScheme::ProofOfPossession, &message.0);
             assert!(new_set.get_keys().verify_votes(&[position], &message, &signature), "{id}");
         }
     }

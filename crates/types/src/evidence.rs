@@ -1,6 +1,6 @@
 //! Proof that a validator signed two messages that no correct validator signs both of.
 
-use dervanta_crypto::bls::VerifyingKey;
+use dervanta_crypto::bls::{VerifyingKey, VoteScheme};
 use dervanta_crypto::{
     BlsPublicKey, BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, ed25519,
 };
@@ -71,6 +71,7 @@ impl Evidence {
         chain_id: &ChainId,
         identity_key: &Ed25519PublicKey,
         vote_key: &BlsPublicKey,
+        vote_scheme: VoteScheme,
     ) -> bool {
         let Self { height, view, .. } = *self;
         let is_signed = |namespace, payload: Hash, signature| {
@@ -98,7 +99,8 @@ impl Evidence {
                 first.0.conflicts_with(&second.0)
                     && VerifyingKey::decode_trusted(vote_key).is_ok_and(|key| {
                         votes.iter().all(|&(kind, signature)| {
-                            key.verify(
+                            key.verify_vote(
+                                vote_scheme,
                                 &Vote { height, view, kind }.compute_message(chain_id).0,
                                 &signature,
                             )

@@ -50,6 +50,11 @@ pub struct Parameters {
 }
 
 impl Parameters {
+    /// Returns 4 MiB for each second of `round_interval_ms`, at least 4 MiB and at most 20 MiB.
+    pub fn compute_default_block_bytes(round_interval_ms: u64) -> u32 {
+        ((4 << 20) * round_interval_ms.clamp(1000, 5000) / 1000) as u32
+    }
+
     /// Returns the number of active groups that no retirement goes below.
     pub fn get_minimum_group_count(&self) -> usize {
         self.group_count.div_ceil(2) as usize
@@ -66,7 +71,7 @@ impl Default for Parameters {
         Self {
             round_interval_ms: 5000,
             network_delay_ms: 500,
-            max_block_bytes: 4 * 1024 * 1024,
+            max_block_bytes: Self::compute_default_block_bytes(5000),
             transaction_fee: Amount(1),
             group_size: 400,
             group_count: 200,

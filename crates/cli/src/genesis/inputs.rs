@@ -76,7 +76,9 @@ pub fn read_parameters(path: &Path) -> Result<Parameters> {
 
 fn parse_parameters(text: &str) -> Result<Parameters> {
     let mut parameters = Parameters::default();
-    for (name, value) in serde_json::from_str::<Map<String, Value>>(text)? {
+    let values: Map<String, Value> = serde_json::from_str(text)?;
+    let has_block_size = values.contains_key("max_block_bytes");
+    for (name, value) in values {
         let mut fields = serde_json::to_value(&parameters)?;
         fields[&name] = value;
         parameters = serde_json::from_value(fields).with_context(|| {
@@ -86,6 +88,10 @@ fn parse_parameters(text: &str) -> Result<Parameters> {
                 None => name,
             }
         })?;
+    }
+    if !has_block_size {
+        parameters.max_block_bytes =
+            Parameters::compute_default_block_bytes(parameters.round_interval_ms);
     }
     validate_parameters(&parameters)?;
     Ok(parameters)

@@ -1,5 +1,6 @@
 //! `dervanta evidence submit`
 
+use dervanta_crypto::bls::VoteScheme;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_types::{BlockId, Conflict, Evidence, ValidatorId, View, Vote, VoteKind};
 
@@ -13,7 +14,7 @@ async fn evidence_slashes_only_its_signer_and_only_once() {
     let (height, view) = (node.get_status().await.unwrap().height, View(7));
     let votes = [VoteKind::Commit(BlockId([1; 32])), VoteKind::Skip].map(|kind| {
         let message = Vote { height, view, kind }.compute_message(&manifest.chain_id);
-        (kind, keys.get_identity().vote_key.sign(&message.0))
+        (kind, keys.get_identity().vote_key.sign_vote(VoteScheme::ProofOfPossession, &message.0))
     });
     let path = manifest.genesis_directory.with_file_name("evidence.json");
     let submit_evidence = |offender| {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use dervanta_crypto::bls::VoteScheme;
 use dervanta_crypto::dkg::{Complaint, Dealing};
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature, Hash, hash_bytes};
 use dervanta_ledger::{Ledger, LedgerBuilder};
@@ -55,7 +56,13 @@ pub fn create_evidence(offender: u32, height: u64) -> Box<Evidence> {
     let (key, height, view) = (create_identity(offender).vote_key.clone(), Height(height), View(0));
     let votes = [1, 2].map(|byte| {
         let kind = VoteKind::Prepare(BlockId([byte; 32]));
-        (kind, key.sign(&Vote { height, view, kind }.compute_message(&CHAIN_ID).0))
+        (
+            kind,
+            key.sign_vote(
+                VoteScheme::ProofOfPossession,
+                &Vote { height, view, kind }.compute_message(&CHAIN_ID).0,
+            ),
+        )
     });
     let conflict = Conflict::Votes(votes);
     Box::new(Evidence { offender: ValidatorId(offender), height, view, conflict })

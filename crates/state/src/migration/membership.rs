@@ -44,7 +44,13 @@ pub(super) fn migrate_membership(source: &version1::Membership, timestamp_ms: u6
     let bond_lock = (period, period * parameters.round_interval_ms);
     let key_log = super::history::migrate_key_log(source);
     reencode(&(
-        (Parameters::from(parameters), source.height, upgrade_height, upgrade_height, bond_lock),
+        (
+            migrate_parameters(parameters.into()),
+            source.height,
+            upgrade_height,
+            upgrade_height,
+            bond_lock,
+        ),
         (Vec::from_iter(0..next_id), &registry.validators, tenures),
         (&registry.last_seen_heights, next_id),
         (&source.validator_sets, &source.churn),
@@ -52,4 +58,9 @@ pub(super) fn migrate_membership(source: &version1::Membership, timestamp_ms: u6
         (key_log, groups.logged_height),
         (&source.key_setups, &source.schedule, LaneSchedule::default()),
     ))
+}
+
+fn migrate_parameters(parameters: Parameters) -> Parameters {
+    let default_bytes = Parameters::compute_default_block_bytes(parameters.round_interval_ms);
+    Parameters { max_block_bytes: parameters.max_block_bytes.max(default_bytes), ..parameters }
 }

@@ -75,6 +75,7 @@ impl Configuration {
                 round_interval_ms,
                 network_delay_ms: (flags.network_delay)
                     .map_or(default_delay_ms, convert_to_milliseconds),
+                max_block_bytes: Parameters::compute_default_block_bytes(round_interval_ms),
                 group_size,
                 group_count: flags.group_count.unwrap_or(default_group_count),
                 epoch_length: flags.epoch_length.unwrap_or(defaults.epoch_length),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dervanta_client::NodeClient;
-use dervanta_crypto::bls::KeySet;
+use dervanta_crypto::bls::{KeySet, VoteScheme};
 use dervanta_crypto::{BlsPublicKey, CryptoError};
 use dervanta_membership::Membership;
 use dervanta_types::api::ErrorCode;
@@ -93,7 +93,12 @@ impl BlockVerifier {
         let signers: Vec<usize> = certificate.signers.iter_positions().collect();
         let message = vote.compute_message(&self.chain_id);
         if signers.len() < self.quorum
-            || !self.vote_keys.verify_aggregate(&signers, &message.0, &certificate.signature)
+            || !self.vote_keys.verify_aggregate(
+                VoteScheme::ProofOfPossession,
+                &signers,
+                &message.0,
+                &certificate.signature,
+            )
         {
             return Err(BlockError::InvalidQuorum(signers.len()));
         }
