@@ -7,6 +7,8 @@ use common::*;
 use dervanta_crypto::bls::{KeySet, SecretKey, VerifyingKey, VoteScheme, aggregate_signatures};
 use dervanta_crypto::{BlsPublicKey, BlsSignature, CryptoError};
 
+const SCHEME: VoteScheme = VoteScheme::ProofOfPossession;
+
 fn create_key(index: u16) -> SecretKey {
     SecretKey::from_seed(&derive_seed("voter", index))
 }
@@ -14,7 +16,7 @@ fn create_key(index: u16) -> SecretKey {
 fn create_key_set(key_count: u16) -> (KeySet, Vec<BlsSignature>) {
     let keys: Vec<_> = (0..key_count).map(create_key).collect();
     let public_keys: Vec<_> = keys.iter().map(SecretKey::get_public_key).collect();
-    let signatures = keys.iter().map(|key| key.sign(MESSAGE)).collect();
+    let signatures = keys.iter().map(|key| key.sign_vote(SCHEME, MESSAGE)).collect();
     (KeySet::decode_trusted(&public_keys).unwrap(), signatures)
 }
 
@@ -102,7 +104,7 @@ fn verifies_aggregate_for_exactly_its_signers() {
         assert!(!key_set.verify_aggregate(SCHEME, &indices[1..], MESSAGE, &aggregate));
         assert!(!key_set.verify_aggregate(SCHEME, &indices, b"other", &aggregate));
     }
-    assert!(key_set.get_key(7).unwrap().verify(MESSAGE, &signatures[7]));
+    assert!(key_set.get_key(7).unwrap().verify_vote(SCHEME, MESSAGE, &signatures[7]));
     assert_eq!(key_set.get_key(100), None);
 }
 

@@ -132,7 +132,8 @@ impl Index {
         read: impl FnOnce(&RecordIndex, &Ledger, Option<u32>) -> RecordPage<R>,
     ) -> RecordPageResult<R> {
         let start = self.parse_cursor(page, |Cursor(value)| value.try_into().ok())?;
-        let (ledger, records) = (self.chain.read_ledger(), self.records.read());
+        // In this order, the ledger is at least as new as the records.
+        let (records, ledger) = (self.records.read(), self.chain.read_ledger());
         let height = ledger.get_height().max(page.min_height);
         match &*records {
             Some(records) if records.height == height => {
@@ -217,7 +218,7 @@ impl Index {
         expiry: Option<Height>,
     ) -> ApiError {
         let HistoryReader { first_height, height, .. } = *reader;
-        // A transaction stops being pending under the ledger's write lock. In this order of reads,
+        // A transaction stops being pending when its ledger is published. In this order of reads,
         // `ledger_height` therefore covers the block that removed it; `get_height` might not.
         let is_pending = self.chain.is_pending(&id);
         let ledger_height = self.chain.read_ledger().get_height();

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use dervanta_ledger::Ledger;
 use dervanta_types::{BlockResults, ChainId, Height, Transaction, TransactionId};
-use parking_lot::MappedRwLockReadGuard;
 
 /// Reason that a final block cannot be indexed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -20,15 +19,15 @@ pub trait ChainSource: Send + Sync + 'static {
     /// Returns the ID of the chain.
     fn get_chain_id(&self) -> ChainId;
 
-    /// Returns the newest final height without waiting for the ledger's lock.
+    /// Returns the newest final height.
     fn get_height(&self) -> Height;
 
     /// Returns whether the node holds the transaction `id` and awaits its inclusion. Once a
     /// block has made this false, [`Self::read_ledger`] includes that block.
     fn is_pending(&self, id: &TransactionId) -> bool;
 
-    /// Locks the current ledger. The guard delays the next block, and is not reentrant.
-    fn read_ledger(&self) -> MappedRwLockReadGuard<'_, Ledger>;
+    /// Returns the ledger after the newest final block.
+    fn read_ledger(&self) -> Arc<Ledger>;
 
     /// Loads the account transactions and the results of a final `height`.
     fn load_block(

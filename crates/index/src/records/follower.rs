@@ -10,9 +10,6 @@ use super::RecordIndex;
 use crate::block::BlockActivity;
 use crate::{ChainSource, Index};
 
-/// Maximum number of records read under one lock of the ledger, which bounds a block's wait.
-const MAX_RECORDS_PER_LOCK: usize = 256;
-
 /// Applies the next block, or scans the ledger if that is unavailable. Returns whether there was
 /// work.
 pub(crate) fn advance_records(index: &Index) -> bool {
@@ -38,11 +35,8 @@ fn visit_ledger<Id>(
     ids: impl IntoIterator<Item = Id>,
     mut visit: impl FnMut(&Ledger, Id),
 ) {
-    let mut ids = ids.into_iter().peekable();
-    while ids.peek().is_some() {
-        let ledger = chain.read_ledger();
-        ids.by_ref().take(MAX_RECORDS_PER_LOCK).for_each(|id| visit(&ledger, id));
-    }
+    let ledger = chain.read_ledger();
+    ids.into_iter().for_each(|id| visit(&ledger, id));
 }
 
 /// Builds the two large sets from lists, which is faster than insertion and fills their nodes.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dervanta_index::{BlockAbsence, ChainSource};
 use dervanta_ledger::Ledger;
 use dervanta_types::*;
-use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock};
 
 use crate::fixture::{CHAIN_ID, Fixture, build_allocation, build_item};
 use crate::workload::Workload;
@@ -73,8 +73,8 @@ impl ChainSource for TestChain {
         self.availability.lock().pending_id == Some(*id)
     }
 
-    fn read_ledger(&self) -> MappedRwLockReadGuard<'_, Ledger> {
-        RwLockReadGuard::map(self.states.read(), |states| &states.last().unwrap().ledger)
+    fn read_ledger(&self) -> Arc<Ledger> {
+        Arc::new(self.states.read().last().unwrap().ledger.clone())
     }
 
     fn load_block(

@@ -45,10 +45,8 @@ impl Chain {
 
         let mut new_transactions = Vec::new();
         let (mut decided_indices, mut queries) = (Vec::new(), Vec::new());
-        // The writer updates the pending set under the write lock, so no block can include a
-        // transaction between its check against `state` and its insertion.
-        let state = self.read_state();
-        let mut pending = self.pending.lock();
+        // No block can include a transaction between its check against `state` and its insertion.
+        let (state, mut pending) = self.lock_pending();
         for (entry_index, entry) in entries.iter().enumerate() {
             let Entry::Account(transaction) = entry else { continue };
             let result_index = result_indices[entry_index];

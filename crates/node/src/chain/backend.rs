@@ -134,7 +134,7 @@ impl Backend for Chain {
     fn read_winners(&self, id: DrawId) -> ReadResult<WinnersResponse> {
         let state = self.read_state();
         let draw = self.get_draw(&state, id)?;
-        let next_beacon = self.head.lock().get_next_beacon();
+        let next_beacon = self.head.lock().get_beacon_after(state.tip.height);
         let reject =
             |code, cause| Err(self.create_error(code, format!("draw {id} {cause}")).into());
         let (closing_height, winners) = match (draw.status, next_beacon) {
@@ -202,12 +202,11 @@ impl Chain {
         ApiError { code, message, height: self.get_height() }
     }
 
-    /// The head advances under the write lock, so its certificate is that of the locked `state`.
     pub(super) fn get_certified_state(
         &self,
         state: &ChainState,
     ) -> Result<CertifiedState, ApiError> {
-        let certificate = self.head.lock().get_certificate();
+        let certificate = self.head.lock().get_certificate(&state.get_statement());
         let (certificate, summary) = certificate.zip(state.summary).ok_or_else(|| {
             let message =
                 format!("the state certificate of height {} has not arrived", state.tip.height);
@@ -224,11 +223,11 @@ impl Chain {
         prove_record: Option<impl Fn(&Ledger, Id) -> Option<RecordProof<R>>>,
         access: Access,
     ) -> ReadResult<RecordResponse<R>> {
-        // A waiting writer also fails `try_read`, so reads cannot starve the executor.
-        let state = match access {
-            Access::NonBlocking => self.state.try_read().ok_or(ReadError::WouldBlock)?,
-            Access::MemoryOnly | Access::Disk => self.read_state(),
-        };
+        let state = self.read_state();
+        // The first access to a ledger of version 1 converts all of it.
+        if access == Access::NonBlocking && state.tip.version == 1 {
+            return Err(ReadError::WouldBlock);
+        }
         let record = get_record(&state.ledger, id);
         let record = record.ok_or_else(|| self.create_not_found_error(record_name, id))?;
         let proof = match prove_record.and_then(|prove| prove(&state.ledger, id)) {

@@ -1,5 +1,4 @@
-//! What the node knows about its tip besides the state. It has its own lock, so that status
-//! requests and consensus never wait for the execution of a block.
+//! What the node knows about its tip besides the state.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -95,18 +94,18 @@ impl Head {
         self.statement.height
     }
 
-    pub fn get_next_beacon(&self) -> Option<BlsSignature> {
-        self.beacons.get(&self.get_height().get_next()).copied()
+    pub fn get_beacon_after(&self, height: Height) -> Option<BlsSignature> {
+        self.beacons.get(&height.get_next()).copied()
     }
 
-    /// Returns the certificate of exactly the current state.
-    pub fn get_certificate(&self) -> Option<StateCertificate> {
-        let certificate = self.certificates.get(&self.get_height())?;
-        (certificate.statement == self.statement).then_some(*certificate)
+    /// Returns the certificate of exactly `statement`, if that is the tip's or its parent's.
+    pub fn get_certificate(&self, statement: &StateStatement) -> Option<StateCertificate> {
+        let certificate = self.certificates.get(&statement.height)?;
+        (certificate.statement == *statement).then_some(*certificate)
     }
 
     pub fn get_newest_certified_state(&self) -> Option<CertifiedState> {
-        let tip = self.get_certificate().zip(self.summary);
+        let tip = self.get_certificate(&self.statement).zip(self.summary);
         tip.map(|(certificate, summary)| CertifiedState { certificate, summary })
             .or(self.certified_ancestor)
     }
@@ -162,7 +161,8 @@ impl Head {
         self.validator_count = state.membership.get_validator_set(height.get_next()).len() as u32;
         self.active_group_count = state.membership.get_active_groups().len() as u32;
         self.beacons = self.beacons.split_off(&height);
-        self.certificates = self.certificates.split_off(&height);
+        // A reader may still hold the parent state.
+        self.certificates = self.certificates.split_off(&height.get_previous().unwrap_or_default());
         self.publish_progress();
         self.publish_newest_event();
     }
@@ -173,13 +173,19 @@ impl Head {
 
     fn publish_newest_event(&self) {
         let tip_end = EventId::create_end(self.get_height());
-        let id = if self.get_next_beacon().is_some() { tip_end.get_next() } else { tip_end };
+        let id = if self.get_beacon_after(self.get_height()).is_some() {
+            tip_end.get_next()
+        } else {
+            tip_end
+        };
         self.newest_event.send_if_modified(|current| std::mem::replace(current, id) != id);
     }
 
     fn publish_progress(&self) {
-        let progress =
-            Progress { height: self.get_height(), is_certified: self.get_certificate().is_some() };
+        let progress = Progress {
+            height: self.get_height(),
+            is_certified: self.get_certificate(&self.statement).is_some(),
+        };
         self.progress.send_if_modified(|current| std::mem::replace(current, progress) != progress);
     }
 }

@@ -46,7 +46,7 @@ impl Chain {
                 return Ok(response.clone());
             }
             if height == state.tip.height.get_next()
-                && let Some(beacon) = self.head.lock().get_next_beacon()
+                && let Some(beacon) = self.head.lock().get_beacon_after(state.tip.height)
             {
                 return Ok(state.describe_next_beacon(beacon));
             }

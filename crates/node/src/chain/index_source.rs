@@ -1,19 +1,16 @@
 //! The chain as the source of the marketplace index.
 
 use std::iter;
-use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use dervanta_api::Access;
 use dervanta_index::{BlockAbsence, ChainSource};
 use dervanta_ledger::Ledger;
-use dervanta_state::State;
 use dervanta_types::{BlockResults, ChainId, Height, Transaction, TransactionId};
-use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
 
 use super::Chain;
-use super::recovery::is_connected;
+use super::recovery::{is_connected, load_snapshot};
 
 impl ChainSource for Chain {
     fn get_chain_id(&self) -> ChainId {
@@ -28,8 +25,8 @@ impl ChainSource for Chain {
         self.pending.lock().contains_id(id)
     }
 
-    fn read_ledger(&self) -> MappedRwLockReadGuard<'_, Ledger> {
-        RwLockReadGuard::map(self.read_state(), |state| &*state.ledger)
+    fn read_ledger(&self) -> Arc<Ledger> {
+        self.read_state().ledger.load_shared().clone()
     }
 
     fn load_block(
@@ -73,15 +70,10 @@ impl ChainSource for Chain {
 
 impl Chain {
     fn load_stored_ledger(&self, height: Height) -> anyhow::Result<Ledger> {
-        if height == Height(0) {
-            return Ok(self.genesis.load_state()?.ledger.deref().clone());
-        }
-        Ok(State::read_snapshot(
-            self.genesis.chain_id,
-            self.store.snapshots.open_snapshot(height.0)?,
-        )?
-        .ledger
-        .deref()
-        .clone())
+        let state = match height {
+            Height(0) => self.genesis.load_state()?,
+            _ => load_snapshot(&self.genesis, &self.store, height)?,
+        };
+        Ok(Ledger::clone(&state.ledger))
     }
 }

@@ -4,8 +4,9 @@
 //! shared [`Chain`] that consensus and the HTTP API read. A block is fsynced before it is executed,
 //! so everything that a reader sees is final and durable.
 //!
-//! Locks are taken in the order `state`, then `pending` or `head`. No signature check and no disk
-//! read happens under any of them.
+//! The writer executes each block on a clone of the state and then publishes that clone, so no reader
+//! delays a block or waits for one. Locks are taken in the order `pending`, `head`, `state`. No
+//! signature check and no disk read happens under any of them.
 
 mod admission;
 mod backend;
@@ -38,7 +39,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use dervanta_crypto::BlsSignature;
 pub use dervanta_state::Tip;
 use dervanta_types::{Height, StateCertificate, Transaction, TransactionId};
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
 pub use self::error::ChainError;
 use self::head::Head;
@@ -81,7 +82,7 @@ pub struct Chain {
     genesis: Arc<Genesis>,
     options: ChainOptions,
     store: Store,
-    state: RwLock<ChainState>,
+    state: RwLock<Arc<ChainState>>,
     /// Holds no transaction that `state` has included or passed the expiry of.
     pending: Mutex<PendingSet>,
     head: Mutex<Head>,
@@ -107,7 +108,7 @@ pub fn open_chain(
     let chain = Arc::new(Chain {
         head: Mutex::new(Head::new(&genesis, &state, clock.clone())),
         clock,
-        state: RwLock::new(state),
+        state: RwLock::new(Arc::new(state)),
         pending: Mutex::default(),
         ticket_list_cache: TicketListCache::default(),
         version1_keys: Version1Keys::default(),
@@ -123,10 +124,29 @@ pub fn open_chain(
 }
 
 impl Chain {
-    /// Locks the state for reading. The guard delays the next block, and is not reentrant: drop it
-    /// before calling a method that reads the state.
-    pub fn read_state(&self) -> RwLockReadGuard<'_, ChainState> {
-        self.state.read()
+    /// Returns the state after the newest final block.
+    pub fn read_state(&self) -> Arc<ChainState> {
+        self.state.read().clone()
+    }
+
+    /// Locks the pending set, and returns the state that stays current until it is unlocked.
+    fn lock_pending(&self) -> (Arc<ChainState>, MutexGuard<'_, PendingSet>) {
+        let pending = self.pending.lock();
+        (self.read_state(), pending)
+    }
+
+    /// Makes `state` current, and returns its predecessor so that the caller chooses when to free it.
+    fn publish_state(
+        &self,
+        state: Arc<ChainState>,
+        update_pending: impl FnOnce(&mut PendingSet),
+    ) -> Arc<ChainState> {
+        let (mut pending, mut head) = (self.pending.lock(), self.head.lock());
+        let previous_state = std::mem::replace(&mut *self.state.write(), state.clone());
+        head.advance_tip(&state);
+        drop(head);
+        update_pending(&mut pending);
+        previous_state
     }
 
     /// Serves the verified beacon of `height` as soon as the block before it is applied.
@@ -181,7 +201,7 @@ impl Chain {
         self.store.get_damaged_heights()
     }
 
-    /// Returns the height of the tip without waiting for the state lock.
+    /// Returns the height of the tip.
     pub fn get_height(&self) -> Height {
         self.head.lock().get_height()
     }

@@ -83,7 +83,7 @@ impl Chain {
         queries: &[ReceiptQuery],
         access: Access,
     ) -> ReadResult<Vec<Finding>> {
-        let (state, pending) = (self.read_state(), self.pending.lock());
+        let (state, pending) = self.lock_pending();
         let tip_height = state.tip.height;
         let findings = queries.iter().map(|ReceiptQuery { id, expiry }| match *expiry {
             _ if pending.contains_id(id) => Finding::Pending,

@@ -26,7 +26,7 @@ pub struct AppliedBlock {
 #[derive(Clone)]
 pub struct ChainState {
     pub(super) replicated: State,
-    /// Copied on write, so that a search can continue without the state lock.
+    /// Shared, so that a long search does not keep an old ledger in memory.
     pub(super) recent: Arc<RecentBlocks>,
     /// The newest state whose certificate an executed header carried.
     pub(super) certified_ancestor: Option<CertifiedState>,

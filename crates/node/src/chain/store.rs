@@ -40,6 +40,8 @@ pub(super) struct Store {
     pub history: HistoryStore,
     pub snapshots: SnapshotStore,
     damaged_heights: Mutex<BTreeSet<Height>>,
+    /// Held while pruning, and by a repair between its range check and its write.
+    pub pruning_lock: Mutex<()>,
     marker_path: PathBuf,
     _lock: DirectoryLock,
 }
@@ -58,6 +60,7 @@ impl Store {
             history: HistoryStore::open(directory, is_archive)?,
             snapshots: SnapshotStore::open(directory.join("snapshots"))?,
             damaged_heights: Mutex::default(),
+            pruning_lock: Mutex::default(),
             marker_path: directory.join(MARKER_FILE_NAME),
             _lock: lock,
         })
@@ -128,6 +131,7 @@ impl Store {
 
     /// Removes the segments of the logs that lie below `height`.
     pub fn prune_before(&self, height: Height) -> Result<(), ChainError> {
+        let _guard = self.pruning_lock.lock();
         self.blocks.prune_before(height.0)?;
         self.results.prune_before(height.0)?;
         self.history.log.prune_before(height.0.saturating_sub(1))?;

@@ -1,6 +1,8 @@
 //! Serves snapshots to peers, and verifies and installs theirs.
 
-use dervanta_state::{SnapshotError, State};
+use std::sync::Arc;
+
+use dervanta_state::State;
 use dervanta_storage::{SnapshotDownload, SnapshotManifest, StorageError};
 use dervanta_types::{FinalBlock, Header, Height};
 
@@ -36,7 +38,12 @@ impl Chain {
     }
 
     /// Returns the manifest of a stored snapshot. A damaged snapshot is removed.
+    ///
+    /// Peers accept no snapshot of protocol version 1, so such a snapshot has none.
     pub fn read_snapshot_manifest(&self, height: Height) -> Option<SnapshotManifest> {
+        if height < self.read_state().membership.get_version_2_height() {
+            return None;
+        }
         self.remove_if_damaged(height, self.store.snapshots.read_manifest(height.0))
     }
 
@@ -82,13 +89,8 @@ impl Chain {
         store.prune_before(height)?;
         store.clear_logs()?;
 
-        let mut state = self.state.write();
-        let old_state = std::mem::replace(&mut *state, snapshot.state);
-        self.pending.lock().remove_skipped(&state.ledger);
-        self.head.lock().advance_tip(&state);
-        // Readers do not wait while the old ledger is freed.
-        drop(state);
-        drop(old_state);
+        let state = Arc::new(snapshot.state);
+        self.publish_state(state.clone(), |pending| pending.remove_skipped(&state.ledger));
         Ok(())
     }
 

@@ -1,15 +1,16 @@
 //! Applies final blocks, writes snapshots and prunes the logs.
 
+use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 
 use dervanta_state::check_field;
-use dervanta_storage::SnapshotWriter;
 use dervanta_types::encoding::encode_versioned;
-use dervanta_types::{FinalBlock, Header, Height};
+use dervanta_types::{FinalBlock, Height};
 
-use super::{AppliedBlock, Chain, ChainError, VerifiedSnapshot};
+use super::{AppliedBlock, Chain, ChainError, ChainState, VerifiedSnapshot};
+use crate::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 
 /// The older snapshot is the fallback if the newer one is damaged.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
@@ -21,14 +22,14 @@ pub struct ChainWriter {
     chain: Arc<Chain>,
     /// The tip's results, until they are in the results log. Readers have them in memory.
     unwritten_results: Option<AppliedBlock>,
-    /// The tip's header, while its snapshot is due.
-    snapshot_header: Option<Arc<Header>>,
+    /// The tip's parent, which is freed after the tip is published.
+    parent_state: Option<Arc<ChainState>>,
     snapshot_thread: Option<JoinHandle<Result<(), ChainError>>>,
 }
 
 impl ChainWriter {
     pub(super) fn new(chain: Arc<Chain>) -> Self {
-        Self { chain, unwritten_results: None, snapshot_header: None, snapshot_thread: None }
+        Self { chain, unwritten_results: None, parent_state: None, snapshot_thread: None }
     }
 
     /// Makes the next block durable, executes it and publishes the new state.
@@ -38,23 +39,25 @@ impl ChainWriter {
     pub fn apply_block(&mut self, block: &FinalBlock) -> Result<AppliedBlock, ChainError> {
         self.write_results()?;
         let (chain, header) = (&*self.chain, &block.block.header);
-        chain.read_state().check_header(header)?;
-        chain.store.blocks.append(header.height.0, &encode_versioned(block))?;
-        chain.store.blocks.sync()?;
-
-        let mut state = chain.state.write();
-        let applied_block = state.execute_block(block);
-        chain.pending.lock().remove_decided(&applied_block.results);
-        chain.head.lock().advance_tip(&state);
-        drop(state);
+        let mut state = ChainState::clone(&chain.read_state());
+        state.check_header(header)?;
+        // Nobody sees the clone before the block is durable, so the two steps overlap.
+        let applied_block = thread::scope(|scope| {
+            let write = scope.spawn(|| {
+                chain.store.blocks.append(header.height.0, &encode_versioned(block))?;
+                chain.store.blocks.sync()
+            });
+            let applied_block = state.execute_block(block);
+            write.join().unwrap_or_else(|panic| resume_unwind(panic)).map(|()| applied_block)
+        })?;
+        let results = &applied_block.results;
+        self.parent_state =
+            Some(chain.publish_state(Arc::new(state), |pending| pending.remove_decided(results)));
 
         for event in &applied_block.events {
             tracing::info!(height = header.height.0, "{event}");
         }
         self.unwritten_results = Some(applied_block.clone());
-        let is_snapshot_due =
-            header.version > 1 && header.height.0.is_multiple_of(chain.options.snapshot_interval);
-        self.snapshot_header = is_snapshot_due.then(|| header.clone());
         Ok(applied_block)
     }
 
@@ -65,16 +68,18 @@ impl ChainWriter {
         if self.snapshot_thread.as_ref().is_some_and(JoinHandle::is_finished) {
             self.wait_for_snapshot()?;
         }
-        match self.snapshot_header.take() {
-            Some(header) => self.start_snapshot(&header),
-            None => Ok(()),
-        }
+        let Some(parent_state) = self.parent_state.take() else { return Ok(()) };
+        let state = self.chain.read_state();
+        // The snapshot after a migration spares a restart from repeating it.
+        let is_due = state.tip.version != parent_state.tip.version
+            || state.tip.height.0.is_multiple_of(self.chain.options.snapshot_interval);
+        if is_due && state.tip.version > 1 { self.start_snapshot(state) } else { Ok(()) }
     }
 
     /// Waits until the snapshot in progress, if any, is durable and the logs are pruned.
     pub fn wait_for_snapshot(&mut self) -> Result<(), ChainError> {
         let Some(thread) = self.snapshot_thread.take() else { return Ok(()) };
-        thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        thread.join().unwrap_or_else(|panic| resume_unwind(panic))
     }
 
     /// Replaces the chain with `snapshot` if that is above the tip, and returns whether it is.
@@ -83,7 +88,7 @@ impl ChainWriter {
             return Ok(false);
         }
         self.wait_for_snapshot()?;
-        (self.unwritten_results, self.snapshot_header) = (None, None);
+        (self.unwritten_results, self.parent_state) = (None, None);
         self.chain.replace_state(snapshot)?;
         Ok(true)
     }
@@ -96,19 +101,14 @@ impl ChainWriter {
         if !self.chain.get_damaged_heights().contains(&height) {
             return Ok(());
         }
-        // Pruning must not remove the height between the range check and the write.
-        self.wait_for_snapshot()?;
+        let _guard = self.chain.store.pruning_lock.lock();
         let (chain, record) = (&*self.chain, encode_versioned(block));
         let tip = chain.read_state().tip.clone();
         if height == tip.height {
             check_field(height, "block_id", block.block.header.compute_id(), tip.block_id)?;
-            chain
-                .state
-                .write()
-                .replicated
-                .tip
-                .certificate
-                .get_or_insert_with(|| block.certificate.clone());
+            let mut state = chain.state.write();
+            let certificate = &mut Arc::make_mut(&mut state).replicated.tip.certificate;
+            certificate.get_or_insert_with(|| block.certificate.clone());
         }
         let blocks = &chain.store.blocks;
         match blocks.get_range() {
@@ -129,17 +129,19 @@ impl ChainWriter {
         results.map_or(Ok(()), |results| self.chain.store.append_results(&results))
     }
 
-    /// Streams the state to the page cache. Only the writer takes the write lock, so readers
-    /// continue meanwhile.
-    fn start_snapshot(&mut self, header: &Header) -> Result<(), ChainError> {
-        self.wait_for_snapshot()?;
-        let (chain, height) = (self.chain.clone(), header.height);
-        let add_context = |cause| ChainError::SnapshotWrite { height, cause };
-        let mut snapshot = chain.store.snapshots.begin_snapshot(height.0)?;
-        chain.read_state().write_snapshot(&mut snapshot).map_err(add_context)?;
-        let thread = (thread::Builder::new().name("snapshot".into()))
-            .spawn(move || finish_snapshot(&chain, height, snapshot));
-        self.snapshot_thread = Some(thread.map_err(add_context)?);
+    /// Writes the snapshot of `state` on its own thread, unless the previous one is still in progress.
+    fn start_snapshot(&mut self, state: Arc<ChainState>) -> Result<(), ChainError> {
+        let (chain, height) = (self.chain.clone(), state.tip.height);
+        if self.snapshot_thread.is_some() {
+            tracing::warn!(height = height.0, "skipping a snapshot, since the last is unfinished");
+            return Ok(());
+        }
+        let thread = thread::Builder::new().name("snapshot".into()).spawn(move || {
+            lower_thread_priority(CLIENT_NICE_INCREMENT);
+            write_snapshot(&chain, state)
+        });
+        self.snapshot_thread =
+            Some(thread.map_err(|cause| ChainError::SnapshotWrite { height, cause })?);
         Ok(())
     }
 }
@@ -152,12 +154,13 @@ impl Drop for ChainWriter {
     }
 }
 
-fn finish_snapshot(
-    chain: &Chain,
-    height: Height,
-    snapshot: SnapshotWriter,
-) -> Result<(), ChainError> {
-    let Chain { store, options, .. } = chain;
+fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainError> {
+    let (Chain { store, options, .. }, height) = (chain, state.tip.height);
+    let mut snapshot = store.snapshots.begin_snapshot(height.0)?;
+    state
+        .write_snapshot(&mut snapshot)
+        .map_err(|cause| ChainError::SnapshotWrite { height, cause })?;
+    drop(state);
     // Recovery from this snapshot does not recompute the results at or below its height.
     store.results.sync()?;
     store.history.sync_files()?;
@@ -174,3 +177,6 @@ fn finish_snapshot(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_api::{Access, Backend, ReadError};
+use dervanta_api::{Access, Backend};
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::*;
 use dervanta_types::clock::get_unix_time_ms;
@@ -58,38 +58,14 @@ async fn is_not_synced_while_the_newest_block_proves_the_clock_behind() {
 }
 
 #[tokio::test]
-async fn queues_record_reads_behind_a_waiting_writer() {
+async fn applies_blocks_while_a_reader_holds_an_unchanged_state() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
-    node.commit_empty_blocks(1);
-    let block = node.build_block(&[fixture.sign_transfer(2, 5, 1)], get_unix_time_ms());
-    let (chain, api) = (node.chain.clone(), node.api.clone());
-    let (locked_sender, locked_receiver) = std::sync::mpsc::channel();
-    let (release_sender, release_receiver) = std::sync::mpsc::channel();
-    let reader_chain = chain.clone();
-    std::thread::spawn(move || {
-        let _state = reader_chain.read_state();
-        locked_sender.send(()).unwrap();
-        release_receiver.recv()
-    });
-    locked_receiver.recv().unwrap();
-    let writer = tokio::task::spawn_blocking(move || {
-        node.apply_block(&block);
-        node
-    });
-    while chain.read_account(AccountId(2), false, Access::NonBlocking) != Err(ReadError::WouldBlock)
-    {
-        yield_to_requests().await;
-    }
-
-    let read =
-        tokio::spawn(send_request::<RecordResponse<Account>>(api.build_get("/v1/accounts/2")));
-    yield_to_requests().await;
-    // The runtime has one thread, so a read that blocked it would also block this request.
-    assert_eq!(api.get_json::<StatusResponse>("/v1/status").await.height, Height(1));
-    release_sender.send(()).unwrap();
-    assert_eq!(read.await.unwrap().unwrap().height, Height(2));
-    writer.await.unwrap();
+    let old_state = node.chain.read_state();
+    node.commit_transactions(&[fixture.sign_transfer(2, 5, 1)]);
+    let response = node.chain.read_account(AccountId(2), true, Access::NonBlocking).unwrap();
+    assert_eq!((response.height, response.record.balance), (Height(1), Amount(0)));
+    assert_eq!(old_state.ledger.get_account(AccountId(2)).unwrap().balance, Amount(2));
 }
 
 #[tokio::test]

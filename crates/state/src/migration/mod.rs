@@ -28,13 +28,21 @@ use crate::{BlockOutput, SnapshotError, State, Tip};
 /// replaying blocks of that version does not pay for it.
 #[derive(Clone)]
 pub struct LazyLedger {
-    ledger: OnceLock<Ledger>,
+    ledger: OnceLock<Arc<Ledger>>,
     source: Option<Arc<version1::State>>,
 }
 
 impl From<Ledger> for LazyLedger {
     fn from(ledger: Ledger) -> Self {
-        Self { ledger: ledger.into(), source: None }
+        Self { ledger: Arc::new(ledger).into(), source: None }
+    }
+}
+
+impl LazyLedger {
+    /// Returns the ledger as a pointer that can outlive the state.
+    pub fn load_shared(&self) -> &Arc<Ledger> {
+        let get_source = || self.source.as_ref().expect("ledger or source is set");
+        self.ledger.get_or_init(|| Arc::new(ledger::migrate_ledger(get_source())))
     }
 }
 
@@ -42,17 +50,15 @@ impl Deref for LazyLedger {
     type Target = Ledger;
 
     fn deref(&self) -> &Ledger {
-        self.ledger.get_or_init(|| {
-            ledger::migrate_ledger(self.source.as_ref().expect("ledger or source is set"))
-        })
+        self.load_shared()
     }
 }
 
 impl DerefMut for LazyLedger {
     fn deref_mut(&mut self) -> &mut Ledger {
-        _ = Self::deref(self);
+        self.load_shared();
         self.source = None;
-        self.ledger.get_mut().expect("deref has set ledger")
+        Arc::make_mut(self.ledger.get_mut().expect("load_shared has set ledger"))
     }
 }
 

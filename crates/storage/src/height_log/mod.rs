@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 
 use self::segment::Segment;
 use crate::error::{Result, StorageError, discard_corruption};
@@ -175,17 +175,24 @@ impl HeightLog {
 
     /// Durably removes the segments that hold only heights below `height`, except the last segment.
     /// A crash leaves a suffix of the old range.
+    ///
+    /// An append waits for at most one removal.
     pub fn prune_before(&self, height: u64) -> Result<()> {
-        self.write_guard.lock().run_write(|| {
-            let removed_heights: Vec<u64> = {
-                let first_heights = &mut self.index.write().first_heights;
-                let Some(&retained_height) = first_heights.range(..=height).next_back() else {
-                    return Ok(());
-                };
-                first_heights.extract_if(..retained_height, |_| true).collect()
-            };
-            self.remove_files(removed_heights)
-        })
+        let mut write_guard = self.write_guard.lock();
+        while write_guard.run_write(|| self.remove_first_segment(height))? {
+            MutexGuard::bump(&mut write_guard);
+        }
+        Ok(())
+    }
+
+    /// Removes the first segment if the second starts at or below `height`, and returns whether it does.
+    fn remove_first_segment(&self, height: u64) -> Result<bool> {
+        let removed_height = {
+            let first_heights = &mut self.index.write().first_heights;
+            let is_obsolete = first_heights.range(..=height).nth(1).is_some();
+            is_obsolete.then(|| first_heights.pop_first()).flatten()
+        };
+        self.remove_files(removed_height).map(|()| removed_height.is_some())
     }
 
     /// Durably removes every record. A crash leaves a prefix of the old range.

@@ -159,6 +159,10 @@ impl StagedSnapshot {
         self.store.write_guard.run_write(|| format::write_chunk(self.get_file(), index, chunk))
     }
 
+    fn sync_chunks(&self) -> Result<()> {
+        self.store.write_guard.run_write(|| self.get_file().sync_data())
+    }
+
     fn publish(self, manifest: &SnapshotManifest) -> Result<()> {
         let Self { store, height, staged } = self;
         let _directory_lock = store.directory_mutex.lock();

@@ -6,6 +6,9 @@ use super::StagedSnapshot;
 use super::format::{MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SnapshotManifest, hash_chunk};
 use crate::error::{Result, StorageError};
 
+/// A sync after this many chunks bounds the dirty pages behind which a block's fsync can wait.
+const SYNC_INTERVAL_CHUNKS: usize = 16;
+
 /// Writes a snapshot payload through a buffer of one chunk. Dropping it discards the snapshot.
 #[derive(Debug)]
 pub struct SnapshotWriter {
@@ -40,6 +43,9 @@ impl SnapshotWriter {
         self.manifest.chunk_hashes.push(hash_chunk(&self.chunk));
         self.manifest.size_bytes = size_bytes;
         self.chunk.clear();
+        if self.manifest.chunk_hashes.len().is_multiple_of(SYNC_INTERVAL_CHUNKS) {
+            self.snapshot.sync_chunks()?;
+        }
         Ok(())
     }
 }

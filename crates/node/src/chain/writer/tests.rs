@@ -1,0 +1,75 @@
+use dervanta_crypto::BlsSignature;
+use dervanta_ledger::LedgerBuilder;
+use dervanta_membership::Identity;
+use dervanta_membership::ceremony::Ceremony;
+use dervanta_membership::local_ceremony::run_local_ceremony;
+use dervanta_types::*;
+
+use super::*;
+use crate::chain::{ChainOptions, open_chain};
+use crate::genesis::Genesis;
+
+fn write_genesis(directory: &std::path::Path) -> Genesis {
+    let identity = Identity::from_seed(&[1; 32]);
+    let registration = identity.create_registration("127.0.0.1:1".into(), AccountId(0));
+    let parameters = Parameters { group_count: 1, ..Parameters::default() };
+    let mut ledger = LedgerBuilder::new();
+    ledger.set_bonded_coins(parameters.bond);
+    ledger.add_account(Account {
+        public_key: registration.validator.identity_key,
+        balance: Amount(0),
+    });
+    let ceremony = Ceremony::new(parameters, vec![registration], 1).unwrap();
+    let ceremony = run_local_ceremony(ceremony, &[identity], drop).unwrap();
+    Genesis::write(directory, &ceremony, &ledger.build().unwrap(), 1).unwrap()
+}
+
+fn apply_empty_block(writer: &mut ChainWriter) {
+    let tip = &writer.chain.read_state().tip;
+    let header = Arc::new(Header {
+        version: tip.version,
+        height: tip.height.get_next(),
+        parent_id: tip.block_id,
+        timestamp_ms: tip.timestamp_ms + 5000,
+        proposer: ValidatorId(0),
+        beacon: BlsSignature([0; 48]),
+        parent_certificate: None,
+        parent_state_root: tip.state_root,
+        parent_state_signature: None,
+        parent_receipt_root: tip.receipt_root,
+        batches: Vec::new(),
+        lanes: Vec::new(),
+    });
+    let kind = VoteKind::Commit(header.compute_id());
+    let vote = Vote { height: header.height, view: View(0), kind };
+    let certificate = Certificate { vote, signers: Bitmap::default(), signature: header.beacon };
+    let block = Block { header, batches: Vec::new(), lane_batches: Vec::new() };
+    writer.apply_block(&FinalBlock { block, certificate }).unwrap();
+    writer.run_maintenance().unwrap();
+}
+
+#[test]
+fn applies_blocks_while_the_snapshot_thread_is_stalled() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = ChainOptions {
+        data_directory: directory.path().join("data"),
+        is_archive: false,
+        snapshot_interval: 1,
+        retained_block_count: 1,
+        verification_pool: Arc::new(
+            rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap(),
+        ),
+    };
+    let genesis = Arc::new(write_genesis(directory.path()));
+    let (chain, mut writer) = open_chain(genesis, options, Box::new(drop)).unwrap();
+    apply_empty_block(&mut writer);
+    writer.wait_for_snapshot().unwrap();
+
+    // The thread of the second snapshot cannot end, because it prunes the logs.
+    let guard = chain.store.pruning_lock.lock();
+    (2..=9).for_each(|_| apply_empty_block(&mut writer));
+    drop(guard);
+    writer.wait_for_snapshot().unwrap();
+    assert_eq!(chain.get_height(), Height(9));
+    assert_eq!(chain.list_snapshot_heights(), [Height(1), Height(2)]);
+}
