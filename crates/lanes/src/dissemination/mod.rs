@@ -170,6 +170,7 @@ impl Dissemination {
 
     fn handle_tip(&mut self, env: &mut Environment, peer: ValidatorId, tip: Tip) {
         let Some(log) = self.logs.get(&tip.term).filter(|log| !log.has_evidence) else { return };
+        let last_sequence = tip.sequence.min(log.get_announced_count() + MAX_LOOKAHEAD_COUNT - 1);
         let is_other_branch =
             log.get_main_id(tip.sequence).is_some_and(|id| !id.0.starts_with(&tip.id_prefix));
         if is_other_branch && self.charge_peer(env, peer, 0) {
@@ -177,7 +178,7 @@ impl Dissemination {
         }
         // The batch is probably on its way into this region too.
         let extra_delay = if env.is_remote(peer) { env.limits.delay / 2 } else { Duration::ZERO };
-        self.add_holder(env, peer, tip.term, tip.sequence, extra_delay);
+        self.add_holder(env, peer, tip.term, last_sequence, extra_delay);
     }
 
     /// Records that `peer` holds `term` up to `last_sequence`.
@@ -190,8 +191,7 @@ impl Dissemination {
         extra_delay: Duration,
     ) {
         let log = &self.logs[&term];
-        let sequences =
-            (log.get_announced_count()..=last_sequence).take(MAX_LOOKAHEAD_COUNT as usize);
+        let sequences = log.get_announced_count()..=last_sequence;
         for sequence in sequences.filter(|&sequence| log.needs_sequence(env, sequence)) {
             self.puller.add_holder(env, (term, sequence), peer, extra_delay);
         }

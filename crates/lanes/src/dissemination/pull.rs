@@ -23,7 +23,9 @@ const MAX_DELAY_COUNT: u32 = 8;
 struct MissingBatch {
     /// The peers that hold it, each with the time from which the pull delay runs.
     holders: BTreeMap<ValidatorId, Duration>,
-    /// The peer that was asked, and when.
+    /// The number of requests to each peer. Holders take turns, whatever their response times.
+    request_counts: BTreeMap<ValidatorId, u32>,
+    /// The peer of the outstanding request, and its time.
     request: Option<(ValidatorId, Duration)>,
 }
 
@@ -85,13 +87,14 @@ impl Puller {
             for (&peer, &start_time) in &missing.holders {
                 let estimate = estimate_response_time(&self.response_times, env, peer);
                 if env.clock.has_reached(start_time + delay) {
-                    best = best.into_iter().chain([(estimate, peer)]).min();
+                    let request_count = missing.request_counts.get(&peer).copied();
+                    best = best.into_iter().chain([(request_count, estimate, peer)]).min();
                 }
             }
             if let Some((peer, request_time)) = missing.request {
                 // A peer with a bad record cannot make the node wait for longer than a good one.
                 let estimate = estimate_response_time(&self.response_times, env, peer);
-                let expected_time = best.map_or(estimate, |(other, _)| estimate.min(2 * other));
+                let expected_time = best.map_or(estimate, |(_, other, _)| estimate.min(2 * other));
                 let deadline = request_time + 2 * expected_time + delay;
                 if env.is_reachable(peer) && !env.clock.has_reached(deadline) {
                     continue;
@@ -99,15 +102,14 @@ impl Puller {
                 let estimate = (2 * estimate + delay).min(MAX_DELAY_COUNT * env.limits.delay);
                 self.response_times.insert(peer, estimate);
             }
-            missing.request = best.map(|(_, peer)| (peer, now));
-            if let Some((_, peer)) = best {
+            missing.request = best.map(|(.., peer)| (peer, now));
+            if let Some((.., peer)) = best {
+                *missing.request_counts.entry(peer).or_default() += 1;
                 missing.holders.remove(&peer);
                 self.requested_positions.insert(position);
                 requests.push((peer, position));
             }
         }
-        (self.missing_batches)
-            .retain(|_, batch| batch.request.is_some() || !batch.holders.is_empty());
         requests
     }
 

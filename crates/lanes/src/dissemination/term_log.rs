@@ -107,7 +107,11 @@ impl TermLog {
 
     /// Returns whether the main branch lacks `sequence`, and the window has room for it.
     pub fn needs_sequence(&self, env: &Environment, sequence: u32) -> bool {
-        let max_bytes = ACCEPTED_WINDOW_COUNT as usize * env.limits.window_bytes;
+        // Batches beyond a gap must not use up the room of those that fill it.
+        let fills_gap =
+            sequence == self.announced.0 && self.main_branch.range(sequence..).next().is_some();
+        let window_count = ACCEPTED_WINDOW_COUNT * if fills_gap { 2 } else { 1 };
+        let max_bytes = window_count as usize * env.limits.window_bytes;
         !self.has_equivocated
             && sequence >= self.announced.0
             && sequence - self.term.final_batch_count < ACCEPTED_WINDOW_COUNT * WINDOW_BATCH_COUNT

@@ -181,3 +181,26 @@ fn bans_a_relay_that_forges_a_batch() {
     assert!(network.nodes[&recipient].batches.is_empty());
     assert_eq!(network.nodes[&recipient].banned_peers, [relay].into());
 }
+
+/// While nobody answers, the estimated response times of all holders reach their limit.
+#[test]
+fn asks_every_holder_after_a_long_outage() {
+    let mut network = Network::create_unfenced(8);
+    let term = network.schedule.get_terms()[0];
+    let mut ids = (0..8).map(ValidatorId).filter(|&id| id != term.producer);
+    let [liar, holder, requester] = std::array::from_fn(|_| ids.next().unwrap());
+    network.is_paused = true;
+    network.nodes.iter_mut().for_each(|(&id, node)| node.is_silent = id != requester);
+    let batch = sign_batch(&term, 0, LaneBatchId::ZERO, Vec::new());
+    let segments = vec![LaneSegment::from_batches(std::slice::from_ref(&batch)).unwrap()];
+    network.inject_message(term.producer, holder, Content::Push(batch));
+    network.send_request(
+        requester,
+        LaneRequest::FetchSegments { segments, holders: vec![liar, holder] },
+    );
+    network.run_for(200 * SECOND);
+
+    network.nodes.get_mut(&holder).unwrap().is_silent = false;
+    network.run_for(70 * SECOND);
+    assert_eq!(network.nodes[&requester].batches.len(), 1);
+}

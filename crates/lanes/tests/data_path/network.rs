@@ -30,6 +30,8 @@ pub struct Network {
     pub topology: Arc<Topology>,
     pub time: Duration,
     pub height: Height,
+    /// Whether no block becomes final.
+    pub is_paused: bool,
     /// Added to the delay of each pushed batch.
     pub push_delay: Duration,
     /// Number of bytes and of entries in final blocks, duplicates included.
@@ -54,6 +56,7 @@ impl Network {
             topology: Arc::new(Topology::new(members.collect())),
             time: Duration::ZERO,
             height: Height(0),
+            is_paused: false,
             push_delay: Duration::ZERO,
             final_bytes: 0,
             final_entry_count: 0,
@@ -184,6 +187,7 @@ impl Network {
                     self.poll_node(id, None)
                 }
                 Event::Timer(_) => {}
+                Event::Seal if self.is_paused => {}
                 Event::Seal => self.seal_block(),
                 Event::Execute(segments) => self.execute_block(segments),
             }
