@@ -32,7 +32,7 @@ pub(crate) fn get_http_status(code: ErrorCode) -> StatusCode {
     use ErrorCode::*;
     match code {
         InvalidRequest | MalformedTransaction | InvalidSignature | UnknownSender | ExpiryTooFar
-        | InsufficientFee => StatusCode::BAD_REQUEST,
+        | InsufficientFee | FeeTooLow | DrawClosed => StatusCode::BAD_REQUEST,
         NotFound | NotFinal => StatusCode::NOT_FOUND,
         MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
         Pruned => StatusCode::GONE,

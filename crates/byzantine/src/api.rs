@@ -213,7 +213,7 @@ impl Backend for FaultyBackend {
             |item| {
                 item.owner = match item.owner {
                     Owner::Account(owner) => Owner::Account(owner.get_next()),
-                    Owner::Draw(_) => Owner::Account(item.issuer),
+                    Owner::Draw(_) | Owner::Burned => Owner::Account(item.issuer),
                 };
             },
         )

@@ -7,7 +7,7 @@ use dervanta_types::{AccountId, Amount, Operation};
 
 use crate::lists::AccountListArguments;
 use crate::options::GlobalOptions;
-use crate::send::WaitOptions;
+use crate::send::TransactionOptions;
 use crate::wallet::resolve_account;
 
 #[derive(clap::Subcommand)]
@@ -20,7 +20,7 @@ pub enum AccountCommand {
         #[arg(long, default_value = "0")]
         amount: Amount,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
     },
     /// Show an account's key and balance
     Show {
@@ -38,8 +38,9 @@ pub enum AccountCommand {
 impl AccountCommand {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         match self {
-            Self::Create { public_key, amount, wait } => {
-                wait.execute_operation(options, Operation::CreateAccount { public_key, amount })
+            Self::Create { public_key, amount, transaction } => {
+                transaction
+                    .execute_operation(options, Operation::CreateAccount { public_key, amount })
                     .await
             }
             Self::Items(arguments) => arguments.print_list(options, List::for_items).await,
@@ -64,12 +65,12 @@ pub struct TransferOptions {
     /// Number of coins
     amount: Amount,
     #[command(flatten)]
-    wait: WaitOptions,
+    transaction: TransactionOptions,
 }
 
 impl TransferOptions {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
-        let Self { recipient, amount, wait } = self;
-        wait.execute_operation(options, Operation::Transfer { recipient, amount }).await
+        let Self { recipient, amount, transaction } = self;
+        transaction.execute_operation(options, Operation::Transfer { recipient, amount }).await
     }
 }

@@ -12,7 +12,7 @@ use dervanta_types::{Amount, DrawId, DrawTerms, Operation, Prize};
 use crate::draw_proof::{anchor_proof_file, export_draw, verify_draw, verify_proof_file};
 use crate::lists::{PageArguments, build_stage_parser};
 use crate::options::GlobalOptions;
-use crate::send::WaitOptions;
+use crate::send::TransactionOptions;
 
 #[derive(clap::Subcommand)]
 pub enum DrawCommand {
@@ -33,7 +33,7 @@ pub enum DrawCommand {
         #[arg(long = "prize", value_name = "PRIZE", required = true, value_parser = parse_prize)]
         prizes: Vec<Prize>,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
     },
     /// Buy tickets
     Buy {
@@ -43,14 +43,14 @@ pub enum DrawCommand {
         #[arg(long = "tickets", default_value_t = 1)]
         ticket_count: u32,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
     },
     /// Cancel a draw that has sold no ticket
     Cancel {
         /// Index of the draw
         draw: DrawId,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
     },
     /// List draws, newest first, as a node with an index reports them
     List {
@@ -94,21 +94,21 @@ pub enum DrawCommand {
 
 impl DrawCommand {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
-        let (wait, operation) = match self {
-            Self::Create { name, ticket_price, ticket_cap, duration, prizes, wait } => {
+        let (transaction, operation) = match self {
+            Self::Create { name, ticket_price, ticket_cap, duration, prizes, transaction } => {
                 let client = options.connect_client().await?;
                 let close_time_ms = compute_future_time_ms(&client, duration).await?;
                 let terms = DrawTerms { name, ticket_price, ticket_cap, close_time_ms, prizes };
                 let operation = Operation::CreateDraw(Box::new(terms));
-                return wait.execute_with_client(options, &client, operation).await;
+                return transaction.execute_with_client(options, &client, operation).await;
             }
-            Self::Buy { draw, ticket_count, wait } => {
+            Self::Buy { draw, ticket_count, transaction } => {
                 let client = options.connect_client().await?;
                 check_ticket_sales(&client, draw).await?;
                 let operation = Operation::BuyTickets { draw, ticket_count };
-                return wait.execute_with_client(options, &client, operation).await;
+                return transaction.execute_with_client(options, &client, operation).await;
             }
-            Self::Cancel { draw, wait } => (wait, Operation::CancelDraw { draw }),
+            Self::Cancel { draw, transaction } => (transaction, Operation::CancelDraw { draw }),
             Self::List { status, page } => {
                 return page.print_list(options, List::for_draws(status)).await;
             }
@@ -129,7 +129,7 @@ impl DrawCommand {
                 return export_draw(options, draw, output.as_deref()).await;
             }
         };
-        wait.execute_operation(options, operation).await
+        transaction.execute_operation(options, operation).await
     }
 }
 
@@ -151,7 +151,7 @@ async fn check_ticket_sales(client: &Client, id: DrawId) -> Result<()> {
     };
     let state = client.get_state().await?;
     ensure!(
-        draw.is_active(state.value.get_statement().timestamp_ms),
+        draw.is_active(&client.get_genesis().parameters, state.value.get_statement().timestamp_ms),
         "draw {id} is sold out, cancelled or past its close time at height {}; nothing was sent",
         state.height
     );

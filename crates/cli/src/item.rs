@@ -6,7 +6,7 @@ use dervanta_types::{AccountId, Amount, ItemId, Operation};
 
 use crate::lists::PageArguments;
 use crate::options::GlobalOptions;
-use crate::send::WaitOptions;
+use crate::send::TransactionOptions;
 
 #[derive(clap::Subcommand)]
 pub enum ItemCommand {
@@ -15,7 +15,7 @@ pub enum ItemCommand {
         /// Display name, of at most 128 bytes
         name: String,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
     },
     /// Give an item to another account
     Transfer {
@@ -24,7 +24,7 @@ pub enum ItemCommand {
         /// Index of the receiving account
         recipient: AccountId,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
     },
     /// Offer an item for sale, or change its price
     List {
@@ -34,14 +34,14 @@ pub enum ItemCommand {
         #[arg(long)]
         price: Amount,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
     },
     /// Withdraw an item from sale
     Cancel {
         /// Index of the item
         item: ItemId,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
     },
     /// Buy a listed item
     Buy {
@@ -51,7 +51,14 @@ pub enum ItemCommand {
         #[arg(long)]
         price: Amount,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
+    },
+    /// Destroy an item
+    Burn {
+        /// Index of the item
+        item: ItemId,
+        #[command(flatten)]
+        transaction: TransactionOptions,
     },
     /// List the items that are for sale, as a node with an index reports them
     Listings(PageArguments),
@@ -64,20 +71,25 @@ pub enum ItemCommand {
 
 impl ItemCommand {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
-        let (wait, operation) = match self {
-            Self::Mint { name, wait } => (wait, Operation::MintItem { name }),
-            Self::Transfer { item, recipient, wait } => {
-                (wait, Operation::TransferItem { item, recipient })
+        let (transaction, operation) = match self {
+            Self::Mint { name, transaction } => (transaction, Operation::MintItem { name }),
+            Self::Transfer { item, recipient, transaction } => {
+                (transaction, Operation::TransferItem { item, recipient })
             }
-            Self::List { item, price, wait } => (wait, Operation::ListItem { item, price }),
-            Self::Cancel { item, wait } => (wait, Operation::CancelListing { item }),
-            Self::Buy { item, price, wait } => (wait, Operation::BuyItem { item, price }),
+            Self::List { item, price, transaction } => {
+                (transaction, Operation::ListItem { item, price })
+            }
+            Self::Cancel { item, transaction } => (transaction, Operation::CancelListing { item }),
+            Self::Buy { item, price, transaction } => {
+                (transaction, Operation::BuyItem { item, price })
+            }
+            Self::Burn { item, transaction } => (transaction, Operation::BurnItem { item }),
             Self::Listings(page) => return page.print_list(options, List::for_listings()).await,
             Self::Show { item } => {
                 let record = options.connect_client().await?.get_item(item).await?;
                 return options.print_record("item", item.0, &record);
             }
         };
-        wait.execute_operation(options, operation).await
+        transaction.execute_operation(options, operation).await
     }
 }

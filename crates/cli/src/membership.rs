@@ -7,7 +7,7 @@ use dervanta_node::json_file::read_json_file;
 use dervanta_types::*;
 
 use crate::options::GlobalOptions;
-use crate::send::WaitOptions;
+use crate::send::TransactionOptions;
 
 #[derive(clap::Subcommand)]
 pub enum ValidatorCommand {
@@ -17,7 +17,7 @@ pub enum ValidatorCommand {
         #[arg(long, value_name = "FILE")]
         request: PathBuf,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
     },
     /// Request that a validator leaves the set; keep its node running until its stage is
     /// exited and it has an unlock_height
@@ -25,14 +25,14 @@ pub enum ValidatorCommand {
         /// ID of a validator that the wallet's account owns
         validator: ValidatorId,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
     },
     /// Take back the bond of a validator that has reached its unlock_height
     Withdraw {
         /// ID of a validator that the wallet's account owns
         validator: ValidatorId,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
     },
     /// Show a node's unverified description of a validator
     Show {
@@ -45,16 +45,20 @@ pub enum ValidatorCommand {
 
 impl ValidatorCommand {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
-        let (wait, operation) = match self {
-            Self::Bond { request, wait } => (wait, Operation::Bond(read_json_file(&request)?)),
-            Self::Exit { validator, wait } => (wait, Operation::Exit { validator }),
-            Self::Withdraw { validator, wait } => (wait, Operation::Withdraw { validator }),
+        let (transaction, operation) = match self {
+            Self::Bond { request, transaction } => {
+                (transaction, Operation::Bond(read_json_file(&request)?))
+            }
+            Self::Exit { validator, transaction } => (transaction, Operation::Exit { validator }),
+            Self::Withdraw { validator, transaction } => {
+                (transaction, Operation::Withdraw { validator })
+            }
             Self::Show { validator } => {
                 return show_entry::<ValidatorView>(options, validator.0).await;
             }
             Self::List(page) => return page.show_page::<ValidatorView>(options).await,
         };
-        wait.execute_operation(options, operation).await
+        transaction.execute_operation(options, operation).await
     }
 }
 
@@ -65,14 +69,16 @@ pub enum EvidenceCommand {
         /// The evidence as JSON
         file: PathBuf,
         #[command(flatten)]
-        wait: WaitOptions,
+        transaction: TransactionOptions,
     },
 }
 
 impl EvidenceCommand {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
-        let Self::Submit { file, wait } = self;
-        wait.execute_operation(options, Operation::SubmitEvidence(read_json_file(&file)?)).await
+        let Self::Submit { file, transaction } = self;
+        transaction
+            .execute_operation(options, Operation::SubmitEvidence(read_json_file(&file)?))
+            .await
     }
 }
 

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
-use dervanta_client::{Client, SendOptions, SendOutcome};
-use dervanta_types::encoding::{decode_versioned, encode_versioned};
-use dervanta_types::{Created, Height, Operation, Outcome, Transaction, TransactionId};
+use anyhow::{Result, ensure};
+use dervanta_client::{Client, ClientError, Quote, SendOptions, SendOutcome};
+use dervanta_types::encoding::encode;
+use dervanta_types::{
+    Amount, Created, Height, Operation, Outcome, Receipt, Transaction, TransactionExtension,
+    TransactionId,
+};
 use serde_json::{Value, json};
 
 use crate::exit::Failure;
@@ -14,13 +17,29 @@ use crate::output::merge_objects;
 use crate::wallet::load_signer;
 
 #[derive(clap::Args)]
-pub struct WaitOptions {
+struct WaitOptions {
     /// Time to wait for finality
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     timeout: Duration,
 }
 
-impl WaitOptions {
+#[derive(clap::Args)]
+pub struct TransactionOptions {
+    /// Most coins to pay as the fee [default: 4 times the current price of space, and twice that of
+    /// new state]
+    #[arg(long, value_name = "COINS")]
+    max_fee: Option<Amount>,
+    /// Time for which the transaction can be included, up to a day [default: about a minute]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    valid_for: Option<Duration>,
+    /// Text for the recipient, of at most 256 bytes
+    #[arg(long)]
+    memo: Option<String>,
+    #[command(flatten)]
+    wait: WaitOptions,
+}
+
+impl TransactionOptions {
     /// Signs `operation` with the wallet, sends it and prints its outcome.
     pub async fn execute_operation(
         &self,
@@ -38,10 +57,38 @@ impl WaitOptions {
         operation: Operation,
     ) -> Result<()> {
         let signer = load_signer(options, client).await?;
-        let transaction = client.sign_operation(&signer, operation).await?;
-        self.send_transaction(options, client, &transaction).await
+        let quote = client.get_quote().await?;
+        let mut body =
+            quote.create_body(signer.get_account(), self.select_expiry(&quote)?, operation);
+        body.extensions.extend(self.memo.clone().map(TransactionExtension::Memo));
+        let max_fee = self.max_fee.unwrap_or_else(|| quote.compute_max_fee(&body));
+        body.max_fee = Some(max_fee);
+        body.check_form().map_err(ClientError::from)?;
+        if !options.json {
+            eprintln!("Fee: {} at the current prices, at most {max_fee}", quote.compute_fee(&body));
+            if let Operation::CreateDraw(terms) = &body.operation {
+                let deposit = terms.get_reserved_bytes().saturating_mul(quote.prices.state_byte.0);
+                eprintln!("Deposit: at least {deposit}, returned when the draw finishes");
+            }
+        }
+        let transaction = signer.sign_body(&client.get_chain_id(), body);
+        self.wait.send_transaction(options, client, &transaction).await
     }
 
+    fn select_expiry(&self, quote: &Quote) -> Result<Height> {
+        let Some(duration) = self.valid_for else { return Ok(quote.get_default_expiry()) };
+        let distance =
+            quote.parameters.count_rounds(duration.as_millis().try_into().unwrap_or(u64::MAX));
+        let max_distance = quote.parameters.get_max_expiry_distance();
+        ensure!(
+            (1..=max_distance).contains(&distance),
+            "--valid-for is {distance} rounds; expected 1 to {max_distance}"
+        );
+        Ok(Height(quote.height.0 + distance))
+    }
+}
+
+impl WaitOptions {
     async fn send_transaction(
         &self,
         options: &GlobalOptions,
@@ -61,13 +108,15 @@ impl WaitOptions {
             outcome = client.send_transaction(transaction, send_options) => outcome,
         };
         let description = match outcome {
-            SendOutcome::Final { height, outcome } => describe_receipt(height, outcome),
+            SendOutcome::Final { height, outcome, fee } => {
+                describe_receipt(height, Receipt { transaction_id: id, outcome, fee })
+            }
             SendOutcome::Expired => (json!({ "status": "expired" }), Some(Failure::Expired)),
             SendOutcome::Refused(error) => {
                 (json!({ "status": "refused", "error": error }), Some(Failure::Refused(error)))
             }
             SendOutcome::Unknown => {
-                let bytes = hex::encode(encode_versioned(transaction));
+                let bytes = hex::encode(encode(transaction));
                 (
                     json!({ "status": "unknown", "transaction": bytes }),
                     Some(Failure::Timeout(bytes)),
@@ -105,7 +154,8 @@ pub struct ReceiptOptions {
 
 impl ReceiptOptions {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
-        let receipt = options.connect_client().await?.get_receipt(self.id, self.expiry).await?;
+        let receipt =
+            options.connect_client().await?.get_receipt_with_fee(self.id, self.expiry).await?;
         let description = describe_receipt(receipt.height, receipt.value);
         print_outcome(options, json!({ "id": self.id }), description)
     }
@@ -120,10 +170,14 @@ fn print_outcome(
     failure.map_or(result, |failure| Err(failure.into()))
 }
 
-fn describe_receipt(height: Height, outcome: Outcome) -> (Value, Option<Failure>) {
+fn describe_receipt(
+    height: Height,
+    Receipt { outcome, fee, .. }: Receipt,
+) -> (Value, Option<Failure>) {
     let created = match outcome {
         Outcome::Failed(failure) => {
-            let fields = json!({ "status": "failed", "height": height, "failure": failure });
+            let fields =
+                json!({ "status": "failed", "height": height, "fee": fee, "failure": failure });
             return (fields, Some(Failure::Receipt(failure)));
         }
         Outcome::Applied(Created::Nothing) => json!({}),
@@ -135,9 +189,9 @@ fn describe_receipt(height: Height, outcome: Outcome) -> (Value, Option<Failure>
             json!({ "first_ticket": first_ticket })
         }
     };
-    (merge_objects(json!({ "status": "applied", "height": height }), created), None)
+    (merge_objects(json!({ "status": "applied", "height": height, "fee": fee }), created), None)
 }
 
 fn parse_transaction(text: &str) -> Result<Transaction> {
-    Ok(decode_versioned(&hex::decode(text.trim())?)?)
+    Ok(Transaction::from_bytes(&hex::decode(text.trim())?)?)
 }

@@ -12,13 +12,10 @@ use serde::Serialize;
 use crate::endpoints::Endpoints;
 use crate::send::Pacing;
 use crate::{
-    CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, SendOptions, SendOutcome,
-    Signer, VerificationError, VerifiedState, Verifier,
+    CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, SendOptions,
+    SendOutcome, Signer, VerificationError, VerifiedState, Verifier,
 };
 
-/// Distance from a recent height to a new transaction's expiry. The margin to
-/// [`MAX_EXPIRY_DISTANCE`] lets a node that lags accept the transaction.
-const EXPIRY_DISTANCE: u64 = 50;
 /// A node counts as synced while its newest block is at most this many round intervals old.
 const SYNCED_ROUND_COUNT: u32 = 3;
 /// Allowance for the difference between the local clock and the proposers' clocks.
@@ -55,7 +52,7 @@ pub struct Client {
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) checkpoint_store: Option<Arc<CheckpointStore>>,
     pub(crate) pacing: Arc<Pacing>,
-    highest_statement: Arc<Mutex<Option<StateStatement>>>,
+    highest_state: Arc<Mutex<Option<VerifiedState>>>,
 }
 
 impl Client {
@@ -83,7 +80,7 @@ impl Client {
                 verifier: Arc::new(verifier),
                 checkpoint_store,
                 pacing,
-                highest_statement: Arc::default(),
+                highest_state: Arc::default(),
             }),
             version => Err(ClientError::UnsupportedVersion(version)),
         }?;
@@ -122,25 +119,36 @@ impl Client {
         self.get_highest_statement().map_or(Height(0), |statement| statement.height)
     }
 
-    /// Returns the expiry for a new transaction. It reads the state if no recent one is known.
-    pub async fn select_expiry(&self) -> Result<Height, ClientError> {
+    /// Returns certified prices for new transactions. It reads the state if no recent one is known.
+    pub async fn get_quote(&self) -> Result<Quote, ClientError> {
         let max_age = self.get_round_interval().saturating_mul(SYNCED_ROUND_COUNT);
-        let statement = self.get_highest_statement();
-        let height = match statement.filter(|statement| compute_age(statement) <= max_age) {
-            Some(statement) => statement.height,
-            None => self.get_state().await?.height,
+        let known_state = *self.highest_state.lock();
+        let state = match known_state.filter(|state| compute_age(state.get_statement()) <= max_age)
+        {
+            Some(state) => state,
+            None => self.get_state().await?.value,
         };
-        Ok(Height(height.0.saturating_add(EXPIRY_DISTANCE)))
+        let StateStatement { height, timestamp_ms, .. } = *state.get_statement();
+        let (prices, parameters) =
+            (state.get_ledger().prices, self.get_genesis().parameters.clone());
+        Ok(Quote { height, timestamp_ms, prices, parameters })
     }
 
-    /// Signs `operation` without sending it.
+    /// Returns the expiry of a new transaction that stays valid for about a minute.
+    pub async fn select_expiry(&self) -> Result<Height, ClientError> {
+        Ok(self.get_quote().await?.get_default_expiry())
+    }
+
+    /// Signs `operation` with the default expiry and maximum fee, without sending it.
     pub async fn sign_operation(
         &self,
         signer: &Signer,
         operation: Operation,
     ) -> Result<Transaction, ClientError> {
         operation.check_form()?;
-        Ok(signer.sign_operation(&self.config.chain_id, self.select_expiry().await?, operation))
+        let quote = self.get_quote().await?;
+        let body = quote.create_body(signer.get_account(), quote.get_default_expiry(), operation);
+        Ok(signer.sign_body(&self.config.chain_id, body))
     }
 
     /// Signs `operation` once, sends it and waits for its outcome. An error means that nothing
@@ -158,7 +166,7 @@ impl Client {
     }
 
     pub(crate) fn get_highest_statement(&self) -> Option<StateStatement> {
-        *self.highest_statement.lock()
+        self.highest_state.lock().as_ref().map(|state| *state.get_statement())
     }
 
     pub(crate) fn get_round_interval(&self) -> Duration {
@@ -177,9 +185,9 @@ impl Client {
         state: &CertifiedState,
     ) -> Result<VerifiedState, NodeError> {
         let state = self.verify_state(node, state).await?;
-        let mut highest_statement = self.highest_statement.lock();
-        if highest_statement.is_none_or(|statement| statement.height < state.get_height()) {
-            *highest_statement = Some(*state.get_statement());
+        let mut highest_state = self.highest_state.lock();
+        if highest_state.as_ref().is_none_or(|highest| highest.get_height() < state.get_height()) {
+            *highest_state = Some(state);
         }
         Ok(state)
     }

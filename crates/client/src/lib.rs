@@ -56,6 +56,6 @@ pub use http::create_http_client_builder;
 pub use marketplace::List;
 pub use node::{Exchange, NodeClient, Observer};
 pub use send::{SendOptions, SendOutcome};
-pub use signer::Signer;
+pub use signer::{Quote, Signer};
 pub use verifier::{VerifiedState, Verifier};
 pub use wallet::{Wallet, WalletError, WalletFile};

@@ -348,25 +348,19 @@ impl NodeClient {
 /// A record that the API serves at `/v1/{KIND}s/{index}`.
 pub(crate) trait RemoteRecord: Record + DeserializeOwned + Clone {
     const KIND: &'static str;
-
-    fn get_count(summary: &LedgerSummary) -> u32;
 }
 
-macro_rules! implement_remote_record {
-    ($record:ty, $kind:literal, $count_field:ident) => {
-        impl RemoteRecord for $record {
-            const KIND: &'static str = $kind;
-
-            fn get_count(summary: &LedgerSummary) -> u32 {
-                summary.$count_field
-            }
-        }
-    };
+impl RemoteRecord for Account {
+    const KIND: &'static str = "account";
 }
 
-implement_remote_record!(Account, "account", account_count);
-implement_remote_record!(Item, "item", item_count);
-implement_remote_record!(Draw, "draw", draw_count);
+impl RemoteRecord for Item {
+    const KIND: &'static str = "item";
+}
+
+impl RemoteRecord for Draw {
+    const KIND: &'static str = "draw";
+}
 
 /// Returns the body at the complete `url`, which need not be a node's.
 pub(crate) async fn download_document(url: &str, max_bytes: usize) -> Result<Bytes, NodeError> {

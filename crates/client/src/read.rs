@@ -65,6 +65,16 @@ impl Client {
         id: TransactionId,
         expiry: Option<Height>,
     ) -> Result<Verified<Outcome>, ClientError> {
+        let Verified { height, value } = self.get_receipt_with_fee(id, expiry).await?;
+        Ok(Verified { height, value: value.outcome })
+    }
+
+    /// Performs [`Self::get_receipt`], and returns the whole receipt.
+    pub async fn get_receipt_with_fee(
+        &self,
+        id: TransactionId,
+        expiry: Option<Height>,
+    ) -> Result<Verified<Receipt>, ClientError> {
         self.endpoints
             .read_with_failover(|node| async move {
                 let response = fetch_receipt(node, ReceiptQuery { id, expiry }).await?;
@@ -73,8 +83,8 @@ impl Client {
                     .ok_or(NodeError::NoReceipt(id))?;
                 let state = response.state.as_ref().ok_or(MissingField("state"))?;
                 let state = self.accept_state(node, state).await?;
-                let (height, value) = self.verifier.verify_receipt(&state, &id, proof)?;
-                Ok(Verified { height, value })
+                let (height, _) = self.verifier.verify_receipt(&state, &id, proof)?;
+                Ok(Verified { height, value: proof.receipt.leaf })
             })
             .await
     }
@@ -132,7 +142,7 @@ impl Client {
                 result => return result.map(Ok),
             }
             let state = self.fetch_state(node).await?;
-            if index >= R::get_count(state.get_ledger()) {
+            if index >= R::get_record_count(state.get_ledger()) {
                 let height = state.get_height();
                 return Ok(Err(ClientError::NotFound { kind: R::KIND, index, height }));
             }
@@ -183,8 +193,9 @@ impl Client {
 }
 
 /// Returns the record at `index` of the verified `proof`.
-fn extract_record<R: Record>(mut proof: ProvenRecord<R>, index: u32) -> Verified<R> {
-    let value = proof.record.leaf.swap_remove(index as usize % R::RECORDS_PER_LEAF);
+fn extract_record<R: Record>(proof: ProvenRecord<R>, index: u32) -> Verified<R> {
+    let value = proof.record.leaf.into_iter().nth(index as usize % R::RECORDS_PER_LEAF);
+    let value = value.or(R::REMOVED).expect("verify_record has found the record");
     Verified { height: proof.state.get_height(), value }
 }
 

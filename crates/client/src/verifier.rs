@@ -178,9 +178,11 @@ impl Verifier {
     ) -> Result<R, Error> {
         verify_leaf("record", proof, R::get_table_root(state.get_ledger()))?;
         let (index, leaf_index) = (record_index as usize, proof.path.leaf_index);
-        (proof.leaf.get(index % R::RECORDS_PER_LEAF))
+        (proof.leaf.get(index % R::RECORDS_PER_LEAF).cloned())
+            .or(R::REMOVED.filter(|_| {
+                proof.leaf.is_empty() && record_index < R::get_record_count(state.get_ledger())
+            }))
             .filter(|_| leaf_index == (index / R::RECORDS_PER_LEAF) as u64)
-            .cloned()
             .ok_or(Error::WrongLeaf { record_index, leaf_index })
     }
 
@@ -191,12 +193,15 @@ impl Verifier {
         id: &TransactionId,
         proof: &ReceiptProof,
     ) -> Result<(Height, Outcome), Error> {
-        let Receipt { transaction_id, outcome } = proof.receipt.leaf;
+        let Receipt { transaction_id, outcome, .. } = proof.receipt.leaf;
         if transaction_id != *id {
             return Err(Error::WrongTransaction { expected: *id, actual: transaction_id });
         }
         let height = verify_history(state.get_history_root(), &proof.history)?;
-        verify_leaf("receipt", &proof.receipt, &proof.history.leaf.receipt_root)?;
+        let LeafProof { leaf, path } = &proof.receipt;
+        if !path.verify_leaf(leaf.compute_leaf_hash(), &proof.history.leaf.receipt_root) {
+            return Err(Error::InvalidPath("receipt"));
+        }
         Ok((height, outcome))
     }
 

@@ -13,7 +13,8 @@ pub fn hash_leaf(data: &[u8]) -> Hash {
     hash_bytes(&[&[0], data])
 }
 
-fn hash_children(left: &Hash, right: &Hash) -> Hash {
+/// Returns the hash of the inner node above `left` and `right`.
+pub fn hash_children(left: &Hash, right: &Hash) -> Hash {
     hash_bytes(&[&[1], &left.0, &right.0])
 }
 

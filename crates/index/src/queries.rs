@@ -51,11 +51,7 @@ impl IndexBackend for Index {
     fn read_draws(&self, stage: Option<DrawStage>, page: PageRequest) -> RecordPageResult<Draw> {
         self.read_records(page, |records, ledger, start| {
             let (start, get_draw) = (start.unwrap_or(u32::MAX), |id| ledger.get_draw(DrawId(id)));
-            let end = records.get_draw_count().min(start.saturating_add(1));
-            match stage {
-                Some(stage) => collect_records(records.iter_draws(stage, start), page, get_draw),
-                None => collect_records((0..end).rev(), page, get_draw),
-            }
+            collect_records(records.iter_draws(stage, start), page, get_draw)
         })
     }
 

@@ -1,45 +1,100 @@
-//! Balance arithmetic on the account table.
+//! The account table, and balance arithmetic on it.
 
-use dervanta_types::{Account, AccountId, Amount, Failure};
+use std::sync::Arc;
 
-use crate::table::Table;
+use dervanta_crypto::Ed25519PublicKey;
+use dervanta_types::encoding::append_encoding;
+use dervanta_types::{ACCOUNT_STATE_BYTES, Account, AccountId, Amount, Failure, Record};
 
-pub(crate) type AccountTable = Table<Vec<Account>>;
+use crate::table::{Layout, Table};
 
-impl AccountTable {
-    pub fn get_balance(&self, account: AccountId) -> Result<Amount, Failure> {
-        let record = self.get_store().get(account.to_index()).ok_or(Failure::UnknownAccount)?;
-        Ok(record.balance)
+const KEYS_PER_CHUNK: usize = 2048;
+
+/// Keys are stored apart from the leaves, so that a change of a balance copies none.
+#[derive(Clone, Default)]
+pub(crate) struct AccountLayout {
+    /// Keys beyond the last account are left by a discarded write set, and are overwritten.
+    key_chunks: Vec<Arc<[Ed25519PublicKey]>>,
+}
+
+impl AccountLayout {
+    fn build_account(&self, index: usize, balance: Amount) -> Account {
+        Account::new(self.key_chunks[index / KEYS_PER_CHUNK][index % KEYS_PER_CHUNK], balance)
+    }
+}
+
+impl Layout for AccountLayout {
+    type Record = Account;
+    type Row = Amount;
+    type Leaf = [Amount; Account::RECORDS_PER_LEAF];
+
+    fn create_row(&mut self, index: u64, account: Account) -> Amount {
+        let (chunk_index, offset) =
+            (index as usize / KEYS_PER_CHUNK, index as usize % KEYS_PER_CHUNK);
+        while self.key_chunks.len() <= chunk_index {
+            self.key_chunks.push(vec![account.public_key; KEYS_PER_CHUNK].into());
+        }
+        Arc::make_mut(&mut self.key_chunks[chunk_index])[offset] = account.public_key;
+        account.balance
     }
 
-    /// Subtracts `amount`, or changes nothing and fails.
+    fn encode_record(&self, index: u64, balance: &Amount, buffer: &mut Vec<u8>) {
+        let Account { public_key, balance, key_change } =
+            self.build_account(index as usize, *balance);
+        // Serde would append the key one byte at a time.
+        buffer.extend_from_slice(&public_key.0);
+        append_encoding(&(balance, key_change), buffer);
+    }
+
+    fn measure_row(&self, _: &Amount) -> u64 {
+        ACCOUNT_STATE_BYTES
+    }
+
+    fn pack_leaf(balances: &[Amount]) -> Self::Leaf {
+        std::array::from_fn(|index| balances.get(index).copied().unwrap_or_default())
+    }
+
+    fn unpack_leaf(leaf: &Self::Leaf) -> impl Iterator<Item = Amount> {
+        leaf.iter().copied()
+    }
+}
+
+pub(crate) type AccountTable = Table<AccountLayout>;
+
+impl AccountTable {
+    pub fn get_account(&self, account: AccountId) -> Option<Account> {
+        Some(self.get_layout().build_account(account.to_index(), self.get_row(account.0)?))
+    }
+
+    pub fn check_existence(&self, account: AccountId) -> Result<(), Failure> {
+        (account.0 < self.get_record_count()).then_some(()).ok_or(Failure::UnknownAccount)
+    }
+
+    /// Subtracts `amount` from an `account` that exists, or changes no balance and fails.
     pub fn debit_coins(&mut self, account: AccountId, amount: Amount) -> Result<(), Failure> {
-        let balance = self.get_balance(account)?.0.checked_sub(amount.0);
-        self.set_balance(account, balance.ok_or(Failure::InsufficientBalance)?);
-        Ok(())
+        self.edit_row(account.0, |balance| {
+            balance.0 = balance.0.checked_sub(amount.0).ok_or(Failure::InsufficientBalance)?;
+            Ok(())
+        })
     }
 
     /// Adds `amount`, which an earlier debit took, to an `account` that exists.
     pub fn credit_coins(&mut self, account: AccountId, amount: Amount) {
-        let balance = self.get_balance(account).expect("the credited account exists");
-        self.set_balance(account, balance.0.checked_add(amount.0).expect("the supply fits u64"));
+        self.edit_row(account.0, |balance| {
+            balance.0 = balance.0.checked_add(amount.0).expect("the supply fits u64");
+        });
     }
 
-    /// Moves `amount`, or changes nothing and fails.
+    /// Moves `amount` from a `sender` that exists.
     pub fn transfer_coins(
         &mut self,
         sender: AccountId,
         recipient: AccountId,
         amount: Amount,
     ) -> Result<(), Failure> {
-        self.get_balance(recipient)?;
+        self.check_existence(recipient)?;
         self.debit_coins(sender, amount)?;
         self.credit_coins(recipient, amount);
         Ok(())
-    }
-
-    fn set_balance(&mut self, account: AccountId, balance: u64) {
-        let index = account.to_index();
-        self.edit_record(index)[index].balance = Amount(balance);
     }
 }

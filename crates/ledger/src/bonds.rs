@@ -1,8 +1,8 @@
 //! The coins of bonds. The [`ValidatorRegistry`] decides whose they are.
+//!
+//! No write set covers the registry or the totals, so nothing fails after a call of the registry.
 
-use dervanta_types::{
-    AccountId, Amount, BondRequest, Created, Failure, ValidatorId, ValidatorRegistry,
-};
+use dervanta_types::{AccountId, Amount, BondRequest, Failure, ValidatorId, ValidatorRegistry};
 
 use crate::Ledger;
 
@@ -22,15 +22,12 @@ impl Ledger {
         owner: AccountId,
         request: &BondRequest,
         registry: &mut dyn ValidatorRegistry,
-    ) -> Result<Created, Failure> {
+    ) -> Result<ValidatorId, Failure> {
         let bond = registry.get_bond();
-        if self.accounts.get_balance(owner)? < bond {
-            return Err(Failure::InsufficientBalance);
-        }
+        self.accounts.debit_coins(owner, bond)?;
         let validator = registry.bond_validator(owner, request)?;
-        self.accounts.debit_coins(owner, bond).expect("the balance covers the bond");
         self.bonds.bonded.0 += bond.0;
-        Ok(Created::Validator(validator))
+        Ok(validator)
     }
 
     pub(crate) fn withdraw_bond(
@@ -38,11 +35,11 @@ impl Ledger {
         owner: AccountId,
         validator: ValidatorId,
         registry: &mut dyn ValidatorRegistry,
-    ) -> Result<Created, Failure> {
+    ) -> Result<(), Failure> {
         let bond = registry.withdraw_bond(owner, validator)?;
         self.debit_bonds(bond);
         self.accounts.credit_coins(owner, bond);
-        Ok(Created::Nothing)
+        Ok(())
     }
 
     fn debit_bonds(&mut self, amount: Amount) {

@@ -1,91 +1,110 @@
-//! Construction of a ledger from a stream of records.
-
-use std::collections::BTreeMap;
+//! Construction of a ledger from a stream of records: a genesis allocation, or a migrated state.
 
 use dervanta_types::{
-    Account, Amount, BondTotals, Draw, DrawId, Height, Item, Purchase, TransactionId,
+    Account, Amount, BondTotals, Draw, DrawId, Height, Item, MAX_EXPIRY_DISTANCE, Parameters,
+    Purchase, TicketListFormat, TransactionId,
 };
 
-use crate::draws::{Draws, TicketLists};
-use crate::items::ItemStore;
-use crate::replay_set::{ReplaySet, SortedIds};
-use crate::table::{MAX_RECORD_COUNT, Store, Table};
+use crate::draws::{DrawLayout, Draws, edit_draw};
+use crate::invariants::CheckedRecord;
+use crate::prices::compute_prices;
+use crate::table::{Layout, Table};
 use crate::{Ledger, StateError};
 
-/// Collects the genesis accounts and items. IDs count from 0 in order of addition.
-///
-/// Snapshots load through the same type, so every [`Ledger`] starts from a checked state.
-#[derive(Default)]
+/// Number of records that are added between two commits, which bounds the write set.
+const COMMIT_INTERVAL: u32 = 4096;
+
+/// Collects the records of an initial state. IDs count from 0 in order of addition.
 pub struct LedgerBuilder {
-    accounts: Vec<Account>,
-    items: ItemStore,
-    pub(crate) draws: Vec<Draw>,
-    pub(crate) ticket_lists: TicketLists,
-    pub(crate) replay_ids: BTreeMap<Height, SortedIds>,
-    pub(crate) height: Height,
-    pub(crate) bonds: BondTotals,
+    ledger: Ledger,
+    draws: Table<DrawLayout>,
+    /// The first error of any addition.
+    error: Option<StateError>,
+}
+
+impl Default for LedgerBuilder {
+    fn default() -> Self {
+        Self::at_height(Height(0), BondTotals::default())
+    }
 }
 
 impl LedgerBuilder {
-    /// Starts with no account and no item.
+    /// Starts a genesis state with no account and no item.
     pub fn new() -> Self {
         Self::default()
     }
 
+    /// Starts the state after the block of version 1 at `height`.
+    pub fn at_height(height: Height, bonds: BondTotals) -> Self {
+        Self { ledger: Ledger::create_empty(height, bonds), draws: Table::default(), error: None }
+    }
+
     /// Appends `account`. Its key is trusted, since a weak-key check costs a point decompression.
     pub fn add_account(&mut self, account: Account) {
-        self.accounts.push_record(account);
+        append_record(&mut self.ledger.accounts, account, &mut self.error);
     }
 
-    /// Appends `item`. Its owner and issuer must be accounts by the time of [`Self::build`].
+    /// Appends `item`. Its owner and issuer must exist by the time of [`Self::build`].
     pub fn add_item(&mut self, item: Item) {
-        self.items.push_record(item);
+        append_record(&mut self.ledger.items, item, &mut self.error);
     }
 
-    /// Appends `draw`, with its `purchases` if it is open or closed.
-    pub fn add_draw(&mut self, draw: Draw, purchases: Option<Vec<Purchase>>) {
-        self.ticket_lists.extend(purchases.map(|list| (DrawId(self.draws.len() as u32), list)));
-        self.draws.push_record(draw);
+    /// Appends a `draw` of version 1. Unless it is finished, it commits to its ticket list
+    /// `purchases` with a tree from now on.
+    pub fn add_draw(&mut self, draw: Draw, purchases: impl IntoIterator<Item = Purchase>) {
+        let is_finished = draw.is_finished();
+        if let Some(index) = append_record(&mut self.draws, draw, &mut self.error)
+            && !is_finished
+        {
+            edit_draw(&mut self.draws, DrawId(index), |draw| {
+                draw.tickets.append_purchases(purchases);
+                draw.record.ticket_list_hash = draw.tickets.get_root().hash;
+                draw.record.ticket_list_format = TicketListFormat::Tree;
+            });
+        }
     }
 
-    /// Continues a chain at `height`. `replay_entries` ascend by expiry and ID.
-    pub fn resume_at(
-        &mut self,
-        height: Height,
-        bonds: BondTotals,
-        replay_entries: impl Iterator<Item = (Height, TransactionId)>,
-    ) {
-        (self.height, self.bonds) = (height, bonds);
-        replay_entries
-            .for_each(|(expiry, id)| self.replay_ids.entry(expiry).or_default().push(id.0));
+    /// Adds a transaction that a block of version 1 included to the replay set.
+    pub fn add_included_id(&mut self, id: TransactionId, expiry: Height) {
+        let height = self.ledger.height;
+        if expiry > height && expiry.0 - height.0 <= MAX_EXPIRY_DISTANCE {
+            self.ledger.replay_set.insert_id(id, expiry);
+        } else {
+            self.error.get_or_insert(StateError::InvalidReplayBucket { expiry, height });
+        }
     }
 
     /// Sets the sum of the genesis validators' bonds. No account pays for them.
     pub fn set_bonded_coins(&mut self, amount: Amount) {
-        self.bonds.bonded = amount;
+        self.ledger.bonds.bonded = amount;
     }
 
-    /// Builds the Merkle trees and checks that the records are consistent.
-    pub fn build(self) -> Result<Ledger, StateError> {
-        check_record_count("account", &self.accounts)?;
-        check_record_count("item", &self.items)?;
-        check_record_count("draw", &self.draws)?;
-        let ledger = Ledger {
-            accounts: Table::new(self.accounts),
-            items: Table::new(self.items),
-            draws: Draws::new(self.draws, self.ticket_lists),
-            replay_set: ReplaySet::new(self.replay_ids),
-            height: self.height,
-            bonds: self.bonds,
-        };
+    /// Checks that the records are consistent, and sets the prices that `parameters` give.
+    pub fn build(self, parameters: &Parameters) -> Result<Ledger, StateError> {
+        let Self { mut ledger, mut draws, error } = self;
+        error.map_or(Ok(()), Err)?;
+        ledger.accounts.commit_changes();
+        ledger.items.commit_changes();
+        draws.commit_changes();
+        ledger.draws = Draws::new(draws);
+        ledger.replay_set.commit_ids(None);
+        ledger.prices = compute_prices(parameters, 0, ledger.get_state_bytes());
         ledger.check_invariants()?;
         Ok(ledger)
     }
 }
 
-fn check_record_count(table: &'static str, store: &impl Store) -> Result<(), StateError> {
-    match store.get_record_count() {
-        0..=MAX_RECORD_COUNT => Ok(()),
-        record_count => Err(StateError::TooManyRecords { table, record_count }),
+/// Appends `record` and returns its index, or sets `first_error` if that is `None`.
+fn append_record<L: Layout<Record: CheckedRecord>>(
+    table: &mut Table<L>,
+    record: L::Record,
+    first_error: &mut Option<StateError>,
+) -> Option<u32> {
+    if table.get_record_count().is_multiple_of(COMMIT_INTERVAL) {
+        table.commit_changes();
     }
+    (record.check_fields())
+        .and_then(|()| table.push_record(record).map_err(|_| StateError::TooManyRecords))
+        .map_err(|error| first_error.get_or_insert(error))
+        .ok()
 }

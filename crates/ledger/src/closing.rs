@@ -4,49 +4,93 @@
 //! next block. The order depends on no beacon, and the block that closes a draw is final before
 //! the deciding beacon exists, so a party that delays a draw cannot select its winners.
 
-use std::collections::BTreeSet;
-
-use dervanta_types::{CLOSING_BUDGET, Draw, DrawId, PRIZE_SETTLEMENT_COST};
+use dervanta_types::{CLOSING_BUDGET, Draw, DrawId, DrawStatus, Height, PRIZE_SETTLEMENT_COST};
+use imbl::OrdSet;
 
 /// Returns the settlement cost of a draw. The draw itself costs as much as one prize.
 pub(crate) const fn compute_settlement_cost(prize_count: usize, purchase_count: u32) -> u64 {
     PRIZE_SETTLEMENT_COST * (1 + prize_count as u64) + purchase_count as u64
 }
 
-/// Open draws in closing order, and the cost of those that the current block has closed.
-#[derive(Clone, Default)]
-pub(crate) struct ClosingQueue {
-    /// Each draw with the least block timestamp at which it may close.
-    entries: BTreeSet<(u64, DrawId)>,
+/// One of a block's closing budgets.
+#[derive(Default)]
+pub(crate) struct ClosingBudget {
     spent_cost: u64,
 }
 
-impl ClosingQueue {
-    pub fn insert_draw(&mut self, due_time_ms: u64, id: DrawId) {
-        self.entries.insert((due_time_ms, id));
-    }
-
-    pub fn remove_draw(&mut self, due_time_ms: u64, id: DrawId) {
-        self.entries.remove(&(due_time_ms, id));
-    }
-
-    /// Removes the first draw and charges its cost, if it is due at `timestamp_ms` and any budget
-    /// remains.
+impl ClosingBudget {
+    /// Charges the cost of `draw` and returns `true`, if any budget remains.
     ///
-    /// The cost may exceed the remaining budget. Otherwise a draw that costs more than the whole
-    /// budget would block the queue.
-    pub fn pop_due_draw(&mut self, timestamp_ms: u64, draws: &[Draw]) -> Option<DrawId> {
-        let &(due_time_ms, id) = self.entries.first()?;
-        if due_time_ms > timestamp_ms || self.spent_cost >= CLOSING_BUDGET {
-            return None;
-        }
-        self.entries.pop_first();
-        let draw = &draws[id.to_index()];
+    /// The cost may exceed the remainder. Otherwise a draw that costs more than the whole budget
+    /// would block its queue.
+    pub fn charge_draw(&mut self, draw: &Draw) -> bool {
+        let has_remainder = self.spent_cost < CLOSING_BUDGET;
         self.spent_cost += compute_settlement_cost(draw.terms.prizes.len(), draw.purchase_count);
-        Some(id)
+        has_remainder
+    }
+}
+
+/// The step for which a draw waits. Each draw in the state is in exactly one queue.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Queue {
+    /// Open with tickets left, in order of close time.
+    Selling,
+    /// Open and sold out. A separate queue keeps new draws, which can sell out at once, from
+    /// delaying the others indefinitely.
+    SoldOut,
+    /// Closed; the next block settles it.
+    Closed,
+    /// Finished under version 1, and not yet in the results of a later version.
+    Unreported,
+    /// Finished, in order of height. The oldest leave the state first.
+    Finished,
+}
+
+/// A draw's queue, and the key that orders it there before its ID does.
+pub(crate) type QueuePosition = (Queue, u64);
+
+pub(crate) fn get_queue_position(draw: &Draw) -> QueuePosition {
+    match draw.status {
+        DrawStatus::Open if draw.count_remaining_tickets() == 0 => (Queue::SoldOut, 0),
+        DrawStatus::Open => (Queue::Selling, draw.terms.close_time_ms),
+        DrawStatus::Closed { .. } => (Queue::Closed, 0),
+        _ if draw.status_height == Height(0) => (Queue::Unreported, 0),
+        _ => (Queue::Finished, draw.status_height.0),
+    }
+}
+
+/// An index of the draw table, which keeps a block's cost independent of the number of draws.
+#[derive(Clone, Default)]
+pub(crate) struct DrawQueues {
+    entries: OrdSet<(QueuePosition, DrawId)>,
+    /// Total size of the records in [`Queue::Finished`].
+    finished_bytes: u64,
+}
+
+impl DrawQueues {
+    pub fn insert_draw(&mut self, id: DrawId, draw: &Draw) {
+        let position = get_queue_position(draw);
+        self.entries.insert((position, id));
+        if position.0 == Queue::Finished {
+            self.finished_bytes += draw.terms.get_record_bytes();
+        }
     }
 
-    pub fn reset_budget(&mut self) {
-        self.spent_cost = 0;
+    pub fn remove_draw(&mut self, id: DrawId, draw: &Draw) {
+        let position = get_queue_position(draw);
+        self.entries.remove(&(position, id));
+        if position.0 == Queue::Finished {
+            self.finished_bytes -= draw.terms.get_record_bytes();
+        }
+    }
+
+    /// Returns the draws of `queue` whose key is at most `max_key`, in order.
+    pub fn iter_draws(&self, queue: Queue, max_key: u64) -> impl Iterator<Item = DrawId> {
+        let entries = self.entries.range(((queue, 0), DrawId(0))..);
+        entries.take_while(move |entry| entry.0 <= (queue, max_key)).map(|entry| entry.1)
+    }
+
+    pub fn get_finished_bytes(&self) -> u64 {
+        self.finished_bytes
     }
 }

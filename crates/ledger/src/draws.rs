@@ -1,25 +1,17 @@
-//! The draw table, and the indices that keep a block's cost independent of the number of draws.
+//! The draw table, and the life cycle of draws. The caller moves coins and items.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use dervanta_crypto::Hash;
+use dervanta_types::encoding::append_encoding;
 use dervanta_types::{
-    AccountId, CLOSING_BUDGET, Draw, DrawChange, DrawId, DrawStatus, DrawTerms, Failure, Height,
-    Prize, Purchase, SettledDraw, select_winners,
+    BlockResults, Draw, DrawChange, DrawId, DrawRecord, DrawStatus, DrawTerms, Failure,
+    PURCHASE_STATE_BYTES, Prize, Purchase, SettledDraw, select_winners,
 };
 
-use crate::closing::{ClosingQueue, compute_settlement_cost};
-use crate::table::Table;
-
-/// A sold-out draw is due in any block, so its queue is in order of ID.
-const SOLD_OUT_DUE_TIME_MS: u64 = 0;
-
-pub(crate) type TicketLists = BTreeMap<DrawId, Vec<Purchase>>;
-
-/// Returns whether `draw` still holds its prizes, its revenue and its ticket list.
-pub(crate) fn is_unsettled(draw: &Draw) -> bool {
-    matches!(draw.status, DrawStatus::Open | DrawStatus::Closed { .. })
-}
+use crate::closing::{ClosingBudget, DrawQueues, Queue, get_queue_position};
+use crate::table::{Layout, Table};
+use crate::ticket_list::TicketList;
 
 /// Returns the total of the coin prizes of `terms`.
 pub(crate) fn sum_coin_prizes(terms: &DrawTerms) -> u128 {
@@ -35,211 +27,261 @@ pub(crate) fn compute_ticket_cost(terms: &DrawTerms, ticket_count: u32) -> u128 
     u128::from(terms.ticket_price.0) * u128::from(ticket_count)
 }
 
-/// The life cycle of draws. The caller checks preconditions, and moves coins and items.
+/// Returns the ticket revenue and the deposit, which the creator receives when `draw` finishes.
+pub(crate) fn compute_proceeds(draw: &Draw) -> u128 {
+    compute_ticket_cost(&draw.terms, draw.ticket_count) + u128::from(draw.deposit.0)
+}
+
 #[derive(Clone)]
+pub(crate) struct StoredDraw {
+    pub record: Draw,
+    /// Empty once the draw is finished.
+    pub tickets: TicketList,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct DrawLayout;
+
+impl Layout for DrawLayout {
+    type Record = Draw;
+    /// `None` once the draw has left the state.
+    type Row = Option<Arc<StoredDraw>>;
+    type Leaf = Self::Row;
+
+    fn create_row(&mut self, _: u64, record: Draw) -> Self::Row {
+        Some(Arc::new(StoredDraw { record, tickets: TicketList::default() }))
+    }
+
+    fn encode_record(&self, _: u64, row: &Self::Row, buffer: &mut Vec<u8>) {
+        append_encoding(&row.as_ref().expect("the leaf is not empty").record, buffer);
+    }
+
+    fn measure_row(&self, row: &Self::Row) -> u64 {
+        let Some(StoredDraw { record, .. }) = row.as_deref() else { return 0 };
+        let list_bytes = if record.is_finished() {
+            0
+        } else if record.open_time_ms == 0 {
+            // A draw of version 1 has paid no deposit, so it reserves nothing.
+            PURCHASE_STATE_BYTES * u64::from(record.purchase_count)
+        } else {
+            record.terms.get_reserved_bytes()
+        };
+        record.terms.get_record_bytes() + list_bytes
+    }
+
+    fn pack_leaf(rows: &[Self::Row]) -> Self::Leaf {
+        rows[0].clone()
+    }
+
+    fn unpack_leaf(leaf: &Self::Leaf) -> impl Iterator<Item = Self::Row> {
+        std::iter::once(leaf.clone())
+    }
+}
+
+/// What an operation did to a draw's record.
+#[derive(Clone, Copy)]
+enum DrawEvent {
+    Opening,
+    Sale(Purchase),
+    Cancellation,
+}
+
+/// Operations write only records and events, which a write set can discard. The queues and the
+/// ticket lists follow in [`Draws::apply_events`].
+#[derive(Clone, Default)]
 pub(crate) struct Draws {
-    table: Table<Vec<Draw>>,
-    /// One list for each open or closed draw.
-    ticket_lists: TicketLists,
-    /// The open draws with tickets left, by `close_time_ms`.
-    close_time_queue: ClosingQueue,
-    /// The open draws that are sold out. Its separate budget keeps new draws, which can sell out
-    /// at once, from delaying the other queue indefinitely.
-    sold_out_queue: ClosingQueue,
-    /// The closed draws, which the next block settles.
-    settlement_queue: BTreeSet<DrawId>,
-    /// The changes of status in the current block.
-    status_changes: Vec<DrawChange>,
+    table: Table<DrawLayout>,
+    queues: DrawQueues,
+    events: Vec<(DrawId, DrawEvent)>,
+    /// The length of `events` at the start of each inner write set.
+    savepoints: Vec<usize>,
 }
 
 impl Draws {
-    /// Builds the indices. `ticket_lists` may omit empty lists.
-    pub fn new(records: Vec<Draw>, mut ticket_lists: TicketLists) -> Self {
-        let [mut close_time_queue, mut sold_out_queue]: [ClosingQueue; 2] = Default::default();
-        let mut settlement_queue = BTreeSet::new();
-        for (draw, id) in records.iter().zip((0..).map(DrawId)) {
-            match draw.status {
-                DrawStatus::Open if draw.count_remaining_tickets() == 0 => {
-                    sold_out_queue.insert_draw(SOLD_OUT_DUE_TIME_MS, id);
-                }
-                DrawStatus::Open => close_time_queue.insert_draw(draw.terms.close_time_ms, id),
-                DrawStatus::Closed { .. } => _ = settlement_queue.insert(id),
-                DrawStatus::Settled { .. } | DrawStatus::Cancelled => continue,
-            }
-            ticket_lists.entry(id).or_default();
-        }
-        let (table, status_changes) = (Table::new(records), Vec::new());
-        Self {
-            table,
-            ticket_lists,
-            close_time_queue,
-            sold_out_queue,
-            settlement_queue,
-            status_changes,
-        }
+    pub fn new(table: Table<DrawLayout>) -> Self {
+        let mut draws = Self { table, ..Self::default() };
+        let mut queues = DrawQueues::default();
+        draws.iter_draws().for_each(|(id, draw)| queues.insert_draw(id, &draw.record));
+        draws.queues = queues;
+        draws
     }
 
-    pub fn get_table(&self) -> &Table<Vec<Draw>> {
+    pub fn get_table(&self) -> &Table<DrawLayout> {
         &self.table
     }
 
-    pub fn get_ticket_lists(&self) -> &TicketLists {
-        &self.ticket_lists
+    /// Returns the draws in the state, ascending.
+    pub fn iter_draws(&self) -> impl Iterator<Item = (DrawId, Arc<StoredDraw>)> {
+        self.table.iter_rows().filter_map(|(index, row)| Some((DrawId(index), row?)))
     }
 
-    pub fn get_settlement_queue(&self) -> &BTreeSet<DrawId> {
-        &self.settlement_queue
+    pub fn iter_queue(&self, queue: Queue) -> impl Iterator<Item = DrawId> {
+        self.queues.iter_draws(queue, u64::MAX)
     }
 
-    /// Returns whether the last block exhausted the budget of sold-out draws. Only then can one
-    /// still be open.
-    pub fn is_sold_out_budget_exhausted(&self) -> bool {
-        let total_cost: u64 = (self.settlement_queue.iter())
-            .map(|id| &self.table.get_store()[id.to_index()])
-            .filter(|draw| draw.count_remaining_tickets() == 0)
-            .map(|draw| compute_settlement_cost(draw.terms.prizes.len(), draw.purchase_count))
-            .sum();
-        total_cost >= CLOSING_BUDGET
+    /// Returns the draw `id`. One that has left the state is finished, and so is not open.
+    pub fn get_draw(&self, id: DrawId) -> Result<Arc<StoredDraw>, Failure> {
+        self.table.get_row(id.0).ok_or(Failure::UnknownDraw)?.ok_or(Failure::DrawNotOpen)
     }
 
-    pub fn get_draw(&self, id: DrawId) -> Result<&Draw, Failure> {
-        self.table.get_store().get(id.to_index()).ok_or(Failure::UnknownDraw)
+    pub fn open_draw(&mut self, record: Draw) -> Result<DrawId, Failure> {
+        let id = DrawId(self.table.push_record(record)?);
+        self.events.push((id, DrawEvent::Opening));
+        Ok(id)
     }
 
-    /// Appends an open draw. The table must not be full.
-    pub fn open_draw(&mut self, creator: AccountId, terms: DrawTerms) {
-        let id = DrawId(self.table.get_record_count());
-        self.ticket_lists.insert(id, Vec::new());
-        self.close_time_queue.insert_draw(terms.close_time_ms, id);
-        self.status_changes.push(DrawChange { draw: id, status: DrawStatus::Open });
-        self.table.push_record(Draw {
-            creator,
-            terms,
-            ticket_count: 0,
-            purchase_count: 0,
-            ticket_list_hash: Hash::ZERO,
-            status: DrawStatus::Open,
+    /// Adds `purchase` to an active draw with enough tickets left.
+    pub fn add_purchase(&mut self, id: DrawId, purchase: Purchase) {
+        self.events.push((id, DrawEvent::Sale(purchase)));
+        edit_draw(&mut self.table, id, |StoredDraw { record, .. }| {
+            record.ticket_count += purchase.ticket_count;
+            record.purchase_count += 1;
         });
     }
 
-    /// Appends `purchase` to an active draw with enough tickets left. If that sells the draw out, it
-    /// closes at once or waits for the budget.
-    pub fn add_purchase(&mut self, id: DrawId, purchase: Purchase, height: Height) {
-        self.ticket_lists.entry(id).or_default().push(purchase);
-        let draw = self.edit_draw(id);
-        draw.ticket_count += purchase.ticket_count;
-        draw.purchase_count += 1;
-        draw.ticket_list_hash = purchase.extend_list_hash(&draw.ticket_list_hash);
-        if draw.count_remaining_tickets() == 0 {
-            self.remove_close_time(id);
-            self.sold_out_queue.insert_draw(SOLD_OUT_DUE_TIME_MS, id);
-            self.close_sold_out_draws(height);
+    /// Cancels an active draw that has sold no ticket.
+    pub fn cancel_draw(&mut self, id: DrawId) {
+        self.events.push((id, DrawEvent::Cancellation));
+        edit_draw(&mut self.table, id, |draw| draw.record.status = DrawStatus::Cancelled);
+    }
+
+    pub fn begin_write_set(&mut self) {
+        self.table.begin_write_set();
+        self.savepoints.push(self.events.len());
+    }
+
+    pub fn end_write_set(&mut self, is_kept: bool) {
+        self.table.end_write_set(is_kept);
+        if let Some(event_count) = self.savepoints.pop().filter(|_| !is_kept) {
+            self.events.truncate(event_count);
         }
     }
 
-    /// Cancels an active draw that has sold no ticket, and returns its record.
-    pub fn cancel_draw(&mut self, id: DrawId) -> &Draw {
-        self.ticket_lists.remove(&id);
-        self.remove_close_time(id);
-        self.set_status(id, DrawStatus::Cancelled)
+    /// Brings the queues, the ticket lists and `results` up to date with the block's operations.
+    pub fn apply_events(&mut self, results: &mut BlockResults) {
+        let mut events = std::mem::take(&mut self.events);
+        events.sort_by_key(|&(id, _)| id);
+        for events in events.chunk_by(|left, right| left.0 == right.0) {
+            let id = events[0].0;
+            let (mut purchases, mut statuses) = (Vec::new(), Vec::new());
+            for &(_, event) in events {
+                match event {
+                    DrawEvent::Opening => statuses.push(DrawStatus::Open),
+                    DrawEvent::Sale(purchase) => purchases.push(purchase),
+                    DrawEvent::Cancellation => statuses.push(DrawStatus::Cancelled),
+                }
+            }
+            // No earlier step of the block changes an active draw, so the queues match the tree.
+            let previous_draw = self.table.get_tree().get_leaf(id.0.into()).cloned().flatten();
+            edit_draw(&mut self.table, id, |draw| {
+                draw.tickets.append_purchases(purchases);
+                draw.record.ticket_list_hash = draw.tickets.get_root().hash;
+                statuses.into_iter().for_each(|status| draw.report_status(id, status, results));
+                let previous_record = previous_draw.as_ref().map(|draw| &draw.record);
+                if previous_record.map(get_queue_position) != Some(get_queue_position(&draw.record))
+                {
+                    previous_record.inspect(|record| self.queues.remove_draw(id, record));
+                    self.queues.insert_draw(id, &draw.record);
+                }
+            });
+        }
     }
 
-    /// Closes sold-out draws while their budget lasts.
-    pub fn close_sold_out_draws(&mut self, height: Height) {
-        while let Some(id) =
-            self.sold_out_queue.pop_due_draw(SOLD_OUT_DUE_TIME_MS, self.table.get_store())
+    /// Closes the draws of `queue` whose key is at most `max_key`, while `budget` lasts.
+    pub fn close_draws(
+        &mut self,
+        (queue, max_key): (Queue, u64),
+        budget: &mut ClosingBudget,
+        results: &mut BlockResults,
+    ) {
+        while let Some((id, draw)) = self.find_first_draw(queue, max_key)
+            && budget.charge_draw(&draw.record)
         {
-            self.close_draw(id, height);
+            let status = DrawStatus::Closed { closing_height: results.height };
+            self.requeue_draw(id, |draw| draw.report_status(id, status, results));
         }
     }
 
-    /// Closes draws with tickets left and `close_time_ms <= timestamp_ms` while their budget lasts.
-    pub fn close_due_draws(&mut self, timestamp_ms: u64, height: Height) {
-        while let Some(id) =
-            self.close_time_queue.pop_due_draw(timestamp_ms, self.table.get_store())
+    /// Selects the winners of the closed draws, and adds those draws to `results`.
+    pub fn settle_draws(&mut self, randomness: &Hash, results: &mut BlockResults) {
+        while let Some((id, draw)) = self.find_first_draw(Queue::Closed, 0) {
+            let DrawStatus::Closed { closing_height } = draw.record.status else {
+                unreachable!("draw {id} is in Queue::Closed but is not closed");
+            };
+            let purchases: Vec<_> = draw.tickets.iter_purchases(0).collect();
+            let winners =
+                select_winners(randomness, id, &purchases, draw.record.terms.prizes.len());
+            results.settled_draws.push(SettledDraw { draw: id, purchases });
+            let status = DrawStatus::Settled { closing_height, winners };
+            self.requeue_draw(id, |draw| draw.report_status(id, status, results));
+        }
+    }
+
+    /// Adds draws that finished under version 1 to `results`, while `budget` lasts.
+    pub fn report_version_1_draws(
+        &mut self,
+        budget: &mut ClosingBudget,
+        results: &mut BlockResults,
+    ) {
+        while let Some((id, draw)) = self.find_first_draw(Queue::Unreported, 0)
+            && budget.charge_draw(&draw.record)
         {
-            self.close_draw(id, height);
+            self.requeue_draw(id, |draw| draw.report_record(id, results));
         }
     }
 
-    /// Selects the winners of the closed draw with the least ID, and returns its ticket list and
-    /// its record.
-    pub fn settle_next_draw(&mut self, randomness: &Hash) -> Option<(SettledDraw, &Draw)> {
-        let id = self.settlement_queue.pop_first()?;
-        let purchases = self.ticket_lists.remove(&id).expect("a closed draw has a ticket list");
-        let draw = &self.table.get_store()[id.to_index()];
-        let DrawStatus::Closed { closing_height } = draw.status else {
-            unreachable!("draw {id} is in settlement_queue but is not closed");
-        };
-        let winners = select_winners(randomness, id, &purchases, draw.terms.prizes.len());
-        let draw = self.set_status(id, DrawStatus::Settled { closing_height, winners });
-        Some((SettledDraw { draw: id, purchases }, draw))
-    }
-
-    pub fn take_status_changes(&mut self) -> Vec<DrawChange> {
-        std::mem::take(&mut self.status_changes)
+    /// Removes the oldest finished draws until their records total at most `max_bytes`.
+    pub fn remove_finished_draws(&mut self, max_bytes: u64) {
+        while self.queues.get_finished_bytes() > max_bytes
+            && let Some((id, draw)) = self.find_first_draw(Queue::Finished, u64::MAX)
+        {
+            self.queues.remove_draw(id, &draw.record);
+            self.table.edit_row(id.0, Option::take);
+        }
     }
 
     pub fn commit_changes(&mut self) {
-        self.close_time_queue.reset_budget();
-        self.sold_out_queue.reset_budget();
         self.table.commit_changes();
     }
 
-    fn close_draw(&mut self, id: DrawId, closing_height: Height) {
-        self.settlement_queue.insert(id);
-        self.set_status(id, DrawStatus::Closed { closing_height });
+    fn find_first_draw(&self, queue: Queue, max_key: u64) -> Option<(DrawId, Arc<StoredDraw>)> {
+        let id = self.queues.iter_draws(queue, max_key).next()?;
+        Some((id, self.get_draw(id).expect("a queued draw is in the state")))
     }
 
-    fn remove_close_time(&mut self, id: DrawId) {
-        let close_time_ms = self.table.get_store()[id.to_index()].terms.close_time_ms;
-        self.close_time_queue.remove_draw(close_time_ms, id);
-    }
-
-    fn set_status(&mut self, id: DrawId, status: DrawStatus) -> &Draw {
-        self.status_changes.push(DrawChange { draw: id, status: status.clone() });
-        let draw = self.edit_draw(id);
-        draw.status = status;
-        draw
-    }
-
-    fn edit_draw(&mut self, id: DrawId) -> &mut Draw {
-        &mut self.table.edit_record(id.to_index())[id.to_index()]
+    fn requeue_draw(&mut self, id: DrawId, edit: impl FnOnce(&mut StoredDraw)) {
+        edit_draw(&mut self.table, id, |draw| {
+            self.queues.remove_draw(id, &draw.record);
+            edit(draw);
+            self.queues.insert_draw(id, &draw.record);
+        });
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use dervanta_types::{Amount, MAX_PURCHASE_COUNT};
+/// Applies `edit` to the draw `id`, which is in the state.
+pub(crate) fn edit_draw(
+    table: &mut Table<DrawLayout>,
+    id: DrawId,
+    edit: impl FnOnce(&mut StoredDraw),
+) {
+    table
+        .edit_row(id.0, |row| edit(Arc::make_mut(row.as_mut().expect("the draw is in the state"))));
+}
 
-    use super::*;
+impl StoredDraw {
+    /// Sets `status`, and adds the change to `results`.
+    fn report_status(&mut self, id: DrawId, status: DrawStatus, results: &mut BlockResults) {
+        results.draw_changes.push(DrawChange { draw: id, status: status.clone() });
+        self.record.status = status;
+        self.report_record(id, results);
+    }
 
-    /// The ticket lists omit the earlier purchases, which closing does not read.
-    #[test]
-    fn closes_one_draw_of_the_maximum_purchase_count_in_each_block() {
-        let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(0))]);
-        let (ticket_price, ticket_cap, close_time_ms) = (Amount(0), u32::MAX, u64::MAX);
-        let draw = Draw {
-            creator: AccountId(0),
-            terms: DrawTerms { name, ticket_price, ticket_cap, close_time_ms, prizes },
-            ticket_count: MAX_PURCHASE_COUNT - 1,
-            purchase_count: MAX_PURCHASE_COUNT - 1,
-            ticket_list_hash: Hash::ZERO,
-            status: DrawStatus::Open,
-        };
-        assert!(draw.is_active(0));
-        let mut draws = Draws::new(vec![draw; 2], TicketLists::new());
-        for id in [DrawId(0), DrawId(1)] {
-            draws.add_purchase(id, Purchase { buyer: AccountId(0), ticket_count: 1 }, Height(1));
-            assert!(!draws.get_draw(id).unwrap().is_active(0));
+    /// Sets `status_height`. A finished draw is added to `results`, and drops its ticket list.
+    fn report_record(&mut self, id: DrawId, results: &mut BlockResults) {
+        self.record.status_height = results.height;
+        if self.record.is_finished() {
+            results.finished_draws.push(DrawRecord { draw_id: id, draw: self.record.clone() });
+            self.tickets = TicketList::default();
         }
-        let build_change = |id, height| DrawChange {
-            draw: DrawId(id),
-            status: DrawStatus::Closed { closing_height: Height(height) },
-        };
-        assert_eq!(draws.take_status_changes(), [build_change(0, 1)]);
-        draws.commit_changes();
-        draws.close_sold_out_draws(Height(2));
-        assert_eq!(draws.take_status_changes(), [build_change(1, 2)]);
     }
 }

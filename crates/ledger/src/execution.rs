@@ -3,19 +3,19 @@
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
-    AccountId, Amount, BlockResults, ChainId, Draw, DrawStatus, Failure, Height, Outcome, Owner,
-    Prize, Receipt, SettledDraw, Transaction, TransactionBody, ValidatorRegistry,
-    is_within_validity_window,
+    AccountId, Amount, BlockResults, ChainId, Created, Draw, DrawStatus, Failure, Height, Outcome,
+    Parameters, Prize, Receipt, Transaction, TransactionBody, ValidatorRegistry,
 };
 
-use crate::Ledger;
-use crate::accounts::AccountTable;
-use crate::draws::compute_ticket_cost;
-use crate::items::ItemTable;
+use crate::admission::Offer;
+use crate::closing::{ClosingBudget, Queue};
+use crate::draws::compute_proceeds;
+use crate::prices::{BlockFees, compute_prices};
+use crate::{Ledger, Refusal};
 
 /// Everything besides its transactions that determines a block's effect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct BlockContext {
+pub struct BlockContext<'a> {
     /// Chain that the transaction IDs cover.
     pub chain_id: ChainId,
     /// Height of the block.
@@ -26,21 +26,33 @@ pub struct BlockContext {
     pub parent_timestamp_ms: u64,
     /// Randomness of this height. It decides the draws that the previous block closed.
     pub randomness: Hash,
-    /// Account that receives the fees.
+    /// Account that receives the proposer's share of the fees.
     pub fee_recipient: AccountId,
-    /// Fee for each transaction.
-    pub transaction_fee: Amount,
+    /// The parameters that apply to the block.
+    pub parameters: &'a Parameters,
 }
 
-/// A block's results, with the trees from which receipt and expiry proofs are built.
+/// A block's results, with the trees from which their proofs are built.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ExecutedBlock {
-    /// Receipts, retired IDs and settled draws.
+    /// Receipts, retired IDs and finished draws.
     pub results: BlockResults,
     /// Tree over `results.receipts`.
     pub receipt_tree: MerkleTree,
     /// Tree over `results.retired_ids`.
     pub retired_tree: MerkleTree,
+    /// Tree over `results.finished_draws`.
+    pub draw_tree: MerkleTree,
+}
+
+/// What the transactions of one block share besides the ledger.
+pub(crate) struct BlockScope<'a> {
+    pub context: &'a BlockContext<'a>,
+    pub registry: &'a mut dyn ValidatorRegistry,
+    pub cancellation_budget: ClosingBudget,
+    /// Total size of the records that the block has created.
+    created_bytes: u64,
+    fees: BlockFees,
 }
 
 impl Ledger {
@@ -59,90 +71,190 @@ impl Ledger {
         transactions: impl Iterator<Item = &'a Transaction>,
         registry: &mut dyn ValidatorRegistry,
     ) -> ExecutedBlock {
-        let height = context.height;
-        assert_eq!(height, self.get_height().get_next(), "context.height is not the next height");
+        let BlockContext { height, parameters, .. } = *context;
+        assert_eq!(height, self.height.get_next(), "context.height is not the next height");
+        let mut results = BlockResults { height, ..BlockResults::default() };
 
-        let settled_draws = self.settle_draws(&context.randomness);
-        self.draws.close_sold_out_draws(height);
-        let mut receipts = Vec::new();
-        let mut total_fees = 0_u64;
-        for transaction in transactions {
-            if let Some((receipt, fee)) =
-                self.execute_transaction(context, &transaction.body, registry)
-            {
-                receipts.push(receipt);
-                total_fees = total_fees.checked_add(fee.0).expect("the supply fits u64");
-            }
-        }
-        self.draws.close_due_draws(context.timestamp_ms, height);
-        if total_fees > 0 {
-            self.accounts.credit_coins(context.fee_recipient, Amount(total_fees));
-        }
-        let retired_ids = self.replay_set.commit_block(height);
+        self.draws.remove_finished_draws(parameters.recent_draw_bytes.into());
+        self.draws.settle_draws(&context.randomness, &mut results);
+        results.finished_draws.iter().for_each(|finished| self.release_escrow(&finished.draw));
+        let mut sold_out_budget = ClosingBudget::default();
+        self.draws.close_draws((Queue::SoldOut, 0), &mut sold_out_budget, &mut results);
 
-        let draw_changes = self.draws.take_status_changes();
-        let results = BlockResults { height, receipts, retired_ids, settled_draws, draw_changes };
-        let receipt_tree = results.build_receipt_tree();
-        let retired_tree = results.build_retired_tree();
+        let (cancellation_budget, created_bytes, fees) = Default::default();
+        let mut scope = BlockScope { context, registry, cancellation_budget, created_bytes, fees };
+        results.receipts = transactions
+            .filter_map(|transaction| self.execute_transaction(&mut scope, &transaction.body))
+            .collect();
+
+        self.draws.apply_events(&mut results);
+        self.draws.close_draws((Queue::SoldOut, 0), &mut sold_out_budget, &mut results);
+        let due_time_ms = context.timestamp_ms.saturating_sub(parameters.get_close_tolerance_ms());
+        let mut due_budget = ClosingBudget::default();
+        self.draws.close_draws((Queue::Selling, due_time_ms), &mut due_budget, &mut results);
+        self.draws.report_version_1_draws(&mut scope.cancellation_budget, &mut results);
+        results.finished_draws.sort_by_key(|finished| finished.draw_id);
+
+        if scope.fees.reward > Amount(0) {
+            self.accounts.credit_coins(context.fee_recipient, scope.fees.reward);
+        }
+        self.burned.0 += scope.fees.burned.0;
+        self.replay_set.commit_ids(Some(height));
+        self.replay_set.retire_ids(&mut results);
+        self.commit_changes();
         self.height = height;
+        self.congestion = scope.fees.adjust_congestion(parameters, self.congestion);
+        self.prices = compute_prices(parameters, self.congestion, self.get_state_bytes());
+        ExecutedBlock {
+            receipt_tree: results.build_receipt_tree(),
+            retired_tree: results.build_retired_tree(),
+            draw_tree: results.build_draw_tree(),
+            results,
+        }
+    }
+
+    /// Runs `apply` in an inner write set of every table, which is discarded if it fails.
+    pub(crate) fn apply_atomically<T>(
+        &mut self,
+        apply: impl FnOnce(&mut Self) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        self.accounts.begin_write_set();
+        self.items.begin_write_set();
+        self.draws.begin_write_set();
+        let result = apply(self);
+        self.accounts.end_write_set(result.is_ok());
+        self.items.end_write_set(result.is_ok());
+        self.draws.end_write_set(result.is_ok());
+        result
+    }
+
+    fn commit_changes(&mut self) {
         self.accounts.commit_changes();
         self.items.commit_changes();
         self.draws.commit_changes();
-        ExecutedBlock { results, receipt_tree, retired_tree }
     }
 
-    fn settle_draws(&mut self, randomness: &Hash) -> Vec<SettledDraw> {
-        let mut settled_draws = Vec::new();
-        while let Some((settled_draw, draw)) = self.draws.settle_next_draw(randomness) {
-            release_escrow(draw, &mut self.accounts, &mut self.items);
-            settled_draws.push(settled_draw);
-        }
-        settled_draws
-    }
-
-    /// Returns the receipt and the fee paid, or `None` for a no-op.
+    /// Returns the receipt, or `None` for a no-op.
     fn execute_transaction(
         &mut self,
-        context: &BlockContext,
+        scope: &mut BlockScope,
         body: &TransactionBody,
-        registry: &mut dyn ValidatorRegistry,
-    ) -> Option<(Receipt, Amount)> {
-        let balance = self.accounts.get_balance(body.sender).ok()?;
-        body.operation.check_form().ok()?;
-        if !is_within_validity_window(body.expiry, context.height) {
-            return None;
-        }
-        let transaction_id = body.compute_id(&context.chain_id);
-        if !self.replay_set.insert_id(transaction_id, body.expiry) {
-            return None;
-        }
+    ) -> Option<Receipt> {
+        let BlockContext { chain_id, parameters, .. } = scope.context;
+        let transaction_id = body.compute_id(chain_id);
+        let offer = self.read_offer(parameters, &transaction_id, body).ok()?;
+        offer.check_prices(&parameters.get_base_prices()).ok()?;
+        self.replay_set.insert_id(transaction_id, body.expiry);
 
-        let fee = context.transaction_fee.min(balance);
-        self.accounts.debit_coins(body.sender, fee).expect("fee is at most the balance");
-        let result = if fee < context.transaction_fee {
-            Err(Failure::InsufficientFee)
-        } else {
-            self.apply_operation(context, body.sender, &body.operation, registry)
+        let result = self.apply_atomically(|ledger| ledger.apply_transaction(scope, body, &offer));
+        let (outcome, fee) = match result {
+            Ok((created, fee)) => (Outcome::Applied(created), fee),
+            Err(failure) => {
+                let fee = self.prices.compute_inclusion_fee(&offer.usage);
+                let fee = fee.min(offer.max_fee).min(offer.balance);
+                self.accounts.debit_coins(offer.payer, fee).expect("fee is at most the balance");
+                (Outcome::Failed(failure), fee)
+            }
         };
-        let outcome = result.map_or_else(Outcome::Failed, Outcome::Applied);
-        Some((Receipt { transaction_id, outcome }, fee))
+        scope.fees.add_fee(parameters, &self.prices, &offer.usage, fee);
+        Some(Receipt { transaction_id, outcome, fee: Some(fee) })
+    }
+
+    /// Charges the whole fee and applies the operation. After a failure, the caller discards both.
+    fn apply_transaction(
+        &mut self,
+        scope: &mut BlockScope,
+        body: &TransactionBody,
+        offer: &Offer,
+    ) -> Result<(Created, Amount), Failure> {
+        let fee = offer.check_prices(&self.prices).map_err(|refusal| match refusal {
+            Refusal::FeeTooLow { .. } => Failure::FeeBelowPrice,
+            _ => Failure::InsufficientFee,
+        })?;
+        self.accounts.debit_coins(offer.payer, fee)?;
+        let parameters = scope.context.parameters;
+        let created_bytes = scope.created_bytes + offer.usage.state_bytes;
+        if offer.usage.state_bytes > 0 {
+            self.check_capacity(parameters, offer.usage.state_bytes)?;
+            if created_bytes > parameters.max_block_bytes.into() {
+                return Err(Failure::BlockLimitExceeded);
+            }
+        }
+        let created = self.apply_operation(scope, body)?;
+        scope.created_bytes = created_bytes;
+        Ok((created, fee))
+    }
+
+    /// Returns the size of the state with `new_bytes` more, unless that exceeds the limit.
+    pub(crate) fn check_capacity(
+        &self,
+        parameters: &Parameters,
+        new_bytes: u64,
+    ) -> Result<u64, Failure> {
+        let state_bytes = self.get_state_bytes() + new_bytes;
+        (state_bytes <= parameters.max_state_bytes).then_some(state_bytes).ok_or(Failure::StateFull)
+    }
+
+    /// Pays out a `draw` that is finishing. The creator receives the ticket revenue, the deposit and
+    /// each prize without a winner.
+    pub(crate) fn release_escrow(&mut self, draw: &Draw) {
+        let winners = match &draw.status {
+            DrawStatus::Settled { winners, .. } => winners.as_slice(),
+            _ => &[],
+        };
+        for (prize_index, prize) in draw.terms.prizes.iter().enumerate() {
+            let recipient = winners.get(prize_index).map_or(draw.creator, |winner| winner.account);
+            match *prize {
+                Prize::Coins(amount) => self.accounts.credit_coins(recipient, amount),
+                Prize::Item(item) => {
+                    self.items.edit_row(item.0, |row| row.set_owner(recipient, draw.creator));
+                }
+            }
+        }
+        let proceeds = u64::try_from(compute_proceeds(draw)).expect("the supply fits u64");
+        self.accounts.credit_coins(draw.creator, Amount(proceeds));
     }
 }
 
-/// Pays out a `draw` that has just been settled or cancelled. The creator receives the ticket
-/// revenue and each prize without a winner.
-pub(crate) fn release_escrow(draw: &Draw, accounts: &mut AccountTable, items: &mut ItemTable) {
-    let winners = match &draw.status {
-        DrawStatus::Settled { winners, .. } => winners.as_slice(),
-        _ => &[],
-    };
-    for (prize_index, prize) in draw.terms.prizes.iter().enumerate() {
-        let recipient = winners.get(prize_index).map_or(draw.creator, |winner| winner.account);
-        match *prize {
-            Prize::Coins(amount) => accounts.credit_coins(recipient, amount),
-            Prize::Item(item) => items.set_owner(item, Owner::Account(recipient)),
-        }
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::Ed25519PublicKey;
+    use dervanta_types::{Account, Item, ItemId};
+
+    use super::*;
+    use crate::LedgerBuilder;
+
+    const FAILURE: Result<(), Failure> = Err(Failure::SoldOut);
+
+    /// Creates an account with a key and a balance of `value`, and gives it a new item.
+    fn write_records(ledger: &mut Ledger, value: u8) -> Result<(), Failure> {
+        let account = Account::new(Ed25519PublicKey([value; 32]), Amount(0));
+        let account = AccountId(ledger.accounts.push_record(account)?);
+        ledger.accounts.transfer_coins(AccountId(0), account, Amount(value.into()))?;
+        let item = ItemId(ledger.items.push_record(Item::new(AccountId(0), value.to_string()))?);
+        ledger.items.edit_owned_item(item, AccountId(0), |row| row.set_owner(account, AccountId(0)))
     }
-    let revenue = u64::try_from(compute_ticket_cost(&draw.terms, draw.ticket_count));
-    accounts.credit_coins(draw.creator, Amount(revenue.expect("the supply fits u64")));
+
+    #[test]
+    fn failed_write_set_discards_its_inner_sets_and_keeps_the_outer_one() {
+        let mut builder = LedgerBuilder::new();
+        builder.add_account(Account::new(Ed25519PublicKey([9; 32]), Amount(100)));
+        let mut ledger = builder.build(&Parameters::default()).unwrap();
+        let mut expected = ledger.clone();
+        [1, 4].into_iter().try_for_each(|value| write_records(&mut expected, value)).unwrap();
+
+        let result = ledger.apply_atomically(|ledger| {
+            write_records(ledger, 1)?;
+            let group_result = ledger.apply_atomically(|ledger| {
+                ledger.apply_atomically(|ledger| write_records(ledger, 2))?;
+                write_records(ledger, 3).and(FAILURE)
+            });
+            assert_eq!(group_result, FAILURE);
+            write_records(ledger, 4)
+        });
+        assert_eq!(result, Ok(()));
+        ledger.commit_changes();
+        expected.commit_changes();
+        assert_eq!(ledger.get_summary(), expected.get_summary());
+    }
 }

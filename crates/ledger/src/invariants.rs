@@ -2,26 +2,25 @@
 
 use std::collections::BTreeSet;
 
-use dervanta_crypto::Hash;
-use dervanta_types::{
-    AccountId, Draw, DrawId, DrawStatus, FormError, Height, Item, ItemId, MAX_EXPIRY_DISTANCE,
-    MAX_NAME_BYTES, MAX_PURCHASE_COUNT, Operation, Owner, Prize, Purchase, TransactionId,
-};
+use dervanta_types::*;
 
 use crate::Ledger;
-use crate::draws::is_unsettled;
-use crate::table::{MAX_RECORD_COUNT, Store};
+use crate::draws::StoredDraw;
+use crate::items::ItemRow;
+use crate::table::MAX_RECORD_COUNT;
 
 /// Reason that a genesis allocation or a snapshot is not a valid state.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error message documents each variant")]
 pub enum StateError {
-    #[error("{table} table has {record_count} records; the maximum is {MAX_RECORD_COUNT}")]
-    TooManyRecords { table: &'static str, record_count: usize },
+    #[error("a table has more than {MAX_RECORD_COUNT} records")]
+    TooManyRecords,
     #[error("total supply {total_coins} exceeds the maximum {}", u64::MAX)]
     SupplyOverflow { total_coins: u128 },
     #[error("{role} account {account} does not exist")]
     UnknownAccount { role: &'static str, account: AccountId },
+    #[error("{0} must be empty in this protocol version")]
+    UnexpectedValue(&'static str),
     #[error("name of item {item} has {size_bytes} bytes; the maximum is {MAX_NAME_BYTES}")]
     NameTooLong { item: ItemId, size_bytes: usize },
     #[error("item {item} is not both an unlisted item owned by draw {draw} and one of its prizes")]
@@ -32,8 +31,37 @@ pub enum StateError {
     InvalidStatus { draw: DrawId, height: Height },
     #[error("ticket list of draw {draw} does not match the draw's record")]
     TicketListMismatch { draw: DrawId },
-    #[error("transaction {id} with expiry {expiry} cannot be in the replay set at height {height}")]
-    ExpiryOutOfRange { id: TransactionId, expiry: Height, height: Height },
+    #[error("IDs with expiry {expiry} are unordered, or cannot be included at height {height}")]
+    InvalidReplayBucket { expiry: Height, height: Height },
+}
+
+/// A record with fields that the tables do not store.
+pub(crate) trait CheckedRecord {
+    /// Fails unless those fields are empty.
+    fn check_fields(&self) -> Result<(), StateError>;
+}
+
+fn require_empty(field: &'static str, is_empty: bool) -> Result<(), StateError> {
+    is_empty.then_some(()).ok_or(StateError::UnexpectedValue(field))
+}
+
+impl CheckedRecord for Account {
+    fn check_fields(&self) -> Result<(), StateError> {
+        require_empty("key_change of an account", self.key_change.is_none())
+    }
+}
+
+impl CheckedRecord for Item {
+    fn check_fields(&self) -> Result<(), StateError> {
+        require_empty("edition of an item", self.edition.is_none())?;
+        require_empty("a burned item", self.owner != Owner::Burned || *self == Self::BURNED)
+    }
+}
+
+impl CheckedRecord for Draw {
+    fn check_fields(&self) -> Result<(), StateError> {
+        require_empty("rules of a draw", self.rules.is_empty())
+    }
 }
 
 impl Ledger {
@@ -47,16 +75,19 @@ impl Ledger {
 
         // Each prize consumes its entry, so that prizes and escrowed items correspond one to one.
         let mut escrows = BTreeSet::new();
-        for (item, id) in self.items.get_store().iter_records().zip((0..).map(ItemId)) {
-            self.check_item(id, &item)?;
+        for (index, item) in self.items.iter_rows() {
+            self.check_item(ItemId(index), &item)?;
             if let Owner::Draw(draw) = item.owner {
-                escrows.insert((id, draw));
+                escrows.insert((ItemId(index), draw));
             }
         }
-        let may_await_budget = self.draws.is_sold_out_budget_exhausted();
-        for (draw, id) in self.draws.get_table().get_store().iter().zip((0..).map(DrawId)) {
-            self.check_draw(id, draw, may_await_budget)?;
-            for prize in draw.terms.prizes.iter().filter(|_| is_unsettled(draw)) {
+        for (id, draw) in self.draws.iter_draws() {
+            self.check_draw(id, &draw.record)?;
+            if draw.record.is_finished() {
+                continue;
+            }
+            self.check_ticket_list(id, &draw)?;
+            for prize in &draw.record.terms.prizes {
                 if let Prize::Item(item) = *prize
                     && !escrows.remove(&(item, id))
                 {
@@ -67,43 +98,37 @@ impl Ledger {
         if let Some(&(item, draw)) = escrows.first() {
             return Err(StateError::EscrowMismatch { item, draw });
         }
-
-        for (&id, purchases) in self.draws.get_ticket_lists() {
-            self.check_ticket_list(id, purchases)?;
-        }
         self.check_replay_set()
     }
 
     fn check_account(&self, role: &'static str, account: AccountId) -> Result<(), StateError> {
-        let exists = account.0 < self.accounts.get_record_count();
-        exists.then_some(()).ok_or(StateError::UnknownAccount { role, account })
+        let result = self.accounts.check_existence(account);
+        result.map_err(|_| StateError::UnknownAccount { role, account })
     }
 
-    fn check_item(&self, id: ItemId, item: &Item) -> Result<(), StateError> {
-        if item.name.len() > MAX_NAME_BYTES {
-            return Err(StateError::NameTooLong { item: id, size_bytes: item.name.len() });
+    fn check_item(&self, id: ItemId, item: &ItemRow) -> Result<(), StateError> {
+        let size_bytes = self.items.get_layout().read_name(item, str::len);
+        if size_bytes > MAX_NAME_BYTES {
+            return Err(StateError::NameTooLong { item: id, size_bytes });
         }
         self.check_account("issuer", item.issuer)?;
         match (item.owner, item.price) {
             (Owner::Account(owner), _) => self.check_account("owner", owner),
             (Owner::Draw(draw), Some(_)) => Err(StateError::EscrowMismatch { item: id, draw }),
-            (Owner::Draw(_), None) => Ok(()),
+            (Owner::Draw(_), None) | (Owner::Burned, _) => Ok(()),
         }
     }
 
-    fn check_draw(
-        &self,
-        id: DrawId,
-        draw: &Draw,
-        may_await_budget: bool,
-    ) -> Result<(), StateError> {
+    fn check_draw(&self, id: DrawId, draw: &Draw) -> Result<(), StateError> {
         self.check_account("creator", draw.creator)?;
-        let creation = Operation::CreateDraw(Box::new(draw.terms.clone()));
+        // Version 1 allowed more prizes than tickets.
+        let terms = DrawTerms { ticket_cap: u32::MAX, ..draw.terms.clone() };
+        let creation = Operation::CreateDraw(Box::new(terms));
         creation.check_form().map_err(|cause| StateError::InvalidTerms { draw: id, cause })?;
 
-        let height = self.get_height();
+        let height = self.height;
         let is_status_valid = match &draw.status {
-            DrawStatus::Open => draw.count_remaining_tickets() > 0 || may_await_budget,
+            DrawStatus::Open => true,
             DrawStatus::Closed { closing_height } => *closing_height == height,
             DrawStatus::Settled { closing_height, winners } => {
                 let winner_count = draw.terms.prizes.len().min(draw.ticket_count as usize);
@@ -112,36 +137,35 @@ impl Ledger {
             DrawStatus::Cancelled => draw.ticket_count == 0,
         };
         let is_valid = is_status_valid
+            && draw.status_height <= height
             && draw.ticket_count <= draw.terms.ticket_cap
             && draw.purchase_count <= MAX_PURCHASE_COUNT;
         is_valid.then_some(()).ok_or(StateError::InvalidStatus { draw: id, height })
     }
 
-    /// The summary covers a ticket list only through the draw's `ticket_list_hash`, so this check
-    /// is what makes equal summaries imply equal states.
-    fn check_ticket_list(&self, id: DrawId, purchases: &[Purchase]) -> Result<(), StateError> {
-        let (mut ticket_count, mut list_hash) = (0_u128, Hash::ZERO);
-        for purchase in purchases {
+    fn check_ticket_list(&self, id: DrawId, draw: &StoredDraw) -> Result<(), StateError> {
+        let StoredDraw { record, tickets } = draw;
+        let (mut ticket_count, mut purchase_count) = (0_u64, 0);
+        for purchase in tickets.iter_purchases(0).take_while(|entry| entry.ticket_count > 0) {
             self.check_account("buyer", purchase.buyer)?;
-            ticket_count += u128::from(purchase.ticket_count);
-            list_hash = purchase.extend_list_hash(&list_hash);
+            ticket_count += u64::from(purchase.ticket_count);
+            purchase_count += 1;
         }
-        let is_valid = self.draws.get_draw(id).is_ok_and(|draw| {
-            is_unsettled(draw)
-                && purchases.iter().all(|purchase| purchase.ticket_count > 0)
-                && purchases.len() == draw.purchase_count as usize
-                && ticket_count == u128::from(draw.ticket_count)
-                && list_hash == draw.ticket_list_hash
-        });
+        let format = TicketListFormat::Tree;
+        let is_valid = record.ticket_list_format == format
+            && record.purchase_count == purchase_count
+            && u64::from(record.ticket_count) == ticket_count
+            && record.ticket_list_hash == format.hash_purchases(tickets.iter_purchases(0));
         is_valid.then_some(()).ok_or(StateError::TicketListMismatch { draw: id })
     }
 
     fn check_replay_set(&self) -> Result<(), StateError> {
-        let height = self.get_height();
-        let valid_expiries = height.0 + 1..=height.0 + MAX_EXPIRY_DISTANCE;
-        match self.replay_set.iter_entries().find(|entry| !valid_expiries.contains(&entry.0.0)) {
-            Some((expiry, id)) => Err(StateError::ExpiryOutOfRange { id, expiry, height }),
-            None => Ok(()),
+        let height = self.height;
+        for (expiry, bucket) in self.replay_set.get_buckets().iter_leaves(0) {
+            if !bucket.runs.iter().all(|run| expiry > height.0 && run.entries.is_sorted()) {
+                return Err(StateError::InvalidReplayBucket { expiry: Height(expiry), height });
+            }
         }
+        Ok(())
     }
 }

@@ -1,148 +1,212 @@
-//! The item table, in 7 or 8 bytes for each item at millions of accounts; an [`Item`] has 56.
-//!
-//! Games mint many items with one name and few are for sale at a time, so names are interned and
-//! prices are sparse. Neither map is ever iterated, so their order cannot reach the state root.
+//! The item table, in 6 to 9 bytes for each unlisted item at millions of accounts.
 
-use std::collections::HashMap;
 use std::hash::RandomState;
+use std::sync::Arc;
 
 use dervanta_types::encoding::append_encoding;
-use dervanta_types::{AccountId, Amount, DrawId, Failure, Item, ItemId, Owner};
+use dervanta_types::{AccountId, Amount, Edition, Failure, ITEM_STATE_BYTES, Item, ItemId, Owner};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 use string_interner::backend::StringBackend;
 use string_interner::{DefaultSymbol, StringInterner, Symbol};
 
-use crate::packed_rows::{PackedRows, Row};
-use crate::table::{Store, Table};
+use crate::table::{Layout, Table};
 
-/// The fields of an [`Item`] in their order, which gives both the same encoding.
-type ItemTuple<'a> = (Owner, AccountId, Option<Amount>, &'a str);
+/// The dictionary never drops a name, so it is bounded. Further names are stored with their items.
+const MAX_INTERNED_NAME_COUNT: usize = 1 << 17;
 
-/// The fixed-size fields of an item.
-#[derive(Clone, Copy)]
-struct ItemFields {
-    owner: Owner,
-    issuer: AccountId,
-    name_index: u32,
-    is_listed: bool,
+#[derive(Clone, Default, Serialize, Deserialize)]
+enum Name {
+    #[default]
+    Empty,
+    Interned(u32),
+    Inline(Box<str>),
 }
 
-impl ItemFields {
-    const IS_ESCROWED: u32 = 1;
-    const IS_LISTED: u32 = 2;
-
-    fn from_row([owner_index, issuer_index, name_index, flags]: Row) -> Self {
-        let owner = match flags & Self::IS_ESCROWED {
-            0 => Owner::Account(AccountId(owner_index)),
-            _ => Owner::Draw(DrawId(owner_index)),
-        };
-        let is_listed = flags & Self::IS_LISTED != 0;
-        Self { owner, issuer: AccountId(issuer_index), name_index, is_listed }
-    }
-
-    fn to_row(self) -> Row {
-        let (owner_index, owner_flag) = match self.owner {
-            Owner::Account(account) => (account.0, 0),
-            Owner::Draw(draw) => (draw.0, Self::IS_ESCROWED),
-        };
-        let listing_flag = if self.is_listed { Self::IS_LISTED } else { 0 };
-        [owner_index, self.issuer.0, self.name_index, owner_flag | listing_flag]
-    }
+/// An [`Item`] whose name is normally an index.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ItemRow {
+    pub owner: Owner,
+    pub issuer: AccountId,
+    pub price: Option<Amount>,
+    pub listing_sequence: u64,
+    name: Name,
 }
 
-#[derive(Clone)]
-pub(crate) struct ItemStore {
-    rows: PackedRows,
-    names: StringInterner<StringBackend, RandomState>,
-    /// Has an entry for exactly the items that are flagged as listed.
-    prices: HashMap<usize, Amount>,
-}
-
-impl Default for ItemStore {
-    fn default() -> Self {
-        Self { rows: PackedRows::default(), names: StringInterner::new(), prices: HashMap::new() }
-    }
-}
-
-impl ItemStore {
-    /// Returns values with the encoding of each [`Item`], and copies no name.
-    pub fn iter_tuples(&self) -> impl Iterator<Item = ItemTuple<'_>> {
-        (0..).map_while(|index| self.get_tuple(index))
+impl ItemRow {
+    fn create_unlisted(owner: Owner, issuer: AccountId, name: Name) -> Self {
+        Self { owner, issuer, price: None, listing_sequence: 0, name }
     }
 
-    #[inline]
-    fn get_fields(&self, index: usize) -> Option<ItemFields> {
-        self.rows.get_row(index).map(ItemFields::from_row)
-    }
-
-    #[inline]
-    fn get_tuple(&self, index: usize) -> Option<ItemTuple<'_>> {
-        let ItemFields { owner, issuer, name_index, is_listed } = self.get_fields(index)?;
-        let name = DefaultSymbol::try_from_usize(name_index as usize)
-            .and_then(|symbol| self.names.resolve(symbol))
-            .expect("the name is interned");
-        Some((owner, issuer, is_listed.then(|| self.prices[&index]), name))
-    }
-
-    /// Sets the price of an existing item, and its owner unless `new_owner` is `None`.
-    fn set_holding(&mut self, index: usize, new_owner: Option<Owner>, price: Option<Amount>) {
-        let fields = self.get_fields(index).expect("the item exists");
-        match price {
-            Some(price) => _ = self.prices.insert(index, price),
-            None if fields.is_listed => _ = self.prices.remove(&index),
-            None => {}
+    /// Gives the item to `owner` and clears its listing. Sequence numbers order the listings of one
+    /// account, so they start again unless `owner` is `previous_account`.
+    pub fn set_owner(&mut self, owner: AccountId, previous_account: AccountId) {
+        (self.owner, self.price) = (Owner::Account(owner), None);
+        if owner != previous_account {
+            self.listing_sequence = 0;
         }
-        let (owner, is_listed) = (new_owner.unwrap_or(fields.owner), price.is_some());
-        self.rows.set_row(index, ItemFields { owner, is_listed, ..fields }.to_row());
     }
 }
 
-impl Store for ItemStore {
+/// The row of [`Item::BURNED`].
+impl Default for ItemRow {
+    fn default() -> Self {
+        Self::create_unlisted(Owner::Burned, AccountId(0), Name::Empty)
+    }
+}
+
+/// The stored form of a row, with shorter variants for items that have no listing data.
+#[derive(Serialize, Deserialize)]
+enum PackedRow {
+    HeldByIssuer { issuer: AccountId, name_index: u32 },
+    HeldByOther { owner: AccountId, issuer: AccountId, name_index: u32 },
+    Burned,
+    Full(ItemRow),
+}
+
+impl From<&ItemRow> for PackedRow {
+    fn from(row: &ItemRow) -> Self {
+        let issuer = row.issuer;
+        match (row.owner, row.price, row.listing_sequence, &row.name) {
+            (Owner::Account(owner), None, 0, &Name::Interned(name_index)) if owner == issuer => {
+                Self::HeldByIssuer { issuer, name_index }
+            }
+            (Owner::Account(owner), None, 0, &Name::Interned(name_index)) => {
+                Self::HeldByOther { owner, issuer, name_index }
+            }
+            (Owner::Burned, ..) => Self::Burned,
+            _ => Self::Full(row.clone()),
+        }
+    }
+}
+
+impl From<PackedRow> for ItemRow {
+    fn from(row: PackedRow) -> Self {
+        match row {
+            PackedRow::HeldByIssuer { issuer: owner @ issuer, name_index }
+            | PackedRow::HeldByOther { owner, issuer, name_index } => {
+                Self::create_unlisted(Owner::Account(owner), issuer, Name::Interned(name_index))
+            }
+            PackedRow::Burned => Self::default(),
+            PackedRow::Full(row) => row,
+        }
+    }
+}
+
+/// Games mint many items with one name, so names are interned.
+///
+/// All clones of a ledger append to one dictionary. No commitment or size depends on its content.
+#[derive(Clone)]
+pub(crate) struct ItemLayout {
+    names: Arc<RwLock<StringInterner<StringBackend, RandomState>>>,
+}
+
+impl Default for ItemLayout {
+    fn default() -> Self {
+        Self { names: Arc::new(RwLock::new(StringInterner::new())) }
+    }
+}
+
+impl ItemLayout {
+    pub fn read_name<T>(&self, row: &ItemRow, read: impl FnOnce(&str) -> T) -> T {
+        match &row.name {
+            Name::Empty => read(""),
+            Name::Inline(name) => read(name),
+            &Name::Interned(index) => {
+                let (names, symbol) =
+                    (self.names.read(), DefaultSymbol::try_from_usize(index as usize));
+                read(symbol.and_then(|symbol| names.resolve(symbol)).expect("the name is interned"))
+            }
+        }
+    }
+
+    fn intern_name(&self, name: String) -> Name {
+        let mut names = self.names.write();
+        let has_capacity = names.len() < MAX_INTERNED_NAME_COUNT;
+        match if has_capacity { Some(names.get_or_intern(&name)) } else { names.get(&name) } {
+            Some(symbol) => Name::Interned(symbol.to_usize() as u32),
+            None => Name::Inline(name.into()),
+        }
+    }
+}
+
+impl Layout for ItemLayout {
     type Record = Item;
+    type Row = ItemRow;
+    /// The concatenated encodings of [`PackedRow`] values.
+    type Leaf = Arc<[u8]>;
 
-    fn get_record_count(&self) -> usize {
-        self.rows.get_row_count()
+    fn create_row(&mut self, _: u64, item: Item) -> ItemRow {
+        let Item { owner, issuer, price, name, listing_sequence, edition: _ } = item;
+        ItemRow { owner, issuer, price, listing_sequence, name: self.intern_name(name) }
     }
 
-    fn get_record(&self, index: usize) -> Option<Item> {
-        let (owner, issuer, price, name) = self.get_tuple(index)?;
-        Some(Item { owner, issuer, price, name: name.to_owned() })
+    /// The tuple has the fields of an [`Item`] in their order, and copies no name.
+    fn encode_record(&self, _: u64, row: &ItemRow, buffer: &mut Vec<u8>) {
+        let (ItemRow { owner, issuer, price, listing_sequence, .. }, edition) =
+            (row, None::<Edition>);
+        self.read_name(row, |name| {
+            append_encoding(&(owner, issuer, price, name, listing_sequence, edition), buffer);
+        });
     }
 
-    fn encode_record(&self, index: usize, buffer: &mut Vec<u8>) {
-        append_encoding(&self.get_tuple(index).expect("the item exists"), buffer);
+    fn measure_row(&self, row: &ItemRow) -> u64 {
+        match row.owner {
+            Owner::Burned => 0,
+            _ => ITEM_STATE_BYTES + self.read_name(row, str::len) as u64,
+        }
     }
 
-    fn push_record(&mut self, Item { owner, issuer, price, name }: Item) {
-        let name_index = self.names.get_or_intern(name).to_usize() as u32;
-        self.prices.extend(price.map(|price| (self.rows.get_row_count(), price)));
-        let fields = ItemFields { owner, issuer, name_index, is_listed: price.is_some() };
-        self.rows.push_row(fields.to_row());
+    fn pack_leaf(rows: &[ItemRow]) -> Arc<[u8]> {
+        let mut bytes = Vec::with_capacity(512);
+        rows.iter().for_each(|row| append_encoding(&PackedRow::from(row), &mut bytes));
+        bytes.into()
+    }
+
+    fn unpack_leaf(leaf: &Arc<[u8]>) -> impl Iterator<Item = ItemRow> {
+        let mut bytes = &leaf[..];
+        std::iter::from_fn(move || {
+            let row: PackedRow;
+            (row, bytes) = postcard::take_from_bytes(bytes).ok()?;
+            Some(row.into())
+        })
     }
 }
 
-pub(crate) type ItemTable = Table<ItemStore>;
+pub(crate) type ItemTable = Table<ItemLayout>;
 
 impl ItemTable {
-    pub fn check_owner(&self, item: ItemId, account: AccountId) -> Result<(), Failure> {
-        let fields = self.get_store().get_fields(item.to_index()).ok_or(Failure::UnknownItem)?;
-        (fields.owner == Owner::Account(account)).then_some(()).ok_or(Failure::NotItemOwner)
+    pub fn get_item(&self, item: ItemId) -> Option<Item> {
+        let row = self.get_row(item.0)?;
+        let name = self.get_layout().read_name(&row, str::to_owned);
+        let ItemRow { owner, issuer, price, listing_sequence, .. } = row;
+        Some(Item { owner, issuer, price, name, listing_sequence, edition: None })
     }
 
-    /// Returns the seller and the asking price of `item`.
-    pub fn get_listing(&self, item: ItemId) -> Result<(AccountId, Amount), Failure> {
-        match self.get_store().get_tuple(item.to_index()).ok_or(Failure::UnknownItem)? {
-            (Owner::Account(seller), _, Some(price), _) => Ok((seller, price)),
-            _ => Err(Failure::ItemNotListed),
+    /// Applies `edit` to `item`, unless that is unknown or burned.
+    pub fn edit_item<T>(
+        &mut self,
+        item: ItemId,
+        edit: impl FnOnce(&mut ItemRow) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        if item.0 >= self.get_record_count() {
+            return Err(Failure::UnknownItem);
         }
+        self.edit_row(item.0, |row| match row.owner {
+            Owner::Burned => Err(Failure::UnknownItem),
+            _ => edit(row),
+        })
     }
 
-    /// Gives an existing `item` to `owner` and clears its listing.
-    pub fn set_owner(&mut self, item: ItemId, owner: Owner) {
-        self.edit_record(item.to_index()).set_holding(item.to_index(), Some(owner), None);
-    }
-
-    /// Lists or unlists an existing `item`.
-    pub fn set_price(&mut self, item: ItemId, price: Option<Amount>) {
-        self.edit_record(item.to_index()).set_holding(item.to_index(), None, price);
+    /// Applies `edit` to `item`, if `account` owns that.
+    pub fn edit_owned_item<T>(
+        &mut self,
+        item: ItemId,
+        account: AccountId,
+        edit: impl FnOnce(&mut ItemRow) -> T,
+    ) -> Result<T, Failure> {
+        self.edit_item(item, |row| {
+            (row.owner == Owner::Account(account)).then(|| edit(row)).ok_or(Failure::NotItemOwner)
+        })
     }
 }

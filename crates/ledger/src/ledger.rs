@@ -2,29 +2,40 @@
 
 use std::fmt;
 
+use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
-    Account, AccountId, BondTotals, Draw, DrawId, Height, Item, ItemId, LedgerSummary, Purchase,
-    RecordProof, TransactionId,
+    Account, AccountId, Amount, BondTotals, Draw, DrawId, Height, Item, ItemId, LedgerSummary,
+    Prices, Purchase, REPLAY_STATE_BYTES, RecordProof, TransactionId,
 };
 
 use crate::accounts::AccountTable;
-use crate::draws::{Draws, compute_ticket_cost, is_unsettled, sum_coin_prizes};
+use crate::closing::Queue;
+use crate::draws::{Draws, compute_proceeds, sum_coin_prizes};
 use crate::items::ItemTable;
 use crate::replay_set::ReplaySet;
-use crate::table::Store;
 
 /// The state after some block. Every proof verifies against [`Ledger::get_summary`].
+///
+/// A clone takes microseconds, and shares all memory that neither ledger changes afterwards.
 #[derive(Clone)]
 pub struct Ledger {
+    pub(crate) height: Height,
     pub(crate) accounts: AccountTable,
     pub(crate) items: ItemTable,
     pub(crate) draws: Draws,
     pub(crate) replay_set: ReplaySet,
-    pub(crate) height: Height,
     pub(crate) bonds: BondTotals,
+    pub(crate) burned: Amount,
+    pub(crate) congestion: u32,
+    pub(crate) prices: Prices,
 }
 
 impl Ledger {
+    pub(crate) fn create_empty(height: Height, bonds: BondTotals) -> Self {
+        let (accounts, items, draws, replay_set, burned, congestion, prices) = Default::default();
+        Self { height, accounts, items, draws, replay_set, bonds, burned, congestion, prices }
+    }
+
     /// Returns the commitment to the whole state.
     pub fn get_summary(&self) -> LedgerSummary {
         LedgerSummary {
@@ -35,8 +46,13 @@ impl Ledger {
             accounts: self.accounts.get_root(),
             items: self.items.get_root(),
             draws: self.draws.get_table().get_root(),
-            replay_set_hash: self.replay_set.compute_hash(),
+            collections: MerkleTree::default().get_root(),
+            replay_set_hash: self.replay_set.get_buckets().get_root().hash,
             bonds: self.bonds,
+            burned: self.burned,
+            state_bytes: self.get_state_bytes(),
+            congestion: self.congestion,
+            prices: self.prices,
         }
     }
 
@@ -47,62 +63,90 @@ impl Ledger {
 
     /// Returns the account `id`, if it exists.
     pub fn get_account(&self, id: AccountId) -> Option<Account> {
-        self.accounts.get_store().get_record(id.to_index())
+        self.accounts.get_account(id)
     }
 
-    /// Returns the item `id`, if it exists.
+    /// Returns the item `id`, if it was ever minted. A burned one equals [`Item::BURNED`].
     pub fn get_item(&self, id: ItemId) -> Option<Item> {
-        self.items.get_store().get_record(id.to_index())
+        self.items.get_item(id)
     }
 
-    /// Returns the draw `id`, if it exists.
+    /// Returns the draw `id`, if it is unfinished or finished recently.
     pub fn get_draw(&self, id: DrawId) -> Option<Draw> {
-        self.draws.get_draw(id).ok().cloned()
+        Some(self.draws.get_draw(id).ok()?.record.clone())
+    }
+
+    /// Returns the IDs of the draws in the state, ascending.
+    pub fn iter_draw_ids(&self) -> impl Iterator<Item = DrawId> {
+        self.draws.iter_draws().map(|(id, _)| id)
     }
 
     /// Returns the ticket list of the draw `id`, if it is open or closed.
-    pub fn get_purchases(&self, id: DrawId) -> Option<&[Purchase]> {
-        self.draws.get_ticket_lists().get(&id).map(Vec::as_slice)
+    pub fn get_purchases(&self, id: DrawId) -> Option<Vec<Purchase>> {
+        self.get_purchase_page(id, 0, usize::MAX)
+    }
+
+    /// Returns at most `limit` entries of [`Self::get_purchases`], from the index `start`.
+    pub fn get_purchase_page(
+        &self,
+        id: DrawId,
+        start: usize,
+        limit: usize,
+    ) -> Option<Vec<Purchase>> {
+        let draw = self.draws.get_draw(id).ok().filter(|draw| !draw.record.is_finished())?;
+        Some(draw.tickets.iter_purchases(start).take(limit).collect())
     }
 
     /// Returns the draws that the last block closed and the next one settles, ascending.
     pub fn iter_closed_draws(&self) -> impl Iterator<Item = DrawId> {
-        self.draws.get_settlement_queue().iter().copied()
+        self.draws.iter_queue(Queue::Closed)
     }
 
     /// Proves the leaf that holds the account `id`, if it exists.
     pub fn prove_account(&self, id: AccountId) -> Option<RecordProof<Account>> {
-        self.accounts.prove_record(id.to_index())
+        self.accounts.prove_record(id.0)
     }
 
-    /// Proves the leaf that holds the item `id`, if it exists.
+    /// Proves the leaf of the item `id`, if it was ever minted.
     pub fn prove_item(&self, id: ItemId) -> Option<RecordProof<Item>> {
-        self.items.prove_record(id.to_index())
+        self.items.prove_record(id.0)
     }
 
-    /// Proves the leaf that holds the draw `id`, if it exists.
+    /// Proves the leaf of the draw `id`, if it was ever created. The leaf is empty once the draw has
+    /// left the state.
     pub fn prove_draw(&self, id: DrawId) -> Option<RecordProof<Draw>> {
-        self.draws.get_table().prove_record(id.to_index())
+        self.draws.get_table().prove_record(id.0)
     }
 
     /// Returns whether the transaction `id` is in the replay set. It leaves the set at `expiry`, so
     /// the result is `false` whenever `expiry <= self.get_height()`.
     pub fn is_included(&self, id: &TransactionId, expiry: Height) -> bool {
-        self.replay_set.contains_id(id, expiry)
+        self.replay_set.get_bucket(expiry).contains_id(id)
     }
 
-    /// Sums all balances, the coins that draws hold in escrow, and the bonded and forfeited coins.
-    /// No block changes the result.
+    /// Returns the height of the block that included the transaction `id`, while that is in the
+    /// replay set, unless the block has version 1.
+    pub fn find_inclusion_height(&self, id: &TransactionId, expiry: Height) -> Option<Height> {
+        let distance = self.replay_set.get_bucket(expiry).find_inclusion_distance(id)?;
+        (distance > 0).then(|| Height(expiry.0.saturating_sub(distance.into())))
+    }
+
+    /// Sums all balances, the coins that draws hold in escrow, and the bonded, forfeited and burned
+    /// coins. No block changes the result.
     pub fn compute_total_coins(&self) -> u128 {
-        let accounts = self.accounts.get_store().iter();
-        let balances = accounts.map(|account| u128::from(account.balance.0));
-        let draws = self.draws.get_table().get_store().iter().filter(|draw| is_unsettled(draw));
-        let escrows = draws.map(|draw| {
-            sum_coin_prizes(&draw.terms) + compute_ticket_cost(&draw.terms, draw.ticket_count)
-        });
-        let bonds = [self.bonds.bonded, self.bonds.forfeited].map(|amount| u128::from(amount.0));
+        let balances = self.accounts.iter_rows().map(|(_, balance)| balance);
+        let amounts = balances.chain([self.bonds.bonded, self.bonds.forfeited, self.burned]);
+        let escrows = (self.draws.iter_draws().filter(|(_, draw)| !draw.record.is_finished()))
+            .map(|(_, draw)| sum_coin_prizes(&draw.record.terms) + compute_proceeds(&draw.record));
         // Only a state that fails `check_invariants` can saturate.
-        balances.chain(escrows).chain(bonds).fold(0, u128::saturating_add)
+        amounts.map(|amount| u128::from(amount.0)).chain(escrows).fold(0, u128::saturating_add)
+    }
+
+    pub(crate) fn get_state_bytes(&self) -> u64 {
+        self.accounts.get_state_bytes()
+            + self.items.get_state_bytes()
+            + self.draws.get_table().get_state_bytes()
+            + REPLAY_STATE_BYTES * self.replay_set.get_id_count()
     }
 }
 

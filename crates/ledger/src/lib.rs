@@ -4,6 +4,7 @@
 //! caller verifies signatures. `docs/ledger.md` specifies the rules.
 
 mod accounts;
+mod admission;
 mod bonds;
 mod builder;
 mod closing;
@@ -13,15 +14,20 @@ mod invariants;
 mod items;
 mod ledger;
 mod operations;
-mod packed_rows;
+mod prices;
 mod replay_set;
 mod results_size;
 mod snapshot;
 mod table;
+mod ticket_list;
+mod tree;
+mod write_set;
 
+pub use admission::{Charge, Refusal};
 pub use builder::LedgerBuilder;
 pub use execution::{BlockContext, ExecutedBlock};
 pub use invariants::StateError;
 pub use ledger::Ledger;
+pub use prices::MAX_PRICE_MULTIPLIER;
 pub use results_size::compute_max_results_bytes;
-pub use snapshot::{SNAPSHOT_VERSION, SnapshotError};
+pub use snapshot::{SNAPSHOT_VERSION, SnapshotError, compute_max_snapshot_bytes};

@@ -1,75 +1,70 @@
 //! The effect of each operation.
 //!
-//! Every check precedes the first change, so a failure needs no rollback. The order of the checks
-//! determines the receipt and is part of the protocol.
+//! The order of the checks determines the receipt and is part of the protocol. The caller discards
+//! the writes of an operation that fails.
 
-use std::collections::BTreeSet;
-
-use dervanta_crypto::Ed25519PublicKey;
 use dervanta_crypto::ed25519::is_weak_key;
-use dervanta_types::{
-    Account, AccountId, Amount, Created, DrawId, DrawTerms, Failure, Item, ItemId, Operation,
-    Owner, Prize, Purchase, ValidatorRegistry,
-};
+use dervanta_crypto::{Ed25519PublicKey, Hash};
+use dervanta_types::*;
 
 use crate::draws::{compute_ticket_cost, sum_coin_prizes};
-use crate::execution::release_escrow;
+use crate::execution::BlockScope;
+use crate::items::ItemRow;
+use crate::prices::compute_state_price;
 use crate::{BlockContext, Ledger};
 
 impl Ledger {
-    /// Applies a well-formed `operation` of an existing `sender`, or changes nothing and fails.
+    /// Applies the operation of a well-formed `body` whose sender exists.
     pub(crate) fn apply_operation(
         &mut self,
-        context: &BlockContext,
-        sender: AccountId,
-        operation: &Operation,
-        registry: &mut dyn ValidatorRegistry,
+        scope: &mut BlockScope,
+        body: &TransactionBody,
     ) -> Result<Created, Failure> {
-        match *operation {
+        let (sender, context) = (body.sender, scope.context);
+        match body.operation {
             Operation::CreateAccount { public_key, amount } => {
-                self.create_account(sender, public_key, amount)
+                return self.create_account(sender, public_key, amount).map(Created::Account);
             }
             Operation::Transfer { recipient, amount } => {
                 self.accounts.transfer_coins(sender, recipient, amount)?;
-                Ok(Created::Nothing)
             }
-            Operation::MintItem { ref name } => self.mint_item(sender, name),
+            Operation::MintItem { ref name } => {
+                let index = self.items.push_record(Item::new(sender, name.clone()))?;
+                return Ok(Created::Item(ItemId(index)));
+            }
             Operation::TransferItem { item, recipient } => {
-                self.items.check_owner(item, sender)?;
-                self.get_account(recipient).ok_or(Failure::UnknownAccount)?;
-                self.items.set_owner(item, Owner::Account(recipient));
-                Ok(Created::Nothing)
+                self.items.edit_owned_item(item, sender, |row| row.set_owner(recipient, sender))?;
+                self.accounts.check_existence(recipient)?;
+            }
+            Operation::BurnItem { item } => {
+                self.items.edit_owned_item(item, sender, |row| *row = ItemRow::default())?;
             }
             Operation::ListItem { item, price } => {
-                self.items.check_owner(item, sender)?;
-                self.items.set_price(item, Some(price));
-                Ok(Created::Nothing)
+                self.set_listing(body, item, Some(price), context.height)?;
             }
             Operation::CancelListing { item } => {
-                self.items.check_owner(item, sender)?;
-                self.items.get_listing(item)?;
-                self.items.set_price(item, None);
-                Ok(Created::Nothing)
+                self.set_listing(body, item, None, context.height)?
             }
-            Operation::BuyItem { item, price } => self.buy_item(sender, item, price),
+            Operation::BuyItem { item, price } => self.buy_item(sender, item, price)?,
             Operation::CreateDraw(ref terms) => {
-                self.create_draw(sender, terms, context.timestamp_ms)
+                return self.create_draw(sender, terms, context).map(Created::Draw);
             }
             Operation::BuyTickets { draw, ticket_count } => {
-                self.buy_tickets(draw, Purchase { buyer: sender, ticket_count }, context)
+                return self.buy_tickets(draw, Purchase { buyer: sender, ticket_count }, context);
             }
-            Operation::CancelDraw { draw } => {
-                self.cancel_draw(sender, draw, context.parent_timestamp_ms)
+            Operation::CancelDraw { draw } => self.cancel_draw(sender, draw, scope)?,
+            Operation::Bond(ref request) => {
+                return self
+                    .bond_validator(sender, request, scope.registry)
+                    .map(Created::Validator);
             }
-            Operation::Bond(ref request) => self.bond_validator(sender, request, registry),
-            Operation::Exit { validator } => {
-                registry.request_exit(sender, validator).map(|()| Created::Nothing)
+            Operation::Exit { validator } => scope.registry.request_exit(sender, validator)?,
+            Operation::Withdraw { validator } => {
+                self.withdraw_bond(sender, validator, scope.registry)?;
             }
-            Operation::Withdraw { validator } => self.withdraw_bond(sender, validator, registry),
-            Operation::SubmitEvidence(ref evidence) => {
-                registry.submit_evidence(evidence).map(|()| Created::Nothing)
-            }
+            Operation::SubmitEvidence(ref evidence) => scope.registry.submit_evidence(evidence)?,
         }
+        Ok(Created::Nothing)
     }
 
     fn create_account(
@@ -77,62 +72,86 @@ impl Ledger {
         sender: AccountId,
         public_key: Ed25519PublicKey,
         amount: Amount,
-    ) -> Result<Created, Failure> {
-        let id = AccountId(self.accounts.get_next_index()?);
+    ) -> Result<AccountId, Failure> {
+        let index = self.accounts.push_record(Account::new(public_key, amount))?;
         if is_weak_key(&public_key) {
             return Err(Failure::WeakPublicKey);
         }
         self.accounts.debit_coins(sender, amount)?;
-        self.accounts.push_record(Account { public_key, balance: amount });
-        Ok(Created::Account(id))
+        Ok(AccountId(index))
     }
 
-    fn mint_item(&mut self, issuer: AccountId, name: &str) -> Result<Created, Failure> {
-        let id = ItemId(self.items.get_next_index()?);
-        let owner = Owner::Account(issuer);
-        self.items.push_record(Item { owner, issuer, price: None, name: name.to_owned() });
-        Ok(Created::Item(id))
-    }
-
-    fn buy_item(
+    fn set_listing(
         &mut self,
-        buyer: AccountId,
+        body: &TransactionBody,
         item: ItemId,
-        offered_price: Amount,
-    ) -> Result<Created, Failure> {
-        let (seller, asking_price) = self.items.get_listing(item)?;
-        if offered_price != asking_price {
-            return Err(Failure::PriceMismatch);
-        }
-        self.accounts.transfer_coins(buyer, seller, asking_price)?;
-        self.items.set_owner(item, Owner::Account(buyer));
-        Ok(Created::Nothing)
+        price: Option<Amount>,
+        height: Height,
+    ) -> Result<(), Failure> {
+        self.items.edit_owned_item(item, body.sender, |row| {
+            // In format 2, the cancellation of an unlisted item revokes a listing that is pending.
+            if body.max_fee.is_none() && price.or(row.price).is_none() {
+                return Err(Failure::ItemNotListed);
+            }
+            let sequence = body.get_listing_sequence();
+            if sequence < row.listing_sequence {
+                return Err(Failure::StaleListing);
+            }
+            // The limit lets whoever has seen this block replace the listing.
+            row.listing_sequence = sequence.min(get_first_listing_sequence(height));
+            row.price = price;
+            Ok(())
+        })?
+    }
+
+    fn buy_item(&mut self, buyer: AccountId, item: ItemId, price: Amount) -> Result<(), Failure> {
+        let seller = self.items.edit_item(item, |row| match (row.owner, row.price) {
+            (Owner::Account(seller), Some(asking_price)) if asking_price == price => {
+                row.set_owner(buyer, seller);
+                Ok(seller)
+            }
+            (_, Some(_)) => Err(Failure::PriceMismatch),
+            (_, None) => Err(Failure::ItemNotListed),
+        })?;
+        self.accounts.transfer_coins(buyer, seller, price)
     }
 
     fn create_draw(
         &mut self,
         creator: AccountId,
         terms: &DrawTerms,
-        timestamp_ms: u64,
-    ) -> Result<Created, Failure> {
-        let id = DrawId(self.draws.get_table().get_next_index()?);
-        if terms.close_time_ms <= timestamp_ms {
+        context: &BlockContext,
+    ) -> Result<DrawId, Failure> {
+        let owner = Owner::Draw(DrawId(self.draws.get_table().get_next_index()?));
+        if terms.close_time_ms <= context.timestamp_ms {
             return Err(Failure::CloseTimePassed);
         }
-        let mut prize_items = BTreeSet::new();
         for prize in &terms.prizes {
             let Prize::Item(item) = *prize else { continue };
-            self.items.check_owner(item, creator)?;
-            if !prize_items.insert(item) {
-                return Err(Failure::NotItemOwner);
-            }
+            self.items
+                .edit_owned_item(item, creator, |row| (row.owner, row.price) = (owner, None))?;
         }
+        // The price includes this reservation. At the block's price, a few draws in one block could
+        // reserve the whole state.
+        let reserved_bytes = terms.get_reserved_bytes();
+        let state_bytes =
+            self.check_capacity(context.parameters, terms.get_record_bytes() + reserved_bytes)?;
+        let price = compute_state_price(context.parameters, state_bytes);
         self.debit_cost(creator, sum_coin_prizes(terms))?;
-        for item in prize_items {
-            self.items.set_owner(item, Owner::Draw(id));
-        }
-        self.draws.open_draw(creator, terms.clone());
-        Ok(Created::Draw(id))
+        let deposit = self.debit_cost(creator, u128::from(price.0) * u128::from(reserved_bytes))?;
+        self.draws.open_draw(Draw {
+            creator,
+            terms: terms.clone(),
+            ticket_count: 0,
+            purchase_count: 0,
+            ticket_list_hash: Hash::ZERO,
+            status: DrawStatus::Open,
+            ticket_list_format: TicketListFormat::Tree,
+            status_height: context.height,
+            open_time_ms: context.timestamp_ms,
+            deposit,
+            rules: Vec::new(),
+        })
     }
 
     fn buy_tickets(
@@ -141,43 +160,52 @@ impl Ledger {
         purchase: Purchase,
         context: &BlockContext,
     ) -> Result<Created, Failure> {
-        let draw = self.draws.get_draw(id)?;
-        let first_ticket = draw.ticket_count;
+        let draw = &self.draws.get_draw(id)?.record;
         let remaining_count = draw.count_remaining_tickets();
-        if !draw.is_active(context.parent_timestamp_ms) && remaining_count > 0 {
+        if !is_on_sale(draw, context) && remaining_count > 0 {
             return Err(Failure::DrawNotOpen);
         }
         if purchase.ticket_count > remaining_count {
             return Err(Failure::SoldOut);
         }
         self.debit_cost(purchase.buyer, compute_ticket_cost(&draw.terms, purchase.ticket_count))?;
-        self.draws.add_purchase(id, purchase, context.height);
-        Ok(Created::Tickets { first_ticket })
+        self.draws.add_purchase(id, purchase);
+        Ok(Created::Tickets { first_ticket: draw.ticket_count })
     }
 
     fn cancel_draw(
         &mut self,
         sender: AccountId,
         id: DrawId,
-        parent_timestamp_ms: u64,
-    ) -> Result<Created, Failure> {
-        let draw = self.draws.get_draw(id)?;
+        scope: &mut BlockScope,
+    ) -> Result<(), Failure> {
+        let draw = &self.draws.get_draw(id)?.record;
         if draw.creator != sender {
             return Err(Failure::NotDrawCreator);
         }
-        if !draw.is_active(parent_timestamp_ms) {
+        if !is_on_sale(draw, scope.context) {
             return Err(Failure::DrawNotOpen);
         }
         if draw.ticket_count > 0 {
             return Err(Failure::DrawHasTickets);
         }
-        release_escrow(self.draws.cancel_draw(id), &mut self.accounts, &mut self.items);
-        Ok(Created::Nothing)
+        if !scope.cancellation_budget.charge_draw(draw) {
+            return Err(Failure::BlockLimitExceeded);
+        }
+        self.draws.cancel_draw(id);
+        self.release_escrow(draw);
+        Ok(())
     }
 
-    /// Debits a `cost` that may exceed every possible balance.
-    fn debit_cost(&mut self, account: AccountId, cost: u128) -> Result<(), Failure> {
-        let cost = u64::try_from(cost).map_err(|_| Failure::InsufficientBalance)?;
-        self.accounts.debit_coins(account, Amount(cost))
+    /// Debits and returns a `cost` that may exceed every possible balance.
+    fn debit_cost(&mut self, account: AccountId, cost: u128) -> Result<Amount, Failure> {
+        let cost = Amount(u64::try_from(cost).map_err(|_| Failure::InsufficientBalance)?);
+        self.accounts.debit_coins(account, cost).map(|()| cost)
     }
+}
+
+/// Returns whether the block of `context` can sell tickets of `draw`, or cancel it.
+fn is_on_sale(draw: &Draw, context: &BlockContext) -> bool {
+    draw.is_active(context.parameters, context.parent_timestamp_ms)
+        && context.timestamp_ms.saturating_sub(draw.terms.close_time_ms) <= MAX_SALE_DELAY_MS
 }

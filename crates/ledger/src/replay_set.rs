@@ -1,91 +1,217 @@
 //! The IDs of included, unexpired transactions.
 //!
-//! An ID covers its transaction's expiry, so the set is partitioned by expiry. Each bucket is a
-//! sorted array with no spare capacity, and a block hashes only the buckets that it changes.
+//! An ID covers its transaction's expiry, so the set has one bucket for each expiry, in a sparse
+//! tree. A bucket is a list of immutable sorted runs. A block appends one run to each bucket that it
+//! changes, and so hashes only its own IDs.
 
 use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
 
+use dervanta_crypto::merkle::hash_leaf;
 use dervanta_crypto::{Hash, hash_parts};
-use dervanta_types::encoding::hash_value;
-use dervanta_types::{Height, TransactionId};
+use dervanta_types::encoding::encode;
+use dervanta_types::{BlockResults, Height, TransactionId};
 
-/// Ascending IDs, as plain arrays so that they hash as one contiguous byte string.
-pub(crate) type SortedIds = Vec<[u8; 32]>;
+use crate::tree::{LeafUpdate, MAX_LEAF_COUNT, Tree};
 
-/// Returns a key with the order of the bytes of `id`, whose comparison needs no `memcmp` call.
-fn get_sort_key(id: &[u8; 32]) -> (u128, u128) {
-    let (halves, _) = id.as_chunks();
+/// Maximum number of IDs with one expiry, which one block retires.
+pub(crate) const MAX_BUCKET_LENGTH: usize = 5_000_000;
+/// Number of IDs at which a bucket admits only transactions within the default validity. The rest
+/// of the bucket exceeds what the blocks of that time hold, so nobody can fill it in advance.
+pub(crate) const EARLY_BUCKET_LENGTH: usize = 500_000;
+/// Runs beyond this number merge while they are of similar length, so a bucket has at most 27.
+const UNMERGED_RUN_COUNT: usize = 4;
+
+/// An ID, and the little-endian distance from the block that included it to its expiry.
+pub(crate) type ReplayEntry = [u8; 36];
+
+fn build_entry(id: &TransactionId, inclusion_distance: u32) -> ReplayEntry {
+    let mut entry = [0; 36];
+    entry[..32].copy_from_slice(&id.0);
+    entry[32..].copy_from_slice(&inclusion_distance.to_le_bytes());
+    entry
+}
+
+fn split_entry(entry: &ReplayEntry) -> (TransactionId, u32) {
+    let [id @ .., byte_0, byte_1, byte_2, byte_3] = *entry;
+    (TransactionId(id), u32::from_le_bytes([byte_0, byte_1, byte_2, byte_3]))
+}
+
+/// Returns a key with the order of the entry's ID, whose comparison needs no `memcmp` call.
+fn get_sort_key(entry: &ReplayEntry) -> (u128, u128) {
+    let (halves, _) = entry.as_chunks();
     (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
 }
 
-/// The IDs with one expiry. It is never empty.
-#[derive(Clone)]
-struct Bucket {
-    ids: SortedIds,
-    hash: Hash,
+/// Entries in ascending order.
+pub(crate) struct Run {
+    pub entries: Vec<ReplayEntry>,
+    pub hash: Hash,
+}
+
+impl Run {
+    pub fn new(entries: Vec<ReplayEntry>) -> Arc<Self> {
+        Arc::new(Self {
+            hash: hash_parts("dervanta/replay-run", &[entries.as_flattened()]),
+            entries,
+        })
+    }
+}
+
+/// The IDs with one expiry.
+#[derive(Clone, Default)]
+pub(crate) struct Bucket {
+    pub runs: Vec<Arc<Run>>,
 }
 
 impl Bucket {
-    fn new(mut ids: SortedIds) -> Self {
-        ids.shrink_to_fit();
-        Self { hash: hash_parts("dervanta/replay-bucket", &[ids.as_flattened()]), ids }
+    /// Returns the bucket's leaf: the length and the hash of each run.
+    pub fn encode_leaf(&self) -> Vec<u8> {
+        encode(&Vec::from_iter(self.runs.iter().map(|run| (run.entries.len(), run.hash))))
     }
+
+    fn count_ids(&self) -> usize {
+        self.runs.iter().map(|run| run.entries.len()).sum()
+    }
+
+    fn append_entries(&mut self, mut entries: Vec<ReplayEntry>) {
+        entries.sort_unstable_by_key(get_sort_key);
+        while self.runs.len() >= UNMERGED_RUN_COUNT
+            && let Some(run) = self.runs.pop_if(|run| run.entries.len() < 2 * entries.len())
+        {
+            entries = merge_runs(&[&run.entries, &entries]);
+        }
+        self.runs.push(Run::new(entries));
+    }
+}
+
+fn merge_runs(runs: &[&[ReplayEntry]]) -> Vec<ReplayEntry> {
+    let mut entries = runs.concat();
+    // The stable sort detects the ascending runs and merges them.
+    entries.sort_by_key(get_sort_key);
+    entries
 }
 
 #[derive(Clone)]
 pub(crate) struct ReplaySet {
-    buckets: BTreeMap<Height, Bucket>,
-    /// IDs of the block that is executing. Empty between blocks, and sorted before use.
+    /// The leaf at each expiry is its bucket.
+    buckets: Tree<Bucket>,
+    id_count: u64,
+    /// IDs of the block that is executing.
     pending_ids: BTreeMap<Height, HashSet<TransactionId>>,
 }
 
-impl ReplaySet {
-    pub fn new(ids_by_expiry: BTreeMap<Height, SortedIds>) -> Self {
-        let buckets = ids_by_expiry.into_iter().map(|(expiry, ids)| (expiry, Bucket::new(ids)));
-        Self { buckets: buckets.collect(), pending_ids: BTreeMap::new() }
+impl Default for ReplaySet {
+    fn default() -> Self {
+        let buckets = Tree::with_empty_leaves(MAX_LEAF_COUNT);
+        Self { buckets, id_count: 0, pending_ids: BTreeMap::new() }
+    }
+}
+
+/// The committed and the pending IDs with one expiry.
+pub(crate) struct BucketView<'a> {
+    runs: &'a [Arc<Run>],
+    pending_ids: Option<&'a HashSet<TransactionId>>,
+}
+
+impl BucketView<'_> {
+    pub fn count_ids(&self) -> usize {
+        let lengths = self.runs.iter().map(|run| run.entries.len());
+        lengths.chain(self.pending_ids.map(HashSet::len)).sum()
     }
 
-    /// Returns whether a committed block inserted `id`.
-    pub fn contains_id(&self, id: &TransactionId, expiry: Height) -> bool {
-        let key = get_sort_key(&id.0);
-        (self.buckets.get(&expiry))
-            .is_some_and(|bucket| bucket.ids.binary_search_by_key(&key, get_sort_key).is_ok())
+    pub fn contains_id(&self, id: &TransactionId) -> bool {
+        self.pending_ids.is_some_and(|ids| ids.contains(id))
+            || self.find_inclusion_distance(id).is_some()
     }
 
-    /// Inserts `id`, and returns whether it was absent.
-    pub fn insert_id(&mut self, id: TransactionId, expiry: Height) -> bool {
-        !self.contains_id(&id, expiry) && self.pending_ids.entry(expiry).or_default().insert(id)
-    }
-
-    /// Merges the block's IDs, then removes and returns the ascending IDs that expire at `height`.
-    pub fn commit_block(&mut self, height: Height) -> Vec<TransactionId> {
-        for (expiry, new_ids) in std::mem::take(&mut self.pending_ids) {
-            let mut ids = self.remove_bucket(expiry);
-            ids.reserve_exact(new_ids.len());
-            let old_count = ids.len();
-            ids.extend(new_ids.into_iter().map(|id| id.0));
-            ids[old_count..].sort_unstable_by_key(get_sort_key);
-            // The stable sort detects the two ascending runs and merges them.
-            ids.sort_by_key(get_sort_key);
-            self.buckets.insert(expiry, Bucket::new(ids));
-        }
-        self.remove_bucket(height).into_iter().map(TransactionId).collect()
-    }
-
-    pub fn compute_hash(&self) -> Hash {
-        let bucket_hashes: Vec<(Height, Hash)> =
-            self.buckets.iter().map(|(&expiry, bucket)| (expiry, bucket.hash)).collect();
-        hash_value("dervanta/replay-set", &bucket_hashes)
-    }
-
-    /// Returns each expiry and ID, in ascending order.
-    pub fn iter_entries(&self) -> impl Iterator<Item = (Height, TransactionId)> {
-        self.buckets.iter().flat_map(|(&expiry, bucket)| {
-            bucket.ids.iter().map(move |&id| (expiry, TransactionId(id)))
+    /// Returns the distance from the committed block that included `id` to the expiry.
+    pub fn find_inclusion_distance(&self, id: &TransactionId) -> Option<u32> {
+        let key = get_sort_key(&build_entry(id, 0));
+        self.runs.iter().find_map(|run| {
+            let index = run.entries.binary_search_by_key(&key, get_sort_key).ok()?;
+            Some(split_entry(&run.entries[index]).1)
         })
     }
+}
 
-    fn remove_bucket(&mut self, expiry: Height) -> SortedIds {
-        self.buckets.remove(&expiry).map(|bucket| bucket.ids).unwrap_or_default()
+impl ReplaySet {
+    pub fn get_buckets(&self) -> &Tree<Bucket> {
+        &self.buckets
+    }
+
+    /// Returns the number of committed IDs.
+    pub fn get_id_count(&self) -> u64 {
+        self.id_count
+    }
+
+    pub fn get_bucket(&self, expiry: Height) -> BucketView<'_> {
+        let runs = self.buckets.get_leaf(expiry.0).map_or(&[][..], |bucket| &bucket.runs);
+        BucketView { runs, pending_ids: self.pending_ids.get(&expiry) }
+    }
+
+    /// Inserts an `id` that is not in the set.
+    pub fn insert_id(&mut self, id: TransactionId, expiry: Height) {
+        self.pending_ids.entry(expiry).or_default().insert(id);
+    }
+
+    /// Commits the inserted IDs as included at `height`, or at their expiry if that is unknown.
+    pub fn commit_ids(&mut self, height: Option<Height>) {
+        let mut pending_ids = std::mem::take(&mut self.pending_ids);
+        let expiries: Vec<_> = pending_ids.keys().map(|expiry| expiry.0).collect();
+        self.edit_buckets(&expiries, |bucket| {
+            let (expiry, ids) = pending_ids.pop_first().expect("each expiry has IDs");
+            let distance = (expiry.0 - height.unwrap_or(expiry).0) as u32;
+            bucket.append_entries(ids.iter().map(|id| build_entry(id, distance)).collect());
+        });
+    }
+
+    /// Moves the IDs that expire at the height of `results` there.
+    pub fn retire_ids(&mut self, results: &mut BlockResults) {
+        self.edit_buckets(&[results.height.0], |bucket| {
+            let Bucket { runs } = std::mem::take(bucket);
+            let entries = merge_runs(&Vec::from_iter(runs.iter().map(|run| &run.entries[..])));
+            (results.retired_ids, results.inclusion_distances) =
+                entries.iter().map(split_entry).unzip();
+        });
+    }
+
+    /// Applies `edit` to the bucket of each of the ascending `expiries`.
+    pub fn edit_buckets(&mut self, expiries: &[u64], mut edit: impl FnMut(&mut Bucket)) {
+        self.buckets.update_leaves(expiries, |_, previous_bucket| {
+            let mut bucket = previous_bucket.clone();
+            edit(&mut bucket);
+            self.id_count += bucket.count_ids() as u64;
+            self.id_count -= previous_bucket.count_ids() as u64;
+            LeafUpdate { hash: hash_leaf(&bucket.encode_leaf()), value: bucket }
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::hash_bytes;
+
+    use super::*;
+
+    #[test]
+    fn small_blocks_neither_copy_a_large_run_nor_accumulate_runs() {
+        let expiry = Height(5_000);
+        let create_id = |index: u64| TransactionId(hash_bytes(&[&index.to_le_bytes()]).0);
+        let mut set = ReplaySet::default();
+        (10_000..20_000).for_each(|index| set.insert_id(create_id(index), expiry));
+        set.commit_ids(Some(Height(1)));
+        let large_run = set.get_bucket(expiry).runs[0].clone();
+        for height in 2..1_000 {
+            set.insert_id(create_id(height), expiry);
+            set.commit_ids(Some(Height(height)));
+            assert!(set.get_bucket(expiry).runs.len() <= UNMERGED_RUN_COUNT + 10);
+        }
+        let bucket = set.get_bucket(expiry);
+        assert!(Arc::ptr_eq(&bucket.runs[0], &large_run));
+        for height in 2..1_000 {
+            let expected_distance = (expiry.0 - height) as u32;
+            assert_eq!(bucket.find_inclusion_distance(&create_id(height)), Some(expected_distance));
+        }
     }
 }

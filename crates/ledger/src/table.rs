@@ -1,148 +1,211 @@
-//! A dense table of records with an incremental Merkle commitment.
+//! A table of records: a write set over a copy-on-write Merkle tree.
 
 use dervanta_crypto::Hash;
-use dervanta_crypto::merkle::{MerkleRoot, MerkleTree, hash_leaf};
-use dervanta_types::encoding::append_encoding;
+use dervanta_crypto::merkle::{MerkleRoot, hash_leaf};
+use dervanta_types::encoding::{append_encoding, decode};
 use dervanta_types::{Failure, LeafProof, Record, RecordProof};
+use serde::de::DeserializeOwned;
+
+use crate::tree::{EMPTY_LEAF, LeafUpdate, Tree};
+use crate::write_set::{Extent, WriteSet};
 
 /// Maximum number of records in a table, so that both an ID and the count fit `u32`.
-pub(crate) const MAX_RECORD_COUNT: usize = u32::MAX as usize;
-
-/// Ensures a capacity of `length`. The margin is 1/16, since doubling would reserve 80 MB per table.
-pub(crate) fn reserve_compactly<T>(values: &mut Vec<T>, length: usize) {
-    if length > values.capacity() {
-        values.reserve_exact(length - values.len() + length / 16 + 64);
-    }
-}
-
-/// Appends `value`, with the growth of [`reserve_compactly`].
-pub(crate) fn push_compactly<T>(values: &mut Vec<T>, value: T) {
-    reserve_compactly(values, values.len() + 1);
-    values.push(value);
-}
+pub(crate) const MAX_RECORD_COUNT: u64 = u32::MAX as u64;
 
 /// The in-memory layout of a table's records.
-pub(crate) trait Store {
+pub(crate) trait Layout: Clone + Default {
     /// The form in which records are hashed and served.
-    type Record: Record;
+    type Record: Record + DeserializeOwned;
+    /// The form in which execution reads and writes a record. The default is that of an empty leaf.
+    type Row: Clone + Default;
+    /// The form in which the rows of one leaf are stored.
+    type Leaf: Clone + Default;
 
-    fn get_record_count(&self) -> usize;
+    /// Converts the record at `index`. Records at higher indices do not exist yet.
+    fn create_row(&mut self, index: u64, record: Self::Record) -> Self::Row;
 
-    fn get_record(&self, index: usize) -> Option<Self::Record>;
+    /// Appends the encoding of the record at `index`, which is in a leaf that is not empty.
+    fn encode_record(&self, index: u64, row: &Self::Row, buffer: &mut Vec<u8>);
 
-    fn push_record(&mut self, record: Self::Record);
+    /// Returns the size of `row` in the state, which is 0 exactly if it has been removed.
+    fn measure_row(&self, row: &Self::Row) -> u64;
 
-    /// Appends the encoding of the record at `index`, which exists.
-    fn encode_record(&self, index: usize, buffer: &mut Vec<u8>);
+    fn pack_leaf(rows: &[Self::Row]) -> Self::Leaf;
 
-    fn iter_records(&self) -> impl Iterator<Item = Self::Record> {
-        (0..).map_while(|index| self.get_record(index))
-    }
+    /// Returns the rows of `leaf`. It may omit or add default rows at the end.
+    fn unpack_leaf(leaf: &Self::Leaf) -> impl Iterator<Item = Self::Row>;
 }
 
-impl<R: Record + Clone> Store for Vec<R> {
-    type Record = R;
-
-    fn get_record_count(&self) -> usize {
-        self.len()
-    }
-
-    fn get_record(&self, index: usize) -> Option<R> {
-        self.get(index).cloned()
-    }
-
-    fn push_record(&mut self, record: R) {
-        push_compactly(self, record);
-    }
-
-    fn encode_record(&self, index: usize, buffer: &mut Vec<u8>) {
-        append_encoding(&self[index], buffer);
-    }
+/// Rows and counts include the write set. Roots, proofs and iteration cover only the tree.
+#[derive(Clone, Default)]
+pub(crate) struct Table<L: Layout> {
+    layout: L,
+    tree: Tree<L::Leaf>,
+    write_set: WriteSet<L::Row>,
+    extent: Extent,
 }
 
-/// A store and its tree. The tree is current only after [`Table::commit_changes`].
-#[derive(Clone)]
-pub(crate) struct Table<S> {
-    store: S,
-    tree: MerkleTree,
-    /// Leaves changed since the last commit, unordered and with repeats.
-    dirty_leaves: Vec<usize>,
-}
+impl<L: Layout> Table<L> {
+    const ROWS_PER_LEAF: u64 = L::Record::RECORDS_PER_LEAF as u64;
 
-impl<S: Store> Table<S> {
-    const RECORDS_PER_LEAF: usize = S::Record::RECORDS_PER_LEAF;
-
-    pub fn new(store: S) -> Self {
-        let leaf_count = store.get_record_count().div_ceil(Self::RECORDS_PER_LEAF);
-        let tree = MerkleTree::from_leaves(Self::hash_leaves(&store, 0..leaf_count));
-        Self { store, tree, dirty_leaves: Vec::new() }
+    /// Returns a table of `row_count` rows in empty leaves, for [`Self::load_leaves`].
+    pub fn with_row_count(row_count: u64) -> Self {
+        let tree = Tree::with_empty_leaves(row_count.div_ceil(Self::ROWS_PER_LEAF));
+        Self { tree, extent: Extent { row_count, state_bytes: 0 }, ..Self::default() }
     }
 
-    pub fn get_store(&self) -> &S {
-        &self.store
+    pub fn get_layout(&self) -> &L {
+        &self.layout
     }
 
-    /// Returns the store, in which the caller may change only the existing record at `index`.
-    pub fn edit_record(&mut self, index: usize) -> &mut S {
-        self.dirty_leaves.push(index / Self::RECORDS_PER_LEAF);
-        &mut self.store
-    }
-
-    pub fn get_record_count(&self) -> u32 {
-        u32::try_from(self.store.get_record_count()).expect("count is at most MAX_RECORD_COUNT")
-    }
-
-    /// Returns the index that the next record will have, unless the table is full.
-    pub fn get_next_index(&self) -> Result<u32, Failure> {
-        let has_capacity = self.store.get_record_count() < MAX_RECORD_COUNT;
-        has_capacity.then(|| self.get_record_count()).ok_or(Failure::CapacityExceeded)
-    }
-
-    /// Appends `record`, after [`Table::get_next_index`] has succeeded.
-    pub fn push_record(&mut self, record: S::Record) {
-        self.edit_record(self.store.get_record_count()).push_record(record);
-    }
-
-    /// Hashes each changed leaf and its ancestors once.
-    pub fn commit_changes(&mut self) {
-        let mut leaf_indices = std::mem::take(&mut self.dirty_leaves);
-        leaf_indices.sort_unstable();
-        leaf_indices.dedup();
-        let leaf_hashes = Self::hash_leaves(&self.store, leaf_indices.iter().copied());
-        self.tree.update_leaves(leaf_indices.iter().copied().zip(leaf_hashes));
+    pub fn get_tree(&self) -> &Tree<L::Leaf> {
+        &self.tree
     }
 
     pub fn get_root(&self) -> MerkleRoot {
         self.tree.get_root()
     }
 
-    pub fn prove_record(&self, index: usize) -> Option<RecordProof<S::Record>> {
-        if index >= self.store.get_record_count() {
-            return None;
-        }
-        let leaf_index = index / Self::RECORDS_PER_LEAF;
-        let leaf = Self::iter_leaf(&self.store, leaf_index).collect();
-        Some(LeafProof { leaf, path: self.tree.prove_leaf(leaf_index)? })
+    pub fn get_record_count(&self) -> u32 {
+        u32::try_from(self.extent.row_count).expect("row_count is at most MAX_RECORD_COUNT")
     }
 
-    fn iter_leaf(store: &S, leaf_index: usize) -> impl Iterator<Item = S::Record> {
-        let indices = (leaf_index * Self::RECORDS_PER_LEAF..).take(Self::RECORDS_PER_LEAF);
-        indices.map_while(|index| store.get_record(index))
+    pub fn get_state_bytes(&self) -> u64 {
+        self.extent.state_bytes
     }
 
-    /// Equals `hash_leaf_value` of each leaf's records, but copies no record.
-    fn hash_leaves(
-        store: &S,
-        leaf_indices: impl Iterator<Item = usize>,
-    ) -> impl Iterator<Item = Hash> {
-        let mut bytes = Vec::new();
-        leaf_indices.map(move |leaf_index| {
-            let start = leaf_index * Self::RECORDS_PER_LEAF;
-            let indices = start..store.get_record_count().min(start + Self::RECORDS_PER_LEAF);
-            bytes.clear();
-            append_encoding(&indices.len(), &mut bytes);
-            indices.for_each(|index| store.encode_record(index, &mut bytes));
-            hash_leaf(&bytes)
+    /// Returns the row at `index`, if that ID has been assigned.
+    pub fn get_row(&self, index: impl Into<u64>) -> Option<L::Row> {
+        let index = index.into();
+        let find_committed_row = || {
+            let leaf = self.tree.get_leaf(index / Self::ROWS_PER_LEAF)?;
+            L::unpack_leaf(leaf).nth((index % Self::ROWS_PER_LEAF) as usize)
+        };
+        let find_row = || self.write_set.get_row(index).cloned().or_else(find_committed_row);
+        (index < self.extent.row_count).then(|| find_row().unwrap_or_default())
+    }
+
+    /// Returns the rows with their indices, except for most removed ones.
+    pub fn iter_rows(&self) -> impl Iterator<Item = (u32, L::Row)> {
+        self.tree.iter_leaves(0).flat_map(|(leaf_index, leaf)| {
+            let start = (leaf_index * Self::ROWS_PER_LEAF) as u32;
+            (start..self.get_record_count()).zip(L::unpack_leaf(leaf))
         })
+    }
+
+    /// Applies `edit` to the row at the assigned `index`.
+    pub fn edit_row<T>(&mut self, index: impl Into<u64>, edit: impl FnOnce(&mut L::Row) -> T) -> T {
+        let index = index.into();
+        let mut row = self.get_row(index).expect("index is below row_count");
+        self.extent.state_bytes -= self.layout.measure_row(&row);
+        let result = edit(&mut row);
+        self.extent.state_bytes += self.layout.measure_row(&row);
+        self.write_set.set_row(index, row);
+        result
+    }
+
+    /// Returns the index that the next record will have, unless the table is full.
+    pub fn get_next_index(&self) -> Result<u32, Failure> {
+        let has_capacity = self.extent.row_count < MAX_RECORD_COUNT;
+        has_capacity.then(|| self.get_record_count()).ok_or(Failure::CapacityExceeded)
+    }
+
+    /// Appends `record` and returns its index, unless the table is full.
+    pub fn push_record(&mut self, record: L::Record) -> Result<u32, Failure> {
+        let index = self.get_next_index()?;
+        let row = self.add_record(index.into(), record);
+        self.write_set.set_row(index.into(), row);
+        self.extent.row_count += 1;
+        Ok(index)
+    }
+
+    pub fn begin_write_set(&mut self) {
+        self.write_set.begin_set(self.extent);
+    }
+
+    pub fn end_write_set(&mut self, is_kept: bool) {
+        self.write_set.end_set(is_kept, &mut self.extent);
+    }
+
+    /// Moves the write set into the tree, and hashes each changed leaf and its ancestors once.
+    pub fn commit_changes(&mut self) {
+        let writes = std::mem::take(&mut self.write_set).into_rows();
+        let mut leaf_indices: Vec<_> =
+            writes.iter().map(|(index, _)| index / Self::ROWS_PER_LEAF).collect();
+        leaf_indices.dedup();
+        let mut writes = writes.into_iter().peekable();
+        let (mut rows, mut bytes) = (Vec::new(), Vec::new());
+        let mut tree = std::mem::take(&mut self.tree);
+        tree.update_leaves(&leaf_indices, |leaf_index, leaf| {
+            rows.clear();
+            rows.extend(self.iter_leaf_rows(leaf_index, leaf));
+            let is_in_leaf = |write: &(u64, _)| write.0 / Self::ROWS_PER_LEAF == leaf_index;
+            while let Some((index, row)) = writes.next_if(is_in_leaf) {
+                rows[(index % Self::ROWS_PER_LEAF) as usize] = row;
+            }
+            bytes.clear();
+            self.encode_rows(leaf_index, &rows, &mut bytes);
+            let value = if bytes == EMPTY_LEAF { L::Leaf::default() } else { L::pack_leaf(&rows) };
+            LeafUpdate { value, hash: hash_leaf(&bytes) }
+        });
+        self.tree = tree;
+    }
+
+    /// Fills empty leaves, each given by its index, its hash and all of its records, ascending.
+    pub fn load_leaves(&mut self, leaves: Vec<(u64, Hash, Vec<L::Record>)>) {
+        let build_update = |(leaf_index, hash, records): (u64, _, Vec<_>)| {
+            let records = (leaf_index * Self::ROWS_PER_LEAF..).zip(records);
+            let rows: Vec<_> =
+                records.map(|(index, record)| self.add_record(index, record)).collect();
+            (leaf_index, LeafUpdate { value: L::pack_leaf(&rows), hash })
+        };
+        let updates: Vec<_> = leaves.into_iter().map(build_update).collect();
+        self.tree.set_leaves(updates);
+    }
+
+    /// Returns the number of assigned IDs in the existing leaf at `leaf_index`.
+    pub fn count_leaf_rows(&self, leaf_index: u64) -> usize {
+        Self::ROWS_PER_LEAF.min(self.extent.row_count - leaf_index * Self::ROWS_PER_LEAF) as usize
+    }
+
+    /// Appends the encoding of `leaf`, which is at `leaf_index`.
+    pub fn encode_leaf(&self, leaf_index: u64, leaf: &L::Leaf, buffer: &mut Vec<u8>) {
+        let rows: Vec<_> = self.iter_leaf_rows(leaf_index, leaf).collect();
+        self.encode_rows(leaf_index, &rows, buffer);
+    }
+
+    /// Proves the leaf of `index`, if that ID has been assigned.
+    pub fn prove_record(&self, index: impl Into<u64>) -> Option<RecordProof<L::Record>> {
+        let index = Some(index.into()).filter(|&index| index < self.extent.row_count)?;
+        let leaf_index = index / Self::ROWS_PER_LEAF;
+        let records = self.tree.get_leaf(leaf_index).map(|leaf| {
+            let mut bytes = Vec::new();
+            self.encode_leaf(leaf_index, leaf, &mut bytes);
+            decode(&bytes).expect("a leaf is a list of records")
+        });
+        Some(LeafProof {
+            leaf: records.unwrap_or_default(),
+            path: self.tree.prove_leaf(leaf_index)?,
+        })
+    }
+
+    fn add_record(&mut self, index: u64, record: L::Record) -> L::Row {
+        let row = self.layout.create_row(index, record);
+        self.extent.state_bytes += self.layout.measure_row(&row);
+        row
+    }
+
+    fn iter_leaf_rows(&self, leaf_index: u64, leaf: &L::Leaf) -> impl Iterator<Item = L::Row> {
+        let rows = L::unpack_leaf(leaf).chain(std::iter::repeat_with(L::Row::default));
+        rows.take(self.count_leaf_rows(leaf_index))
+    }
+
+    fn encode_rows(&self, leaf_index: u64, rows: &[L::Row], buffer: &mut Vec<u8>) {
+        let is_empty = rows.iter().all(|row| self.layout.measure_row(row) == 0);
+        let rows = if is_empty { &[] } else { rows };
+        append_encoding(&rows.len(), buffer);
+        for (index, row) in (leaf_index * Self::ROWS_PER_LEAF..).zip(rows) {
+            self.layout.encode_record(index, row, buffer);
+        }
     }
 }

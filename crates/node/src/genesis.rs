@@ -13,7 +13,7 @@ use std::io::{self, BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
 use dervanta_crypto::{BlsPublicKey, Hash};
-use dervanta_ledger::Ledger;
+use dervanta_ledger::{Ledger, SnapshotError};
 use dervanta_membership::ceremony::CeremonyOutput;
 use dervanta_membership::{Membership, hash_polynomial, validate_parameters};
 use dervanta_state::{State, compute_summary, migration};
@@ -178,14 +178,18 @@ impl Genesis {
         let path = self.get_ledger_path();
         let file = File::open(&path).map_err(|cause| GenesisError::new_io(&path, cause))?;
         let reader = BufReader::with_capacity(BUFFER_BYTES, file);
-        if self.header.version == 1 {
+        let Some(summary) = self.header.state.get_summary() else {
             let membership_bytes = read_file(&self.directory.join(MEMBERSHIP_FILE_NAME))?;
             return migration::read_genesis_state(&self.header, &membership_bytes, reader)
                 .map_err(|cause| GenesisError::new_invalid(&path, cause));
-        }
-        let ledger = Ledger::read_snapshot(reader)
-            .map_err(|cause| GenesisError::new_invalid(&path, cause))?;
-        self.check_ledger(&ledger)?;
+        };
+        let result = Ledger::read_snapshot(reader, &summary.ledger);
+        check_commitment(
+            !matches!(result, Err(SnapshotError::SummaryMismatch)),
+            &path,
+            "state.ledger",
+        )?;
+        let ledger = result.map_err(|cause| GenesisError::new_invalid(&path, cause))?;
         let state = State::from_genesis(&self.header, ledger, self.load_membership()?);
         let is_committed = state.summary == self.header.state.get_summary();
         check_commitment(is_committed, &self.directory, "state")?;

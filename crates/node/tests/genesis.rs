@@ -18,14 +18,11 @@ fn write_genesis(directory: &Path, seed: u8, owner: AccountId) -> Result<Genesis
     let registration = identity.create_registration("node.test:7001".into(), owner);
     let mut builder = LedgerBuilder::new();
     builder.set_bonded_coins(Parameters::default().bond);
-    builder.add_account(Account {
-        public_key: registration.validator.identity_key,
-        balance: Amount(5),
-    });
+    builder.add_account(Account::new(registration.validator.identity_key, Amount(5)));
     let parameters = Parameters { group_count: 2, ..Parameters::default() };
     let ceremony = Ceremony::new(parameters, vec![registration], 1).unwrap();
     let output = run_local_ceremony(ceremony, &[identity], drop).unwrap();
-    Genesis::write(directory, &output, &builder.build().unwrap(), 1000)
+    Genesis::write(directory, &output, &builder.build(&Parameters::default()).unwrap(), 1000)
 }
 
 fn load_all_files(directory: &Path) -> Result<(), GenesisError> {

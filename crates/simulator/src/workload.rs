@@ -9,7 +9,7 @@ use dervanta_ledger::{Ledger, LedgerBuilder};
 use dervanta_types::VALIDATOR_TRANSACTION_NAMESPACE;
 use dervanta_types::{
     Account, AccountId, Amount, Batch, DrawId, DrawTerms, Entry, Height, ItemId,
-    MAX_EXPIRY_DISTANCE, Operation, Prize, Transaction, TransactionBody, TransactionId,
+    MAX_EXPIRY_DISTANCE, Operation, Parameters, Prize, Transaction, TransactionBody, TransactionId,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -20,7 +20,7 @@ use crate::{Membership, Random};
 pub(crate) const ACCOUNT_COUNT: u32 = 128;
 /// Only these accounts trade, so that their operations conflict. Padded transactions use all.
 const TRADER_COUNT: u32 = 3;
-const INITIAL_BALANCE: Amount = Amount(1000);
+const INITIAL_BALANCE: Amount = Amount(1 << 40);
 const RESUBMISSION_PROBABILITY: f64 = 0.15;
 
 pub(crate) struct Workload {
@@ -43,9 +43,9 @@ impl Workload {
         let mut builder = LedgerBuilder::new();
         for key in &self.keys {
             let public_key = key.get_public_key();
-            builder.add_account(Account { public_key, balance: INITIAL_BALANCE });
+            builder.add_account(Account::new(public_key, INITIAL_BALANCE));
         }
-        builder.build().expect("the genesis accounts are consistent")
+        builder.build(&Parameters::default()).expect("the genesis accounts are consistent")
     }
 
     /// Returns an earlier transaction, or a new one for the state in `chain`. It may fail.
@@ -68,7 +68,9 @@ impl Workload {
         let body = TransactionBody {
             sender: AccountId(random.random_range(0..sender_count)),
             expiry: Height(height.0 + MAX_EXPIRY_DISTANCE),
-            salt: random.random(),
+            salt: random.random::<u32>().into(),
+            max_fee: Some(Amount(1_000)),
+            extensions: Vec::new(),
             operation: match self.item_name_bytes {
                 Some(name_bytes) => Operation::MintItem { name: "x".repeat(name_bytes) },
                 None => create_operation(membership, chain, random),
@@ -109,6 +111,7 @@ fn create_operation(membership: &Membership, chain: &BlockStore, random: &mut Ra
     let summary = chain.state.ledger.get_summary();
     let recipient = AccountId(random.random_range(0..TRADER_COUNT));
     match random.random_range(0..8) {
+        0 if random.random_bool(0.2) => Operation::Transfer { recipient, amount: Amount(u64::MAX) },
         0 => Operation::Transfer { recipient, amount: Amount(random.random_range(1..1200)) },
         1 => Operation::MintItem { name: "item".to_owned() },
         2 => {
@@ -122,7 +125,7 @@ fn create_operation(membership: &Membership, chain: &BlockStore, random: &mut Ra
         _ => Operation::CreateDraw(Box::new(DrawTerms {
             name: "draw".to_owned(),
             ticket_price: Amount(2),
-            ticket_cap: random.random_range(1..=4),
+            ticket_cap: random.random_range(2..=4),
             close_time_ms: chain.state.tip.timestamp_ms
                 + random.random_range(2..20) * membership.parameters.round_interval_ms,
             prizes: vec![Prize::Coins(Amount(10)); random.random_range(1..=2)],

@@ -10,7 +10,7 @@ mod snapshot;
 mod state;
 mod transition;
 
-pub use history::{build_history_entry, list_finished_draws};
+pub use history::build_history_entry;
 pub use snapshot::SnapshotError;
 pub use state::{State, Tip, compute_summary};
 pub use transition::{BlockOutput, HeaderError, check_field};

@@ -11,7 +11,7 @@ use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_ledger::Ledger;
 use dervanta_membership::Membership;
 use dervanta_types::encoding::{DecodeError, Versioned, decode_versioned, encode_versioned};
-use dervanta_types::{ChainId, Header, History};
+use dervanta_types::{ChainId, Header, History, LedgerSummary};
 use serde::{Deserialize, Serialize};
 
 use crate::{State, Tip, compute_summary};
@@ -27,6 +27,8 @@ struct Preamble {
     state_root: Hash,
     membership: Membership,
     history: History,
+    /// The ledger's snapshot is verified against this while it is read.
+    ledger: LedgerSummary,
 }
 
 impl Versioned for Preamble {
@@ -77,6 +79,7 @@ impl State {
             state_root: self.tip.state_root,
             membership: self.membership.clone(),
             history: self.history.clone(),
+            ledger: self.ledger.get_summary(),
         });
         writer.write_all(&(preamble.len() as u64).to_le_bytes())?;
         writer.write_all(&preamble)?;
@@ -95,10 +98,10 @@ impl State {
             check_match(source.chain_id == expected_id, "chain_id")?;
             return Ok(Self::from_version1(source));
         }
-        let Preamble { chain_id, header, receipt_root, state_root, membership, history } =
+        let Preamble { chain_id, header, receipt_root, state_root, membership, history, ledger } =
             decode_versioned(&preamble)?;
         check_match(chain_id == expected_id, "chain_id")?;
-        let ledger = Ledger::read_snapshot(&mut reader)?;
+        let ledger = Ledger::read_snapshot(&mut reader, &ledger)?;
         check_match(reader.read(&mut [0])? == 0, "length")?;
         check_match(ledger.get_height() == header.height, "ledger height")?;
         check_match(membership.get_height() == header.height, "membership height")?;

@@ -68,7 +68,7 @@ impl State {
             parent_timestamp_ms: self.tip.timestamp_ms,
             randomness: compute_randomness(&self.chain_id, Some(&header.beacon)),
             fee_recipient: self.get_fee_recipient(header).expect("the proposer is registered"),
-            transaction_fee: self.get_parameters().transaction_fee,
+            parameters: &self.get_parameters().clone(),
         };
         if let Some(signature) = header.parent_state_signature
             && let Some(parent_state) = self.attach_signature(signature)
@@ -93,7 +93,7 @@ impl State {
         let events = execution.finish_block(block.iter_validator_transactions());
         self.ledger.forfeit_bonds(sum_penalties(&events));
         let key_log = self.membership.get_key_log();
-        let entry = build_history_entry(record, &executed_block, &self.ledger, key_log);
+        let entry = build_history_entry(record, &executed_block, key_log);
         history_records.push(self.history.append_entry(entry));
 
         let summary = compute_summary(&self.ledger, &self.membership, &self.history);

@@ -218,7 +218,7 @@ impl<'a> Demo<'a> {
         let execution = (self.client.execute_operation(&signer, operation).await)
             .with_context(|| format!("cannot send a transaction of account {sender}"))?;
         match execution.outcome {
-            SendOutcome::Final { height, outcome: Outcome::Applied(created) } => {
+            SendOutcome::Final { height, outcome: Outcome::Applied(created), .. } => {
                 Ok((height, created))
             }
             outcome => bail!("{:?} has outcome {outcome:?}", execution.transaction.body),

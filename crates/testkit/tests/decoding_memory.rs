@@ -5,19 +5,17 @@
 
 use dervanta_consensus::Message;
 use dervanta_lanes::Content;
-use dervanta_ledger::{Ledger, SNAPSHOT_VERSION};
 use dervanta_node::PeerMessage;
 use dervanta_testkit::fuzz::FINAL_BLOCK;
 use dervanta_types::api::{ReceiptsRequest, RecordResponse, SubmitRequest};
-use dervanta_types::encoding::{append_encoding, decode_versioned, encode_versioned};
+use dervanta_types::encoding::{decode_versioned, encode_versioned};
 use dervanta_types::*;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const ELEMENT_COUNT: usize = (1 << 17) + 1;
 /// For the messages of peers.
 const MAX_BINARY_RATIO: f64 = 10.0;
-/// For JSON and snapshots, whose lists have no length prefix. A growing vector briefly holds three
+/// For JSON, whose lists have no length prefix. A growing vector briefly holds three
 /// times its content.
 const MAX_STREAMED_RATIO: f64 = 25.0;
 /// For a response with flattened fields. The client limits its size accordingly.
@@ -44,20 +42,6 @@ fn assert_json_ratio<T: DeserializeOwned>(field: &str, element: &str, max_ratio:
     assert_ratio(field, input.as_bytes(), max_ratio, |bytes| serde_json::from_slice::<T>(bytes));
 }
 
-fn assert_snapshot_ratio<T: Serialize>(name: &str, section_index: usize, record: fn(u32) -> T) {
-    let mut input = vec![SNAPSHOT_VERSION];
-    for section in 0..7 {
-        let indices: Vec<_> =
-            (0..ELEMENT_COUNT as u32).filter(|_| section == section_index).collect();
-        for chunk in indices.chunks(1000).chain([&[][..]]) {
-            let mut frame = Vec::new();
-            chunk.iter().for_each(|&index| append_encoding(&record(index), &mut frame));
-            input.extend((frame.len() as u32).to_le_bytes().into_iter().chain(frame));
-        }
-    }
-    assert_ratio(name, &input, MAX_STREAMED_RATIO, |bytes| Ledger::read_snapshot(bytes));
-}
-
 fn create_final_block(batch_count: usize) -> FinalBlock {
     let mut final_block: FinalBlock = decode_versioned(&(FINAL_BLOCK.create_seeds)()[0]).unwrap();
     final_block.block.batches = vec![Default::default(); batch_count];
@@ -65,9 +49,9 @@ fn create_final_block(batch_count: usize) -> FinalBlock {
 }
 
 fn create_forward(operation: Operation, entry_count: usize) -> PeerMessage {
-    let body = TransactionBody { sender: AccountId(0), expiry: Height(0), salt: 0, operation };
+    let body = TransactionBody::new(AccountId(0), Height(0), 0, Amount(10_000), operation);
     let signature = dervanta_crypto::Ed25519Signature([0; 64]);
-    let entries = vec![Entry::Account(Transaction { body, signature }); entry_count];
+    let entries = vec![Entry::Account(Transaction::new(body, signature)); entry_count];
     let content = Content::Forward { target: ValidatorId(0), relay_count: 0, entries };
     PeerMessage::Lane(dervanta_lanes::Message { tips: Vec::new(), content })
 }
@@ -109,16 +93,4 @@ fn bounds_memory_of_json_bodies() {
     assert_json_ratio::<ReceiptsRequest>("queries", &query, MAX_STREAMED_RATIO);
     let nested_list = format!("{}0{}", "[".repeat(8), "]".repeat(8));
     assert_json_ratio::<RecordResponse<Account>>("unknown", &nested_list, MAX_FLATTENED_RATIO);
-}
-
-#[test]
-fn bounds_memory_of_snapshots() {
-    assert_snapshot_ratio("items", 1, |_| {
-        let (issuer, name) = (AccountId(0), String::new());
-        Item { owner: Owner::Account(issuer), issuer, price: None, name }
-    });
-    assert_snapshot_ratio("ticket lists", 3, |index| {
-        (DrawId(index), Purchase { buyer: AccountId(0), ticket_count: 1 })
-    });
-    assert_snapshot_ratio("replay set", 4, |index| (Height(index.into()), TransactionId([0; 32])));
 }

@@ -33,6 +33,10 @@ pub enum ErrorCode {
     ExpiryTooFar,
     /// 400: the sender's balance does not cover the fees of its pending transactions.
     InsufficientFee,
+    /// 400: the maximum fee is below the current price.
+    FeeTooLow,
+    /// 400: the purchase arrived after the draw's close time.
+    DrawClosed,
     /// 404: no such route or record.
     NotFound,
     /// 404: the height is not final at this node yet.
@@ -111,6 +115,16 @@ pub struct StatusResponse {
     pub indexed: bool,
     /// Newest height in the index's history; `None` while the node has none.
     pub indexed_height: Option<Height>,
+}
+
+/// `GET /v1/prices`
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PricesResponse {
+    /// Height of the state.
+    pub height: Height,
+    /// The prices of the next block, whose fields appear at the top level.
+    #[serde(flatten)]
+    pub prices: Prices,
 }
 
 /// `GET /v1/state`
@@ -245,7 +259,7 @@ pub struct EncodedTransaction(#[serde(with = "serde_bytes")] pub Vec<u8>);
 
 impl From<&Transaction> for EncodedTransaction {
     fn from(transaction: &Transaction) -> Self {
-        Self(encoding::encode_versioned(transaction))
+        Self(encoding::encode(transaction))
     }
 }
 

@@ -20,9 +20,8 @@ pub const MAX_BATCH_COUNT: usize = 256;
 /// Maximum number of lane batches in one block.
 pub const MAX_LANE_BATCH_COUNT: usize = 2048;
 
-/// One element of a batch.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+/// One element of a batch. Its encoding has one variant for each format of a [`Transaction`].
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Entry {
     /// Executed by the ledger.
     Account(Transaction),

@@ -1,23 +1,38 @@
 //! Prize draws and the selection of their winners.
 
-use dervanta_crypto::{Hash, Sampler};
+use dervanta_crypto::{Ed25519PublicKey, Hash, Sampler};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::encoding::{deserialize_bounded_list, hash_value};
-use crate::{AccountId, Amount, DrawId, Height, ItemId, MAX_TRANSACTION_BYTES};
+use crate::{
+    AccountId, Amount, DrawId, Height, ItemId, MAX_TRANSACTION_BYTES, Parameters, Purchase,
+    TicketListFormat,
+};
 
 /// Maximum length of a ticket list. A draw that reaches it is sold out.
 pub const MAX_PURCHASE_COUNT: u32 = 10_000_000;
 /// Settlement cost of a prize, and of a draw itself. A purchase costs 1.
 pub const PRIZE_SETTLEMENT_COST: u64 = 16;
-/// Total settlement cost at which a block stops closing draws. Sold-out draws have one such
-/// budget, and draws that reach their close time have another.
+/// Total settlement cost at which a block stops closing draws. Sold-out draws, draws that reach
+/// their close time, and cancelled draws each have one such budget.
 pub const CLOSING_BUDGET: u64 = 1 << 22;
+/// A block sells no ticket if its timestamp is more than this after the close time.
+pub const MAX_SALE_DELAY_MS: u64 = 60_000;
+/// Network delays within which a purchase reaches a producer, with every retry.
+const CLOSE_TOLERANCE_DELAY_COUNT: u64 = 6;
 
 /// A prize takes at least 2 bytes. Any list that fits a transaction decodes, so that the form check
 /// can name its length.
 const MAX_DECODED_PRIZE_COUNT: usize = MAX_TRANSACTION_BYTES / 2;
+const MAX_RULE_COUNT: usize = 32;
+
+impl Parameters {
+    /// Returns the time after a draw's close time during which producers still accept purchases.
+    pub fn get_close_tolerance_ms(&self) -> u64 {
+        self.network_delay_ms.saturating_mul(CLOSE_TOLERANCE_DELAY_COUNT).min(MAX_SALE_DELAY_MS / 2)
+    }
+}
 
 /// One prize of a draw.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -38,28 +53,11 @@ pub struct DrawTerms {
     pub ticket_price: Amount,
     /// Sales end with the purchase that reaches this number of tickets.
     pub ticket_cap: u32,
-    /// Sales end after the first block with at least this timestamp.
+    /// Time until which buyers can send purchases, in milliseconds since the Unix epoch.
     pub close_time_ms: u64,
     /// Prizes in the order in which they are drawn. A ticket wins at most one.
     #[serde(deserialize_with = "deserialize_bounded_list::<MAX_DECODED_PRIZE_COUNT, _, _>")]
     pub prizes: Vec<Prize>,
-}
-
-/// One entry of a draw's ticket list. Tickets are numbered from 0 in order of purchase.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Purchase {
-    /// Holder of the tickets.
-    pub buyer: AccountId,
-    /// Number of consecutive tickets.
-    pub ticket_count: u32,
-}
-
-impl Purchase {
-    /// Returns the hash of the ticket list that is `list_hash` followed by this purchase. The
-    /// empty list has [`Hash::ZERO`].
-    pub fn extend_list_hash(&self, list_hash: &Hash) -> Hash {
-        hash_value("dervanta/ticket-list", &(list_hash, self))
-    }
 }
 
 /// The winner of the prize with the same index.
@@ -93,7 +91,37 @@ pub enum DrawStatus {
     Cancelled,
 }
 
-/// A draw as the state commits to it.
+/// Reserved: a further rule of a draw. No operation creates one yet.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DrawRule {
+    /// Equal prizes, drawn after those of the terms.
+    PrizeTier {
+        /// Number of winners.
+        winner_count: u32,
+        /// Coins for each winner.
+        amount: Amount,
+        /// Millionths of the ticket revenue that the winners also share.
+        revenue_share_ppm: u32,
+    },
+    /// Maximum number of tickets for each account.
+    AccountLimit(u32),
+    /// Number of tickets below which the close refunds every buyer.
+    MinTicketCount(u32),
+    /// The draw waits for its close time even if it is sold out.
+    FixedDate,
+    /// Key that must cosign each purchase.
+    AdmissionKey(Ed25519PublicKey),
+    /// The promoter's rules.
+    Document {
+        /// Location of the document.
+        uri: String,
+        /// SHA-256 of its content.
+        hash: Hash,
+    },
+}
+
+/// A draw as the state commits to it. The JSON of version 1 ends with `status`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Draw {
     /// Account that escrowed the prizes, and that receives the ticket revenue at settlement.
@@ -104,10 +132,30 @@ pub struct Draw {
     pub ticket_count: u32,
     /// Number of entries in the ticket list.
     pub purchase_count: u32,
-    /// See [`Purchase::extend_list_hash`].
+    /// Commitment to the ticket list, in `ticket_list_format`.
     pub ticket_list_hash: Hash,
     /// Current stage.
     pub status: DrawStatus,
+    /// Construction of `ticket_list_hash`.
+    #[serde(default)]
+    #[schema(required)]
+    pub ticket_list_format: TicketListFormat,
+    /// Height of the last block whose results list the draw; 0 if that block has version 1.
+    #[serde(default)]
+    #[schema(required)]
+    pub status_height: Height,
+    /// Timestamp of the block that created the draw; 0 if that block has version 1.
+    #[serde(default)]
+    #[schema(required)]
+    pub open_time_ms: u64,
+    /// Coins that reserve the ticket list. They return to the creator when the draw finishes.
+    #[serde(default)]
+    #[schema(required)]
+    pub deposit: Amount,
+    /// Reserved, and always empty.
+    #[serde(default, deserialize_with = "deserialize_bounded_list::<MAX_RULE_COUNT, _, _>")]
+    #[schema(required)]
+    pub rules: Vec<DrawRule>,
 }
 
 impl Draw {
@@ -119,15 +167,21 @@ impl Draw {
         self.terms.ticket_cap.saturating_sub(self.ticket_count)
     }
 
-    /// Returns whether the draw sells tickets in the block after one with `parent_timestamp_ms`: it
-    /// is open, has tickets left, and has a later close time.
+    /// Returns whether the draw is open, has tickets left, and is not past its close time plus the
+    /// tolerance at `time_ms`. A block applies this to its parent's timestamp.
     ///
     /// A draw that waits for the closing budget stays [`DrawStatus::Open`], since marking each such
     /// draw would be unbounded work.
-    pub fn is_active(&self, parent_timestamp_ms: u64) -> bool {
+    pub fn is_active(&self, parameters: &Parameters, time_ms: u64) -> bool {
         self.status == DrawStatus::Open
-            && self.terms.close_time_ms > parent_timestamp_ms
+            && self.terms.close_time_ms
+                > time_ms.saturating_sub(parameters.get_close_tolerance_ms())
             && self.count_remaining_tickets() > 0
+    }
+
+    /// Returns whether the draw is settled or cancelled, and so holds nothing in escrow.
+    pub fn is_finished(&self) -> bool {
+        !matches!(self.status, DrawStatus::Open | DrawStatus::Closed { .. })
     }
 }
 

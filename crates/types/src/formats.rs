@@ -1,11 +1,7 @@
 //! The format versions of the types that are stored or sent by themselves.
 
 use crate::encoding::{DecodeError, Versioned, decode};
-use crate::{BlockResults, FinalBlock, Transaction, version1};
-
-impl Versioned for Transaction {
-    const FORMAT_VERSION: u8 = 1;
-}
+use crate::{BlockResults, FinalBlock, version1};
 
 impl Versioned for FinalBlock {
     const FORMAT_VERSION: u8 = 2;

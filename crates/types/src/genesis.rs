@@ -23,7 +23,7 @@ pub struct Parameters {
     pub network_delay_ms: u64,
     /// Maximum total size of a block's batches.
     pub max_block_bytes: u32,
-    /// Fee of each transaction.
+    /// Fee of a purchase, trade or transfer while blocks are not congested.
     pub transaction_fee: Amount,
     /// Number of members of a group, if there are that many validators.
     pub group_size: u16,
@@ -47,6 +47,15 @@ pub struct Parameters {
     pub ejection_timeout: u64,
     /// Coins that an ejected validator forfeits, up to its bond.
     pub ejection_penalty: Amount,
+    /// Price of a byte of new state, while the state is far below `max_state_bytes`.
+    #[serde(default = "get_default_state_byte_price")]
+    pub state_byte_price: Amount,
+    /// Size of the live state at which no account, item or draw can be created.
+    #[serde(default = "get_default_max_state_bytes")]
+    pub max_state_bytes: u64,
+    /// Total size of the most recently finished draws that stay in the state.
+    #[serde(default = "get_default_recent_draw_bytes")]
+    pub recent_draw_bytes: u32,
 }
 
 impl Parameters {
@@ -84,8 +93,23 @@ impl Default for Parameters {
             evidence_period: 120_960,
             ejection_timeout: 720,
             ejection_penalty: Amount(10_000_000),
+            state_byte_price: get_default_state_byte_price(),
+            max_state_bytes: get_default_max_state_bytes(),
+            recent_draw_bytes: get_default_recent_draw_bytes(),
         }
     }
+}
+
+fn get_default_state_byte_price() -> Amount {
+    Amount(1)
+}
+
+fn get_default_max_state_bytes() -> u64 {
+    16 << 30
+}
+
+fn get_default_recent_draw_bytes() -> u32 {
+    8 << 20
 }
 
 /// The public key of an active group.

@@ -7,7 +7,10 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{AccountId, DrawId, DrawStatus, Height, Operation, Outcome, Prize, TransactionId};
+use crate::{
+    AccountId, Amount, DrawId, DrawStatus, Height, Operation, Outcome, Prize, TransactionExtension,
+    TransactionId,
+};
 
 /// Number of entries in a [`ListPage`] if the request names no limit.
 pub const DEFAULT_LIST_LIMIT: usize = 50;
@@ -144,11 +147,17 @@ pub struct TransactionEntry {
     /// Last height at which it could have executed.
     pub expiry: Height,
     /// Completes the body, so that a client can recompute `id`.
-    pub salt: u32,
+    pub salt: u64,
     /// Requested effect.
     pub operation: Operation,
     /// Outcome of its receipt.
     pub outcome: Outcome,
+    /// The most that the sender agreed to pay; `None` in format 1.
+    pub max_fee: Option<Amount>,
+    /// The optional parts of the body.
+    pub extensions: Vec<TransactionExtension>,
+    /// The fee that was paid; `None` in a block of version 1.
+    pub fee: Option<Amount>,
 }
 
 /// An applied purchase of tickets.

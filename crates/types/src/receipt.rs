@@ -1,12 +1,13 @@
 //! The results of executing a block.
 
+use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleTree;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    AccountId, DrawId, DrawStatus, Height, ItemId, Purchase, TransactionId, ValidatorId,
-    hash_leaf_value,
+    AccountId, Amount, DrawId, DrawRecord, DrawStatus, Height, ItemId, Purchase, TransactionId,
+    ValidatorId, hash_leaf_value,
 };
 
 /// Reason that an included transaction had no effect beyond its fee.
@@ -68,6 +69,14 @@ pub enum Failure {
     InvalidEvidence,
     #[error("the block has verified its maximum number of such operations; send it again")]
     VerificationLimitExceeded,
+    #[error("max_fee is below the price of the block")]
+    FeeBelowPrice,
+    #[error("the item has a listing or a cancellation that was signed later")]
+    StaleListing,
+    #[error("the state would exceed max_state_bytes")]
+    StateFull,
+    #[error("the block has reached its limit of new state or of cancellations; send it again")]
+    BlockLimitExceeded,
 }
 
 /// What an applied transaction created.
@@ -108,6 +117,18 @@ pub struct Receipt {
     pub transaction_id: TransactionId,
     /// Its outcome.
     pub outcome: Outcome,
+    /// The fee that was paid; `None` in a block of version 1.
+    pub fee: Option<Amount>,
+}
+
+impl Receipt {
+    /// Returns the hash of the receipt's leaf. A leaf of version 1 ends with the outcome.
+    pub fn compute_leaf_hash(&self) -> Hash {
+        match self.fee {
+            Some(_) => hash_leaf_value(self),
+            None => hash_leaf_value(&(self.transaction_id, self.outcome)),
+        }
+    }
 }
 
 /// The ticket list of a draw, which leaves the state at settlement.
@@ -129,7 +150,7 @@ pub struct DrawChange {
 }
 
 /// Everything that executing one block produces besides the new state.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockResults {
     /// Height of the block.
     pub height: Height,
@@ -138,16 +159,33 @@ pub struct BlockResults {
     /// The ascending IDs of all transactions ever included whose expiry is this height. They leave
     /// the replay set here. An ID with this expiry that is absent from the list has expired.
     pub retired_ids: Vec<TransactionId>,
-    /// Draws that this block settled, in ascending order of ID.
+    /// For each of `retired_ids`, the number of heights since its inclusion; 0 or absent if a block
+    /// of version 1 included it.
+    pub inclusion_distances: Vec<u32>,
+    /// Draws that this block settled, cancelled or took over from version 1, ascending by ID.
+    pub finished_draws: Vec<DrawRecord>,
+    /// Ticket lists of the draws that this block settled, ascending by ID.
     pub settled_draws: Vec<SettledDraw>,
     /// Every change of a draw's status, in execution order.
     pub draw_changes: Vec<DrawChange>,
 }
 
 impl BlockResults {
+    /// Returns the height of the block that included the retired `id`, unless that is this block or
+    /// has version 1.
+    pub fn find_inclusion_height(&self, id: &TransactionId) -> Option<Height> {
+        let distance = *self.inclusion_distances.get(self.retired_ids.binary_search(id).ok()?)?;
+        (distance > 0).then(|| Height(self.height.0.saturating_sub(distance.into())))
+    }
+
     /// Builds the tree over the receipts.
     pub fn build_receipt_tree(&self) -> MerkleTree {
-        MerkleTree::from_leaves(self.receipts.iter().map(hash_leaf_value))
+        MerkleTree::from_leaves(self.receipts.iter().map(Receipt::compute_leaf_hash))
+    }
+
+    /// Builds the tree over the finished draws.
+    pub fn build_draw_tree(&self) -> MerkleTree {
+        MerkleTree::from_leaves(self.finished_draws.iter().map(hash_leaf_value))
     }
 
     /// Builds the tree over the retired IDs.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::encoding::{encode, hash_value};
-use crate::{AccountId, Amount, BondTotals, DrawId, Height};
+use crate::{AccountId, Amount, BondTotals, DrawId, Height, Prices};
 
 /// Returns the Merkle leaf hash of the encoding of `value`.
 pub fn hash_leaf_value<T: Serialize + ?Sized>(value: &T) -> Hash {
@@ -16,22 +16,45 @@ pub fn hash_leaf_value<T: Serialize + ?Sized>(value: &T) -> Hash {
 /// A record in one of the state's dense tables.
 ///
 /// Leaf `i` of a table is the encoded list of the records from `i * RECORDS_PER_LEAF`. Only the
-/// last leaf may hold fewer.
-pub trait Record: Serialize {
+/// last leaf may hold fewer. A leaf whose records have all left the state is the empty list.
+pub trait Record: Serialize + Sized {
     /// Number of records in a full leaf. Larger leaves make the tree smaller and proofs larger.
     const RECORDS_PER_LEAF: usize;
+    /// The value of each record in an empty leaf, if there is one.
+    const REMOVED: Option<Self> = None;
 
     /// Returns the root of this record's table.
     fn get_table_root(summary: &LedgerSummary) -> &MerkleRoot;
+
+    /// Returns the number of IDs that this record's table has assigned.
+    fn get_record_count(summary: &LedgerSummary) -> u32;
 }
 
 /// An account.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Account {
-    /// Key that signs the account's transactions. It never changes.
+    /// Key that signs the account's transactions.
     pub public_key: Ed25519PublicKey,
     /// Spendable coins.
     pub balance: Amount,
+    /// Reserved, and always `None`.
+    pub key_change: Option<AccountKeyChange>,
+}
+
+impl Account {
+    /// Returns an account whose keys have never changed.
+    pub const fn new(public_key: Ed25519PublicKey, balance: Amount) -> Self {
+        Self { public_key, balance, key_change: None }
+    }
+}
+
+/// Reserved: the last change of an account's keys. No operation creates one yet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountKeyChange {
+    /// Height of the change. A signature that was checked below it must be checked again.
+    pub height: Height,
+    /// Key that may replace the account's key.
+    pub recovery_key: Option<Ed25519PublicKey>,
 }
 
 /// The holder of an item.
@@ -42,6 +65,8 @@ pub enum Owner {
     Account(AccountId),
     /// A draw that holds the item in escrow as a prize.
     Draw(DrawId),
+    /// Nobody: the last owner destroyed the item.
+    Burned,
 }
 
 /// A game item.
@@ -55,6 +80,34 @@ pub struct Item {
     pub price: Option<Amount>,
     /// Display name.
     pub name: String,
+    /// Least sequence number with which the owner can list the item or cancel its listing.
+    pub listing_sequence: u64,
+    /// Reserved, and always `None`.
+    pub edition: Option<Edition>,
+}
+
+impl Item {
+    /// The record of every burned item.
+    pub const BURNED: Self = {
+        let mut item = Self::new(AccountId(0), String::new());
+        item.owner = Owner::Burned;
+        item
+    };
+
+    /// Returns an item as `issuer` mints it.
+    pub const fn new(issuer: AccountId, name: String) -> Self {
+        let owner = Owner::Account(issuer);
+        Self { owner, issuer, price: None, name, listing_sequence: 0, edition: None }
+    }
+}
+
+/// Reserved: an item's position in a collection. No operation creates one yet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Edition {
+    /// Index in the table of collections.
+    pub collection: u64,
+    /// Number of the item within the collection, from 0.
+    pub serial: u64,
 }
 
 impl Record for Account {
@@ -63,13 +116,22 @@ impl Record for Account {
     fn get_table_root(summary: &LedgerSummary) -> &MerkleRoot {
         &summary.accounts
     }
+
+    fn get_record_count(summary: &LedgerSummary) -> u32 {
+        summary.account_count
+    }
 }
 
 impl Record for Item {
     const RECORDS_PER_LEAF: usize = 16;
+    const REMOVED: Option<Self> = Some(Self::BURNED);
 
     fn get_table_root(summary: &LedgerSummary) -> &MerkleRoot {
         &summary.items
+    }
+
+    fn get_record_count(summary: &LedgerSummary) -> u32 {
+        summary.item_count
     }
 }
 
@@ -78,6 +140,10 @@ impl Record for crate::Draw {
 
     fn get_table_root(summary: &LedgerSummary) -> &MerkleRoot {
         &summary.draws
+    }
+
+    fn get_record_count(summary: &LedgerSummary) -> u32 {
+        summary.draw_count
     }
 }
 
@@ -88,9 +154,9 @@ pub struct LedgerSummary {
     pub height: Height,
     /// Number of accounts.
     pub account_count: u32,
-    /// Number of items.
+    /// Number of items ever minted.
     pub item_count: u32,
-    /// Number of draws.
+    /// Number of draws ever created.
     pub draw_count: u32,
     /// Root of the account table.
     pub accounts: MerkleRoot,
@@ -98,10 +164,20 @@ pub struct LedgerSummary {
     pub items: MerkleRoot,
     /// Root of the draw table.
     pub draws: MerkleRoot,
+    /// Reserved: root of the table of collections, which is always empty.
+    pub collections: MerkleRoot,
     /// Commitment to the IDs of included, unexpired transactions.
     pub replay_set_hash: Hash,
     /// The coins that are bonded or forfeited.
     pub bonds: BondTotals,
+    /// Sum of the fees that no proposer received. Nobody can spend these coins.
+    pub burned: Amount,
+    /// Size of the live state, which `max_state_bytes` limits.
+    pub state_bytes: u64,
+    /// Excess of the price of space over its base, in 1,024ths and before rounding.
+    pub congestion: u32,
+    /// The prices of the next block.
+    pub prices: Prices,
 }
 
 /// The preimage of the state root.

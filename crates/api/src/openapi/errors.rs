@@ -55,6 +55,8 @@ define_errors! {
         UnknownSender,
         ExpiryTooFar,
         InsufficientFee,
+        FeeTooLow,
+        DrawClosed,
         NotSynced,
     ];
 }

@@ -16,6 +16,7 @@ use crate::openapi::errors::{RecordErrors, StateErrors, TicketErrors, WinnerErro
 pub(super) fn build_state_router() -> ApiRouter {
     ApiRouter::new()
         .routes(routes!(get_state))
+        .routes(routes!(get_prices))
         .routes(routes!(get_account))
         .routes(routes!(get_item))
         .routes(routes!(get_draw))
@@ -37,6 +38,23 @@ async fn get_state(
 ) -> JsonResult<StateResponse> {
     let options = ReadOptions { proof: true, ..options.into() };
     context.read_current_state(options, |backend, _| backend.read_certified_state()).await.map(Json)
+}
+
+/// Returns the prices of the next block. The summary of `/v1/state` proves them.
+#[utoipa::path(
+    get,
+    path = "/v1/prices",
+    tag = "state",
+    params(FreshnessOptions),
+    responses((status = 200, body = PricesResponse), StateErrors)
+)]
+async fn get_prices(
+    context: ContextState,
+    options: QueryValue<FreshnessOptions>,
+) -> JsonResult<PricesResponse> {
+    let LedgerSummary { height, prices, .. } =
+        get_state(context, options).await?.state.summary.ledger;
+    Ok(Json(PricesResponse { height, prices }))
 }
 
 #[derive(Deserialize, IntoParams)]

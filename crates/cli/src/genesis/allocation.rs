@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_crypto::ed25519::is_weak_key;
 use dervanta_ledger::{Ledger, LedgerBuilder};
-use dervanta_types::{Account, AccountId, Amount};
+use dervanta_types::{Account, AccountId, Amount, Parameters};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -26,9 +26,10 @@ pub fn read_allocation(
     path: &Path,
     owner_accounts: &BTreeMap<Ed25519PublicKey, AccountId>,
     bonded_coins: Amount,
+    parameters: &Parameters,
 ) -> Result<Ledger> {
     read_text_file(path, MAX_FILE_BYTES)
-        .and_then(|text| build_ledger(&text, owner_accounts, bonded_coins))
+        .and_then(|text| build_ledger(&text, owner_accounts, bonded_coins, parameters))
         .with_context(|| format!("--allocation {}", path.display()))
 }
 
@@ -36,14 +37,13 @@ fn build_ledger(
     text: &str,
     owner_accounts: &BTreeMap<Ed25519PublicKey, AccountId>,
     bonded_coins: Amount,
+    parameters: &Parameters,
 ) -> Result<Ledger> {
     let is_json = text.trim_start().starts_with(['[', '{']);
     let entries = if is_json { parse_json(text)? } else { parse_csv(text)? };
     ensure!(!entries.is_empty(), "the file lists no account");
-    let mut accounts: Vec<_> = owner_accounts
-        .keys()
-        .map(|&public_key| Account { public_key, balance: Amount(0) })
-        .collect();
+    let mut accounts: Vec<_> =
+        owner_accounts.keys().map(|&public_key| Account::new(public_key, Amount(0))).collect();
     accounts.sort_by_key(|account| owner_accounts[&account.public_key]);
     let (mut line_numbers, mut supply) = (BTreeMap::new(), 0u64);
     for (line_number, account) in entries {
@@ -61,7 +61,7 @@ fn build_ledger(
     let mut builder = LedgerBuilder::new();
     builder.set_bonded_coins(bonded_coins);
     accounts.into_iter().for_each(|account| builder.add_account(account));
-    Ok(builder.build()?)
+    Ok(builder.build(parameters)?)
 }
 
 /// Neither field can contain a comma, a quote or a line break, so a line is a record.
@@ -111,7 +111,7 @@ fn parse_entry(line_number: usize, public_key: &str, balance: &str) -> Result<En
     let balance = balance.parse().map(Amount).with_context(|| {
         format!("line {line_number}: balance is {balance}; expected an integer, 0 to {}", u64::MAX)
     })?;
-    Ok((line_number, Account { public_key, balance }))
+    Ok((line_number, Account::new(public_key, balance)))
 }
 
 #[cfg(test)]
@@ -129,7 +129,7 @@ mod tests {
         let [funded_owner, unfunded_owner, user] = create_keys();
         let owners = BTreeMap::from([(unfunded_owner, AccountId(0)), (funded_owner, AccountId(1))]);
         let expected = [(unfunded_owner, 0), (funded_owner, 7), (user, 9_007_199_254_740_993)]
-            .map(|(public_key, balance)| Account { public_key, balance: Amount(balance) });
+            .map(|(public_key, balance)| Account::new(public_key, Amount(balance)));
         for text in [
             format!(
                 "public_key,balance\r\n\r\n{user}, 9007199254740993\r\n,\r\n\"{funded_owner}\",7"
@@ -139,7 +139,7 @@ mod tests {
                 {{"balance": "7", "public_key": "{funded_owner}"}}]"#
             ),
         ] {
-            let ledger = build_ledger(&text, &owners, Amount(0)).unwrap();
+            let ledger = build_ledger(&text, &owners, Amount(0), &Parameters::default()).unwrap();
             let accounts: Vec<_> =
                 (0..).map_while(|id| ledger.get_account(AccountId(id))).collect();
             assert_eq!(accounts, expected);
@@ -162,8 +162,12 @@ mod tests {
             (format!("[\n{}]", entry.replace("balance", "coins")), "line 2"),
             ("public_key,balance\n".to_owned(), "lists no account"),
         ] {
-            let message =
-                format!("{:#}", build_ledger(&text, &BTreeMap::new(), Amount(0)).err().unwrap());
+            let message = format!(
+                "{:#}",
+                build_ledger(&text, &BTreeMap::new(), Amount(0), &Parameters::default())
+                    .err()
+                    .unwrap()
+            );
             assert!(message.contains(expected_text), "{message}");
         }
     }

@@ -93,8 +93,12 @@ impl Assembly {
             inputs.parameters
         );
         let bonded_coins = verified_plan.ceremony.compute_bonded_coins();
-        let ledger =
-            read_allocation(&options.allocation, &inputs.assign_owner_accounts(), bonded_coins)?;
+        let ledger = read_allocation(
+            &options.allocation,
+            &inputs.assign_owner_accounts(),
+            bonded_coins,
+            &parameters,
+        )?;
         // A group that fails does not end the loop, so that one run names every problem.
         let groups: Vec<_> = GroupFiles::list_groups(verified_plan)
             .map(|group| group.qualify_group(problems))

@@ -120,7 +120,7 @@ fn sends_no_purchase_for_draw_that_waits_to_close() {
     let creation = Operation::CreateDraw(Box::new(DrawTerms {
         name: "raffle".into(),
         ticket_price: Amount(1),
-        ticket_cap: 3,
+        ticket_cap: 256,
         close_time_ms,
         prizes: vec![Prize::Coins(Amount(1)); MAX_PRIZE_COUNT],
     }));
@@ -128,7 +128,8 @@ fn sends_no_purchase_for_draw_that_waits_to_close() {
     let creations: Vec<_> = (0..1022).map(sign_creation).collect();
     chain.fixed_timestamp_ms = Some(close_time_ms - 1);
     chain.produce_block(&creations);
-    chain.fixed_timestamp_ms = Some(close_time_ms);
+    chain.fixed_timestamp_ms =
+        Some(close_time_ms + dervanta_types::Parameters::default().get_close_tolerance_ms());
     chain.produce_block(&[]);
     drop(chain);
 

@@ -7,7 +7,6 @@ mod fetch;
 mod file;
 mod proof;
 
-use dervanta_crypto::Hash;
 use dervanta_types::*;
 use serde::Serialize;
 
@@ -65,12 +64,12 @@ impl Verifier {
         on_progress: ProgressObserver,
     ) -> Result<(), Error> {
         let (stage, total_count) = (DrawStage::VerifyingPurchases, purchases.len());
-        let (mut list_hash, mut completed_count) = (Hash::ZERO, 0);
-        for chunk in purchases.chunks(HASH_CHUNK_LENGTH) {
-            list_hash = chunk.iter().fold(list_hash, |hash, entry| entry.extend_list_hash(&hash));
-            completed_count += chunk.len();
-            on_progress(DrawProgress { stage, completed_count, total_count });
-        }
+        let chunks = purchases.chunks(HASH_CHUNK_LENGTH).scan(0, |completed_count, chunk| {
+            *completed_count += chunk.len();
+            on_progress(DrawProgress { stage, completed_count: *completed_count, total_count });
+            Some(chunk)
+        });
+        let list_hash = draw.ticket_list_format.hash_purchases(chunks.flatten().copied());
         if list_hash == draw.ticket_list_hash { Ok(()) } else { Err(Error::TicketListMismatch) }
     }
 

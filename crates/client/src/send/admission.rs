@@ -46,6 +46,8 @@ impl Admission {
                             | UnknownSender
                             | ExpiryTooFar
                             | InsufficientFee
+                            | FeeTooLow
+                            | DrawClosed
                     ) =>
             {
                 Self::Refused(error)

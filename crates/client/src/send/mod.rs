@@ -41,8 +41,10 @@ pub enum SendOutcome {
     Final {
         /// Height of that block.
         height: Height,
-        /// Content of the receipt.
+        /// Outcome in the receipt.
         outcome: Outcome,
+        /// The fee that was paid; `None` in a block of protocol version 1.
+        fee: Option<Amount>,
     },
     /// Proven: the transaction was never included and no longer can be. It is safe to sign again.
     Expired,
@@ -93,7 +95,7 @@ impl Client {
 
     /// Returns the outcome of a transaction that no block can include.
     fn resolve_locally(&self, body: &TransactionBody) -> Option<SendOutcome> {
-        if let Err(error) = body.operation.check_form() {
+        if let Err(error) = body.check_form() {
             return Some(SendOutcome::Refused(ApiError {
                 code: ErrorCode::MalformedTransaction,
                 message: error.to_string(),

@@ -178,7 +178,7 @@ async fn executes_operation_and_finds_its_failure_receipt() {
     let execution = client.execute_operation(&create_signer(1), operation).await.unwrap();
     let Verified { height, value: outcome } = client.get_receipt(execution.id, None).await.unwrap();
     assert_eq!(outcome, Outcome::Failed(Failure::UnknownDraw));
-    assert_eq!(execution.outcome, SendOutcome::Final { height, outcome });
+    assert_eq!(execution.outcome, SendOutcome::Final { height, outcome, fee: Some(Amount(1)) });
     assert!(client.get_highest_height() >= height);
 }
 
@@ -187,5 +187,5 @@ async fn waits_for_state_certificate_of_final_receipt() {
     let client = connect_client(&start_chain(100), &[LateCertificate]).await;
     let execution = client.execute_operation(&create_signer(1), TRANSFER).await.unwrap();
     let Verified { height, value: outcome } = client.get_receipt(execution.id, None).await.unwrap();
-    assert_eq!(execution.outcome, SendOutcome::Final { height, outcome });
+    assert_eq!(execution.outcome, SendOutcome::Final { height, outcome, fee: Some(Amount(1)) });
 }

@@ -89,8 +89,8 @@ fn proves_expiry_only_of_transactions_that_were_not_included() {
     let mut chain = chain.lock();
     let (chain_id, expiry) = (chain.chain_id, Height(2));
     let mut transactions: Vec<_> = (0..9)
-        .map(|salt| TransactionBody { sender: AccountId(1), expiry, salt, operation: TRANSFER })
-        .map(|body| Transaction { body, signature: dervanta_crypto::Ed25519Signature([0; 64]) })
+        .map(|salt| TransactionBody::new(AccountId(1), expiry, salt, Amount(10_000), TRANSFER))
+        .map(|body| Transaction::new(body, dervanta_crypto::Ed25519Signature([0; 64])))
         .collect();
     transactions.sort_by_key(|transaction| transaction.body.compute_id(&chain_id));
     let ids: Vec<_> = transactions.iter().map(|value| value.body.compute_id(&chain_id)).collect();

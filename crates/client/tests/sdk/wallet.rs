@@ -56,11 +56,11 @@ fn unlocks_encrypted_wallet_only_with_its_password() {
 }
 
 #[test]
-fn signs_with_distinct_three_byte_salts() {
-    let signer = create_signer(1);
-    let salts: HashSet<_> = (0..1000)
-        .map(|_| signer.sign_operation(&ChainId([0; 32]), Height(1), TRANSFER).body.salt)
-        .collect();
-    assert_eq!(salts.len(), 1000);
-    assert!(salts.iter().all(|&salt| salt < 1 << 21));
+fn equal_payments_of_separate_signers_have_distinct_ids() {
+    let chain_id = ChainId([0; 32]);
+    let sign_transfer = |_| create_signer(1).sign_operation(&chain_id, Height(1), TRANSFER).body;
+    let bodies: Vec<_> = (0..10_000).map(sign_transfer).collect();
+    let ids: HashSet<_> = bodies.iter().map(|body| body.compute_id(&chain_id)).collect();
+    assert_eq!(ids.len(), bodies.len());
+    assert!(bodies.iter().all(|body| body.check_form().is_ok()));
 }

@@ -32,7 +32,7 @@ impl<'a> HistoryReader<'a> {
         collect_page(self.scan_backwards(List::History(account), start), limit, |position, _| {
             let value = self.load_event(position)?;
             Ok(if position.is_transaction() {
-                AccountHistoryEntry::Transaction(decode(&value)?)
+                AccountHistoryEntry::Transaction(decode_transaction(&value)?)
             } else {
                 AccountHistoryEntry::Prize(decode(&value)?)
             })
@@ -46,7 +46,7 @@ impl<'a> HistoryReader<'a> {
         limit: usize,
     ) -> EventPage<TicketEntry> {
         collect_page(self.scan_backwards(List::Tickets(buyer), start), limit, |position, _| {
-            match decode(&self.load_event(position)?)? {
+            match decode_transaction(&self.load_event(position)?)? {
                 TransactionEntry {
                     id: transaction_id,
                     height,
@@ -63,12 +63,12 @@ impl<'a> HistoryReader<'a> {
     pub fn list_transactions(&self, start: Position, limit: usize) -> EventPage<TransactionEntry> {
         let events =
             self.store.scan_list(List::Events, start..=Position::for_block_end(start.height));
-        collect_page(events, limit, |_, value| Ok(decode(value)?))
+        collect_page(events, limit, |_, value| decode_transaction(value))
     }
 
     pub fn find_transaction(&self, id: TransactionId) -> HistoryResult<Option<TransactionEntry>> {
         for entry in self.scan_backwards(List::IdPrefix(id), None) {
-            let transaction: TransactionEntry = decode(&self.load_event(entry?.0)?)?;
+            let transaction = decode_transaction(&self.load_event(entry?.0)?)?;
             if transaction.id == id {
                 return Ok(Some(transaction));
             }
@@ -90,6 +90,11 @@ impl<'a> HistoryReader<'a> {
         let value = self.store.keyspace.get(List::Events.encode_key(position))?;
         value.ok_or_else(|| HistoryError::Inconsistent(format!("{position:?} has no event")))
     }
+}
+
+/// Decodes an event. One of protocol version 1 lacks the last three fields, which are then empty.
+fn decode_transaction(value: &[u8]) -> HistoryResult<TransactionEntry> {
+    Ok(decode(value).or_else(|_| decode(&[value, &[0; 3]].concat()))?)
 }
 
 fn collect_page<T>(

@@ -24,7 +24,7 @@ impl HistoryStore {
         let mut insert = |list: List, position, value| {
             entries.push((list.encode_key(position), value));
         };
-        let prizes = block.settled_draws.iter().flat_map(|&draw| list_prizes(chain, draw, height));
+        let prizes = block.settled_draws.iter().flat_map(|&draw| list_prizes(chain, draw, block));
         for ((winner, prize), index) in prizes.zip(0..) {
             let position = Position::for_prize(height, index);
             insert(List::Events, position, encode(&prize));
@@ -87,17 +87,18 @@ impl HistoryStore {
     }
 }
 
-/// Returns the won prizes of a `draw` that settled at `height`. Its record never changes again.
+/// Returns the won prizes of a `draw` that `block` settled.
 fn list_prizes(
     chain: &dyn ChainSource,
     draw: DrawId,
-    height: Height,
-) -> impl Iterator<Item = (AccountId, PrizeEntry)> {
-    let record = chain.read_ledger().get_draw(draw);
+    block: &BlockActivity,
+) -> Vec<(AccountId, PrizeEntry)> {
+    let (height, record) = (block.height, block.find_draw(chain, draw));
     let Some(Draw { terms, status: DrawStatus::Settled { winners, .. }, .. }) = record else {
-        unreachable!("draw {draw} is in the results of height {height} but is not settled");
+        tracing::warn!(%draw, %height, "cannot index the prizes of a pruned draw of version 1");
+        return Vec::new();
     };
-    winners.into_iter().zip(terms.prizes).map(move |(Winner { ticket, account }, prize)| {
-        (account, PrizeEntry { height, draw, ticket, prize })
-    })
+    let build_entry =
+        |(Winner { ticket, account }, prize)| (account, PrizeEntry { height, draw, ticket, prize });
+    winners.into_iter().zip(terms.prizes).map(build_entry).collect()
 }

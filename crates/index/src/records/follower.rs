@@ -1,6 +1,5 @@
 //! Builds the record index from the ledger, and advances it block by block.
 
-use std::collections::BTreeSet;
 use std::time::Instant;
 
 use dervanta_ledger::Ledger;
@@ -42,25 +41,18 @@ fn visit_ledger<Id>(
 /// Builds the two large sets from lists, which is faster than insertion and fills their nodes.
 fn scan_ledger(chain: &dyn ChainSource) -> RecordIndex {
     let start_time = Instant::now();
-    let (height, summary) = {
-        let ledger = chain.read_ledger();
-        (ledger.get_height(), ledger.get_summary())
-    };
+    let ledger = chain.read_ledger().clone();
+    let LedgerSummary { height, account_count, item_count, .. } = ledger.get_summary();
     let mut records = RecordIndex { height, ..RecordIndex::default() };
-    let mut accounts = Vec::with_capacity(summary.account_count as usize);
-    visit_ledger(chain, (0..summary.account_count).map(AccountId), |ledger, id| {
-        let account = ledger.get_account(id).expect("records are never removed");
-        accounts.push((records.hash_key(&account.public_key), id));
-    });
-    records.accounts_by_key_hash = BTreeSet::from_iter(accounts);
-    visit_ledger(chain, (0..summary.item_count).map(ItemId), |ledger, id| {
-        let owner = records.refresh_listing(ledger, id);
-        records.owners.push(owner);
-    });
+    let hash_account = |id| {
+        let account = ledger.get_account(id).expect("accounts are never removed");
+        (records.hash_key(&account.public_key), id)
+    };
+    records.accounts_by_key_hash = (0..account_count).map(AccountId).map(hash_account).collect();
+    records.owners =
+        (0..item_count).map(|id| records.refresh_listing(&ledger, ItemId(id))).collect();
     records.items_by_owner = records.owners.iter().copied().zip((0..).map(ItemId)).collect();
-    visit_ledger(chain, (0..summary.draw_count).map(DrawId), |ledger, id| {
-        records.refresh_draw(ledger, id);
-    });
+    ledger.iter_draw_ids().for_each(|id| records.refresh_draw(&ledger, id));
     tracing::info!(%height, duration = ?start_time.elapsed(), "built the record index");
     records
 }
@@ -74,6 +66,7 @@ fn apply_block(index: &Index, block: &BlockActivity) {
             (_, Created::Item(item))
             | (
                 &(Operation::TransferItem { item, .. }
+                | Operation::BurnItem { item }
                 | Operation::ListItem { item, .. }
                 | Operation::CancelListing { item }
                 | Operation::BuyItem { item, .. }),
@@ -85,14 +78,14 @@ fn apply_block(index: &Index, block: &BlockActivity) {
     }
     draws.extend(&block.settled_draws);
     let chain = &*index.chain;
-    // Creation, cancellation and settlement move a draw's item prizes.
-    visit_ledger(chain, draws.iter().copied(), |ledger, id| {
-        let prizes = ledger.get_draw(id).expect("records are never removed").terms.prizes;
-        items.extend(prizes.into_iter().filter_map(|prize| match prize {
-            Prize::Item(item) => Some(item),
-            Prize::Coins(_) => None,
-        }));
-    });
+    // Creation, cancellation and settlement move a draw's item prizes. If a new draw has already left
+    // the state, a later block lists it as finished.
+    let records = draws.iter().filter_map(|&id| block.find_draw(chain, id));
+    items.extend(records.flat_map(|draw| draw.terms.prizes).filter_map(|prize| match prize {
+        Prize::Item(item) => Some(item),
+        Prize::Coins(_) => None,
+    }));
+    draws.extend(block.finished_draws.iter().map(|finished| finished.draw_id));
     // If the ledger is past this block, a later block lists the draws that closed here as settled.
     draws.extend(chain.read_ledger().iter_closed_draws());
 
@@ -108,5 +101,7 @@ fn apply_block(index: &Index, block: &BlockActivity) {
     visit_ledger(chain, draws, |ledger, id| {
         edit_records(&|records| records.refresh_draw(ledger, id));
     });
+    let ledger = chain.read_ledger().clone();
+    edit_records(&|records| records.remove_absent_draws(&ledger));
     edit_records(&|records| records.height = block.height);
 }

@@ -17,7 +17,7 @@ use dervanta_types::{AccountId, DrawId, Height, ItemId, Owner};
 
 pub(crate) use self::follower::advance_records;
 
-/// The owner under which items in escrow are filed. No account has this ID.
+/// The owner under which escrowed and burned items are filed. No account has this ID.
 const ESCROW_OWNER: AccountId = AccountId(u32::MAX);
 
 #[derive(Default)]
@@ -30,7 +30,10 @@ pub(crate) struct RecordIndex {
     owners: Vec<AccountId>,
     items_by_owner: BTreeSet<(AccountId, ItemId)>,
     listed_items: BTreeSet<ItemId>,
-    draws_by_stage: BTreeSet<(DrawStage, DrawId)>,
+    /// Each draw is filed under its stage and under `None`.
+    draws_by_stage: BTreeSet<(Option<DrawStage>, DrawId)>,
+    /// The finished draws by `status_height`, which is the order in which they leave the state.
+    finished_draws: BTreeSet<(Height, DrawId)>,
 }
 
 impl RecordIndex {
@@ -52,14 +55,10 @@ impl RecordIndex {
         self.listed_items.range(ItemId(start)..).map(|item| item.0)
     }
 
-    /// Returns the draws from `start` in `stage`, descending.
-    pub fn iter_draws(&self, stage: DrawStage, start: u32) -> impl Iterator<Item = u32> {
+    /// Returns the draws from `start` in `stage` or in any stage, descending.
+    pub fn iter_draws(&self, stage: Option<DrawStage>, start: u32) -> impl Iterator<Item = u32> {
         let range = (stage, DrawId(0))..=(stage, DrawId(start));
         self.draws_by_stage.range(range).rev().map(|(_, draw)| draw.0)
-    }
-
-    pub fn get_draw_count(&self) -> u32 {
-        self.draws_by_stage.len() as u32
     }
 
     fn refresh_account(&mut self, ledger: &Ledger, id: AccountId) {
@@ -88,16 +87,29 @@ impl RecordIndex {
         };
         match item.owner {
             Owner::Account(account) => account,
-            Owner::Draw(_) => ESCROW_OWNER,
+            Owner::Draw(_) | Owner::Burned => ESCROW_OWNER,
         }
     }
 
     fn refresh_draw(&mut self, ledger: &Ledger, id: DrawId) {
-        let draw = ledger.get_draw(id).expect("records are never removed");
-        for stage in DrawStage::ALL {
+        for stage in DrawStage::ALL.map(Some).into_iter().chain([None]) {
             self.draws_by_stage.remove(&(stage, id));
         }
-        self.draws_by_stage.insert((DrawStage::from(&draw.status), id));
+        let Some(draw) = ledger.get_draw(id) else { return };
+        self.draws_by_stage.extend([(None, id), (Some(DrawStage::from(&draw.status)), id)]);
+        if draw.is_finished() && draw.status_height > Height(0) {
+            self.finished_draws.insert((draw.status_height, id));
+        }
+    }
+
+    /// Removes the draws that have left the state.
+    fn remove_absent_draws(&mut self, ledger: &Ledger) {
+        while let Some(&(_, id)) = self.finished_draws.first()
+            && ledger.get_draw(id).is_none()
+        {
+            self.finished_draws.pop_first();
+            self.refresh_draw(ledger, id);
+        }
     }
 
     fn hash_key(&self, key: &Ed25519PublicKey) -> u32 {

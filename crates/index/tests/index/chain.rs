@@ -7,7 +7,7 @@ use dervanta_ledger::Ledger;
 use dervanta_types::*;
 use parking_lot::{Mutex, RwLock};
 
-use crate::fixture::{CHAIN_ID, Fixture, build_allocation, build_item};
+use crate::fixture::{CHAIN_ID, Fixture, build_allocation, build_item, build_parameters};
 use crate::workload::Workload;
 
 /// The genesis item that account 1 has listed for 7 coins.
@@ -35,8 +35,10 @@ impl TestChain {
     pub fn new(seed: u64) -> Arc<Self> {
         let mut allocation = build_allocation();
         allocation.add_item(Item { price: Some(Amount(7)), ..build_item(1) });
+        // Finished draws leave the state within a few blocks.
+        let parameters = Parameters { recent_draw_bytes: 2_000, ..build_parameters() };
         Arc::new(Self {
-            states: RwLock::new(vec![Fixture { ledger: allocation.build().unwrap() }]),
+            states: RwLock::new(vec![Fixture::from_builder(allocation, parameters)]),
             blocks: Mutex::default(),
             availability: Mutex::default(),
             retention_height: Mutex::default(),

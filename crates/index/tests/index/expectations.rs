@@ -23,12 +23,17 @@ fn filter_records<R: Clone>(
     entries.iter().filter(|entry| is_selected(&entry.record)).cloned().collect()
 }
 
+fn scan_draws(ledger: &dervanta_ledger::Ledger) -> Vec<RecordEntry<Draw>> {
+    let read_draw = |id| Some(RecordEntry { id, record: ledger.get_draw(DrawId(id))? });
+    (0..ledger.get_summary().draw_count).filter_map(read_draw).collect()
+}
+
 /// Returns the events of `height` in execution order.
 pub fn scan_events(chain: &TestChain, height: Height) -> Vec<Event> {
     let states = chain.states.read();
     let (old_state, ledger) = (&states[height.to_index() - 1], &states[height.to_index()].ledger);
     let mut events = Vec::new();
-    for RecordEntry { id, record } in scan_table(|id| ledger.get_draw(DrawId(id))) {
+    for RecordEntry { id, record } in scan_draws(ledger) {
         if let DrawStatus::Settled { closing_height, winners } = record.status
             && closing_height.get_next() == height
         {
@@ -39,10 +44,11 @@ pub fn scan_events(chain: &TestChain, height: Height) -> Vec<Event> {
         }
     }
     let (transactions, results) = chain.blocks.lock()[height.to_index() - 1].clone();
-    for &Receipt { transaction_id: id, outcome } in &results.receipts {
+    for &Receipt { transaction_id: id, outcome, fee } in &results.receipts {
         let has_id = |transaction: &Transaction| transaction.body.compute_id(&CHAIN_ID) == id;
         let index = transactions.iter().position(has_id).unwrap();
-        let TransactionBody { sender, expiry, salt, operation } = transactions[index].body.clone();
+        let TransactionBody { sender, expiry, salt, max_fee, operation, extensions } =
+            transactions[index].body.clone();
         let other_account = match (&operation, outcome) {
             (_, Outcome::Failed(_)) => sender,
             (_, Outcome::Applied(Created::Account(account))) => account,
@@ -56,7 +62,18 @@ pub fn scan_events(chain: &TestChain, height: Height) -> Vec<Event> {
             }
             _ => sender,
         };
-        let entry = TransactionEntry { id, height, sender, expiry, salt, operation, outcome };
+        let entry = TransactionEntry {
+            id,
+            height,
+            sender,
+            expiry,
+            salt,
+            operation,
+            outcome,
+            max_fee,
+            extensions,
+            fee,
+        };
         events.push((vec![sender, other_account], AccountHistoryEntry::Transaction(entry)));
     }
     events
@@ -96,7 +113,7 @@ impl Node {
             assert_eq!(self.read_list(None, |index, page| index.read_items(owner, page)), expected);
         }
 
-        let mut draws = scan_table(|id| ledger.get_draw(DrawId(id)));
+        let mut draws = scan_draws(&ledger);
         draws.reverse();
         assert_eq!(self.read_list(None, |index, page| index.read_draws(None, page)), draws);
         for stage in DrawStage::ALL {

@@ -55,6 +55,7 @@ fn attributes_each_sale_within_a_block_to_its_seller() {
 #[test]
 fn continues_pages_while_blocks_arrive() {
     let (chain, directory) = (TestChain::new(1), TempDir::new().unwrap());
+    chain.states.write()[0].parameters.recent_draw_bytes = u32::MAX;
     let node = Node::start(&chain, directory.path());
     node.execute_random_blocks(30);
     let read_history = |index: &_, page| IndexBackend::read_history(index, AccountId(0), page);

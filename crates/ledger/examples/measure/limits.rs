@@ -7,11 +7,13 @@ use dervanta_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::workload::{ACCOUNT_COUNT, ITEM_COUNT, ROUND_INTERVAL_MS, build_genesis};
+use crate::workload::{
+    ACCOUNT_COUNT, ITEM_COUNT, ROUND_INTERVAL_MS, build_genesis, build_parameters,
+};
 use crate::{execute_next_block, print_duration};
 
-/// Number of the smallest transactions in a block of 4 MiB.
-const FULL_BLOCK_LENGTH: u32 = 60_000;
+/// Number of the smallest transactions in a block of 20 MiB.
+const FULL_BLOCK_LENGTH: u32 = 280_000;
 const COIN_PRIZES: [Prize; MAX_PRIZE_COUNT] = [Prize::Coins(Amount(1)); MAX_PRIZE_COUNT];
 
 /// Runs each scenario from genesis. Blocks that only prepare a scenario exceed the block size.
@@ -45,9 +47,9 @@ fn measure_purchases(ledger: &mut Ledger) {
     measure_block(ledger, "a draw of the maximum purchase count", &[]);
 }
 
-/// Fills a whole validity window with transactions of one expiry.
+/// Fills the default validity with transactions of one expiry.
 fn measure_retirement(ledger: &mut Ledger) {
-    let expiry = MAX_EXPIRY_DISTANCE + 1;
+    let expiry = build_parameters().get_default_expiry_distance() + 3;
     let build_transfers = |amount| {
         let transfer = Operation::Transfer { recipient: AccountId(0), amount: Amount(amount) };
         build_transactions(expiry, (0..FULL_BLOCK_LENGTH).map(|_| (0, transfer.clone())))
@@ -59,22 +61,20 @@ fn measure_retirement(ledger: &mut Ledger) {
     measure_block(ledger, "one expiry of a full window", &build_transfers(1));
 }
 
-/// Cancels a full block of draws, which hold every item and otherwise coins.
+/// Exhausts the budget of cancellations with draws whose prizes are scattered items.
 fn measure_cancellations(ledger: &mut Ledger) {
-    let transfers = (1..ITEM_COUNT).map(|item| {
-        let transfer = Operation::TransferItem { item: ItemId(item), recipient: AccountId(0) };
-        (item % ACCOUNT_COUNT, transfer)
+    const DRAW_COUNT: u32 = 1_100;
+    let item_count = DRAW_COUNT as usize * MAX_PRIZE_COUNT;
+    let items: Vec<_> = (0..ITEM_COUNT).step_by(17).take(item_count).map(ItemId).collect();
+    let transfers = items.iter().map(|&item| {
+        (item.0 % ACCOUNT_COUNT, Operation::TransferItem { item, recipient: AccountId(0) })
     });
     execute_operations(ledger, 1, transfers);
-    let creations = (0..FULL_BLOCK_LENGTH).map(|id| {
-        let items = (id..ITEM_COUNT).step_by(FULL_BLOCK_LENGTH as usize).map(ItemId);
-        let prizes = items.map(Prize::Item).chain(COIN_PRIZES).take(MAX_PRIZE_COUNT);
-        build_draw(1, 1_000, &Vec::from_iter(prizes))
-    });
+    let prizes: Vec<_> = items.into_iter().map(Prize::Item).collect();
+    let creations = prizes.chunks(MAX_PRIZE_COUNT).map(|prizes| build_draw(1_000, 1_000, prizes));
     execute_operations(ledger, 2, creations);
-    let cancellations =
-        (0..FULL_BLOCK_LENGTH).map(|id| (0, Operation::CancelDraw { draw: DrawId(id) }));
-    measure_block(ledger, "a full block of cancellations", &build_transactions(3, cancellations));
+    let cancellations = (0..DRAW_COUNT).map(|id| (0, Operation::CancelDraw { draw: DrawId(id) }));
+    measure_block(ledger, "the budget of cancellations", &build_transactions(3, cancellations));
 }
 
 fn measure_block(ledger: &mut Ledger, label: &str, transactions: &[Transaction]) {
@@ -107,14 +107,11 @@ fn build_transactions(
     expiry: u64,
     operations: impl IntoIterator<Item = (u32, Operation)>,
 ) -> Vec<Transaction> {
-    let build_transaction = |((sender, operation), salt)| Transaction {
-        body: TransactionBody {
-            sender: AccountId(sender),
-            expiry: Height(expiry),
-            salt,
-            operation,
-        },
-        signature: Ed25519Signature([0; 64]),
+    let build_transaction = |((sender, operation), salt)| {
+        let max_fee = Amount(u64::MAX);
+        let body =
+            TransactionBody::new(AccountId(sender), Height(expiry), salt, max_fee, operation);
+        Transaction::new(body, Ed25519Signature([0; 64]))
     };
     operations.into_iter().zip(0..).map(build_transaction).collect()
 }

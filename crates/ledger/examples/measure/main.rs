@@ -1,74 +1,77 @@
-//! Measures time, memory and sizes at 2 million accounts, 5 million items and 15,000 transactions
-//! in a block.
+//! Measures time, memory and sizes at 2 million accounts and 5 million items.
 //!
-//! Usage: `measure [MIN_EXPIRY_DISTANCE] [IDLE_DRAW_COUNT]`, with defaults 60 and 0. Idle draws
-//! stay open and sell no ticket. `measure limits` measures the most expensive blocks instead.
+//! Usage: `measure [BLOCK_LENGTH] [STATE_COUNT] [BLOCK_COUNT]`, with defaults 15000, 3 and 120. Each
+//! block executes on a clone, while `STATE_COUNT` consecutive states are alive. The first half of
+//! the blocks is not timed. `measure limits` measures the most expensive blocks instead.
 
 mod limits;
-mod sizes;
 mod workload;
 
+use std::collections::VecDeque;
 use std::error::Error;
 use std::time::Instant;
 
 use dervanta_crypto::hash_bytes;
 use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger};
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{AccountId, Amount, ChainId, EmptyRegistry, ItemId, Outcome, Transaction};
+use dervanta_types::{AccountId, ChainId, EmptyRegistry, ItemId, Outcome, Transaction};
 
-use crate::workload::{ROUND_INTERVAL_MS, Workload, build_genesis};
-
-/// Fills the replay set.
-const WARMUP_BLOCK_COUNT: usize = 61;
-const MEASURED_BLOCK_COUNT: usize = 60;
+use crate::workload::{ROUND_INTERVAL_MS, Workload, build_genesis, build_parameters};
 
 fn main() -> Result<(), Box<dyn Error>> {
     if std::env::args().nth(1).as_deref() == Some("limits") {
         limits::measure_limits();
         return Ok(());
     }
-    let min_expiry_distance = std::env::args().nth(1).map_or(Ok(60), |text| text.parse())?;
-    let idle_draw_count = std::env::args().nth(2).map_or(Ok(0), |text| text.parse())?;
-    let mut workload = Workload::new(min_expiry_distance);
+    let parse_argument =
+        |index, default| std::env::args().nth(index).map_or(Ok(default), |text| text.parse());
+    let mut workload = Workload::new(parse_argument(1, 15_000)?);
+    let (state_count, block_count) = (parse_argument(2, 3)?, parse_argument(3, 120)?);
 
     let mut ledger = print_duration("genesis", build_genesis);
     print_memory("at genesis");
-    let idle_draws = workload.generate_draws(ledger.get_height(), idle_draw_count, 1_000_000);
-    execute_next_block(&mut ledger, &idle_draws);
-    drop(idle_draws);
-    measure_blocks(&mut ledger, &mut workload);
-    print_memory("after the blocks");
+    measure_blocks(&mut ledger, &mut workload, state_count, block_count);
+    print_duration("clone", || ledger.clone());
 
     let account_proof_bytes = get_encoded_size(&ledger.prove_account(AccountId(1_000_000)));
     let item_proof_bytes = get_encoded_size(&ledger.prove_item(ItemId(1_000_000)));
     println!("proofs: account {account_proof_bytes} bytes, item {item_proof_bytes} bytes");
-    sizes::print_transaction_sizes(&workload.generate_block(&ledger));
+    let block = workload.generate_block(&ledger);
+    println!("transaction: {:.1} bytes", get_encoded_size(&block) as f64 / block.len() as f64);
 
     let mut snapshot = Vec::new();
     print_duration("snapshot write", || ledger.write_snapshot(&mut snapshot))?;
     println!("snapshot size: {} bytes", snapshot.len());
-    let restored = print_duration("snapshot load", || Ledger::read_snapshot(snapshot.as_slice()))?;
-    assert_eq!(restored.get_summary(), ledger.get_summary());
+    let summary = ledger.get_summary();
+    print_duration("snapshot load", || Ledger::read_snapshot(snapshot.as_slice(), &summary))?;
     Ok(())
 }
 
-fn measure_blocks(ledger: &mut Ledger, workload: &mut Workload) {
-    let mut durations = Vec::new();
+fn measure_blocks(
+    ledger: &mut Ledger,
+    workload: &mut Workload,
+    state_count: usize,
+    block_count: usize,
+) {
+    let (mut durations, mut previous_states) = (Vec::new(), VecDeque::new());
     let (mut receipt_count, mut failure_count) = (0, 0);
-    for _ in 0..WARMUP_BLOCK_COUNT + MEASURED_BLOCK_COUNT {
+    for _ in 0..block_count {
         let block = workload.generate_block(ledger);
         let start_time = Instant::now();
+        previous_states.push_front(ledger.clone());
+        previous_states.truncate(state_count.saturating_sub(1));
         let receipts = execute_next_block(ledger, &block).results.receipts;
         durations.push(start_time.elapsed());
         receipt_count += receipts.len();
         failure_count +=
             receipts.iter().filter(|receipt| matches!(receipt.outcome, Outcome::Failed(_))).count();
     }
-    let durations = &mut durations[WARMUP_BLOCK_COUNT..];
+    let durations = &mut durations[block_count / 2..];
     durations.sort();
     let (median, maximum) = (durations[durations.len() / 2], durations[durations.len() - 1]);
     println!("block: median {median:.1?}, maximum {maximum:.1?}");
     println!("receipts: {receipt_count}, of which {failure_count} are failures");
+    print_memory("after the blocks");
 }
 
 fn execute_next_block(ledger: &mut Ledger, transactions: &[Transaction]) -> ExecutedBlock {
@@ -80,7 +83,7 @@ fn execute_next_block(ledger: &mut Ledger, transactions: &[Transaction]) -> Exec
         parent_timestamp_ms: (height.0 - 1) * ROUND_INTERVAL_MS,
         randomness: hash_bytes(&[&height.0.to_le_bytes()]),
         fee_recipient: AccountId(0),
-        transaction_fee: Amount(1),
+        parameters: &build_parameters(),
     };
     ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry)
 }

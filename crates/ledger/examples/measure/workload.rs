@@ -3,51 +3,51 @@
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
 use dervanta_ledger::{Ledger, LedgerBuilder};
 use dervanta_types::{
-    Account, AccountId, Amount, DrawId, DrawTerms, Height, Item, ItemId, Operation, Owner, Prize,
-    Transaction, TransactionBody,
+    Account, AccountId, Amount, DrawId, DrawTerms, Height, Item, ItemId, Operation, Owner,
+    Parameters, Prize, SALT_BIT_COUNT, Transaction, TransactionBody, TransactionExtension,
+    get_first_listing_sequence,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const ACCOUNT_COUNT: u32 = 2_000_000;
 pub const ITEM_COUNT: u32 = 5_000_000;
-pub const TRANSACTIONS_PER_BLOCK: usize = 15_000;
 pub const ROUND_INTERVAL_MS: u64 = 5_000;
 const NEW_DRAWS_PER_BLOCK: u32 = 10;
 /// Number of blocks for which a draw sells tickets.
 const DRAW_DURATION: u64 = 12;
 
+/// Returns parameters under which no block is congested, and draws close at their close time.
+pub fn build_parameters() -> Parameters {
+    Parameters { max_block_bytes: u32::MAX, network_delay_ms: 0, ..Parameters::default() }
+}
+
 pub fn build_genesis() -> Ledger {
     let mut builder = LedgerBuilder::new();
-    let account = Account { public_key: Ed25519PublicKey([1; 32]), balance: Amount(1 << 30) };
+    let account = Account::new(Ed25519PublicKey([1; 32]), Amount(1 << 30));
     (0..ACCOUNT_COUNT).for_each(|_| builder.add_account(account));
     for index in 0..ITEM_COUNT {
-        let issuer = AccountId(index % ACCOUNT_COUNT);
-        let owner = Owner::Account(issuer);
-        builder.add_item(Item {
-            owner,
-            issuer,
-            price: None,
-            name: format!("Item {}", index % 1000),
-        });
+        builder.add_item(Item::new(
+            AccountId(index % ACCOUNT_COUNT),
+            format!("Item {}", index % 1000),
+        ));
     }
-    builder.build().expect("the allocation is valid")
+    builder.build(&build_parameters()).expect("the allocation is valid")
 }
 
 /// Picks accounts and items uniformly, which changes the most Merkle leaves.
 pub struct Workload {
     rng: ChaCha8Rng,
-    /// Least distance from a transaction's block to its expiry. The greatest is 60.
-    min_expiry_distance: u64,
+    block_length: usize,
     block_count: u64,
     listings: Vec<(ItemId, Amount)>,
 }
 
 impl Workload {
-    pub fn new(min_expiry_distance: u64) -> Self {
+    pub fn new(block_length: usize) -> Self {
         Self {
             rng: ChaCha8Rng::seed_from_u64(1),
-            min_expiry_distance,
+            block_length,
             block_count: 0,
             listings: Vec::new(),
         }
@@ -60,7 +60,7 @@ impl Workload {
         self.block_count += 1;
         let draw_count = ledger.get_summary().draw_count + NEW_DRAWS_PER_BLOCK;
         let open_count = NEW_DRAWS_PER_BLOCK * self.block_count.min(DRAW_DURATION) as u32;
-        while block.len() < TRANSACTIONS_PER_BLOCK {
+        while block.len() < self.block_length {
             let draw = DrawId(draw_count - self.rng.random_range(1..=open_count));
             let (sender, operation) = self.generate_operation(ledger, draw);
             block.push(self.build_transaction(height, sender, operation));
@@ -69,7 +69,7 @@ impl Workload {
     }
 
     /// Returns `draw_count` transactions that each open a draw for `duration` blocks.
-    pub fn generate_draws(
+    fn generate_draws(
         &mut self,
         height: Height,
         draw_count: u32,
@@ -78,7 +78,7 @@ impl Workload {
         let operation = Operation::CreateDraw(Box::new(DrawTerms {
             name: "Daily draw".to_owned(),
             ticket_price: Amount(10),
-            ticket_cap: 1_000_000,
+            ticket_cap: 200_000,
             close_time_ms: (height.0 + duration) * ROUND_INTERVAL_MS,
             prizes: vec![Prize::Coins(Amount(1_000)); 3],
         }));
@@ -125,9 +125,17 @@ impl Workload {
         sender: AccountId,
         operation: Operation,
     ) -> Transaction {
-        let expiry = Height(height.0 + self.rng.random_range(self.min_expiry_distance..=60));
-        let body = TransactionBody { sender, expiry, salt: self.rng.random(), operation };
+        // Senders with the default validity know one of the last three heights.
+        let expiry = Height(height.0 + self.rng.random_range(9..=11));
+        let salt = self.rng.random_range(0..1 << SALT_BIT_COUNT);
+        let max_fee = Amount(if matches!(operation, Operation::CreateDraw(_)) { 1_200 } else { 4 });
+        let mut body = TransactionBody::new(sender, expiry, salt, max_fee, operation);
+        if body.operation.is_listing_change() {
+            body.salt = 0;
+            body.extensions =
+                vec![TransactionExtension::ListingSequence(get_first_listing_sequence(height))];
+        }
         // The ledger does not check signatures.
-        Transaction { body, signature: Ed25519Signature([0; 64]) }
+        Transaction::new(body, Ed25519Signature([0; 64]))
     }
 }

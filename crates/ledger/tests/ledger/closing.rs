@@ -1,6 +1,5 @@
 //! The closing budgets, and the draws that wait for them.
 
-use dervanta_ledger::{Ledger, LedgerBuilder};
 use dervanta_types::*;
 
 use crate::fixture::*;
@@ -9,24 +8,22 @@ use crate::fixture::*;
 const DRAWS_PER_BUDGET: u32 = 1_020;
 const LARGE_PRIZES: [Prize; MAX_PRIZE_COUNT] = [Prize::Coins(Amount(1)); MAX_PRIZE_COUNT];
 const SMALL_PRIZES: [Prize; 1] = [Prize::Coins(Amount(100))];
+const LARGE_CAP: u32 = MAX_PRIZE_COUNT as u32;
 const DISTANT_HEIGHT: u64 = 1_000;
 
 fn create_funded_fixture() -> Fixture {
-    let mut builder = LedgerBuilder::new();
-    let account = Account { public_key: get_public_key(), balance: Amount(1 << 40) };
-    (0..ACCOUNT_COUNT).for_each(|_| builder.add_account(account));
-    Fixture { ledger: builder.build().unwrap() }
+    Fixture::create_funded(build_parameters())
 }
 
 /// Returns the creation of `draw_count` large draws that sell no ticket.
 fn build_timed_draws(draw_count: u32, close_height: u64) -> Vec<(u32, Operation)> {
-    vec![(0, build_draw(1, 5, close_height, &LARGE_PRIZES)); draw_count as usize]
+    vec![(0, build_draw(1, LARGE_CAP, close_height, &LARGE_PRIZES)); draw_count as usize]
 }
 
-/// Returns the creation of the large draws `ids`, each followed by the purchase of its one ticket.
+/// Returns the creation of the large draws `ids`, each followed by one purchase of all tickets.
 fn build_sold_out_draws(ids: std::ops::Range<u32>) -> Vec<(u32, Operation)> {
-    let creation = (0, build_draw(1, 1, DISTANT_HEIGHT, &LARGE_PRIZES));
-    ids.flat_map(|id| [creation.clone(), (1, build_ticket_purchase(id, 1))]).collect()
+    let creation = (0, build_draw(1, LARGE_CAP, DISTANT_HEIGHT, &LARGE_PRIZES));
+    ids.flat_map(|id| [creation.clone(), (1, build_ticket_purchase(id, LARGE_CAP))]).collect()
 }
 
 fn list_closed_draws(fixture: &Fixture) -> Vec<u32> {
@@ -38,8 +35,8 @@ fn closes_10_000_small_draws_of_each_kind_in_one_block() {
     let mut fixture = create_funded_fixture();
     let prizes = [Prize::Coins(Amount(1)); 10];
     let build_sale = |id| {
-        let ticket_cap = 3 + id % 2;
-        let purchases = (1..=3).map(move |buyer| (buyer, build_ticket_purchase(id, 1)));
+        let ticket_cap = 12 + id % 2;
+        let purchases = (1..=3).map(move |buyer| (buyer, build_ticket_purchase(id, 4)));
         ((0, build_draw(1, ticket_cap, 2, &prizes)), purchases)
     };
     let (creations, purchases): (Vec<_>, Vec<_>) = (0..20_000).map(build_sale).unzip();
@@ -126,8 +123,7 @@ fn snapshot_restores_both_queues() {
     fixture.execute_operations(&build_sold_out_draws(1_100..2_200));
     assert_eq!([1_099, 2_199].map(|id| fixture.get_status(id)), [const { DrawStatus::Open }; 2]);
 
-    let snapshot = encode_snapshot(&fixture.ledger);
-    let mut restored = Fixture { ledger: Ledger::read_snapshot(snapshot.as_slice()).unwrap() };
+    let mut restored = Fixture { ledger: restore_snapshot(&fixture.ledger), ..fixture.clone() };
     let purchase = [build_transaction(1, 9, 0, build_ticket_purchase(1_099, 1))];
     for _ in 0..2 {
         assert_eq!(restored.execute_block(&purchase), fixture.execute_block(&purchase));
@@ -135,4 +131,16 @@ fn snapshot_restores_both_queues() {
     }
     assert!(matches!(restored.get_status(2_199), DrawStatus::Settled { .. }));
     restored.ledger.check_invariants().unwrap();
+}
+
+#[test]
+fn cancellations_beyond_their_budget_fail_until_the_next_block() {
+    let mut fixture = create_funded_fixture();
+    fixture.execute_operations(&build_timed_draws(DRAWS_PER_BUDGET + 2, DISTANT_HEIGHT));
+    let cancellations: Vec<_> = (0..DRAWS_PER_BUDGET + 2)
+        .map(|id| (0, Operation::CancelDraw { draw: DrawId(id) }))
+        .collect();
+    let outcomes = fixture.execute_operations(&cancellations);
+    assert!(outcomes.ends_with(&[APPLIED, Outcome::Failed(Failure::BlockLimitExceeded)]));
+    assert_eq!(fixture.execute_operations(&cancellations).last(), Some(&APPLIED));
 }

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use dervanta_crypto::merkle::MerkleTree;
+use dervanta_ledger::Refusal;
 use dervanta_types::*;
 
 use crate::fixture::*;
@@ -76,6 +78,74 @@ fn settles_in_order_of_id_and_not_of_closing() {
     let ids: Vec<_> = settled_draws.iter().map(|settled| settled.draw).collect();
     assert_eq!(ids, [DrawId(0), DrawId(1)]);
     assert_eq!(fixture.get_balance(1), INITIAL_BALANCE - FEE + 100);
+}
+
+/// Returns a fixture with the default tolerance of 3 s, in which draw 0 has the close time 10 s.
+fn create_timed_draw() -> Fixture {
+    let parameters = Parameters { network_delay_ms: 500, ..build_parameters() };
+    let mut fixture = Fixture::from_builder(build_allocation(), parameters);
+    fixture.execute_operations(&[(0, build_draw(1, 5, 10, &[COIN_PRIZE]))]);
+    fixture
+}
+
+#[test]
+fn sells_no_ticket_more_than_a_minute_after_the_close() {
+    let purchase = [build_transaction(1, 9, 0, build_ticket_purchase(0, 1))];
+    for (timestamp_ms, expected_outcome) in
+        [(70_000, build_ticket_outcome(0)), (70_001, Outcome::Failed(Failure::DrawNotOpen))]
+    {
+        let mut fixture = create_timed_draw();
+        let receipts = fixture.execute_block_at(timestamp_ms, &purchase).results.receipts;
+        assert_eq!(receipts[0].outcome, expected_outcome);
+        assert_eq!(fixture.get_status(0), DrawStatus::Closed { closing_height: Height(2) });
+    }
+}
+
+#[test]
+fn producer_refuses_and_draw_closes_after_the_tolerance() {
+    let mut fixture = create_timed_draw();
+    let purchase = build_transaction(1, 9, 0, build_ticket_purchase(0, 1));
+    assert_eq!(fixture.check_transaction(&purchase, 13_000).unwrap().fee, Amount(FEE));
+    let expected_refusal = Refusal::DrawClosed { draw: DrawId(0), close_time_ms: 10_000 };
+    assert_eq!(fixture.check_transaction(&purchase, 13_001), Err(expected_refusal));
+
+    fixture.execute_block_at(12_999, &[]);
+    assert_eq!(fixture.get_status(0), DrawStatus::Open);
+    let receipts = fixture.execute_block_at(13_000, &[purchase]).results.receipts;
+    assert_eq!(receipts[0].outcome, build_ticket_outcome(0));
+    assert_eq!(fixture.get_status(0), DrawStatus::Closed { closing_height: Height(3) });
+}
+
+#[test]
+fn refuses_a_draw_with_more_prizes_than_tickets() {
+    let mut fixture = Fixture::new();
+    let prizes = [1, 1, 1, 900].map(|amount| Prize::Coins(Amount(amount)));
+    let error = FormError::UnwinnablePrize { prize_count: 4, ticket_cap: 3 };
+    for max_fee in [None, Some(FEE)] {
+        let creation =
+            set_max_fee(build_transaction(0, 9, 0, build_draw(1, 3, 9, &prizes)), max_fee);
+        assert_eq!(fixture.check_transaction(&creation, 0), Err(error.clone().into()));
+        assert_eq!(fixture.execute_transactions(&[creation]), []);
+    }
+}
+
+#[test]
+fn ticket_list_hash_is_the_root_of_its_leaves_however_blocks_divide_it() {
+    let mut fixture = Fixture::create_funded(build_parameters());
+    fixture.execute_operations(&[(0, build_draw(1, 100_000, 99, &[COIN_PRIZE]))]);
+    let mut expected_purchases = Vec::new();
+    for (buyer, purchase_count) in (0..).zip([1, 62, 1, 64, 65, 0, 1_000]) {
+        fixture.execute_operations(&vec![(buyer, build_ticket_purchase(0, 3)); purchase_count]);
+        let purchase = Purchase { buyer: AccountId(buyer), ticket_count: 3 };
+        expected_purchases.extend(vec![purchase; purchase_count]);
+
+        let leaves = (0_u32..).step_by(3 * 64).zip(expected_purchases.chunks(64));
+        let tree = MerkleTree::from_leaves(leaves.map(|leaf| hash_leaf_value(&leaf)));
+        let ledger = restore_snapshot(&fixture.ledger);
+        assert_eq!(ledger.get_draw(DrawId(0)).unwrap().ticket_list_hash, tree.get_root().hash);
+        let expected_page = expected_purchases.iter().copied().skip(70).take(130).collect();
+        assert_eq!(ledger.get_purchase_page(DrawId(0), 70, 130), Some(expected_page));
+    }
 }
 
 /// Tests all 20 ordered pairs of 5 tickets, which also detects dependence between prizes.

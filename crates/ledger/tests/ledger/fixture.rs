@@ -2,31 +2,43 @@
 
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature, Hash, hash_bytes};
-use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger, LedgerBuilder};
+use dervanta_ledger::{BlockContext, Charge, ExecutedBlock, Ledger, LedgerBuilder, Refusal};
 use dervanta_types::*;
 
 pub const CHAIN_ID: ChainId = ChainId([7; 32]);
 pub const ROUND_INTERVAL_MS: u64 = 1_000;
 pub const FEE: u64 = 2;
 pub const INITIAL_BALANCE: u64 = 1_000;
+pub const LARGE_BALANCE: u64 = 1 << 50;
 pub const ACCOUNT_COUNT: u32 = 20;
 /// Item `i` belongs to account `i % ACCOUNT_COUNT`.
 pub const ITEM_COUNT: u32 = 40;
 pub const FEE_RECIPIENT: u32 = ACCOUNT_COUNT - 1;
 pub const APPLIED: Outcome = Outcome::Applied(Created::Nothing);
 
+/// Returns parameters with free state and no close tolerance, whose blocks never fill.
+pub fn build_parameters() -> Parameters {
+    Parameters {
+        network_delay_ms: 0,
+        max_block_bytes: u32::MAX,
+        transaction_fee: Amount(FEE),
+        state_byte_price: Amount(0),
+        recent_draw_bytes: u32::MAX,
+        ..Parameters::default()
+    }
+}
+
 pub fn get_public_key() -> Ed25519PublicKey {
     SigningKey::from_seed(&[1; 32]).get_public_key()
 }
 
 pub fn build_item(owner: u32) -> Item {
-    let issuer = AccountId(owner);
-    Item { owner: Owner::Account(issuer), issuer, price: None, name: String::new() }
+    Item::new(AccountId(owner), String::new())
 }
 
 pub fn build_allocation() -> LedgerBuilder {
     let mut builder = LedgerBuilder::new();
-    let account = Account { public_key: get_public_key(), balance: Amount(INITIAL_BALANCE) };
+    let account = Account::new(get_public_key(), Amount(INITIAL_BALANCE));
     (0..ACCOUNT_COUNT).for_each(|_| builder.add_account(account));
     (0..ITEM_COUNT).for_each(|index| builder.add_item(build_item(index % ACCOUNT_COUNT)));
     builder
@@ -43,10 +55,20 @@ pub fn encode_snapshot(ledger: &Ledger) -> Vec<u8> {
 }
 
 /// The signature is invalid, since the ledger does not check it.
-pub fn build_transaction(sender: u32, expiry: u64, salt: u32, operation: Operation) -> Transaction {
-    let body =
-        TransactionBody { sender: AccountId(sender), expiry: Height(expiry), salt, operation };
-    Transaction { body, signature: Ed25519Signature([0; 64]) }
+pub fn build_transaction(sender: u32, expiry: u64, salt: u64, operation: Operation) -> Transaction {
+    let max_fee = Amount(u64::MAX);
+    let body = TransactionBody::new(AccountId(sender), Height(expiry), salt, max_fee, operation);
+    Transaction::new(body, Ed25519Signature([0; 64]))
+}
+
+/// Returns `transaction` with `max_fee`, or in format 1 for `None`.
+pub fn set_max_fee(mut transaction: Transaction, max_fee: Option<u64>) -> Transaction {
+    transaction.body.max_fee = max_fee.map(Amount);
+    transaction
+}
+
+pub fn restore_snapshot(ledger: &Ledger) -> Ledger {
+    Ledger::read_snapshot(encode_snapshot(ledger).as_slice(), &ledger.get_summary()).unwrap()
 }
 
 pub fn build_transfer(recipient: u32, amount: u64) -> Operation {
@@ -75,23 +97,47 @@ pub fn build_ticket_purchase(draw: u32, ticket_count: u32) -> Operation {
 #[derive(Clone)]
 pub struct Fixture {
     pub ledger: Ledger,
+    pub parameters: Parameters,
+    /// Timestamp of the last block.
+    pub timestamp_ms: u64,
 }
 
 impl Fixture {
     pub fn new() -> Self {
-        Self { ledger: build_allocation().build().unwrap() }
+        Self::from_builder(build_allocation(), build_parameters())
+    }
+
+    pub fn from_builder(builder: LedgerBuilder, parameters: Parameters) -> Self {
+        Self { ledger: builder.build(&parameters).unwrap(), parameters, timestamp_ms: 0 }
+    }
+
+    /// Returns a fixture whose accounts can pay any price.
+    pub fn create_funded(parameters: Parameters) -> Self {
+        let mut builder = LedgerBuilder::new();
+        let account = Account::new(get_public_key(), Amount(LARGE_BALANCE));
+        (0..ACCOUNT_COUNT).for_each(|_| builder.add_account(account));
+        (0..ITEM_COUNT).for_each(|index| builder.add_item(build_item(index % ACCOUNT_COUNT)));
+        Self::from_builder(builder, parameters)
     }
 
     pub fn execute_block(&mut self, transactions: &[Transaction]) -> ExecutedBlock {
+        self.execute_block_at(self.timestamp_ms + ROUND_INTERVAL_MS, transactions)
+    }
+
+    pub fn execute_block_at(
+        &mut self,
+        timestamp_ms: u64,
+        transactions: &[Transaction],
+    ) -> ExecutedBlock {
         let height = self.ledger.get_height().get_next();
         let context = BlockContext {
             chain_id: CHAIN_ID,
             height,
-            timestamp_ms: height.0 * ROUND_INTERVAL_MS,
-            parent_timestamp_ms: (height.0 - 1) * ROUND_INTERVAL_MS,
+            timestamp_ms,
+            parent_timestamp_ms: std::mem::replace(&mut self.timestamp_ms, timestamp_ms),
             randomness: derive_randomness(height),
             fee_recipient: AccountId(FEE_RECIPIENT),
-            transaction_fee: Amount(FEE),
+            parameters: &self.parameters,
         };
         self.ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry)
     }
@@ -102,7 +148,21 @@ impl Fixture {
         let transactions: Vec<_> = (operations.iter().cloned().zip(0..))
             .map(|((sender, operation), salt)| build_transaction(sender, expiry, salt, operation))
             .collect();
-        let receipts = self.execute_block(&transactions).results.receipts;
+        self.execute_transactions(&transactions)
+    }
+
+    pub fn check_transaction(
+        &self,
+        transaction: &Transaction,
+        now_ms: u64,
+    ) -> Result<Charge, Refusal> {
+        let id = transaction.body.compute_id(&CHAIN_ID);
+        self.ledger.check_transaction(&self.parameters, &id, transaction, now_ms)
+    }
+
+    /// Executes one block, and returns the outcomes of the transactions that are not no-ops.
+    pub fn execute_transactions(&mut self, transactions: &[Transaction]) -> Vec<Outcome> {
+        let receipts = self.execute_block(transactions).results.receipts;
         receipts.iter().map(|receipt| receipt.outcome).collect()
     }
 

@@ -3,7 +3,11 @@
 mod closing;
 mod draws;
 mod fixture;
+mod formats;
+mod growth;
+mod listings;
 mod operations;
+mod prices;
 mod properties;
 mod replay;
 mod snapshots;

@@ -54,16 +54,17 @@ fn failed_operation_reports_first_failed_check_and_only_pays_fee() {
         (build_listing(20, 1), NotItemOwner),
         (cancel_listing(UNKNOWN), UnknownItem),
         (cancel_listing(2), NotItemOwner),
-        (cancel_listing(0), ItemNotListed),
+        (Operation::BurnItem { item: ItemId(UNKNOWN) }, UnknownItem),
+        (Operation::BurnItem { item: ItemId(20) }, NotItemOwner),
         (build_item_purchase(UNKNOWN, u64::MAX), UnknownItem),
         (build_item_purchase(2, 0), ItemNotListed),
         (build_item_purchase(1, 5_001), PriceMismatch),
         (build_item_purchase(1, 5_000), InsufficientBalance),
-        (build_draw(1, 1, 2, &[max_coins, unknown_item]), CloseTimePassed),
-        (build_draw(1, 1, 3, &[max_coins, unknown_item, other_item]), UnknownItem),
-        (build_draw(1, 1, 3, &[max_coins, other_item, unknown_item]), NotItemOwner),
-        (build_draw(1, 1, 3, &[own_item, own_item, unknown_item]), NotItemOwner),
-        (build_draw(1, 1, 3, &[own_item, max_coins, one_coin]), InsufficientBalance),
+        (build_draw(1, 3, 2, &[max_coins, unknown_item]), CloseTimePassed),
+        (build_draw(1, 3, 3, &[max_coins, unknown_item, other_item]), UnknownItem),
+        (build_draw(1, 3, 3, &[max_coins, other_item, unknown_item]), NotItemOwner),
+        (build_draw(1, 3, 3, &[own_item, own_item, unknown_item]), NotItemOwner),
+        (build_draw(1, 3, 3, &[own_item, max_coins, one_coin]), InsufficientBalance),
         (build_ticket_purchase(UNKNOWN, 1), UnknownDraw),
         (build_ticket_purchase(2, 6), DrawNotOpen),
         (build_ticket_purchase(0, 6), SoldOut),
@@ -81,19 +82,6 @@ fn failed_operation_reports_first_failed_check_and_only_pays_fee() {
 }
 
 #[test]
-fn sender_below_fee_pays_remaining_balance() {
-    let mut fixture = Fixture::new();
-    let outcomes = fixture.execute_operations(&[
-        (0, build_transfer(1, INITIAL_BALANCE - FEE - 1)),
-        (0, build_listing(0, 1)),
-    ]);
-    assert_eq!(outcomes, [APPLIED, Outcome::Failed(Failure::InsufficientFee)]);
-    assert_eq!(fixture.get_balance(0), 0);
-    assert_eq!(fixture.get_balance(FEE_RECIPIENT), INITIAL_BALANCE + FEE + 1);
-    assert_eq!(fixture.get_item(0).price, None);
-}
-
-#[test]
 fn credits_fees_after_last_transaction() {
     let outcomes = Fixture::new().execute_operations(&[
         (0, build_transfer(1, 1)),
@@ -107,7 +95,7 @@ fn creates_accounts_and_items_with_consecutive_ids() {
     let mut fixture = Fixture::new();
     let mint_item = |name: &str| (3, Operation::MintItem { name: name.to_owned() });
     let names = ["sword", "", "盾"];
-    let account = Account { public_key: get_public_key(), balance: Amount(30) };
+    let account = Account::new(get_public_key(), Amount(30));
     let creation = Operation::CreateAccount { public_key: account.public_key, amount: Amount(30) };
 
     let outcomes = fixture.execute_operations(&[(0, creation)]);
@@ -147,6 +135,7 @@ fn transfer_escrow_and_cancellation_clear_listing() {
         fixture.execute_operations(&[(0, build_listing(0, 0))]);
         assert_eq!(fixture.get_item(0).price, Some(Amount(0)));
         fixture.execute_operations(&[(0, operation)]);
-        assert_eq!(fixture.get_item(0), Item { owner: expected_owner, ..build_item(0) });
+        let Item { owner, price, .. } = fixture.get_item(0);
+        assert_eq!((owner, price), (expected_owner, None));
     }
 }

@@ -14,9 +14,20 @@ use crate::workload::Workload;
 const BLOCK_COUNT: usize = 90;
 const SEEDS: std::ops::Range<u64> = 0..4;
 
+/// Returns a fixture in which the workload moves both prices, and finished draws leave the state.
+fn create_fixture() -> Fixture {
+    Fixture::create_funded(Parameters {
+        max_block_bytes: 1_000,
+        state_byte_price: Amount(1),
+        max_state_bytes: 40_000,
+        recent_draw_bytes: 2_000,
+        ..build_parameters()
+    })
+}
+
 fn run_workload(seed: u64, mut check_block: impl FnMut(&Ledger, &[Transaction], &ExecutedBlock)) {
     println!("seed {seed}");
-    let (mut fixture, mut workload) = (Fixture::new(), Workload::new(seed));
+    let (mut fixture, mut workload) = (create_fixture(), Workload::new(seed));
     for _ in 0..BLOCK_COUNT {
         let block = workload.generate_block(&fixture.ledger);
         let executed_block = fixture.execute_block(&block);
@@ -29,11 +40,11 @@ fn conserves_coins_and_keeps_one_owner_for_each_item() {
     for seed in SEEDS {
         run_workload(seed, |ledger, _, _| {
             assert_eq!(ledger.check_invariants(), Ok(()));
-            let supply = u128::from(ACCOUNT_COUNT) * u128::from(INITIAL_BALANCE);
+            let supply = u128::from(ACCOUNT_COUNT) * u128::from(LARGE_BALANCE);
             assert_eq!(ledger.compute_total_coins(), supply);
 
             let mut prize_owners = BTreeMap::new();
-            for id in (0..ledger.get_summary().draw_count).map(DrawId) {
+            for id in ledger.iter_draw_ids() {
                 let prizes = ledger.get_draw(id).unwrap().terms.prizes;
                 for prize in prizes.into_iter().filter(|_| ledger.get_purchases(id).is_some()) {
                     let Prize::Item(item) = prize else { continue };
@@ -43,7 +54,7 @@ fn conserves_coins_and_keeps_one_owner_for_each_item() {
             for id in (0..ledger.get_summary().item_count).map(ItemId) {
                 match ledger.get_item(id).unwrap().owner {
                     Owner::Draw(draw) => assert_eq!(prize_owners.get(&id), Some(&draw)),
-                    Owner::Account(_) => assert_eq!(prize_owners.get(&id), None),
+                    Owner::Account(_) | Owner::Burned => assert_eq!(prize_owners.get(&id), None),
                 }
             }
         });
@@ -60,7 +71,7 @@ fn receipts_and_retired_ids_match_replay_model() {
                 block.iter().map(|entry| (entry.body.compute_id(&CHAIN_ID), &entry.body)).collect();
             for receipt in &results.receipts {
                 let body = bodies.remove(&receipt.transaction_id).expect("one receipt for an ID");
-                assert!(is_within_validity_window(body.expiry, results.height));
+                assert!(body.expiry >= results.height);
                 assert!(included_ids.insert((body.expiry, receipt.transaction_id)));
                 if let Outcome::Applied(_) = receipt.outcome {
                     applied_operations.insert(discriminant(&body.operation));
@@ -69,6 +80,8 @@ fn receipts_and_retired_ids_match_replay_model() {
             for (id, body) in bodies {
                 // A sender below `ACCOUNT_COUNT` has existed since genesis.
                 let is_executable = body.sender.0 < ACCOUNT_COUNT
+                    && body.max_fee.is_none()
+                    && body.check_form().is_ok()
                     && is_within_validity_window(body.expiry, results.height);
                 assert!(!is_executable || included_ids.contains(&(body.expiry, id)));
             }
@@ -80,7 +93,7 @@ fn receipts_and_retired_ids_match_replay_model() {
             }
         });
     }
-    assert_eq!(applied_operations.len(), 10, "the workload must apply every kind of operation");
+    assert_eq!(applied_operations.len(), 11, "the workload must apply every kind of operation");
 }
 
 fn verify_table<R: Record + PartialEq + Debug>(
@@ -90,11 +103,13 @@ fn verify_table<R: Record + PartialEq + Debug>(
 ) {
     assert_eq!(read_record(record_count), (None, None));
     for index in 0..record_count as usize {
-        let (Some(record), Some(proof)) = read_record(index as u32) else {
-            panic!("record {index} or its proof is missing");
-        };
+        let (record, proof) = read_record(index as u32);
+        let proof = proof.unwrap();
         assert_eq!(proof.path.leaf_index as usize, index / R::RECORDS_PER_LEAF);
-        assert_eq!(proof.leaf[index % R::RECORDS_PER_LEAF], record);
+        assert_eq!(
+            proof.leaf.get(index % R::RECORDS_PER_LEAF).or(R::REMOVED.as_ref()),
+            record.as_ref()
+        );
         assert!(proof.path.verify_leaf(hash_leaf_value(&proof.leaf), R::get_table_root(summary)));
     }
 }
@@ -121,13 +136,25 @@ fn proofs_verify_against_summary() {
 #[test]
 fn ledger_restored_before_every_block_matches_continuous_ledger() {
     for seed in SEEDS {
-        let mut restored = Fixture::new();
+        let mut restored = create_fixture();
         run_workload(seed, |ledger, block, executed_block| {
             assert_eq!(&restored.execute_block(block), executed_block);
             assert_eq!(restored.ledger.get_summary(), ledger.get_summary());
             let snapshot = encode_snapshot(&restored.ledger);
             assert_eq!(snapshot, encode_snapshot(ledger));
-            restored.ledger = Ledger::read_snapshot(snapshot.as_slice()).unwrap();
+            restored.ledger = restore_snapshot(ledger);
         });
     }
+}
+
+#[test]
+fn later_blocks_do_not_change_a_clone() {
+    let mut clones = Vec::new();
+    run_workload(0, |ledger, _, _| clones.push((ledger.clone(), encode_snapshot(ledger))));
+    for (ledger, expected_snapshot) in &clones {
+        assert_eq!(&encode_snapshot(ledger), expected_snapshot);
+    }
+    let prices: Vec<_> = clones.iter().map(|(ledger, _)| ledger.get_summary().prices).collect();
+    assert!(prices.iter().any(|prices| prices.space_unit > Amount(FEE)), "{prices:?}");
+    assert!(prices.iter().any(|prices| prices.state_byte > Amount(1)), "{prices:?}");
 }

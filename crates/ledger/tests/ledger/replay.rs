@@ -1,10 +1,11 @@
 //! The validity window, the replay set and no-op transactions.
 
-use dervanta_crypto::hash_parts;
-use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 
 use crate::fixture::*;
+
+/// Number of default rounds in a day.
+const DAY_DISTANCE: u64 = 17_280;
 
 #[test]
 fn includes_applied_or_failed_transaction_only_once() {
@@ -31,7 +32,8 @@ fn ignores_invalid_expiry_unknown_sender_and_ill_formed_operation() {
     let (mut fixture, mut expected) = (Fixture::new(), Fixture::new());
     let executed_block = fixture.execute_block(&[
         build_transaction(0, 0, 0, build_transfer(1, 1)),
-        build_transaction(0, 2 + MAX_EXPIRY_DISTANCE, 0, build_transfer(1, 1)),
+        set_max_fee(build_transaction(0, 2 + MAX_EXPIRY_DISTANCE, 0, build_transfer(1, 1)), None),
+        build_transaction(0, 2 + DAY_DISTANCE, 0, build_transfer(1, 1)),
         build_transaction(0, u64::MAX, 0, build_transfer(1, 1)),
         build_transaction(ACCOUNT_COUNT, 5, 0, build_transfer(1, 1)),
         build_transaction(0, 5, 0, build_ticket_purchase(0, 0)),
@@ -43,19 +45,42 @@ fn ignores_invalid_expiry_unknown_sender_and_ill_formed_operation() {
 }
 
 #[test]
-fn replay_set_hash_matches_its_specification() {
-    let mut fixture = Fixture::new();
-    let [first, second, third] = [(9, 0), (9, 1), (5, 0)]
-        .map(|(expiry, salt)| build_transaction(0, expiry, salt, build_transfer(1, 1)));
-    let hash_bucket = |transactions: &[&Transaction]| {
-        let mut ids: Vec<_> =
-            transactions.iter().map(|entry| entry.body.compute_id(&CHAIN_ID).0).collect();
-        ids.sort();
-        hash_parts("dervanta/replay-bucket", &[&ids.concat()])
-    };
-    let buckets = vec![(5_u64, hash_bucket(&[&third])), (9, hash_bucket(&[&first, &second]))];
-    fixture.execute_block(&[first]);
-    fixture.execute_block(&[second, third]);
-    let expected_hash = hash_value("dervanta/replay-set", &buckets);
-    assert_eq!(fixture.ledger.get_summary().replay_set_hash, expected_hash);
+fn account_below_the_fee_gets_no_receipt_and_no_replay_entry() {
+    for balance in [0, FEE - 1] {
+        let mut fixture = Fixture::new();
+        fixture.execute_operations(&[(0, build_transfer(1, INITIAL_BALANCE - FEE - balance))]);
+        let mut expected = fixture.clone();
+        let block: Vec<_> =
+            (0..100).map(|salt| build_transaction(0, 50, salt, build_transfer(1, 0))).collect();
+        assert_eq!(fixture.execute_block(&block), expected.execute_block(&[]));
+        assert_eq!(fixture.ledger.get_summary(), expected.ledger.get_summary());
+    }
+}
+
+#[test]
+fn long_validity_pays_for_its_replay_entry_and_records_its_block() {
+    let parameters = Parameters { state_byte_price: Amount(3), ..build_parameters() };
+    let mut fixture = Fixture::from_builder(build_allocation(), parameters);
+    let block = [61, 62, 1 + DAY_DISTANCE]
+        .map(|expiry| build_transaction(0, expiry, 0, build_transfer(1, u64::MAX)));
+    let receipts = fixture.execute_block(&block).results.receipts;
+    let expected_fees = [FEE, FEE + 120, FEE + 120].map(|fee| Some(Amount(fee)));
+    assert!(receipts.iter().map(|receipt| receipt.fee).eq(expected_fees));
+
+    (2..62).for_each(|_| assert_eq!(fixture.execute_transactions(&block), []));
+    let id = receipts[1].transaction_id;
+    assert_eq!(fixture.ledger.find_inclusion_height(&id, Height(62)), Some(Height(1)));
+    let results = fixture.execute_block(&block).results;
+    assert_eq!((results.retired_ids, results.inclusion_distances), (vec![id], vec![61]));
+}
+
+#[test]
+fn expiry_that_is_filled_in_advance_still_admits_the_default_validity() {
+    let mut fixture = Fixture::create_funded(build_parameters());
+    let expiry = fixture.parameters.get_default_expiry_distance() + 2;
+    let block: Vec<_> = (0..=500_000)
+        .map(|salt| build_transaction(0, expiry, salt, build_transfer(0, 0)))
+        .collect();
+    assert_eq!(fixture.execute_transactions(&block).len(), 500_000);
+    assert_eq!(fixture.execute_transactions(&block[500_000..]), [APPLIED]);
 }

@@ -19,13 +19,16 @@ impl Workload {
         Self { rng: ChaCha8Rng::seed_from_u64(seed), previous_transactions: Vec::new() }
     }
 
-    /// Returns the next block of `ledger`, with some duplicates and invalid expiries.
+    /// Returns the next block of `ledger`, with some duplicates, invalid expiries and low offers.
     pub fn generate_block(&mut self, ledger: &Ledger) -> Vec<Transaction> {
         let mut block = Vec::new();
         for _ in 0..self.rng.random_range(0..40) {
             let (sender, operation) = self.generate_operation(ledger);
             let expiry = ledger.get_height().0 + self.rng.random_range(0..64);
-            block.push(build_transaction(sender, expiry, self.rng.random(), operation));
+            let salt = self.rng.random::<u32>().into();
+            let max_fee =
+                *[None, Some(1), Some(3), Some(5_000), Some(5_000)].choose(&mut self.rng).unwrap();
+            block.push(set_max_fee(build_transaction(sender, expiry, salt, operation), max_fee));
         }
         self.previous_transactions.extend(block.iter().cloned());
         block.extend(self.previous_transactions.sample(&mut self.rng, 5).cloned());
@@ -60,6 +63,7 @@ impl Workload {
                 let close_height = ledger.get_height().0 + rng.random_range(1..8);
                 (owner, build_draw(amount.0, rng.random_range(1..9), close_height, &prizes))
             }
+            11 if rng.random_bool(0.5) => (owner, Operation::BurnItem { item }),
             10 => (creator, Operation::CancelDraw { draw }),
             _ => (account, build_ticket_purchase(draw.0, rng.random_range(1..4))),
         }

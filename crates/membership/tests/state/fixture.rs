@@ -73,10 +73,10 @@ pub fn create_account_transaction(
     sender: AccountId,
     operation: Operation,
     expiry: Height,
-    salt: u32,
+    salt: u64,
 ) -> Transaction {
-    let body = TransactionBody { sender, expiry, salt, operation };
-    Transaction { body, signature: Ed25519Signature([0; 64]) }
+    let body = TransactionBody::new(sender, expiry, salt, Amount(10_000), operation);
+    Transaction::new(body, Ed25519Signature([0; 64]))
 }
 
 pub struct TestChain {
@@ -94,7 +94,7 @@ pub struct TestChain {
     /// Assigns the operations of the following blocks to lanes.
     pub next_block: Option<Block>,
     timestamp_ms: u64,
-    next_salt: u32,
+    next_salt: u64,
     /// Dealings are cached, because those over the byte budget are sent again.
     dealings: BTreeMap<(GroupId, u16), Arc<Dealing>>,
 }
@@ -109,11 +109,11 @@ impl TestChain {
         let mut builder = LedgerBuilder::new();
         builder.set_bonded_coins(ceremony.compute_bonded_coins());
         for balance in [INITIAL_BALANCE, INITIAL_BALANCE, 0].map(Amount) {
-            builder.add_account(Account { public_key: Ed25519PublicKey([9; 32]), balance });
+            builder.add_account(Account::new(Ed25519PublicKey([9; 32]), balance));
         }
         Self {
             membership: run_local_ceremony(ceremony, &identities, drop).unwrap().membership,
-            ledger: builder.build().unwrap(),
+            ledger: builder.build(&create_parameters()).unwrap(),
             silent_ids: BTreeSet::new(),
             scripted_ids: BTreeSet::new(),
             has_state_signatures: true,
@@ -226,7 +226,7 @@ impl TestChain {
             parent_timestamp_ms: height.0 - 1,
             randomness,
             fee_recipient: OWNER,
-            transaction_fee: Amount(0),
+            parameters: &create_parameters(),
         };
         self.timestamp_ms += self.membership.get_parameters().round_interval_ms;
         let mut execution = self.membership.begin_block(&BlockContext {

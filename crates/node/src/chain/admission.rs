@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering;
 
 use dervanta_api::{Access, ReadResult};
+use dervanta_ledger::{Charge, Refusal};
 use dervanta_types::api::*;
-use dervanta_types::encoding::decode_versioned;
 use dervanta_types::*;
 
 use super::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT, PendingSet};
@@ -99,10 +99,10 @@ impl Chain {
             let size_bytes = bytes.len();
             return Err(reject(format!("{size_bytes} bytes exceed {MAX_TRANSACTION_BYTES}")));
         }
-        let transaction: Transaction =
-            decode_versioned(bytes).map_err(|error| reject(error.to_string()))?;
+        let transaction =
+            Transaction::from_bytes(bytes).map_err(|error| reject(error.to_string()))?;
         *id = Some(transaction.body.compute_id(&self.genesis.chain_id));
-        transaction.body.operation.check_form().map_err(|error| reject(error.to_string()))?;
+        transaction.body.check_form().map_err(|error| reject(error.to_string()))?;
         Ok(transaction)
     }
 
@@ -113,7 +113,7 @@ impl Chain {
         id: TransactionId,
         transaction: &Transaction,
     ) -> Result<Admission, ApiError> {
-        let TransactionBody { sender, expiry, .. } = transaction.body;
+        let (expiry, parameters) = (transaction.body.expiry, state.get_parameters());
         let next_height = state.tip.height.get_next();
         if expiry < next_height || state.ledger.is_included(&id, expiry) {
             return Ok(Admission::Decided);
@@ -121,19 +121,18 @@ impl Chain {
         if pending.contains_id(&id) {
             return Ok(Admission::AlreadyPending);
         }
-        if !is_within_validity_window(expiry, next_height) {
+        // Half of the close tolerance remains for forwarding a purchase to a producer.
+        let arrival_ms =
+            self.get_clock().get_unix_time_ms() + parameters.get_close_tolerance_ms() / 2;
+        let charge = (state.ledger.check_transaction(parameters, &id, transaction, arrival_ms))
+            .map_err(|refusal| self.create_refusal_error(&refusal))?;
+        let Charge { payer, fee, balance } = charge;
+        let last_height = expiry.min(Height(next_height.0 + parameters.get_free_expiry_distance()));
+        let total_fee = pending.sum_fees(payer) + u128::from(fee.0);
+        if total_fee > balance.0.into() {
             let message = format!(
-                "expiry {expiry} is more than {MAX_EXPIRY_DISTANCE} above the next height \
-                 {next_height}"
-            );
-            return Err(self.create_state_error(ErrorCode::ExpiryTooFar, message));
-        }
-        let count = pending.count_transactions(sender) + 1;
-        if !self.can_pay_fees(state, sender, count) {
-            let fee = self.genesis.header.parameters.transaction_fee;
-            let message = format!(
-                "the balance of sender {sender} does not cover {count} pending transactions at \
-                 transaction_fee {fee}"
+                "balance {balance} of account {payer} does not cover the fees {total_fee} of its \
+                 pending transactions"
             );
             return Err(self.create_state_error(ErrorCode::InsufficientFee, message));
         }
@@ -141,7 +140,7 @@ impl Chain {
             let message = "every lane is full, and the node has a backlog".to_owned();
             return Err(self.create_error(ErrorCode::Overloaded, message));
         }
-        if !pending.insert_transaction(id, transaction) {
+        if !pending.insert_transaction(id, transaction, charge, last_height) {
             let message = format!(
                 "the node is at its limit of {MAX_PENDING_COUNT} pending transactions or \
                  {MAX_PENDING_BYTES} pending bytes"
@@ -149,6 +148,23 @@ impl Chain {
             return Err(self.create_error(ErrorCode::Overloaded, message));
         }
         Ok(Admission::New)
+    }
+
+    fn create_refusal_error(&self, refusal: &Refusal) -> ApiError {
+        let message = refusal.to_string();
+        let code = match refusal {
+            Refusal::Malformed(_) => {
+                return self.create_error(ErrorCode::MalformedTransaction, message);
+            }
+            // No later state changes a close time, so a paused node refuses too.
+            Refusal::DrawClosed { .. } => return self.create_error(ErrorCode::DrawClosed, message),
+            Refusal::AlreadyDecided => ErrorCode::InvalidRequest,
+            Refusal::ExpiryTooFar { .. } | Refusal::ReplaySetFull(_) => ErrorCode::ExpiryTooFar,
+            Refusal::UnknownSender(_) => ErrorCode::UnknownSender,
+            Refusal::FeeTooLow { .. } => ErrorCode::FeeTooLow,
+            Refusal::InsufficientBalance { .. } => ErrorCode::InsufficientFee,
+        };
+        self.create_state_error(code, message)
     }
 
     fn create_signer_error(&self, transaction: &Transaction, is_sender_known: bool) -> ApiError {

@@ -145,7 +145,7 @@ impl Backend for Chain {
                 let purchases = state.ledger.get_purchases(id).unwrap_or_default();
                 (
                     closing_height,
-                    select_winners(&randomness, id, purchases, draw.terms.prizes.len()),
+                    select_winners(&randomness, id, &purchases, draw.terms.prizes.len()),
                 )
             }
             (DrawStatus::Closed { .. }, None) => {

@@ -1,7 +1,6 @@
 //! Proofs of settled and cancelled draws.
 
 use dervanta_api::{Access, ReadResult};
-use dervanta_state::list_finished_draws;
 use dervanta_types::api::{ErrorCode, HistoryResponse};
 use dervanta_types::*;
 
@@ -17,8 +16,8 @@ impl Chain {
         let finish_height = self.find_finish_height(id, access)?;
         let recent = self.read_state().recent.clone();
         let record = self.load_results(&recent, finish_height, access)?.and_then(|entry| {
-            let records = list_finished_draws(&self.read_state().ledger, &entry.results);
-            prove_list_element(&records, records.iter().position(|record| record.draw_id == id)?)
+            let records = &entry.results.finished_draws;
+            prove_list_element(records, records.iter().position(|record| record.draw_id == id)?)
         });
         let record = record.ok_or_else(|| {
             self.create_absence_error(&self.store.results, "draw record", finish_height)

@@ -2,9 +2,8 @@
 
 use std::collections::HashMap;
 
-use dervanta_ledger::Ledger;
-use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{AccountId, BlockResults, Height, Transaction, TransactionId};
+use dervanta_ledger::{Charge, Ledger};
+use dervanta_types::{AccountId, Amount, BlockResults, Height, Transaction, TransactionId};
 
 /// Maximum number of pending transactions.
 pub const MAX_PENDING_COUNT: usize = 65_536;
@@ -13,15 +12,18 @@ pub const MAX_PENDING_BYTES: usize = 16 << 20;
 
 /// Consensus holds the transaction itself; this is only what admission accounts for.
 struct PendingEntry {
-    sender: AccountId,
+    payer: AccountId,
+    fee: Amount,
     expiry: Height,
+    /// At most `expiry`. A transaction that is valid for a day must not hold its entry that long.
+    last_height: Height,
     size_bytes: u32,
 }
 
 #[derive(Default)]
 pub(super) struct PendingSet {
     entries: HashMap<TransactionId, PendingEntry>,
-    counts_by_sender: HashMap<AccountId, u32>,
+    fees_by_payer: HashMap<AccountId, u128>,
     size_bytes: usize,
 }
 
@@ -30,21 +32,30 @@ impl PendingSet {
         self.entries.contains_key(id)
     }
 
-    pub fn count_transactions(&self, sender: AccountId) -> u32 {
-        self.counts_by_sender.get(&sender).copied().unwrap_or(0)
+    pub fn sum_fees(&self, payer: AccountId) -> u128 {
+        self.fees_by_payer.get(&payer).copied().unwrap_or(0)
     }
 
     /// Adds a transaction that is not in the set. Returns `false` if the set is full.
-    pub fn insert_transaction(&mut self, id: TransactionId, transaction: &Transaction) -> bool {
-        let size_bytes = get_encoded_size(transaction);
+    pub fn insert_transaction(
+        &mut self,
+        id: TransactionId,
+        transaction: &Transaction,
+        Charge { payer, fee, .. }: Charge,
+        last_height: Height,
+    ) -> bool {
+        let size_bytes = transaction.body.get_signed_size();
         if self.entries.len() == MAX_PENDING_COUNT
             || self.size_bytes + size_bytes > MAX_PENDING_BYTES
         {
             return false;
         }
-        let (sender, expiry) = (transaction.body.sender, transaction.body.expiry);
-        self.entries.insert(id, PendingEntry { sender, expiry, size_bytes: size_bytes as u32 });
-        *self.counts_by_sender.entry(sender).or_default() += 1;
+        let expiry = transaction.body.expiry;
+        self.entries.insert(
+            id,
+            PendingEntry { payer, fee, expiry, last_height, size_bytes: size_bytes as u32 },
+        );
+        *self.fees_by_payer.entry(payer).or_default() += u128::from(fee.0);
         self.size_bytes += size_bytes;
         true
     }
@@ -53,7 +64,7 @@ impl PendingSet {
     pub fn remove_decided(&mut self, results: &BlockResults) {
         let included_ids = results.receipts.iter().map(|receipt| &receipt.transaction_id);
         let mut removed: Vec<_> = included_ids.filter_map(|id| self.entries.remove(id)).collect();
-        let expired = self.entries.extract_if(|_, entry| entry.expiry <= results.height);
+        let expired = self.entries.extract_if(|_, entry| entry.last_height <= results.height);
         removed.extend(expired.map(|(_, entry)| entry));
         self.release_entries(removed);
     }
@@ -61,7 +72,7 @@ impl PendingSet {
     /// Removes the transactions that the blocks which a snapshot skipped have decided.
     pub fn remove_skipped(&mut self, ledger: &Ledger) {
         let decided = self.entries.extract_if(|id, entry| {
-            entry.expiry <= ledger.get_height() || ledger.is_included(id, entry.expiry)
+            entry.last_height <= ledger.get_height() || ledger.is_included(id, entry.expiry)
         });
         let removed = decided.map(|(_, entry)| entry).collect();
         self.release_entries(removed);
@@ -70,9 +81,9 @@ impl PendingSet {
     fn release_entries(&mut self, removed: Vec<PendingEntry>) {
         for entry in removed {
             self.size_bytes -= entry.size_bytes as usize;
-            match self.count_transactions(entry.sender) {
-                1 => self.counts_by_sender.remove(&entry.sender),
-                count => self.counts_by_sender.insert(entry.sender, count - 1),
+            match self.sum_fees(entry.payer) - u128::from(entry.fee.0) {
+                0 => self.fees_by_payer.remove(&entry.payer),
+                total_fee => self.fees_by_payer.insert(entry.payer, total_fee),
             };
         }
     }

@@ -20,8 +20,8 @@ pub(super) enum Finding {
     Pending,
     /// Not included, and it can still be.
     NotIncluded,
-    /// Possibly included, but no receipt has been found.
-    Unresolved,
+    /// Possibly included, but no receipt has been found. Holds the height of its block, if known.
+    Unresolved(Option<Height>),
     /// Its expiry is height 0, at which nothing executes and which has no history entry to prove.
     NeverValid,
     Included(Height, LeafProof<Receipt>),
@@ -40,7 +40,7 @@ impl Finding {
     pub fn get_status(&self) -> TransactionStatus {
         match self {
             Self::Pending => TransactionStatus::Pending,
-            Self::NotIncluded | Self::Unresolved => TransactionStatus::Unknown,
+            Self::NotIncluded | Self::Unresolved(_) => TransactionStatus::Unknown,
             Self::NeverValid | Self::Expired(..) => TransactionStatus::Expired,
             Self::Included(_, proof) => match proof.leaf.outcome {
                 Outcome::Applied(_) => TransactionStatus::Applied,
@@ -91,7 +91,9 @@ impl Chain {
             Some(expiry) if expiry > tip_height && !state.ledger.is_included(id, expiry) => {
                 Finding::NotIncluded
             }
-            _ => Finding::Unresolved,
+            _ => Finding::Unresolved(
+                expiry.and_then(|expiry| state.ledger.find_inclusion_height(id, expiry)),
+            ),
         });
         let (findings, recent) = (findings.collect(), state.recent.clone());
         drop((pending, state));
@@ -129,7 +131,7 @@ fn build_result(
         Finding::NeverValid => {
             return ReceiptResult { status: TransactionStatus::Unknown, ..result };
         }
-        Finding::Pending | Finding::NotIncluded | Finding::Unresolved => return result,
+        Finding::Pending | Finding::NotIncluded | Finding::Unresolved(_) => return result,
     }
     if result.receipt_proof.is_none() && result.expiry_proof.is_none() {
         result.status = if awaits_certificate {
@@ -156,40 +158,46 @@ impl Search<'_> {
     fn find_cached_receipts(&mut self) {
         for index in self.list_unresolved_indices() {
             let query = &self.queries[index];
-            let finding = (self.iter_candidate_heights(query))
+            let finding = (self.iter_candidate_heights(index))
                 .filter_map(|height| self.recent.get_results(height))
                 .find_map(|results| find_receipt(results, &query.id));
-            self.findings[index] = finding.unwrap_or(Finding::Unresolved);
+            if let Some(finding) = finding {
+                self.findings[index] = finding;
+            }
         }
     }
 
     fn find_expired_transactions(&mut self) -> ReadResult<()> {
-        let indices_by_height = self.group_unresolved_queries(|query| {
-            query.expiry.filter(|&expiry| expiry <= self.tip_height)
+        let indices_by_height = self.group_unresolved_queries(|index| {
+            self.queries[index].expiry.filter(|&expiry| expiry <= self.tip_height)
         });
         self.scan_results(indices_by_height, |results, id| {
-            Some(Finding::Expired(results.results.height, results.prove_not_retired(id)?))
+            Some(match results.prove_not_retired(id) {
+                Some(neighbors) => Finding::Expired(results.results.height, neighbors),
+                None => Finding::Unresolved(results.results.find_inclusion_height(id)),
+            })
         })
     }
 
     fn find_stored_receipts(&mut self) -> ReadResult<()> {
         let indices_by_height =
-            self.group_unresolved_queries(|query| self.iter_candidate_heights(query));
+            self.group_unresolved_queries(|index| self.iter_candidate_heights(index));
         self.scan_results(indices_by_height, find_receipt)
     }
 
-    /// Returns the heights that may hold the receipt of `query`, newest first.
-    fn iter_candidate_heights(
-        &self,
-        query: &ReceiptQuery,
-    ) -> impl Iterator<Item = Height> + use<'_> {
-        let ReceiptQuery { id, expiry } = *query;
+    /// Returns the heights that may hold the receipt of the query at `index`, newest first.
+    fn iter_candidate_heights(&self, index: usize) -> impl Iterator<Item = Height> + use<'_> {
+        let ReceiptQuery { id, expiry } = self.queries[index];
         let first_height = match expiry {
             Some(expiry) => expiry.0.saturating_sub(MAX_EXPIRY_DISTANCE),
             None => self.tip_height.get_next().0.saturating_sub(RECENT_BLOCK_COUNT as u64),
         };
         let last_height = expiry.unwrap_or(self.tip_height).min(self.tip_height);
-        (first_height.max(1)..=last_height.0).rev().map(Height).filter(move |&height| {
+        let heights = match self.findings[index] {
+            Finding::Unresolved(Some(height)) => height.0..=height.0,
+            _ => first_height.max(1)..=last_height.0,
+        };
+        heights.rev().map(Height).filter(move |&height| {
             self.recent.may_contain_receipt(height, &id).unwrap_or(expiry.is_some())
         })
     }
@@ -199,16 +207,16 @@ impl Search<'_> {
     }
 
     fn is_unresolved(&self, index: usize) -> bool {
-        matches!(self.findings[index], Finding::Unresolved)
+        matches!(self.findings[index], Finding::Unresolved(_))
     }
 
     fn group_unresolved_queries<Heights: IntoIterator<Item = Height>>(
         &self,
-        get_heights: impl Fn(&ReceiptQuery) -> Heights,
+        get_heights: impl Fn(usize) -> Heights,
     ) -> BTreeMap<Height, Vec<usize>> {
         let mut indices_by_height = BTreeMap::<_, Vec<_>>::new();
         for index in self.list_unresolved_indices() {
-            for height in get_heights(&self.queries[index]) {
+            for height in get_heights(index) {
                 indices_by_height.entry(height).or_default().push(index);
             }
         }
@@ -234,7 +242,9 @@ impl Search<'_> {
             };
             for index in indices {
                 let finding = find(&results, &self.queries[index].id);
-                self.findings[index] = finding.unwrap_or(Finding::Unresolved);
+                if let Some(finding) = finding {
+                    self.findings[index] = finding;
+                }
             }
         }
         Ok(())

@@ -37,7 +37,7 @@ impl From<BlockResults> for IndexedResults {
 }
 
 impl From<ExecutedBlock> for IndexedResults {
-    fn from(ExecutedBlock { results, receipt_tree, retired_tree }: ExecutedBlock) -> Self {
+    fn from(ExecutedBlock { results, receipt_tree, retired_tree, .. }: ExecutedBlock) -> Self {
         let (receipt_tree, retired_tree) = (receipt_tree.into(), retired_tree.into());
         Self { receipt_tree, retired_tree, ..results.into() }
     }

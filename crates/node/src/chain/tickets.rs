@@ -33,7 +33,11 @@ impl Chain {
             TicketPage { height, purchases: purchases[start..end].to_vec(), next_cursor }
         };
         let DrawStatus::Settled { closing_height, .. } = draw.status else {
-            return Ok(build_page(state.ledger.get_purchases(id).unwrap_or_default()));
+            let purchases =
+                state.ledger.get_purchase_page(id, cursor as usize, limit).unwrap_or_default();
+            let next_cursor =
+                Some(cursor + purchases.len() as u32).filter(|&end| end < draw.purchase_count);
+            return Ok(TicketPage { height, purchases, next_cursor });
         };
         let (recent, settlement_height) = (state.recent.clone(), closing_height.get_next());
         drop(state);

@@ -47,9 +47,9 @@ impl Chain {
     /// before its signature costs anything.
     pub fn check_entries(&self, entries: &[(TransactionId, Entry)]) -> Vec<EntryVerdict> {
         let (admissions, signed_entries): (Vec<_>, Vec<_>) = {
-            let state = self.read_state();
+            let (state, now_ms) = (self.read_state(), self.get_clock().get_unix_time_ms());
             let results = entries.iter().map(|&(id, ref entry)| {
-                let admission = find_admission(&state, &id, entry)?;
+                let admission = find_admission(&state, &id, entry, now_ms)?;
                 Some((
                     admission,
                     SignedEntry { id, public_key: get_signer_key(&state, entry)?, entry },
@@ -71,13 +71,6 @@ impl Chain {
             .iter_validator_transactions()
             .map(|transaction| transaction.body.compute_id(&self.genesis.chain_id))
             .collect()
-    }
-
-    pub(super) fn can_pay_fees(&self, state: &ChainState, sender: AccountId, count: u32) -> bool {
-        let fee = self.genesis.header.parameters.transaction_fee;
-        let total_fee = u128::from(fee.0) * u128::from(count);
-        let account = state.ledger.get_account(sender);
-        account.is_some_and(|account| u128::from(account.balance.0) >= total_fee)
     }
 
     /// Returns `None` for each entry that is malformed or whose signer does not exist. A signer's
@@ -113,18 +106,22 @@ fn verify_chunk(entries: &[Option<SignedEntry<'_>>]) -> Vec<Option<TransactionId
 
 /// Returns the terms on which a producer takes `entry`, if it is inside its validity window, not
 /// yet included, and paid for.
-fn find_admission(state: &ChainState, id: &TransactionId, entry: &Entry) -> Option<Admission> {
-    if !is_within_validity_window(entry.get_expiry(), state.tip.height.get_next()) {
-        return None;
-    }
+fn find_admission(
+    state: &ChainState,
+    id: &TransactionId,
+    entry: &Entry,
+    now_ms: u64,
+) -> Option<Admission> {
     match entry {
-        Entry::Account(Transaction { body, .. }) => {
-            let payer = Payer { class: 0, index: body.sender.0, group_id: None };
-            let cost = state.get_parameters().transaction_fee.0;
-            let allowance = state.ledger.get_account(body.sender)?.balance.0;
-            let is_usable = cost <= allowance && !state.ledger.is_included(id, body.expiry);
-            is_usable.then_some(Admission { payer, cost, allowance, priority: 0 })
+        Entry::Account(transaction) => {
+            let charge = state
+                .ledger
+                .check_transaction(state.get_parameters(), id, transaction, now_ms)
+                .ok()?;
+            let payer = Payer { class: 0, index: charge.payer.0, group_id: None };
+            Some(Admission { payer, cost: charge.fee.0, allowance: charge.balance.0, priority: 0 })
         }
+        _ if !is_within_validity_window(entry.get_expiry(), state.tip.height.get_next()) => None,
         Entry::Validator(transaction) => {
             let ValidatorTransactionBody { validator, operation, .. } = &transaction.body;
             let class = 1 + operation.get_kind() as u8;
@@ -138,7 +135,7 @@ fn find_admission(state: &ChainState, id: &TransactionId, entry: &Entry) -> Opti
 fn get_signer_key(state: &ChainState, entry: &Entry) -> Option<Ed25519PublicKey> {
     match entry {
         Entry::Account(Transaction { body, .. }) => {
-            body.operation.check_form().ok()?;
+            body.check_form().ok()?;
             Some(state.ledger.get_account(body.sender)?.public_key)
         }
         Entry::Validator(transaction) => {

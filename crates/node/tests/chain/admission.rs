@@ -53,7 +53,7 @@ async fn refuses_with_not_synced_only_if_lag_could_be_the_cause() {
         (fixture.sign_operation(0, 5, empty_purchase), MalformedTransaction, false),
         (corrupt_signature(fixture.sign_transfer(0, 5, 1)), InvalidSignature, false),
         (fixture.sign_transfer(9, 5, 1), UnknownSender, true),
-        (fixture.sign_transfer(0, 63, 1), ExpiryTooFar, true),
+        (fixture.sign_transfer(0, 1_443, 1), ExpiryTooFar, true),
         (fixture.sign_transfer(3, 5, 0), InsufficientFee, true),
     ];
     for is_synced in [false, true] {
@@ -84,6 +84,44 @@ async fn reserves_fees_until_inclusion_or_expiry() {
 }
 
 #[tokio::test]
+async fn refuses_a_low_maximum_fee_and_quotes_the_price() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(1);
+    let quote: PricesResponse = send_request(node.api.build_get("/v1/prices")).await.unwrap();
+    assert_eq!(quote.prices, fixture.genesis.header.parameters.get_base_prices());
+    for (max_fee, expected) in
+        [(Some(0), Err((400, FeeTooLow))), (Some(1), Ok(vec![Pending])), (None, Ok(vec![Pending]))]
+    {
+        let body =
+            TransactionBody { max_fee: max_fee.map(Amount), ..fixture.sign_transfer(0, 5, 1).body };
+        let transaction = body.sign(&fixture.genesis.chain_id, &get_account_key(0));
+        assert_eq!(node.api.submit_transactions(&[transaction]).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn refuses_a_purchase_after_the_close_time_while_the_chain_is_paused() {
+    let fixture = Fixture::with_round_interval(1_000);
+    let mut node = fixture.start_node().await;
+    let now_ms = clock::get_unix_time_ms();
+    let creations = [now_ms - 20_000, now_ms + 3_600_000].map(|close_time_ms| {
+        let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(1))]);
+        let terms =
+            DrawTerms { name, ticket_price: Amount(1), ticket_cap: 9, close_time_ms, prizes };
+        fixture.sign_operation(0, 5, Operation::CreateDraw(terms.into()))
+    });
+    node.apply_block(&node.build_block(&creations, now_ms - 30_000));
+    for (draw, expected) in [(0, Err((400, DrawClosed))), (1, Ok(vec![Pending]))] {
+        let purchase = Operation::BuyTickets { draw: DrawId(draw), ticket_count: 1 };
+        assert_eq!(
+            node.api.submit_transactions(&[fixture.sign_operation(1, 5, purchase)]).await,
+            expected
+        );
+    }
+}
+
+#[tokio::test]
 async fn accepts_the_single_transaction_form() {
     let fixture = Fixture::new();
     let node = fixture.start_node().await;
@@ -102,7 +140,7 @@ async fn refuses_transactions_while_the_pending_set_is_full() {
         let terms = DrawTerms {
             name: format!("{index:08}"),
             ticket_price: Amount(1),
-            ticket_cap: 1,
+            ticket_cap: 256,
             close_time_ms: 0,
             prizes: vec![Prize::Coins(Amount(u64::MAX)); MAX_PRIZE_COUNT],
         };
@@ -140,7 +178,7 @@ async fn verifies_batches_and_filters_candidates() {
     };
     let sign_transfer = |sender, expiry| Entry::Account(fixture.sign_transfer(sender, expiry, 0));
     let executable = [sign_heartbeat(1), sign_transfer(2, 2), sign_transfer(2, 62)];
-    let not_executable = [Entry::Account(included), sign_transfer(0, 1), sign_transfer(0, 63)];
+    let not_executable = [Entry::Account(included), sign_transfer(0, 1), sign_transfer(0, 1_443)];
     let invalid = [
         sign_heartbeat(2),
         sign_transfer(9, 5),

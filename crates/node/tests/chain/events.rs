@@ -200,7 +200,7 @@ async fn delivers_a_height_of_several_pages_to_a_reader_that_starts_late() {
     let mut node = fixture.start_node().await;
     let mut reader = open_events(&node, "topics=draw").await;
     let draws: Vec<_> = (0..DRAW_COUNT).map(|name| sign_draw(&fixture, name, 11)).collect();
-    for (transactions, timestamp_ms) in [(&draws[..], 10), (&[], 11), (&[], 12)] {
+    for (transactions, timestamp_ms) in [(&draws[..], 10), (&[], 3_011), (&[], 3_012)] {
         node.apply_block(&node.build_block(transactions, timestamp_ms));
     }
     node.commit_empty_blocks(130);

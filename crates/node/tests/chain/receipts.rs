@@ -95,7 +95,7 @@ async fn completes_concurrent_long_polls_when_the_certificate_arrives() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
     let transactions: Vec<_> =
-        (0..3000).map(|amount| fixture.sign_transfer(0, 9, amount)).collect();
+        (0..3000).map(|index| fixture.sign_transfer(0, 9, 600_000 + index)).collect();
     let queries: Vec<_> = transactions.iter().map(|entry| fixture.create_query(entry)).collect();
     let mut polls = JoinSet::new();
     for queries in queries.chunks(30) {
@@ -110,4 +110,17 @@ async fn completes_concurrent_long_polls_when_the_certificate_arrives() {
 
     let statuses: Vec<_> = polls.join_all().await.iter().flat_map(verify_response).collect();
     assert_eq!(statuses.iter().filter(|status| matches!(status, Applied | Failed)).count(), 3000);
+}
+
+#[tokio::test]
+async fn finds_a_receipt_that_is_far_below_its_expiry_before_and_after_that() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let transaction = [fixture.sign_transfer(0, 90, 1)];
+    node.commit_transactions(&transaction);
+    let query = [fixture.create_query(&transaction[0])];
+    for block_count in [1, 90] {
+        node.commit_empty_blocks(block_count);
+        assert_eq!(verify_response(&node.api.get_receipts(&query, 0).await), [Applied]);
+    }
 }

@@ -306,38 +306,43 @@ async fn does_not_store_a_block_that_does_not_extend_the_state() {
 /// Without the closing budget, one block would settle these draws with 69 MB of results. Blocks of
 /// the maximum size would need 7 heights for the same transactions.
 #[tokio::test]
-async fn settles_45_000_draws_in_bounded_records_across_a_restart() {
-    const DRAW_COUNT: u32 = 45_000;
+async fn settles_4_200_draws_in_bounded_records_across_a_restart() {
+    const DRAW_COUNT: u32 = 4_200;
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
     let terms = DrawTerms {
         name: String::new(),
         ticket_price: Amount(0),
-        ticket_cap: u32::MAX,
+        ticket_cap: 256,
         close_time_ms: u64::MAX,
         prizes: vec![Prize::Coins(Amount(0)); MAX_PRIZE_COUNT],
     };
     // Execution checks no signature.
-    let template = fixture.sign_transfer(0, 1, 0);
-    let create_transactions = |salt| {
-        let purchase = Operation::BuyTickets { draw: DrawId(salt), ticket_count: u32::MAX };
-        [Operation::CreateDraw(terms.clone().into()), purchase].map(|operation| Transaction {
-            body: TransactionBody { salt, operation, ..template.body },
-            ..template
-        })
+    let template = fixture.sign_transfer(0, 9, 0);
+    let create_transaction = |index: u32, operation| {
+        let body = TransactionBody { salt: index.into(), operation, ..template.body.clone() };
+        Transaction::new(body, template.signature)
     };
-    node.commit_transactions(&Vec::from_iter((0..DRAW_COUNT).flat_map(create_transactions)));
+    let create_draw =
+        |index| create_transaction(index, Operation::CreateDraw(terms.clone().into()));
+    for creations in Vec::from_iter((0..DRAW_COUNT).map(create_draw)).chunks(600) {
+        node.commit_transactions(creations);
+    }
+    let buy_tickets = |index| {
+        create_transaction(index, Operation::BuyTickets { draw: DrawId(index), ticket_count: 256 })
+    };
+    node.commit_transactions(&Vec::from_iter((0..DRAW_COUNT).map(buy_tickets)));
     node.commit_empty_blocks(1);
     let expected_statement = node.get_statement();
     node.stop_node().await;
 
     let mut node = fixture.start_node().await;
     assert_eq!(node.get_statement(), expected_statement);
-    node.commit_empty_blocks(44);
+    node.commit_empty_blocks(4);
     node.stop_node().await;
     let log = HeightLog::open(fixture.get_data_path("results")).unwrap();
     let mut settled_ids = Vec::new();
-    for height in 2..=46 {
+    for height in 9..=13 {
         let record = log.read(height).unwrap().unwrap();
         assert!(record.len() < 8 << 20, "height {height} has {} bytes", record.len());
         let results: BlockResults = decode_versioned(&record).unwrap();

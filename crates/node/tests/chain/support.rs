@@ -45,17 +45,27 @@ impl Fixture {
         let identities: Vec<_> = (0..4).map(get_identity).collect();
         let registrations = (identities.iter())
             .map(|identity| identity.create_registration("127.0.0.1:1".into(), AccountId(3)));
-        let parameters = Parameters { round_interval_ms, group_count: 3, ..Parameters::default() };
+        let parameters = Parameters {
+            round_interval_ms,
+            group_count: 3,
+            state_byte_price: Amount(0),
+            ..Parameters::default()
+        };
         let ceremony = Ceremony::new(parameters, registrations.collect(), 4).unwrap();
         let ceremony = run_local_ceremony(ceremony, &identities, |_| {}).unwrap();
         let mut ledger = LedgerBuilder::new();
         ledger.set_bonded_coins(ceremony.membership.compute_bonded_coins());
         for (index, balance) in (0..).zip(BALANCES) {
             let public_key = get_account_key(index).get_public_key();
-            ledger.add_account(Account { public_key, balance: Amount(balance) });
+            ledger.add_account(Account::new(public_key, Amount(balance)));
         }
         let genesis_directory = directory.path().join("genesis");
-        let genesis = Genesis::write(&genesis_directory, &ceremony, &ledger.build().unwrap(), 1);
+        let genesis = Genesis::write(
+            &genesis_directory,
+            &ceremony,
+            &ledger.build(ceremony.membership.get_parameters()).unwrap(),
+            1,
+        );
         let pool = rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
         let options = ChainOptions {
             data_directory: directory.path().join("data"),
@@ -96,7 +106,7 @@ impl Fixture {
     }
 
     pub fn sign_operation(&self, sender: u32, expiry: u64, operation: Operation) -> Transaction {
-        TransactionBody { sender: AccountId(sender), expiry: Height(expiry), salt: 0, operation }
+        TransactionBody::new(AccountId(sender), Height(expiry), 0, Amount(10_000), operation)
             .sign(&self.genesis.chain_id, &get_account_key(sender))
     }
 

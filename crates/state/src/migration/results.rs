@@ -1,8 +1,8 @@
 //! The results of a block of version 1 as those of version 2.
 
 use dervanta_ledger::ExecutedBlock;
-use dervanta_types::BlockResults;
 use dervanta_types::encoding::{DecodeError, decode, decode_versioned};
+use dervanta_types::{BlockResults, Receipt};
 use dervanta_version1 as version1;
 
 use super::reencode;
@@ -17,9 +17,22 @@ pub fn decode_results(record: &[u8]) -> Result<BlockResults, DecodeError> {
 
 pub(super) fn migrate_executed_block(source: version1::ledger::ExecutedBlock) -> ExecutedBlock {
     let version1::ledger::ExecutedBlock { results, receipt_tree, retired_tree } = source;
-    ExecutedBlock { results: migrate_results(&results), receipt_tree, retired_tree }
+    let results = migrate_results(&results);
+    ExecutedBlock { draw_tree: results.build_draw_tree(), results, receipt_tree, retired_tree }
 }
 
 fn migrate_results(source: &version1::types::BlockResults) -> BlockResults {
-    reencode(source)
+    let migrate_receipt = |receipt| {
+        let (transaction_id, outcome) = reencode(receipt);
+        Receipt { transaction_id, outcome, fee: None }
+    };
+    BlockResults {
+        height: source.height,
+        receipts: source.receipts.iter().map(migrate_receipt).collect(),
+        retired_ids: source.retired_ids.clone(),
+        inclusion_distances: Vec::new(),
+        finished_draws: Vec::new(),
+        settled_draws: reencode(&source.settled_draws),
+        draw_changes: reencode(&source.draw_changes),
+    }
 }

@@ -3,18 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_client::{Client, SendOptions, SendOutcome};
+use dervanta_client::{Client, Quote, SendOptions, SendOutcome};
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_types::api::MAX_REQUEST_ENTRY_COUNT;
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{Height, MAX_EXPIRY_DISTANCE, TransactionBody};
+use dervanta_types::{Height, MAX_EXPIRY_DISTANCE};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::{PlayerOptions, RecordLog, Request, Session};
 use crate::history::TransactionRecord;
 
-/// Distance from the known height to the expiry. A node that lags by the remainder still accepts it.
+/// Greatest distance from the known height to the expiry, which bounds the wait for an outcome.
 pub(crate) const EXPIRY_DISTANCE: u64 = MAX_EXPIRY_DISTANCE - 10;
 /// Longer than any run: [`Sender::drain_batches`] decides when a batch is abandoned.
 const SEND_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 60 * 60);
@@ -24,8 +24,6 @@ pub(crate) struct Sender<'a> {
     session: &'a Session,
     client: &'a Client,
     players: PlayerOptions,
-    /// Starts at random and not from the seed, so that a repeated seed or trace gives new IDs.
-    next_salt: u32,
     /// One reading of both clocks. Send times derive from it, so they never decrease.
     clock_origin: (Instant, u64),
     records: Arc<RecordLog>,
@@ -41,8 +39,7 @@ impl<'a> Sender<'a> {
         records: Arc<RecordLog>,
     ) -> Self {
         let clock_origin = (Instant::now(), get_unix_time_ms());
-        let (next_salt, batches) = (rand::random(), JoinSet::new());
-        Self { session, client, players, next_salt, clock_origin, records, batches }
+        Self { session, client, players, clock_origin, records, batches: JoinSet::new() }
     }
 
     /// Returns the time from which send times are rounded to milliseconds.
@@ -77,13 +74,19 @@ impl<'a> Sender<'a> {
     fn send_batch(&mut self, requests: Vec<(Instant, Request)>) {
         let Session { history, keyring, manifest, .. } = self.session;
         let (model, chain_id) = (history.read_model(), manifest.chain_id);
-        let height = model.get_height().max(self.client.get_highest_height());
-        let expiry = Height(height.0 + EXPIRY_DISTANCE);
+        let timestamp_ms =
+            model.get_timestamp_ms(model.get_height()).expect("the height is replayed");
+        let quote = Quote {
+            height: model.get_height().max(self.client.get_highest_height()),
+            timestamp_ms,
+            prices: model.prices,
+            parameters: self.client.get_genesis().parameters.clone(),
+        };
+        let expiry = quote.get_default_expiry().min(Height(quote.height.0 + EXPIRY_DISTANCE));
         let (origin, origin_ms) = self.clock_origin;
         let (mut new_records, mut scheduled_times, mut bodies) = (vec![], vec![], vec![]);
         for (scheduled_time, Request { sender, operation }) in requests {
-            self.next_salt = self.next_salt.wrapping_add(1);
-            let body = TransactionBody { sender, expiry, salt: self.next_salt, operation };
+            let body = quote.create_body(sender, expiry, operation);
             new_records.push(TransactionRecord {
                 id: body.compute_id(&chain_id),
                 scheduled_ms: origin_ms + (scheduled_time - origin).as_millis() as u64,

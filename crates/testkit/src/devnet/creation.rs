@@ -15,7 +15,7 @@ use dervanta_membership::local_ceremony::{Progress, run_local_ceremony};
 use dervanta_node::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{Account, AccountId, Amount, Item, Owner};
+use dervanta_types::{Account, AccountId, Amount, Item};
 use rayon::prelude::*;
 
 use super::configuration::Configuration;
@@ -138,14 +138,14 @@ fn build_ledger(configuration: &Configuration) -> Result<Ledger> {
     let mut builder = LedgerBuilder::new();
     builder.set_bonded_coins(Amount(configuration.parameters.bond.0 * u64::from(*node_count)));
     for public_key in public_keys {
-        builder.add_account(Account { public_key, balance: ACCOUNT_BALANCE });
+        builder.add_account(Account::new(public_key, ACCOUNT_BALANCE));
     }
     for index in 0..*item_count {
         let issuer = AccountId(index % account_count);
         let name = format!("Item type {}", index % ITEM_NAME_COUNT);
-        builder.add_item(Item { owner: Owner::Account(issuer), issuer, price: None, name });
+        builder.add_item(Item::new(issuer, name));
     }
-    Ok(builder.build()?)
+    Ok(builder.build(&configuration.parameters)?)
 }
 
 fn write_wallets(layout: &Layout, configuration: &Configuration) -> Result<()> {

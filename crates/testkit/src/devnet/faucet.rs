@@ -163,10 +163,14 @@ impl Faucet {
         let execution = result.map_err(convert_client_error)?;
         match (execution.outcome, request.account) {
             (
-                SendOutcome::Final { height, outcome: Outcome::Applied(Created::Account(account)) },
+                SendOutcome::Final {
+                    height,
+                    outcome: Outcome::Applied(Created::Account(account)),
+                    ..
+                },
                 _,
             )
-            | (SendOutcome::Final { height, outcome: Outcome::Applied(_) }, Some(account)) => {
+            | (SendOutcome::Final { height, outcome: Outcome::Applied(_), .. }, Some(account)) => {
                 Ok(Grant { account, amount, height })
             }
             (SendOutcome::Final { outcome: Outcome::Failed(failure), .. }, _) => {

@@ -51,7 +51,7 @@ impl Probe {
     ) -> Result<(Height, Outcome)> {
         let options = SendOptions { timeout, first_endpoint_index: Some(first_index) };
         match self.client.send_transaction(transaction, options).await {
-            SendOutcome::Final { height, outcome } => Ok((height, outcome)),
+            SendOutcome::Final { height, outcome, .. } => Ok((height, outcome)),
             SendOutcome::Unknown => bail!("a new transaction has no receipt after {timeout:.1?}"),
             outcome => bail!("a new transaction has outcome {outcome:?}; expected a receipt"),
         }

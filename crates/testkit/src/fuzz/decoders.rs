@@ -9,7 +9,7 @@ use dervanta_crypto::dkg::{self, Complaint, Dealing, DecodedDealing, DecryptionK
 use dervanta_ledger::Ledger;
 use dervanta_node::PeerMessage;
 use dervanta_types::api::*;
-use dervanta_types::encoding::{Versioned, decode_versioned, encode_versioned};
+use dervanta_types::encoding::{Versioned, decode_versioned, encode, encode_versioned};
 use dervanta_types::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -79,24 +79,33 @@ pub const SAFETY_RECORD: Target = Target {
 pub const TRANSACTION: Target = Target {
     name: "transaction",
     check_input: |input| {
-        let Some(transaction) = decode_and_reencode::<Transaction>(input) else { return false };
-        if transaction.body.operation.check_form().is_err() {
+        let Ok(transaction) = Transaction::from_bytes(input) else { return false };
+        let canonical = encode(&transaction);
+        assert!(
+            canonical.len() <= input.len() && canonical.len() == transaction.body.get_signed_size()
+        );
+        assert_eq!(Transaction::from_bytes(&canonical).as_ref(), Ok(&transaction));
+        if transaction.body.check_form().is_err() {
             return false;
         }
-        assert!(encode_versioned(&transaction).len() <= MAX_TRANSACTION_BYTES);
+        assert!(canonical.len() <= MAX_TRANSACTION_BYTES);
         let mut ledger = FIXTURE.ledger.clone();
         execute_next_block(&mut ledger, ChainId([0; 32]), &[transaction]);
         assert_eq!(ledger.compute_total_coins(), FIXTURE.ledger.compute_total_coins());
         assert_snapshot_round_trip(&ledger);
         true
     },
-    create_seeds: || FIXTURE.transactions.iter().map(encode_versioned).collect(),
+    create_seeds: || FIXTURE.transactions.iter().map(encode).collect(),
 };
 
 /// A ledger snapshot from a peer.
 pub const SNAPSHOT: Target = Target {
     name: "snapshot",
-    check_input: |input| Ledger::read_snapshot(input).inspect(assert_snapshot_round_trip).is_ok(),
+    check_input: |input| {
+        Ledger::read_snapshot(input, &FIXTURE.ledger.get_summary())
+            .inspect(assert_snapshot_round_trip)
+            .is_ok()
+    },
     create_seeds: || vec![encode_snapshot(&FIXTURE.ledger)],
 };
 
@@ -107,7 +116,8 @@ fn encode_snapshot(ledger: &Ledger) -> Vec<u8> {
 }
 
 fn assert_snapshot_round_trip(ledger: &Ledger) {
-    let loaded = Ledger::read_snapshot(&*encode_snapshot(ledger)).expect("the state is valid");
+    let loaded = Ledger::read_snapshot(&*encode_snapshot(ledger), &ledger.get_summary())
+        .expect("the state is valid");
     assert_eq!(loaded.get_summary(), ledger.get_summary());
 }
 

@@ -28,10 +28,10 @@ pub(super) struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let account_key = ed25519::SigningKey::from_seed(&[1; 32]);
-        let account = Account { public_key: account_key.get_public_key(), balance: Amount(1000) };
+        let account = Account::new(account_key.get_public_key(), Amount(10_000));
         let mut builder = LedgerBuilder::new();
         (0..ACCOUNT_COUNT).for_each(|_| builder.add_account(account));
-        let mut ledger = builder.build().expect("the accounts are valid");
+        let mut ledger = builder.build(&Parameters::default()).expect("the accounts are valid");
 
         let group_secret = bls::SecretKey::from_seed(&[2; 32]);
         let group = GroupKey { group_id: GroupId(0), public_key: group_secret.get_public_key() };
@@ -55,8 +55,8 @@ impl Fixture {
 
         // Half of the IDs retire in block 1, and the others stay in the replay set.
         let sign_operation = |(salt, operation)| {
-            let expiry = Height(1 + u64::from(salt % 2));
-            TransactionBody { sender: AccountId(0), expiry, salt, operation }
+            let expiry = Height(1 + salt % 2);
+            TransactionBody::new(AccountId(0), expiry, salt, Amount(10_000), operation)
                 .sign(&chain_id, &account_key)
         };
         let transactions: Vec<_> =
@@ -75,7 +75,6 @@ impl Fixture {
         history.append_entry(build_history_entry(
             record,
             &block,
-            &ledger,
             &KeyLog::create_initial(&[group]),
         ));
 
@@ -136,7 +135,7 @@ pub(super) fn execute_next_block(
         parent_timestamp_ms: height.0 - 1,
         randomness: Hash::ZERO,
         fee_recipient: AccountId(1),
-        transaction_fee: Amount(1),
+        parameters: &Parameters::default(),
     };
     ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry)
 }

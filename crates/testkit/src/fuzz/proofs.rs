@@ -21,7 +21,7 @@ pub const PROOF: Target = Target {
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum Claim {
-    State(CertifiedState),
+    State(Box<CertifiedState>),
     Beacon(BeaconResponse),
     Account(AccountId, RecordProof<Account>),
     Item(ItemId, RecordProof<Item>),
@@ -40,7 +40,7 @@ fn verify_claim(claim: Claim) -> Result<(), VerificationError> {
     match claim {
         Claim::State(claimed) => {
             verifier.verify_state(&claimed)?;
-            assert_eq!(claimed, FIXTURE.state);
+            assert_eq!(*claimed, FIXTURE.state);
         }
         Claim::Beacon(beacon) => {
             assert_eq!(
@@ -58,12 +58,16 @@ fn verify_claim(claim: Claim) -> Result<(), VerificationError> {
             let draw = verifier.verify_record(&state, id.0, &proof)?;
             assert_eq!(Some(&draw), ledger.get_draw(id).as_ref());
             verifier.verify_tickets(&draw, &purchases, &|_| ())?;
-            assert_eq!(Some(&purchases[..]), ledger.get_purchases(id));
+            assert_eq!(Some(purchases), ledger.get_purchases(id));
         }
         Claim::Receipt(transaction_id, proof) => {
             let (height, outcome) = verifier.verify_receipt(&state, &transaction_id, &proof)?;
             assert_eq!(height, results.height);
-            assert!(results.receipts.contains(&Receipt { transaction_id, outcome }));
+            assert!(results.receipts.contains(&Receipt {
+                transaction_id,
+                outcome,
+                ..proof.receipt.leaf
+            }));
         }
         Claim::Expiry(id, expiry, proof) => {
             verifier.verify_expiry(&state, &id, expiry, &proof)?;
@@ -78,11 +82,11 @@ fn create_seeds() -> Vec<Vec<u8>> {
     const EXISTS: &str = "the fixture holds the record";
     let ledger = &FIXTURE.ledger;
     let (account, item, draw) = (AccountId(ACCOUNT_COUNT - 1), ItemId(1), DrawId(0));
-    let purchases = ledger.get_purchases(draw).expect(EXISTS).to_vec();
+    let purchases = ledger.get_purchases(draw).expect(EXISTS);
     let receipt_proof = FIXTURE.prove_receipt(3);
     let (expired_id, expiry_proof) = FIXTURE.prove_expiry();
     let claims = [
-        Claim::State(FIXTURE.state),
+        Claim::State(Box::new(FIXTURE.state)),
         Claim::Beacon(FIXTURE.beacon.clone()),
         Claim::Account(account, ledger.prove_account(account).expect(EXISTS)),
         Claim::Item(item, ledger.prove_item(item).expect(EXISTS)),

@@ -195,7 +195,7 @@ impl Checker {
     pub fn check_transaction(&mut self, model: &Model, record: &TransactionRecord) {
         let (id, reported, replayed) = (record.id, &record.outcome, model.get_receipt(&record.id));
         let kind = match *reported {
-            SendOutcome::Final { height, outcome } if replayed != Some((height, outcome)) => {
+            SendOutcome::Final { height, outcome, .. } if replayed != Some((height, outcome)) => {
                 ReceiptMismatch
             }
             SendOutcome::Expired | SendOutcome::Refused(_) if replayed.is_some() => {

@@ -11,29 +11,33 @@ pub(super) fn is_sold_out(draw: &Draw) -> bool {
 impl Model {
     /// Returns whether the current block can sell tickets of `draw`, or cancel it.
     pub(super) fn is_on_sale(&self, draw: &Draw) -> bool {
-        let parent_height = Height(self.get_height().0 - 1);
-        let is_overdue = Some(draw.terms.close_time_ms) <= self.get_timestamp_ms(parent_height);
+        let height = self.get_height();
+        let get_delay_ms = |height| {
+            let timestamp_ms = self.get_timestamp_ms(height).expect("the height is replayed");
+            i128::from(timestamp_ms) - i128::from(draw.terms.close_time_ms)
+        };
+        let is_overdue = get_delay_ms(Height(height.0 - 1)) >= self.get_tolerance_ms().into()
+            || get_delay_ms(height) > MAX_SALE_DELAY_MS.into();
         draw.status == DrawStatus::Open && !is_sold_out(draw) && !is_overdue
     }
 
-    /// Starts the block's budget for sold-out draws, and spends it on those of earlier blocks.
-    pub(super) fn close_waiting_sold_out_draws(&mut self) {
-        self.sold_out_cost = 0;
-        for id in self.list_open_draws(is_sold_out) {
-            self.close_sold_out_draw(id);
-        }
+    fn get_tolerance_ms(&self) -> u64 {
+        (6 * self.parameters.network_delay_ms).min(30_000)
     }
 
-    /// Closes the sold-out draw `id`, unless the budget is spent.
-    pub(super) fn close_sold_out_draw(&mut self, id: DrawId) {
-        if self.sold_out_cost < CLOSING_BUDGET {
-            self.sold_out_cost += self.close_draw(id);
+    /// Closes the sold-out draws until the block's budget for them is spent.
+    pub(super) fn close_sold_out_draws(&mut self) {
+        for id in self.list_open_draws(is_sold_out) {
+            if self.totals.sold_out_cost < CLOSING_BUDGET {
+                self.totals.sold_out_cost += self.close_draw(id);
+            }
         }
     }
 
     pub(super) fn close_due_draws(&mut self, timestamp_ms: u64) {
+        let due_time_ms = timestamp_ms.saturating_sub(self.get_tolerance_ms());
         let mut ids = self
-            .list_open_draws(|draw| !is_sold_out(draw) && draw.terms.close_time_ms <= timestamp_ms);
+            .list_open_draws(|draw| !is_sold_out(draw) && draw.terms.close_time_ms <= due_time_ms);
         ids.sort_by_key(|id| (self.draws.get_records()[id.to_index()].terms.close_time_ms, *id));
         let mut total_cost = 0;
         for id in ids {
@@ -57,6 +61,7 @@ impl Model {
         let closing_height = self.get_height();
         let draw = self.draws.edit_record(id.to_index());
         draw.status = DrawStatus::Closed { closing_height };
+        draw.status_height = closing_height;
         let prize_cost = PRIZE_SETTLEMENT_COST * draw.terms.prizes.len() as u64;
         PRIZE_SETTLEMENT_COST + prize_cost + self.ticket_lists[&id].len() as u64
     }

@@ -5,6 +5,7 @@
 
 mod block_source;
 mod closing;
+mod fees;
 mod model;
 mod operations;
 mod table;

@@ -1,10 +1,12 @@
 //! The state of the model, and the order of the steps in a block.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use dervanta_crypto::Hash;
+use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::*;
 
+use super::fees::{measure_draw, measure_item, measure_reservation};
 use super::table::Table;
 use super::winners::compute_winners;
 
@@ -37,30 +39,59 @@ pub struct Model {
     pub bonds: BondTotals,
     /// The ticket list of each draw that is open or closed.
     pub(super) ticket_lists: BTreeMap<DrawId, Vec<Purchase>>,
-    /// The settlement cost of the sold-out draws that the last block closed.
-    pub(super) sold_out_cost: u64,
+    /// The finished draws that are still in the state, by the height at which they finished.
+    finished_draws: BTreeSet<(Height, DrawId)>,
+    finished_draw_bytes: u64,
+    pub(super) totals: BlockTotals,
+    pub(super) burned: u64,
+    pub(super) state_bytes: u64,
+    pub(super) congestion: u64,
+    /// The prices of the next block.
+    pub prices: Prices,
     receipts: HashMap<TransactionId, (Height, Outcome)>,
+    /// Number of included, unexpired transactions with each expiry.
+    pub(super) counts_by_expiry: HashMap<Height, u64>,
     /// The timestamp of each height from 0.
     timestamps_ms: Vec<u64>,
     chain_id: ChainId,
-    transaction_fee: Amount,
+    pub(super) parameters: Parameters,
+}
+
+/// What the current block has used of its limits, and its proposer's reward.
+#[derive(Default)]
+pub(super) struct BlockTotals {
+    pub sold_out_cost: u64,
+    pub cancellation_cost: u64,
+    pub created_bytes: u64,
+    pub paid_bytes: u64,
+    pub reward: u64,
 }
 
 impl Model {
     /// Returns the state at height 0 of the chain of `header`, with the given allocation.
     pub fn new(header: &GenesisHeader, accounts: Vec<Account>, items: Vec<Item>) -> Self {
-        Self {
+        let item_bytes = items.iter().map(|item| measure_item(&item.name));
+        let mut model = Self {
+            state_bytes: ACCOUNT_STATE_BYTES * accounts.len() as u64 + item_bytes.sum::<u64>(),
             accounts: Table::new(accounts),
             items: Table::new(items),
             draws: Table::new(Vec::new()),
             bonds: header.state.get_summary().expect("genesis has version 2").ledger.bonds,
             ticket_lists: BTreeMap::new(),
-            sold_out_cost: 0,
+            finished_draws: BTreeSet::new(),
+            finished_draw_bytes: 0,
+            totals: BlockTotals::default(),
+            burned: 0,
+            congestion: 0,
+            prices: Prices::default(),
+            counts_by_expiry: HashMap::new(),
             receipts: HashMap::new(),
             timestamps_ms: vec![header.timestamp_ms],
             chain_id: header.compute_chain_id(),
-            transaction_fee: header.parameters.transaction_fee,
-        }
+            parameters: header.parameters.clone(),
+        };
+        model.update_prices();
+        model
     }
 
     /// Returns the height of the last replayed block.
@@ -78,16 +109,20 @@ impl Model {
         self.receipts.get(id).copied()
     }
 
-    /// Returns the sum of all balances, escrowed prizes, unsettled ticket revenue and bonds.
+    /// Returns the sum of all balances, escrowed prizes, unsettled revenue and deposits, bonds and
+    /// burned fees.
     pub fn compute_total_coins(&self) -> u128 {
         let mut total: u128 =
             self.accounts.get_records().iter().map(|account| u128::from(account.balance.0)).sum();
         for id in self.ticket_lists.keys() {
             let draw = &self.draws.get_records()[id.to_index()];
             total += u128::from(draw.ticket_count) * u128::from(draw.terms.ticket_price.0);
-            total += sum_coin_prizes(&draw.terms.prizes);
+            total += sum_coin_prizes(&draw.terms.prizes) + u128::from(draw.deposit.0);
         }
-        total + u128::from(self.bonds.bonded.0) + u128::from(self.bonds.forfeited.0)
+        total
+            + u128::from(self.bonds.bonded.0)
+            + u128::from(self.bonds.forfeited.0)
+            + u128::from(self.burned)
     }
 
     /// Records the `penalties` of the last replayed block.
@@ -109,65 +144,98 @@ impl Model {
         self.draws.begin_block();
         let height = self.get_height();
 
+        self.totals = BlockTotals::default();
+        self.remove_finished_draws();
         self.settle_closed_draws(&input.randomness);
-        self.close_waiting_sold_out_draws();
+        self.close_sold_out_draws();
         let mut executions = Vec::new();
-        let mut total_fee = 0;
         for body in transactions {
             let transaction_id = body.compute_id(&self.chain_id);
-            let Some(sender) = self.accounts.get_record(body.sender.to_index()) else { continue };
-            let is_in_window = (height.0..=height.0 + MAX_EXPIRY_DISTANCE).contains(&body.expiry.0);
-            if !is_in_window
-                || self.receipts.contains_key(&transaction_id)
-                || body.operation.check_form().is_err()
+            if !self.receipts.contains_key(&transaction_id)
+                && let Some((outcome, fee)) =
+                    self.charge_and_apply(body, input.timestamp_ms, registry)
             {
-                continue;
+                self.receipts.insert(transaction_id, (height, outcome));
+                *self.counts_by_expiry.entry(body.expiry).or_default() += 1;
+                executions.push((body, Receipt { transaction_id, outcome, fee: Some(fee) }));
             }
-            let fee = self.transaction_fee.0.min(sender.balance.0);
-            self.accounts.edit_record(body.sender.to_index()).balance.0 -= fee;
-            total_fee += fee;
-            let result = if fee < self.transaction_fee.0 {
-                Err(Failure::InsufficientFee)
-            } else {
-                self.apply_operation(body.sender, &body.operation, input.timestamp_ms, registry)
-            };
-            let outcome = result.map_or_else(Outcome::Failed, Outcome::Applied);
-            self.receipts.insert(transaction_id, (height, outcome));
-            executions.push((body, Receipt { transaction_id, outcome }));
         }
+        self.hash_ticket_lists();
+        self.close_sold_out_draws();
         self.close_due_draws(input.timestamp_ms);
-        self.credit_account(input.fee_recipient, total_fee);
+        self.credit_account(input.fee_recipient, self.totals.reward);
+        self.state_bytes += REPLAY_STATE_BYTES * executions.len() as u64;
+        self.state_bytes -= REPLAY_STATE_BYTES * self.counts_by_expiry.remove(&height).unwrap_or(0);
+        self.update_prices();
         ReplayedBlock { executions }
+    }
+
+    /// Hashes the whole ticket list of each draw that the block has changed.
+    fn hash_ticket_lists(&mut self) {
+        for index in self.draws.iter_last_changes().collect::<Vec<_>>() {
+            let Some(purchases) = self.ticket_lists.get(&DrawId(index as u32)) else { continue };
+            let mut first_ticket = 0;
+            let leaf_hashes = purchases.chunks(PURCHASES_PER_LEAF).map(|leaf| {
+                let hash = hash_leaf_value(&(first_ticket, leaf));
+                first_ticket += leaf.iter().map(|purchase| purchase.ticket_count).sum::<u32>();
+                hash
+            });
+            let root = MerkleTree::from_leaves(leaf_hashes).get_root();
+            self.draws.edit_record(index).ticket_list_hash = root.hash;
+        }
+    }
+
+    fn remove_finished_draws(&mut self) {
+        while self.finished_draw_bytes > self.parameters.recent_draw_bytes.into()
+            && let Some((_, id)) = self.finished_draws.pop_first()
+        {
+            let size_bytes = measure_draw(&self.draws.get_records()[id.to_index()].terms);
+            self.finished_draw_bytes -= size_bytes;
+            self.state_bytes -= size_bytes;
+            self.draws.remove_record(id.to_index());
+        }
     }
 
     fn settle_closed_draws(&mut self, randomness: &Hash) {
         for id in self.ticket_lists.keys().copied().collect::<Vec<_>>() {
             let draw = &self.draws.get_records()[id.to_index()];
             let DrawStatus::Closed { closing_height } = draw.status else { continue };
-            let Draw { creator, terms, ticket_count, .. } = draw.clone();
-            let purchases = self.ticket_lists.remove(&id).expect("id is a key of ticket_lists");
-            let winners = compute_winners(randomness, id, &purchases, terms.prizes.len());
-            for (index, prize) in terms.prizes.iter().enumerate() {
-                self.pay_prize(prize, winners.get(index).map_or(creator, |winner| winner.account));
+            let winners =
+                compute_winners(randomness, id, &self.ticket_lists[&id], draw.terms.prizes.len());
+            self.finish_draw(id, DrawStatus::Settled { closing_height, winners });
+        }
+    }
+
+    /// Gives the draw `id` its final `status`, and pays out its escrow.
+    pub(super) fn finish_draw(&mut self, id: DrawId, status: DrawStatus) {
+        let height = self.get_height();
+        let draw = self.draws.edit_record(id.to_index());
+        (draw.status, draw.status_height) = (status, height);
+        let Draw { creator, terms, ticket_count, deposit, status, .. } = draw.clone();
+        let winners =
+            if let DrawStatus::Settled { winners, .. } = status { winners } else { vec![] };
+        for (index, prize) in terms.prizes.iter().enumerate() {
+            let recipient = winners.get(index).map_or(creator, |winner| winner.account);
+            match *prize {
+                Prize::Coins(amount) => self.credit_account(recipient, amount.0),
+                Prize::Item(item) => self.move_item(item, creator, recipient),
             }
-            self.credit_account(creator, u64::from(ticket_count) * terms.ticket_price.0);
-            self.draws.edit_record(id.to_index()).status =
-                DrawStatus::Settled { closing_height, winners };
         }
+        self.credit_account(creator, u64::from(ticket_count) * terms.ticket_price.0 + deposit.0);
+        self.ticket_lists.remove(&id);
+        self.state_bytes -= measure_reservation(&terms);
+        self.finished_draws.insert((height, id));
+        self.finished_draw_bytes += measure_draw(&terms);
     }
 
-    pub(super) fn pay_prize(&mut self, prize: &Prize, recipient: AccountId) {
-        match *prize {
-            Prize::Coins(amount) => self.credit_account(recipient, amount.0),
-            Prize::Item(item) => self.move_item(item, Owner::Account(recipient)),
-        }
-    }
-
-    /// Changes the owner of `item` and cancels its listing.
-    pub(super) fn move_item(&mut self, item: ItemId, owner: Owner) {
+    /// Gives `item`, which `holder` held last, to `recipient` and cancels its listing.
+    pub(super) fn move_item(&mut self, item: ItemId, holder: AccountId, recipient: AccountId) {
         let item = self.items.edit_record(item.to_index());
-        item.owner = owner;
+        item.owner = Owner::Account(recipient);
         item.price = None;
+        if recipient != holder {
+            item.listing_sequence = 0;
+        }
     }
 
     /// Cannot overflow, because genesis limits the total supply to `u64::MAX`.

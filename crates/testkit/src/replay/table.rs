@@ -21,12 +21,14 @@ pub struct Table<R> {
     /// One entry for each recent block, the newest last.
     undo_log: VecDeque<UndoEntry<R>>,
     changed_indices: BTreeSet<usize>,
+    /// The height at which each removed record left the state. It stays in `records`.
+    removal_heights: BTreeMap<usize, Height>,
 }
 
 impl<R: Record + Clone> Table<R> {
     pub(super) fn new(records: Vec<R>) -> Self {
-        let changed_indices = BTreeSet::new();
-        Self { records, height: Height(0), undo_log: VecDeque::new(), changed_indices }
+        let (undo_log, changed_indices, removal_heights) = Default::default();
+        Self { records, height: Height(0), undo_log, changed_indices, removal_heights }
     }
 
     /// Returns the current records.
@@ -62,7 +64,22 @@ impl<R: Record + Clone> Table<R> {
     /// Returns the Merkle root of the table after block `height`, which must be retained.
     pub fn compute_root_at(&self, height: Height) -> MerkleRoot {
         let records: Vec<&R> = (0..).map_while(|index| self.get_record_at(index, height)).collect();
-        MerkleTree::from_leaves(records.chunks(R::RECORDS_PER_LEAF).map(hash_leaf_value)).get_root()
+        let is_removed = |index| self.removal_heights.get(&index).is_some_and(|at| *at <= height);
+        let hash_records = |(leaf_index, leaf): (usize, &[&R])| {
+            let is_empty = (leaf_index * R::RECORDS_PER_LEAF..).take(leaf.len()).all(is_removed);
+            hash_leaf_value(if is_empty { &[][..] } else { leaf })
+        };
+        let leaves = records.chunks(R::RECORDS_PER_LEAF).enumerate();
+        MerkleTree::from_leaves(leaves.map(hash_records)).get_root()
+    }
+
+    pub(super) fn is_removed(&self, index: usize) -> bool {
+        self.removal_heights.contains_key(&index)
+    }
+
+    /// Marks the record at `index` as having left the state in the current block.
+    pub(super) fn remove_record(&mut self, index: usize) {
+        self.removal_heights.insert(index, self.height);
     }
 
     pub(super) fn begin_block(&mut self) {

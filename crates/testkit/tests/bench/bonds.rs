@@ -30,7 +30,7 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
     let mut builder = LedgerBuilder::new();
     builder.add_account(account);
     builder.set_bonded_coins(ceremony.compute_bonded_coins());
-    let mut ledger = builder.build().unwrap();
+    let mut ledger = builder.build(&header.parameters).unwrap();
     let summary = header.state.get_summary().unwrap();
     header.state = GenesisState::Version2(StateSummary { ledger: ledger.get_summary(), ..summary });
     let mut model = Model::new(&header, vec![account], Vec::new());
@@ -44,11 +44,8 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
     let blocks = [vec![bond.clone(), bond, exit, withdrawal.clone()], vec![withdrawal]];
     for (height, operations) in (1..).map(Height).zip(blocks) {
         let bodies: Vec<_> = (operations.into_iter().zip(0..))
-            .map(|(operation, salt)| TransactionBody {
-                sender: owner,
-                expiry: height,
-                salt,
-                operation,
+            .map(|(operation, salt)| {
+                TransactionBody::new(owner, height, salt, Amount(10_000), operation)
             })
             .collect();
         let context = membership::BlockContext {
@@ -67,7 +64,6 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
         model.forfeit_bonds(sum_penalties(&execution.finish_block([].iter())));
 
         let mut execution = state.begin_block(&context);
-        let transaction_fee = header.parameters.transaction_fee;
         let context = BlockContext {
             chain_id,
             height,
@@ -75,7 +71,7 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
             parent_timestamp_ms: 0,
             randomness,
             fee_recipient: owner,
-            transaction_fee,
+            parameters: &header.parameters,
         };
         let transactions: Vec<_> = bodies.iter().cloned().map(add_signature).collect();
         let receipts =

@@ -38,7 +38,7 @@ impl TestHistory {
     }
 
     fn replay_block(&mut self, header: &Header) {
-        let bodies = [create_transfer(header.height.0 as u32)];
+        let bodies = [create_transfer(header.height.0)];
         let block = self.chain.execute_block(header.timestamp_ms, &bodies);
         self.checker.record_group_keys(header.height, self.chain.header.group_keys.clone());
         self.checker.check_replayed_block(&self.chain.model, header, &block, self.now_ms);
@@ -116,7 +116,7 @@ impl TestHistory {
         self.record_answer(Observation::State(statement, Box::new(ledger)));
     }
 
-    fn record_outcome(&mut self, salt: u32, outcome: SendOutcome) {
+    fn record_outcome(&mut self, salt: u64, outcome: SendOutcome) {
         let id = create_transfer(salt).compute_id(&self.chain.header.compute_chain_id());
         let record = TransactionRecord {
             id,
@@ -167,7 +167,10 @@ fn accepts_correct_history() {
         history.record_balance(1, 988);
         history.record_balance(2, 976);
         history.replay_block(&history.create_second_header());
-        history.record_outcome(1, SendOutcome::Final { height: Height(1), outcome: APPLIED });
+        history.record_outcome(
+            1,
+            SendOutcome::Final { height: Height(1), outcome: APPLIED, fee: None },
+        );
         history.record_outcome(2, SendOutcome::Unknown);
         history.record_outcome(9, SendOutcome::Expired);
         history.now_ms += 60_000;
@@ -262,7 +265,7 @@ fn flags_stale_and_regressing_reads() {
 fn flags_wrong_outcomes() {
     let failed = Outcome::Failed(Failure::SoldOut);
     for (salt, height, outcome) in [(1, 2, APPLIED), (1, 1, failed), (9, 1, APPLIED)] {
-        let outcome = SendOutcome::Final { height: Height(height), outcome };
+        let outcome = SendOutcome::Final { height: Height(height), outcome, fee: None };
         assert_violations(&[ReceiptMismatch], |history| history.record_outcome(salt, outcome));
     }
     let error = ApiError { code: ErrorCode::Overloaded, message: String::new(), height: Height(1) };

@@ -6,6 +6,13 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::fixture::{GENESIS_TIME_MS, TestChain};
 
+/// Returns a chain whose blocks never fill, and whose draws close at their close time.
+fn create_chain() -> TestChain {
+    let parameters =
+        Parameters { max_block_bytes: u32::MAX, network_delay_ms: 0, ..Parameters::default() };
+    TestChain::with_parameters(3, 0, 1 << 40, parameters)
+}
+
 fn build_draw(ticket_cap: u32, close_time_ms: u64, prize_count: usize) -> Operation {
     let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(1)); prize_count]);
     let terms = DrawTerms { name, ticket_price: Amount(1), ticket_cap, close_time_ms, prizes };
@@ -16,7 +23,9 @@ fn build_draw(ticket_cap: u32, close_time_ms: u64, prize_count: usize) -> Operat
 fn execute_operations(chain: &mut TestChain, operations: Vec<Operation>) -> Vec<Outcome> {
     let expiry = chain.model.get_height().get_next();
     let bodies: Vec<_> = (operations.into_iter().zip(0..))
-        .map(|(operation, salt)| TransactionBody { sender: AccountId(1), expiry, salt, operation })
+        .map(|(operation, salt)| {
+            TransactionBody::new(AccountId(1), expiry, salt, Amount(10_000), operation)
+        })
         .collect();
     let executions = chain.execute_block(GENESIS_TIME_MS + expiry.0, &bodies).executions;
     executions.iter().map(|(_, receipt)| receipt.outcome).collect()
@@ -24,7 +33,7 @@ fn execute_operations(chain: &mut TestChain, operations: Vec<Operation>) -> Vec<
 
 #[test]
 fn agrees_with_ledger_while_draws_wait_for_both_budgets() {
-    let (mut rng, mut chain) = (ChaCha8Rng::seed_from_u64(1), TestChain::new(3, 0, 1 << 40));
+    let (mut rng, mut chain) = (ChaCha8Rng::seed_from_u64(1), create_chain());
     let (mut has_waiting_sold_out_draw, mut has_overdue_draw) = (false, false);
     for height in 1..=12 {
         let now_ms = GENESIS_TIME_MS + height;
@@ -33,12 +42,12 @@ fn agrees_with_ledger_while_draws_wait_for_both_budgets() {
         for _ in 0..if height <= 2 { 3_500 } else { 50 } {
             let close_time_ms = now_ms + rng.random_range(1..3);
             let prize_count = rng.random_range(200..=MAX_PRIZE_COUNT);
-            operations.push(build_draw(rng.random_range(1..4), close_time_ms, prize_count));
+            operations.push(build_draw(256 * rng.random_range(1..4), close_time_ms, prize_count));
             draw_count += 1;
             for draw in [draw_count - 1, rng.random_range(0..draw_count)].map(DrawId) {
                 operations.push(match rng.random_range(0..10) {
                     0 => Operation::CancelDraw { draw },
-                    _ => Operation::BuyTickets { draw, ticket_count: 1 },
+                    _ => Operation::BuyTickets { draw, ticket_count: 256 },
                 });
             }
         }
@@ -56,7 +65,7 @@ fn agrees_with_ledger_while_draws_wait_for_both_budgets() {
 #[test]
 #[ignore = "executes 10 million transactions twice"]
 fn agrees_with_ledger_at_the_maximum_purchase_count() {
-    let mut chain = TestChain::new(3, 0, 1 << 40);
+    let mut chain = create_chain();
     execute_operations(&mut chain, vec![build_draw(u32::MAX, u64::MAX, 1)]);
     let purchase = Operation::BuyTickets { draw: DrawId(0), ticket_count: 1 };
     for _ in 0..100 {

@@ -28,6 +28,7 @@ fn sample_operation(rng: &mut ChaCha8Rng, model: &Model, now_ms: u64) -> Operati
             Operation::CreateAccount { public_key, amount }
         }
         1 => Operation::MintItem { name: "x".repeat(rng.random_range(127..131)) },
+        2 if rng.random_bool(0.3) => Operation::BurnItem { item },
         2..6 => Operation::Transfer { recipient, amount },
         6..9 => Operation::TransferItem { item, recipient },
         9..16 => Operation::ListItem { item, price: amount },
@@ -52,18 +53,39 @@ fn sample_operation(rng: &mut ChaCha8Rng, model: &Model, now_ms: u64) -> Operati
 #[test]
 fn agrees_with_ledger_on_every_reachable_failure() {
     let mut failures = HashSet::new();
-    for seed in 0..20 {
-        let (mut rng, mut chain) = (ChaCha8Rng::seed_from_u64(seed), TestChain::new(3, 4, 600));
+    for seed in 0..32_u64 {
+        // The bits of the seed select tight limits, a price of state, and small balances.
+        let select_value =
+            |bit_index: u32, values: [u64; 2]| values[(seed >> bit_index) as usize % 2];
+        let parameters = Parameters {
+            transaction_fee: Amount(2),
+            network_delay_ms: select_value(0, [0, 1]),
+            max_block_bytes: select_value(1, [1 << 20, 700]) as u32,
+            max_state_bytes: select_value(2, [1 << 30, 8_000]),
+            state_byte_price: Amount(select_value(3, [0, 1])),
+            recent_draw_bytes: 1_200,
+            ..Parameters::default()
+        };
+        let mut chain =
+            TestChain::with_parameters(3, 4, select_value(4, [600, 1 << 40]), parameters);
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut bodies: Vec<TransactionBody> = Vec::new();
         for height in 1..80 {
             let now_ms = GENESIS_TIME_MS + height;
             // The remainder repeats transactions of the previous block.
             bodies.drain(..bodies.len().saturating_sub(2));
-            bodies.extend((0..20).map(|_| TransactionBody {
-                sender: AccountId(rng.random_range(0..5)),
-                expiry: Height(height - 1 + rng.random_range(0..63)),
-                salt: 0,
-                operation: sample_operation(&mut rng, &chain.model, now_ms),
+            bodies.extend((0..20).map(|_| {
+                let max_fees = [None, Some(5), Some(u64::MAX), Some(u64::MAX)];
+                let sequence =
+                    TransactionExtension::ListingSequence(rng.random_range(0..200 << 20));
+                TransactionBody {
+                    sender: AccountId(rng.random_range(0..5)),
+                    expiry: Height(height - 1 + rng.random_range(0..63)),
+                    salt: 0,
+                    max_fee: max_fees[rng.random_range(0..4)].map(Amount),
+                    operation: sample_operation(&mut rng, &chain.model, now_ms),
+                    extensions: Vec::from_iter(rng.random_bool(0.2).then_some(sequence)),
+                }
             }));
             for (_, receipt) in chain.execute_block(now_ms, &bodies).executions {
                 if let Outcome::Failed(failure) = receipt.outcome {
@@ -72,7 +94,7 @@ fn agrees_with_ledger_on_every_reachable_failure() {
             }
         }
     }
-    assert_eq!(failures.len(), 14, "expected all but CapacityExceeded: {failures:?}");
+    assert_eq!(failures.len(), 18, "expected all but CapacityExceeded: {failures:?}");
 }
 
 #[test]

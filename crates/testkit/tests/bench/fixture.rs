@@ -19,24 +19,34 @@ pub struct TestChain {
 
 impl TestChain {
     pub fn new(account_count: u32, item_count: u32, balance: u64) -> Self {
-        let account = Account { public_key: Ed25519PublicKey([9; 32]), balance: Amount(balance) };
+        let parameters = Parameters { transaction_fee: Amount(2), ..Parameters::default() };
+        Self::with_parameters(account_count, item_count, balance, parameters)
+    }
+
+    pub fn with_parameters(
+        account_count: u32,
+        item_count: u32,
+        balance: u64,
+        parameters: Parameters,
+    ) -> Self {
+        let account = Account::new(Ed25519PublicKey([9; 32]), Amount(balance));
         let accounts = vec![account; account_count as usize];
         let create_item = |index| {
             let issuer = AccountId(index % account_count);
-            Item { owner: Owner::Account(issuer), issuer, price: None, name: "Item".to_owned() }
+            Item::new(issuer, "Item".to_owned())
         };
         let items: Vec<_> = (0..item_count).map(create_item).collect();
         let mut builder = LedgerBuilder::new();
         accounts.iter().for_each(|account| builder.add_account(*account));
         items.iter().for_each(|item| builder.add_item(item.clone()));
-        let ledger = builder.build().unwrap();
+        let ledger = builder.build(&parameters).unwrap();
 
         let group_key = bls::SecretKey::from_seed(&[1; 32]);
         let group_keys =
             vec![GroupKey { group_id: GroupId(0), public_key: group_key.get_public_key() }];
         let header = GenesisHeader {
             version: PROTOCOL_VERSION,
-            parameters: Parameters { transaction_fee: Amount(2), ..Parameters::default() },
+            parameters,
             timestamp_ms: GENESIS_TIME_MS,
             genesis_dealer_count: 1,
             state: GenesisState::Version2(StateSummary {
@@ -66,7 +76,7 @@ impl TestChain {
         let (randomness, fee_recipient) = (hash_bytes(&[&height.0.to_be_bytes()]), AccountId(0));
         let context = BlockContext {
             chain_id: self.header.compute_chain_id(),
-            transaction_fee: self.header.parameters.transaction_fee,
+            parameters: &self.header.parameters,
             height,
             timestamp_ms,
             parent_timestamp_ms: self.model.get_timestamp_ms(self.model.get_height()).unwrap(),
@@ -96,6 +106,7 @@ impl TestChain {
         );
         assert_eq!(self.model.items.compute_root_at(height), summary.items, "height {height}");
         assert_eq!(self.model.draws.compute_root_at(height), summary.draws, "height {height}");
+        assert_eq!(self.model.prices, summary.prices, "height {height}");
         assert_eq!(self.model.compute_total_coins(), self.ledger.compute_total_coins());
         block
     }
@@ -103,12 +114,12 @@ impl TestChain {
 
 /// Execution does not check signatures.
 pub fn add_signature(body: TransactionBody) -> Transaction {
-    Transaction { body, signature: Ed25519Signature([0; 64]) }
+    Transaction::new(body, Ed25519Signature([0; 64]))
 }
 
-pub fn create_transfer(salt: u32) -> TransactionBody {
+pub fn create_transfer(salt: u64) -> TransactionBody {
     let operation = Operation::Transfer { recipient: AccountId(2), amount: Amount(10) };
-    TransactionBody { sender: AccountId(1), expiry: Height(50), salt, operation }
+    TransactionBody::new(AccountId(1), Height(50), salt, Amount(10_000), operation)
 }
 
 /// Returns a header of height 1 with an empty body.

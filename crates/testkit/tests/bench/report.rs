@@ -36,6 +36,7 @@ fn create_final_record(scheduled_ms: u64, height: u64, latency_ms: u64) -> Trans
         send_lag: Duration::ZERO,
         scheduled_ms,
         outcome: SendOutcome::Final {
+            fee: Some(dervanta_types::Amount(1)),
             height: Height(height),
             outcome: Outcome::Applied(Created::Nothing),
         },

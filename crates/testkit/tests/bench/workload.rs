@@ -22,7 +22,7 @@ struct Simulation {
     /// One for each shard.
     keyrings: Vec<Arc<Keyring>>,
     now_ms: u64,
-    next_salt: u32,
+    next_salt: u64,
 }
 
 type Executions = Vec<(TransactionBody, Outcome)>;
@@ -55,7 +55,7 @@ impl Simulation {
         }
         self.next_salt += 1;
         let expiry = Height(self.chain.model.get_height().0 + 50);
-        TransactionBody { sender, expiry, salt: self.next_salt, operation }
+        TransactionBody::new(sender, expiry, self.next_salt, Amount(10_000), operation)
     }
 
     /// Executes the block that becomes visible now.

@@ -10,7 +10,7 @@ use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger, LedgerBuilder};
 use dervanta_membership::KeyLog;
-use dervanta_state::{build_history_entry, list_finished_draws};
+use dervanta_state::build_history_entry;
 use dervanta_types::api::*;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
@@ -96,9 +96,9 @@ pub fn create_chain_from_genesis(parameters: Parameters, timestamp_ms: u64) -> M
     let mut builder = LedgerBuilder::new();
     for index in 0..ACCOUNT_COUNT {
         let public_key = SigningKey::from_seed(&[index; 32]).get_public_key();
-        builder.add_account(Account { public_key, balance: Amount(INITIAL_BALANCE) });
+        builder.add_account(Account::new(public_key, Amount(INITIAL_BALANCE)));
     }
-    let ledger = builder.build().unwrap();
+    let ledger = builder.build(&Parameters::default()).unwrap();
     let group_keys = list_group_keys(0, GROUP_COUNT.into());
     let genesis = GenesisHeader {
         version: PROTOCOL_VERSION,
@@ -246,9 +246,9 @@ impl MockChain {
         root_height: Option<Height>,
     ) -> Option<FinishedDrawProof> {
         self.blocks.iter().find_map(|block| {
-            let records = list_finished_draws(&self.ledger, &block.results);
+            let records = &block.results.finished_draws;
             let record = prove_list_element(
-                &records,
+                records,
                 records.iter().position(|record| record.draw_id == id)?,
             )?;
             Some(FinishedDrawProof {
@@ -298,7 +298,7 @@ impl MockChain {
             parent_timestamp_ms: parent_statement.map_or(0, |statement| statement.timestamp_ms),
             randomness,
             fee_recipient: AccountId(0),
-            transaction_fee: Amount(1),
+            parameters: &Parameters::default(),
         };
         let block = self.ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry);
         for (index, receipt) in block.results.receipts.iter().enumerate() {
@@ -313,7 +313,7 @@ impl MockChain {
             group,
             active_group_count,
         };
-        let entry = build_history_entry(record, &block, &self.ledger, &self.key_log);
+        let entry = build_history_entry(record, &block, &self.key_log);
         self.history_records.push(self.history.append_entry(entry));
         self.blocks.push(block);
         let signer_keys = self.key_log.list_signer_keys(&self.get_keys(height), height);

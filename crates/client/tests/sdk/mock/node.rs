@@ -227,14 +227,18 @@ impl Node {
     }
 
     fn admit_transaction(&self, encoded: &EncodedTransaction) -> SubmitResult {
-        let transaction: Transaction = encoding::decode_versioned(&encoded.0).unwrap();
+        let transaction: Transaction = Transaction::from_bytes(&encoded.0).unwrap();
         let mut chain = self.chain.lock();
         let id = transaction.body.compute_id(&chain.chain_id);
         let code = match chain.ledger.get_account(transaction.body.sender) {
             _ if self.fault == Fault::FalseRefusal => Some(ErrorCode::InvalidSignature),
             _ if self.fault == Fault::OneBlockBehind => Some(ErrorCode::UnknownSender),
             None => Some(ErrorCode::UnknownSender),
-            Some(_) if transaction.body.expiry.0 > chain.get_height().0 + MAX_EXPIRY_DISTANCE => {
+            Some(_)
+                if transaction.body.expiry.0
+                    > chain.get_height().0
+                        + chain.genesis.parameters.get_free_expiry_distance() =>
+            {
                 Some(ErrorCode::ExpiryTooFar)
             }
             Some(_) => None,

@@ -37,7 +37,8 @@ pub fn list_samples() -> Value {
 }
 
 pub fn list_winners() -> Value {
-    let cases: [(u32, &[_], usize); 4] = [
+    let cases: [(u32, &[_], usize); 5] = [
+        (2, &[(7, 2); 2 * PURCHASES_PER_LEAF + 1], 1),
         (0, &[], 2),
         (1, &[(4, 1), (5, 2)], 5),
         (300, &[(1, 3), (127, 1), (128, 2), (1, 2)], 8),
@@ -47,14 +48,14 @@ pub fn list_winners() -> Value {
         let purchases: Vec<_> = (pairs.iter())
             .map(|&(buyer, ticket_count)| Purchase { buyer: AccountId(buyer), ticket_count })
             .collect();
-        let list_hash =
-            purchases.iter().fold(Hash::ZERO, |hash, purchase| purchase.extend_list_hash(&hash));
+        let hash_list = |format: TicketListFormat| format.hash_purchases(purchases.iter().copied());
         json!({
             "randomness": SEED,
             "draw_id": draw_id,
             "purchases": purchases,
             "prize_count": prize_count,
-            "ticket_list_hash": list_hash,
+            "ticket_list_hash": hash_list(TicketListFormat::Chain),
+            "ticket_list_root": hash_list(TicketListFormat::Tree),
             "winners": select_winners(&SEED, DrawId(draw_id), &purchases, prize_count),
         })
     }))

@@ -114,8 +114,8 @@ fn build_chain() -> (MockChain, Vec<TransactionId>) {
     ];
     let transactions = operations.map(|(sender, operation)| {
         let (sender, operation) = (AccountId(sender), serde_json::from_value(operation).unwrap());
-        let body = TransactionBody { sender, expiry: EXPIRY, salt: 0, operation };
-        Transaction { body, signature: Ed25519Signature([0; 64]) }
+        let body = TransactionBody::new(sender, EXPIRY, 0, Amount(10_000), operation);
+        Transaction::new(body, Ed25519Signature([0; 64]))
     });
     chain.produce_block(&transactions);
     chain.rotate_groups(GROUP_COUNT.into());

@@ -66,16 +66,38 @@ pub fn list_transactions() -> Value {
         ),
         describe_votes([json!({"prepare": first_id}), json!({"prepare": second_id})]),
         describe_votes([json!({"commit": first_id}), json!("skip")]),
+        json!({"burn_item": {"item": 5}}),
     ];
     let (chain_id, seed) = (ChainId([8; 32]), [9; 32]);
     let key = SigningKey::from_seed(&seed);
-    let cases = operations.into_iter().zip(0u32..).map(|(operation, index)| {
+    let bodies = operations.into_iter().zip(0u32..).flat_map(|(operation, index)| {
         let operation: Operation = serde_json::from_value(operation).unwrap();
-        operation.check_form().unwrap();
-        let (expiry, salt) = (Height(1 << (3 * index)), u32::MAX >> index);
-        let body = TransactionBody { sender: AccountId(1 << index), expiry, salt, operation };
+        let (sender, expiry) = (AccountId(1 << index), Height(1 << (2 * index)));
+        let salt = ((1 << SALT_BIT_COUNT) - 1) >> (2 * index);
+        let mut body =
+            TransactionBody::new(sender, expiry, salt, Amount(u64::MAX >> (3 * index)), operation);
+        let sequence = TransactionExtension::ListingSequence(get_first_listing_sequence(expiry));
+        body.extensions.extend(body.operation.is_listing_change().then_some(sequence));
+        body.extensions.extend((index % 5 == 1).then(|| TransactionExtension::Memo("№ 7".into())));
+        body.check_form().unwrap();
+        let format_1_body = TransactionBody {
+            salt: salt >> 21,
+            max_fee: None,
+            extensions: Vec::new(),
+            ..body.clone()
+        };
+        [body, format_1_body]
+    });
+    let cases = bodies.map(|body| {
         json!({
-            "body": body,
+            "body": {
+                "sender": body.sender,
+                "expiry": body.expiry,
+                "salt": body.salt,
+                "max_fee": body.max_fee,
+                "operation": body.operation,
+                "extensions": body.extensions,
+            },
             "id": body.compute_id(&chain_id),
             "encoding": EncodedTransaction::from(&body.clone().sign(&chain_id, &key)),
         })
@@ -94,6 +116,7 @@ pub fn list_malformed_operations() -> Value {
         json!({"mint_item": {"name": long_name}}),
         describe_draw(&long_name, 1, json!([{"coins": "1"}])),
         describe_draw("No tickets", 0, json!([{"coins": "1"}])),
+        describe_draw("Too few tickets", 1, json!([{"coins": "1"}, {"coins": "1"}])),
         describe_draw("No prizes", 1, json!([])),
         describe_bond(&"a".repeat(MAX_ADDRESS_BYTES + 1)),
         json!({"buy_tickets": {"draw": 0, "ticket_count": 0}}),

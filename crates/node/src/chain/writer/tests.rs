@@ -16,12 +16,13 @@ fn write_genesis(directory: &std::path::Path) -> Genesis {
     let mut ledger = LedgerBuilder::new();
     ledger.set_bonded_coins(parameters.bond);
     ledger.add_account(Account {
+        key_change: None,
         public_key: registration.validator.identity_key,
         balance: Amount(0),
     });
     let ceremony = Ceremony::new(parameters, vec![registration], 1).unwrap();
     let ceremony = run_local_ceremony(ceremony, &[identity], drop).unwrap();
-    Genesis::write(directory, &ceremony, &ledger.build().unwrap(), 1).unwrap()
+    Genesis::write(directory, &ceremony, &ledger.build(&Parameters::default()).unwrap(), 1).unwrap()
 }
 
 fn apply_empty_block(writer: &mut ChainWriter) {

@@ -49,13 +49,13 @@ impl Fixture {
         ledger.set_bonded_coins(ceremony.compute_bonded_coins());
         let ceremony = run_local_ceremony(ceremony, &identities, |_| {}).unwrap();
         let public_key = identities[0].signing_key.get_public_key();
-        ledger.add_account(Account { public_key, balance: Amount(1) });
+        ledger.add_account(Account::new(public_key, Amount(1)));
         let directory = tempfile::tempdir().unwrap();
         let genesis_directory = directory.path().join("genesis");
         let genesis = Genesis::write(
             &genesis_directory,
             &ceremony,
-            &ledger.build().unwrap(),
+            &ledger.build(&Parameters::default()).unwrap(),
             get_unix_time_ms() - genesis_age_ms,
         );
         let genesis = Arc::new(genesis.unwrap());

@@ -13,8 +13,10 @@ const MIN_TIME_UNIT_MS: u64 = 2000;
 const CLOSE_MARGIN_MS: u64 = 500;
 /// Share of the purchases that go to the draw that closes next, in its last time unit.
 const RUSH_SHARE: f64 = 0.3;
-/// The ticket cap of a draw that closes by time.
-const UNREACHED_TICKET_CAP: u32 = 1_000_000_000;
+/// The ticket cap of a draw that closes by time. Its deposit reserves 200 kB of state.
+const UNREACHED_TICKET_CAP: u32 = 20_000;
+/// The least ticket cap, which exceeds the number of prizes.
+pub(super) const MIN_TICKET_CAP: u32 = 5;
 
 /// How a draw is meant to end.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -80,9 +82,9 @@ impl DrawPool {
     ) -> DrawTerms {
         let (ticket_cap, lifetime_units) = match kind {
             DrawKind::Timed => (UNREACHED_TICKET_CAP, 2..6),
-            DrawKind::SellOut => (rng.random_range(5..100), 8..16),
+            DrawKind::SellOut => (rng.random_range(MIN_TICKET_CAP..100), 8..16),
             DrawKind::Jackpot => (UNREACHED_TICKET_CAP, 60..120),
-            DrawKind::Cancellable => (UNREACHED_TICKET_CAP, 12..24),
+            DrawKind::Cancellable => (100, 12..24),
         };
         let lifetime_ms =
             lifetime_units.start * self.time_unit_ms..lifetime_units.end * self.time_unit_ms;

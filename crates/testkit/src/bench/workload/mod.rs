@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use self::accounts::AccountPool;
-use self::draws::{DrawKind, DrawPool};
+use self::draws::{DrawKind, DrawPool, MIN_TICKET_CAP};
 use self::items::ItemPools;
 use super::Keyring;
 use crate::replay::{Model, ReplayedBlock};
@@ -28,6 +28,8 @@ const MAX_AMOUNT: u64 = 100;
 const MAX_SETUP_ITEM_COUNT: usize = 5000;
 /// Number of draws in the setup, besides those that scale with the rate.
 const MIN_SETUP_DRAW_COUNT: usize = 12;
+/// Coins that a creator holds for each ticket of a draw, so that deposits do not exhaust its balance.
+const BALANCE_PER_TICKET: u64 = 500;
 
 /// An operation with its sender.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,12 +145,15 @@ impl Workload {
         for _ in 0..self.rng.random_range(1..=3) {
             prizes.push(Prize::Coins(self.sample_amount()));
         }
-        let terms = self.draws.generate_terms(&mut self.rng, kind, prizes, now_ms);
-        let operation = Operation::CreateDraw(Box::new(terms));
-        match item {
-            Some(item) => Request { sender: item.owner, operation },
-            None => self.add_sender(model, operation),
-        }
+        let sender = match item {
+            Some(item) => item.owner,
+            None => self.accounts.sample_account(&mut self.rng, model),
+        };
+        let balance = model.accounts.get_records()[sender.to_index()].balance.0;
+        let max_ticket_cap = u32::try_from(balance / BALANCE_PER_TICKET).unwrap_or(u32::MAX);
+        let mut terms = self.draws.generate_terms(&mut self.rng, kind, prizes, now_ms);
+        terms.ticket_cap = terms.ticket_cap.min(max_ticket_cap).max(MIN_TICKET_CAP);
+        Request { sender, operation: Operation::CreateDraw(Box::new(terms)) }
     }
 
     fn buy_item(&mut self, model: &Model) -> Option<Request> {

@@ -187,7 +187,7 @@ impl Churn {
         let transaction = client.sign_operation(signer, operation.clone()).await?;
         loop {
             match client.send_transaction(&transaction, SEND_OPTIONS).await {
-                SendOutcome::Final { height, outcome } => return Ok((height, outcome)),
+                SendOutcome::Final { height, outcome, .. } => return Ok((height, outcome)),
                 SendOutcome::Unknown => {}
                 outcome => anyhow::bail!("the transaction has outcome {outcome:?}"),
             }

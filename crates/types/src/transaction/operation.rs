@@ -1,26 +1,18 @@
-//! Transactions that accounts sign.
+//! The operations that a transaction can request, and the limits of their form.
 
-use dervanta_crypto::ed25519::SigningKey;
-use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
+use dervanta_crypto::Ed25519PublicKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::encoding::hash_value;
 use crate::{
-    AccountId, Amount, BondRequest, ChainId, DrawId, DrawTerms, Evidence, Height, ItemId,
-    MAX_ADDRESS_BYTES, TransactionId, ValidatorId,
+    AccountId, Amount, BondRequest, DrawId, DrawTerms, Evidence, ItemId, MAX_ADDRESS_BYTES,
+    MAX_MEMO_BYTES, ValidatorId,
 };
 
-/// A transaction executes at height `h` only if `h <= expiry <= h + MAX_EXPIRY_DISTANCE`.
-pub const MAX_EXPIRY_DISTANCE: u64 = 60;
 /// Maximum length of an item or draw name, in UTF-8 bytes.
 pub const MAX_NAME_BYTES: usize = 128;
 /// Maximum number of prizes in one draw.
 pub const MAX_PRIZE_COUNT: usize = 256;
-/// Upper bound on the encoded size of a well-formed transaction.
-pub const MAX_TRANSACTION_BYTES: usize = 4096;
-/// Ed25519 namespace of transactions. The signed payload is the [`TransactionId`].
-pub const TRANSACTION_NAMESPACE: &[u8] = b"dervanta/transaction";
 
 /// The effect that a transaction requests.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -99,9 +91,14 @@ pub enum Operation {
     },
     /// Slashes a validator that signed two conflicting messages.
     SubmitEvidence(Box<Evidence>),
+    /// Destroys an item. Its ID is never used again.
+    BurnItem {
+        /// An item that the sender owns.
+        item: ItemId,
+    },
 }
 
-/// Reason that an operation is invalid in every state.
+/// Reason that a transaction is invalid in every state.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum FormError {
     /// An item or draw name is too long.
@@ -116,9 +113,34 @@ pub enum FormError {
     /// The named field is zero.
     #[error("{0} must be at least 1")]
     ZeroCount(&'static str),
+    /// A draw has a prize that no ticket could win.
+    #[error("draw has {prize_count} prizes, but ticket_cap {ticket_cap} allows fewer winners")]
+    UnwinnablePrize {
+        /// Number of prizes.
+        prize_count: usize,
+        /// Maximum number of tickets.
+        ticket_cap: u32,
+    },
+    /// The memo is too long.
+    #[error("memo has {0} bytes; the maximum is {MAX_MEMO_BYTES}")]
+    MemoTooLong(usize),
+    /// The named field has more than the stated number of bits.
+    #[error("{0} must be below 2^{1}")]
+    IntegerTooLarge(&'static str, u32),
+    /// The extensions are repeated or out of order, or belong to a transaction of format 1.
+    #[error("extensions need a max_fee, and must be distinct and in ascending order of index")]
+    InvalidExtensions,
+    /// The named feature has an encoding, but no rules yet.
+    #[error("{0} are reserved, and this protocol version does not execute them")]
+    Reserved(&'static str),
 }
 
 impl Operation {
+    /// Returns whether the operation lists an item or cancels a listing.
+    pub fn is_listing_change(&self) -> bool {
+        matches!(self, Self::ListItem { .. } | Self::CancelListing { .. })
+    }
+
     /// Checks the limits that do not depend on state.
     pub fn check_form(&self) -> Result<(), FormError> {
         match self {
@@ -128,6 +150,10 @@ impl Operation {
             }
             Self::CreateDraw(terms) if !(1..=MAX_PRIZE_COUNT).contains(&terms.prizes.len()) => {
                 Err(FormError::PrizeCountOutOfRange(terms.prizes.len()))
+            }
+            Self::CreateDraw(terms) if terms.prizes.len() > terms.ticket_cap as usize => {
+                let (prize_count, ticket_cap) = (terms.prizes.len(), terms.ticket_cap);
+                Err(FormError::UnwinnablePrize { prize_count, ticket_cap })
             }
             Self::CreateDraw(terms) => check_name(&terms.name),
             Self::BuyTickets { ticket_count: 0, .. } => Err(FormError::ZeroCount("ticket_count")),
@@ -141,44 +167,4 @@ impl Operation {
 
 fn check_name(name: &str) -> Result<(), FormError> {
     if name.len() > MAX_NAME_BYTES { Err(FormError::NameTooLong(name.len())) } else { Ok(()) }
-}
-
-/// Returns whether a transaction with `expiry` may execute at `height`.
-pub fn is_within_validity_window(expiry: Height, height: Height) -> bool {
-    expiry.0.checked_sub(height.0).is_some_and(|distance| distance <= MAX_EXPIRY_DISTANCE)
-}
-
-/// The part of a transaction that its ID and signature cover.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TransactionBody {
-    /// Account that signs and pays the fee.
-    pub sender: AccountId,
-    /// Last height at which the transaction may execute.
-    pub expiry: Height,
-    /// Distinguishes transactions that are otherwise equal.
-    pub salt: u32,
-    /// Requested effect.
-    pub operation: Operation,
-}
-
-impl TransactionBody {
-    /// Returns the ID of this body on the chain `chain_id`.
-    pub fn compute_id(&self, chain_id: &ChainId) -> TransactionId {
-        TransactionId(hash_value("dervanta/transaction-id", &(chain_id, self)).0)
-    }
-
-    /// Signs the body with the sender's `key`.
-    pub fn sign(self, chain_id: &ChainId, key: &SigningKey) -> Transaction {
-        let signature = key.sign(TRANSACTION_NAMESPACE, &self.compute_id(chain_id).0);
-        Transaction { body: self, signature }
-    }
-}
-
-/// A signed transaction.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Transaction {
-    /// Signed content.
-    pub body: TransactionBody,
-    /// The sender's signature on the ID, in [`TRANSACTION_NAMESPACE`].
-    pub signature: Ed25519Signature,
 }

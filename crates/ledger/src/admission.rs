@@ -1,0 +1,119 @@
+//! The conditions under which the next block executes a transaction, and its fee there.
+
+use dervanta_types::{
+    AccountId, Amount, DrawId, FormError, Height, MAX_EXPIRY_DISTANCE, Operation, Parameters,
+    Prices, Transaction, TransactionBody, TransactionId, Usage,
+};
+
+use crate::Ledger;
+use crate::replay_set::{EARLY_BUCKET_LENGTH, MAX_BUCKET_LENGTH};
+
+/// Reason that a correct node does not pass a transaction on to the next block.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error message documents each variant")]
+pub enum Refusal {
+    #[error(transparent)]
+    Malformed(#[from] FormError),
+    #[error("the transaction is past its expiry, or a final block includes it")]
+    AlreadyDecided,
+    #[error("expiry {expiry} is more than {max_distance} above the next height {height}")]
+    ExpiryTooFar { expiry: Height, height: Height, max_distance: u64 },
+    #[error("the replay set has no space for expiry {0} at this height")]
+    ReplaySetFull(Height),
+    #[error("sender {0} does not exist")]
+    UnknownSender(AccountId),
+    #[error("max_fee {max_fee} is below the fee {fee}")]
+    FeeTooLow { max_fee: Amount, fee: Amount },
+    #[error("balance {balance} of account {payer} does not cover the fee {fee}")]
+    InsufficientBalance { payer: AccountId, balance: Amount, fee: Amount },
+    #[error("draw {draw} has close_time_ms {close_time_ms}, which has passed")]
+    DrawClosed { draw: DrawId, close_time_ms: u64 },
+}
+
+/// What a transaction pays if the next block applies it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Charge {
+    /// Account that pays.
+    pub payer: AccountId,
+    /// The fee at the next block's prices.
+    pub fee: Amount,
+    /// The payer's balance, which must cover the fees of all its transactions that are not final.
+    pub balance: Amount,
+}
+
+/// What a transaction uses, and the limits of what it pays.
+pub(crate) struct Offer {
+    pub payer: AccountId,
+    pub usage: Usage,
+    pub max_fee: Amount,
+    pub balance: Amount,
+}
+
+impl Offer {
+    /// Returns the fee at `prices`, if the offer covers it.
+    pub fn check_prices(&self, prices: &Prices) -> Result<Amount, Refusal> {
+        let Self { payer, max_fee, balance, .. } = *self;
+        match prices.compute_fee(&self.usage) {
+            fee if fee > max_fee => Err(Refusal::FeeTooLow { max_fee, fee }),
+            fee if fee > balance => Err(Refusal::InsufficientBalance { payer, balance, fee }),
+            fee => Ok(fee),
+        }
+    }
+}
+
+impl Ledger {
+    /// Checks, except for its signature, that `transaction` with `id` would pay the full price of
+    /// the next block, and is not a purchase that is late at the producer's clock `now_ms`.
+    pub fn check_transaction(
+        &self,
+        parameters: &Parameters,
+        id: &TransactionId,
+        transaction: &Transaction,
+        now_ms: u64,
+    ) -> Result<Charge, Refusal> {
+        let offer = self.read_offer(parameters, id, &transaction.body)?;
+        let fee = offer.check_prices(&self.prices)?;
+        if let Operation::BuyTickets { draw, .. } = transaction.body.operation
+            && let Ok(stored_draw) = self.draws.get_draw(draw)
+            && let close_time_ms = stored_draw.record.terms.close_time_ms
+            && close_time_ms < now_ms.saturating_sub(parameters.get_close_tolerance_ms())
+        {
+            return Err(Refusal::DrawClosed { draw, close_time_ms });
+        }
+        Ok(Charge { payer: offer.payer, fee, balance: offer.balance })
+    }
+
+    /// Returns the offer of `body`, unless it is a no-op in the next block at any price.
+    pub(crate) fn read_offer(
+        &self,
+        parameters: &Parameters,
+        id: &TransactionId,
+        body: &TransactionBody,
+    ) -> Result<Offer, Refusal> {
+        body.check_form()?;
+        let (height, expiry, payer) = (self.height.get_next(), body.expiry, body.sender);
+        let distance = expiry.0.checked_sub(height.0).ok_or(Refusal::AlreadyDecided)?;
+        let max_distance = match body.max_fee {
+            Some(_) => parameters.get_max_expiry_distance(),
+            None => MAX_EXPIRY_DISTANCE,
+        };
+        if distance > max_distance {
+            return Err(Refusal::ExpiryTooFar { expiry, height, max_distance });
+        }
+        let bucket = self.replay_set.get_bucket(expiry);
+        if bucket.contains_id(id) {
+            return Err(Refusal::AlreadyDecided);
+        }
+        let usage = body.measure_usage(parameters, height);
+        let is_early = distance > parameters.get_default_expiry_distance();
+        if bucket.count_ids() >= if is_early { EARLY_BUCKET_LENGTH } else { MAX_BUCKET_LENGTH }
+            || (usage.replay_bytes > 0
+                && self.check_capacity(parameters, usage.replay_bytes).is_err())
+        {
+            return Err(Refusal::ReplaySetFull(expiry));
+        }
+        let balance = self.accounts.get_row(payer.0).ok_or(Refusal::UnknownSender(payer))?;
+        let base_fee = parameters.get_base_prices().compute_fee(&usage);
+        Ok(Offer { payer, usage, max_fee: body.max_fee.unwrap_or(base_fee), balance })
+    }
+}

@@ -1,0 +1,180 @@
+//! The snapshot format: a version byte, then the trees of the state.
+//!
+//! A reader starts from a summary that it trusts, and decodes only bytes that hash to it. So a false
+//! snapshot fails at its first false frame, and never takes more memory than the true one.
+
+mod frames;
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use dervanta_crypto::Hash;
+use dervanta_crypto::merkle::MerkleRoot;
+use dervanta_types::encoding::{DecodeError, append_encoding};
+use dervanta_types::{
+    ACCOUNT_STATE_BYTES, Draw, DrawId, LedgerSummary, PURCHASES_PER_LEAF, Record, TicketLeaf,
+};
+
+use self::frames::{Leaves, MAX_FRAME_BYTES, read_array, read_tree, write_tree};
+use crate::draws::{DrawLayout, Draws, edit_draw};
+use crate::invariants::CheckedRecord;
+use crate::replay_set::{MAX_BUCKET_LENGTH, ReplaySet, Run};
+use crate::table::{Layout, Table};
+use crate::ticket_list::TicketList;
+use crate::tree::{LeafUpdate, MAX_LEAF_COUNT};
+use crate::{Ledger, StateError};
+
+/// The first byte of a ledger snapshot.
+pub const SNAPSHOT_VERSION: u8 = 2;
+
+/// Reason that a snapshot cannot be loaded.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error message documents each variant")]
+pub enum SnapshotError {
+    #[error("cannot read the ledger snapshot: {0}")]
+    Io(#[from] io::Error),
+    #[error("ledger snapshot has format version {0}; expected {SNAPSHOT_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error("ledger snapshot has a frame of {0} bytes; the maximum is {MAX_FRAME_BYTES}")]
+    FrameTooLarge(usize),
+    #[error("ledger snapshot has a malformed record: {0}")]
+    MalformedRecord(#[from] DecodeError),
+    #[error("ledger snapshot holds an invalid state: {0}")]
+    InvalidState(#[from] StateError),
+    #[error("ledger snapshot does not match the expected summary")]
+    SummaryMismatch,
+}
+
+fn require_match(is_match: bool) -> Result<(), SnapshotError> {
+    is_match.then_some(()).ok_or(SnapshotError::SummaryMismatch)
+}
+
+/// Returns an upper bound on the size of the snapshot of the state with `summary`.
+pub fn compute_max_snapshot_bytes(summary: &LedgerSummary) -> u64 {
+    /// A burned item in a leaf that is not empty, or an empty leaf in a frame that is not.
+    const REMOVED_RECORD_BYTES: u64 = 7;
+    /// The frames of a replay set that spans a day of the shortest rounds.
+    const FIXED_BYTES: u64 = 32 << 20;
+    let id_count = u64::from(summary.item_count) + u64::from(summary.draw_count);
+    let live_bytes = summary.state_bytes.saturating_mul(2);
+    live_bytes.saturating_add(REMOVED_RECORD_BYTES * id_count + FIXED_BYTES)
+}
+
+impl Ledger {
+    /// Writes the state to `writer`, which should be buffered. Equal states give equal bytes.
+    pub fn write_snapshot(&self, mut writer: impl Write) -> io::Result<()> {
+        let writer: &mut dyn Write = &mut writer;
+        writer.write_all(&[SNAPSHOT_VERSION])?;
+        self.write_trees(writer)
+    }
+
+    /// Reads the state with `summary`, and no byte beyond it, from an untrusted `reader`.
+    pub fn read_snapshot(
+        mut reader: impl Read,
+        summary: &LedgerSummary,
+    ) -> Result<Self, SnapshotError> {
+        match read_array(&mut reader)? {
+            [SNAPSHOT_VERSION] => Self::read_trees(&mut reader, summary),
+            [version] => Err(SnapshotError::UnsupportedVersion(version)),
+        }
+    }
+
+    fn write_trees(&self, writer: &mut dyn Write) -> io::Result<()> {
+        write_table(writer, &self.accounts)?;
+        write_table(writer, &self.items)?;
+        write_table(writer, self.draws.get_table())?;
+        for (_, draw) in self.draws.iter_draws() {
+            write_tree(writer, &draw.tickets, &|_, leaf, buffer| {
+                append_encoding(leaf.as_ref().expect("a ticket list has no empty leaf"), buffer);
+            })?;
+        }
+        let buckets = self.replay_set.get_buckets();
+        write_tree(writer, buckets, &|_, bucket, buffer| buffer.extend(bucket.encode_leaf()))?;
+        let mut runs = buckets.iter_leaves(0).flat_map(|(_, bucket)| &bucket.runs);
+        runs.try_for_each(|run| writer.write_all(run.entries.as_flattened()))
+    }
+
+    fn read_trees(reader: &mut dyn Read, summary: &LedgerSummary) -> Result<Self, SnapshotError> {
+        let LedgerSummary { height, bonds, burned, congestion, prices, .. } = *summary;
+        let accounts = read_table(reader, summary, summary.account_count)?;
+        // Accounts are never removed.
+        let account_bytes = ACCOUNT_STATE_BYTES * u64::from(summary.account_count);
+        require_match(accounts.get_state_bytes() == account_bytes)?;
+        let items = read_table(reader, summary, summary.item_count)?;
+        let draws = read_draws(reader, summary)?;
+        let replay_set = read_replay_set(reader, summary.replay_set_hash)?;
+        let ledger =
+            Self { height, accounts, items, draws, replay_set, bonds, burned, congestion, prices };
+        ledger.check_invariants()?;
+        require_match(ledger.get_summary() == *summary).map(|()| ledger)
+    }
+}
+
+fn write_table<L: Layout>(writer: &mut dyn Write, table: &Table<L>) -> io::Result<()> {
+    write_tree(writer, table.get_tree(), &|index, leaf, buffer| {
+        table.encode_leaf(index, leaf, buffer);
+    })
+}
+
+fn read_table<L: Layout<Record: CheckedRecord>>(
+    reader: &mut dyn Read,
+    summary: &LedgerSummary,
+    record_count: u32,
+) -> Result<Table<L>, SnapshotError> {
+    let mut table = Table::<L>::with_row_count(record_count.into());
+    let root = L::Record::get_table_root(summary);
+    require_match(table.get_root().leaf_count == root.leaf_count)?;
+    read_tree(reader, root, &mut |leaves: Leaves<Vec<L::Record>>| {
+        for (leaf_index, _, records) in &leaves {
+            require_match(records.len() == table.count_leaf_rows(*leaf_index))?;
+            records.iter().try_for_each(CheckedRecord::check_fields)?;
+        }
+        table.load_leaves(leaves);
+        Ok(())
+    })?;
+    Ok(table)
+}
+
+fn read_draws(reader: &mut dyn Read, summary: &LedgerSummary) -> Result<Draws, SnapshotError> {
+    let mut table: Table<DrawLayout> = read_table(reader, summary, summary.draw_count)?;
+    let has_list = |draw: &Draw| !draw.is_finished() && draw.purchase_count > 0;
+    let roots: Vec<_> = (table.iter_rows())
+        .filter_map(|(index, row)| {
+            let record = Some(&row.as_ref()?.record).filter(|record| has_list(record))?;
+            let leaf_count = u64::from(record.purchase_count).div_ceil(PURCHASES_PER_LEAF as u64);
+            Some((DrawId(index), MerkleRoot { leaf_count, hash: record.ticket_list_hash }))
+        })
+        .collect();
+    for (id, root) in roots {
+        let mut tickets = TicketList::default();
+        read_tree(reader, &root, &mut |leaves: Leaves<TicketLeaf>| {
+            tickets.set_leaves(leaves.into_iter().map(|(index, hash, leaf)| {
+                (index, LeafUpdate { value: Some(Arc::new(leaf)), hash })
+            }));
+            Ok(())
+        })?;
+        edit_draw(&mut table, id, |draw| draw.tickets = tickets);
+        table.commit_changes();
+    }
+    Ok(Draws::new(table))
+}
+
+fn read_replay_set(reader: &mut dyn Read, hash: Hash) -> Result<ReplaySet, SnapshotError> {
+    let mut buckets: Leaves<Vec<(usize, Hash)>> = Vec::new();
+    read_tree(reader, &MerkleRoot { leaf_count: MAX_LEAF_COUNT, hash }, &mut |leaves| {
+        buckets.extend(leaves);
+        Ok(())
+    })?;
+    let mut replay_set = ReplaySet::default();
+    for (expiry, _, runs) in buckets {
+        for (length, hash) in runs {
+            require_match(length <= MAX_BUCKET_LENGTH)?;
+            let mut entries = vec![[0; _]; length];
+            reader.read_exact(entries.as_flattened_mut())?;
+            let run = Run::new(entries);
+            require_match(run.hash == hash)?;
+            replay_set.edit_buckets(&[expiry], |bucket| bucket.runs.push(run.clone()));
+        }
+    }
+    Ok(replay_set)
+}

@@ -1,0 +1,79 @@
+//! The order of listings that reach blocks in another order than they were signed.
+
+use dervanta_types::*;
+
+use crate::fixture::*;
+
+const STALE: Outcome = Outcome::Failed(Failure::StaleListing);
+const CANCELLATION: Operation = Operation::CancelListing { item: ItemId(0) };
+
+fn add_sequence(sender: u32, sequence: u64, operation: Operation) -> Transaction {
+    let mut transaction = build_transaction(sender, 12, 0, operation);
+    transaction.body.extensions.push(TransactionExtension::ListingSequence(sequence));
+    transaction
+}
+
+#[test]
+fn delayed_listing_replaces_neither_a_later_price_nor_a_later_cancellation() {
+    let first = get_first_listing_sequence(Height(0));
+    for (operation, expected_price) in
+        [(build_listing(0, 1_000), Some(1_000)), (CANCELLATION, None)]
+    {
+        let mut fixture = Fixture::new();
+        assert_eq!(
+            fixture.execute_transactions(&[add_sequence(0, first + 1, operation)]),
+            [APPLIED]
+        );
+        fixture.ledger = restore_snapshot(&fixture.ledger);
+        let outcomes = fixture.execute_transactions(&[
+            add_sequence(0, first, build_listing(0, 1)),
+            add_sequence(0, first, CANCELLATION),
+            set_max_fee(
+                build_transaction(0, 1 + MAX_EXPIRY_DISTANCE, 0, build_listing(0, 1)),
+                None,
+            ),
+        ]);
+        assert_eq!(outcomes, [STALE; 3]);
+        assert_eq!(fixture.get_item(0).price, expected_price.map(Amount));
+    }
+}
+
+#[test]
+fn listings_of_format_1_are_ordered_by_expiry() {
+    let block = [
+        (51, build_listing(0, 1_000)),
+        (50, build_listing(0, 1)),
+        (51, CANCELLATION),
+        (52, CANCELLATION),
+        (50, build_listing(0, 2)),
+    ]
+    .map(|(expiry, operation)| set_max_fee(build_transaction(0, expiry, 0, operation), None));
+    let not_listed = Outcome::Failed(Failure::ItemNotListed);
+    assert_eq!(
+        Fixture::new().execute_transactions(&block),
+        [APPLIED, STALE, APPLIED, not_listed, STALE]
+    );
+}
+
+#[test]
+fn largest_sequence_blocks_neither_its_owner_nor_the_next_one() {
+    let mut fixture = Fixture::new();
+    fixture.execute_block(&[add_sequence(0, (1 << SALT_BIT_COUNT) - 1, build_listing(0, 1))]);
+    let outcomes = fixture.execute_transactions(&[
+        add_sequence(0, get_first_listing_sequence(Height(1)), build_listing(0, 2)),
+        build_transaction(1, 12, 0, Operation::BuyItem { item: ItemId(0), price: Amount(2) }),
+        add_sequence(1, 0, build_listing(0, 3)),
+    ]);
+    assert_eq!(outcomes, [APPLIED; 3]);
+}
+
+#[test]
+fn sequence_survives_an_escrow_that_returns_the_item() {
+    let outcomes = Fixture::new().execute_transactions(&[
+        add_sequence(0, 2, build_listing(0, 1_000)),
+        build_transaction(0, 12, 0, build_draw(1, 1, 9, &[Prize::Item(ItemId(0))])),
+        build_transaction(0, 12, 0, Operation::CancelDraw { draw: DrawId(0) }),
+        add_sequence(0, 1, build_listing(0, 1)),
+    ]);
+    assert_eq!(outcomes[2..], [APPLIED, STALE]);
+}

@@ -1,0 +1,125 @@
+//! Fees, prices and the size of the state, written from their specification.
+
+use dervanta_types::Failure::*;
+use dervanta_types::encoding::get_encoded_size;
+use dervanta_types::*;
+
+use super::model::Model;
+
+pub(super) fn measure_item(name: &str) -> u64 {
+    32 + name.len() as u64
+}
+
+pub(super) fn measure_draw(terms: &DrawTerms) -> u64 {
+    (512 + terms.name.len() + 24 * terms.prizes.len()) as u64
+}
+
+pub(super) fn measure_reservation(terms: &DrawTerms) -> u64 {
+    10 * u64::from(terms.ticket_cap.min(MAX_PURCHASE_COUNT))
+}
+
+impl Model {
+    /// Executes `body`, which is not a replay. Returns its outcome and fee, or `None` for a no-op.
+    pub(super) fn charge_and_apply(
+        &mut self,
+        body: &TransactionBody,
+        timestamp_ms: u64,
+        registry: &mut dyn ValidatorRegistry,
+    ) -> Option<(Outcome, Amount)> {
+        body.check_form().ok()?;
+        let balance = u128::from(self.accounts.get_record(body.sender.to_index())?.balance.0);
+        let replay_bytes = self.measure_replay_entry(body)?;
+        let new_bytes = match &body.operation {
+            Operation::CreateAccount { .. } => ACCOUNT_STATE_BYTES,
+            Operation::MintItem { name } => measure_item(name),
+            Operation::CreateDraw(terms) => measure_draw(terms),
+            _ => 0,
+        };
+        let size_bytes = 1 + get_encoded_size(body) as u64 + 64;
+        let unit_count = size_bytes.div_ceil(SPACE_UNIT_BYTES);
+        let compute_fee = |Prices { space_unit, state_byte }, state_bytes: u64| {
+            u128::from(unit_count) * u128::from(space_unit.0)
+                + u128::from(state_bytes) * u128::from(state_byte.0)
+        };
+        let base_fee = compute_fee(self.parameters.get_base_prices(), replay_bytes + new_bytes);
+        let full_fee = compute_fee(self.prices, replay_bytes + new_bytes);
+        let inclusion_fee = compute_fee(self.prices, replay_bytes);
+        let max_fee = body.max_fee.map_or(base_fee, |fee| fee.0.into());
+        if max_fee.min(balance) < base_fee {
+            return None;
+        }
+
+        let Parameters { max_block_bytes, max_state_bytes, transaction_fee, .. } = self.parameters;
+        let result = if max_fee < full_fee {
+            Err(FeeBelowPrice)
+        } else if balance < full_fee {
+            Err(InsufficientFee)
+        } else if new_bytes > 0 && self.state_bytes + new_bytes > max_state_bytes {
+            Err(StateFull)
+        } else if self.totals.created_bytes + new_bytes > max_block_bytes.into() {
+            Err(BlockLimitExceeded)
+        } else {
+            self.debit_account(body.sender, full_fee).expect("the balance covers full_fee");
+            let result = self.apply_operation(body, timestamp_ms, registry);
+            self.credit_account(body.sender, full_fee as u64);
+            result
+        };
+        let fee = if result.is_ok() { full_fee } else { inclusion_fee.min(max_fee).min(balance) };
+        self.debit_account(body.sender, fee).expect("the balance covers fee");
+        if result.is_ok() {
+            self.state_bytes += new_bytes;
+            self.totals.created_bytes += new_bytes;
+        }
+        self.burned += fee as u64;
+        if fee >= inclusion_fee {
+            self.totals.paid_bytes += size_bytes;
+            if 4 * self.totals.paid_bytes <= max_block_bytes.into() {
+                self.totals.reward += unit_count * transaction_fee.0;
+                self.burned -= unit_count * transaction_fee.0;
+            }
+        }
+        Some((result.map_or_else(Outcome::Failed, Outcome::Applied), Amount(fee as u64)))
+    }
+
+    /// Returns the bytes that `body` pays for in the replay set, or `None` if that does not admit it.
+    fn measure_replay_entry(&self, body: &TransactionBody) -> Option<u64> {
+        let distance = body.expiry.0.checked_sub(self.get_height().0)?;
+        let interval_ms = self.parameters.round_interval_ms;
+        let default_distance = 60_000_u64.div_ceil(interval_ms).clamp(12, 120);
+        let max_count = if distance <= default_distance { 5_000_000 } else { 500_000 };
+        let is_free = distance <= 60 || 4 * distance <= 5 * default_distance;
+        let is_admitted = self.counts_by_expiry.get(&body.expiry) < Some(&max_count)
+            && (is_free
+                || self.state_bytes + REPLAY_STATE_BYTES <= self.parameters.max_state_bytes)
+            && (distance <= 60
+                || (body.max_fee.is_some() && distance <= 86_400_000_u64.div_ceil(interval_ms)));
+        is_admitted.then_some(if is_free { 0 } else { REPLAY_STATE_BYTES })
+    }
+
+    /// Returns the price of a byte in a state of `state_bytes`.
+    pub(super) fn get_byte_price(&self, state_bytes: u64) -> Amount {
+        let limit = u128::from(self.parameters.max_state_bytes);
+        let multiplier = match limit.saturating_sub(state_bytes.into()) {
+            free_bytes if 256 * free_bytes <= limit => 65_536,
+            free_bytes => limit * limit / (free_bytes * free_bytes),
+        };
+        Amount(self.parameters.state_byte_price.0.saturating_mul(multiplier as u64))
+    }
+
+    /// Sets the prices that follow the current block.
+    pub(super) fn update_prices(&mut self) {
+        let max_bytes = u128::from(self.parameters.max_block_bytes);
+        let used_quarters = 4 * u128::from(self.totals.paid_bytes).min(max_bytes);
+        let weight =
+            u128::from((1024 + self.congestion) * self.parameters.round_interval_ms.min(10_000));
+        let increase = weight * used_quarters.saturating_sub(3 * max_bytes) / (max_bytes * 20_000);
+        let decrease = (weight * (3 * max_bytes).saturating_sub(used_quarters))
+            .div_ceil(3 * max_bytes * 20_000);
+        self.congestion =
+            (self.congestion + increase as u64).saturating_sub(decrease as u64).min(65_535 * 1024);
+        let space_unit =
+            self.parameters.transaction_fee.0.saturating_mul(1 + self.congestion / 1024);
+        let state_byte = self.get_byte_price(self.state_bytes);
+        self.prices = Prices { space_unit: Amount(space_unit), state_byte };
+    }
+}
