@@ -1,0 +1,17 @@
+//! Download of final blocks and other large objects from several untrusted peers, without I/O.
+//!
+//! A [`BlockFetcher`] first gets a block's [`BlockOutline`], whose certificate authenticates the hash
+//! of every batch. It then gets the body in parts, each of which it verifies alone. A
+//! [`ServedBlock`] answers it. The [`Scheduler`] chooses the peers, the pace and the timeouts, also
+//! for snapshot chunks. `docs/sync.md` describes the protocol.
+
+mod assembly;
+mod fetcher;
+mod message;
+mod scheduler;
+mod served_block;
+
+pub use fetcher::{BlockFetcher, Finality, MAX_HEIGHT_COUNT, OutlineVerifier};
+pub use message::{BlockOutline, BlockRequest, BlockResponse};
+pub use scheduler::{Scheduler, SchedulerConfig, Source};
+pub use served_block::ServedBlock;

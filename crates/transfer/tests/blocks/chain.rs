@@ -1,0 +1,58 @@
+//! Final blocks with consistent bodies and arbitrary signatures.
+
+use std::sync::Arc;
+
+use dervanta_crypto::merkle::MerkleTree;
+use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
+use dervanta_types::*;
+
+pub const VALID_SIGNATURE: BlsSignature = BlsSignature([1; 48]);
+const BATCHES_PER_LANE: u32 = 25;
+const SIGNATURE: Ed25519Signature = Ed25519Signature([7; 64]);
+
+fn create_batch(height: Height, size_bytes: usize) -> Batch {
+    let operation = ValidatorOperation::SetAddress { address: "a".repeat(size_bytes) };
+    let body =
+        ValidatorTransactionBody { validator: ValidatorId(0), signed_height: height, operation };
+    let transaction = ValidatorTransaction { body, signature: SIGNATURE };
+    Batch { entries: vec![Entry::Validator(transaction.into())] }
+}
+
+fn create_lane(height: Height, lane: u8, batch_bytes: usize) -> Vec<Arc<LaneBatch>> {
+    let (term, mut previous_id) = (TermId { lane, start_height: height }, LaneBatchId::ZERO);
+    let batches = (0..BATCHES_PER_LANE).map(|sequence| {
+        let batch = create_batch(height, batch_bytes);
+        let payload = batch.compute_reference();
+        let header = LaneBatchHeader { term, sequence, previous_id, check_height: height, payload };
+        previous_id = header.compute_id();
+        Arc::new(LaneBatch { header, signature: SIGNATURE, payload: batch })
+    });
+    batches.collect()
+}
+
+/// Returns a block with one small batch of the proposer, and about `lane_bytes` in its lanes.
+pub fn create_block(height: Height, lane_bytes: usize) -> FinalBlock {
+    let lane_count = if lane_bytes == 0 { 0 } else { LANE_COUNT as u8 };
+    let batch_bytes = lane_bytes / LANE_COUNT / BATCHES_PER_LANE as usize;
+    let lanes = Vec::from_iter((0..lane_count).map(|lane| create_lane(height, lane, batch_bytes)));
+    let batch = create_batch(height, 10);
+    let header = Header {
+        version: PROTOCOL_VERSION,
+        height,
+        parent_id: BlockId([0; 32]),
+        timestamp_ms: 0,
+        proposer: ValidatorId(0),
+        beacon: VALID_SIGNATURE,
+        parent_certificate: None,
+        parent_state_signature: None,
+        parent_state_root: Hash([0; 32]),
+        parent_receipt_root: MerkleTree::default().get_root(),
+        batches: vec![batch.compute_reference()],
+        lanes: lanes.iter().map(|batches| LaneSegment::from_batches(batches).unwrap()).collect(),
+    };
+    let vote = Vote { height, view: View(0), kind: VoteKind::Commit(header.compute_id()) };
+    let certificate = Certificate { vote, signers: Bitmap::default(), signature: VALID_SIGNATURE };
+    let block =
+        Block { header: header.into(), batches: vec![batch.into()], lane_batches: lanes.concat() };
+    FinalBlock { block, certificate }
+}
