@@ -31,15 +31,20 @@ pub fn describe_peer(validator: &Validator) -> Peer {
     Peer { key: PeerKey(validator.network_key.0), address: validator.address.clone() }
 }
 
-/// Returns the transport's address book, in which a peer's index is its validator ID. A withdrawn
-/// validator has nothing at stake, so it has no entry and connects as a guest.
+/// Returns the validators that have a bond to lose. Any other connects as a guest.
+fn iter_bonded_validators(
+    membership: &Membership,
+) -> impl Iterator<Item = (ValidatorId, &Validator)> {
+    membership.iter_validators().filter(|&(id, _)| {
+        let stage = membership.get_validator_status(id).map(|status| status.stage);
+        !matches!(stage, None | Some(ValidatorStage::Withdrawn | ValidatorStage::Slashed))
+    })
+}
+
+/// Returns the transport's address book, in which a peer's index is its validator ID.
 pub(crate) fn list_peers(membership: &Membership) -> Vec<Option<Peer>> {
-    let is_bonded = |id| {
-        let status = membership.get_validator_status(ValidatorId(id));
-        status.is_some_and(|status| status.stage != ValidatorStage::Withdrawn)
-    };
     let mut peers = Vec::new();
-    for (id, validator) in membership.iter_validators().filter(|(id, _)| is_bonded(id.0)) {
+    for (id, validator) in iter_bonded_validators(membership) {
         peers.resize(id.to_index(), None);
         peers.push(Some(describe_peer(validator)));
     }
@@ -50,8 +55,8 @@ pub(crate) struct RegistryFollower {
     identity: Arc<Identity>,
     peers: Peers,
     mailbox: Arc<Mailbox>,
-    /// The registry hash and the epoch of the address book. A withdrawal does not alter the hash.
-    book_version: Option<(Hash, u64)>,
+    /// The registry hash and the size of the address book. The loss of a bond alters only the size.
+    book_version: Option<(Hash, usize)>,
     overlay: Option<Overlay>,
 }
 
@@ -63,8 +68,8 @@ impl RegistryFollower {
     /// Applies the chain's current state. It precedes the replica's start of the next height.
     pub fn follow_state(&mut self, chain: &Chain) {
         let membership = &chain.read_state().membership;
-        let epoch = membership.get_height().0 / membership.get_parameters().epoch_length;
-        let book_version = Some((membership.get_registry_hash(), epoch));
+        let peer_count = iter_bonded_validators(membership).count();
+        let book_version = Some((membership.get_registry_hash(), peer_count));
         if std::mem::replace(&mut self.book_version, book_version) != book_version {
             self.peers.network.set_peers(list_peers(membership));
         }

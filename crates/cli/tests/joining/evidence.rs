@@ -7,8 +7,8 @@ use dervanta_types::{BlockId, Conflict, Evidence, ValidatorId, View, Vote, VoteK
 use crate::support::*;
 
 #[tokio::test]
-async fn evidence_slashes_only_its_signer_and_only_once() {
-    let network = TestNetwork::start(|_| {}).await;
+async fn evidence_slashes_only_its_signer_and_only_once_and_makes_it_a_guest() {
+    let mut network = TestNetwork::start(|_| {}).await;
     let (node, manifest) = (network.get_genesis_node(0), network.devnet.get_manifest());
     let keys = KeyDirectory::open(&manifest.nodes[3].key_directory).unwrap();
     let (height, view) = (node.get_status().await.unwrap().height, View(7));
@@ -34,4 +34,13 @@ async fn evidence_slashes_only_its_signer_and_only_once() {
     assert_eq!(show_validator(3)["bond"], "0");
     let error = submit_evidence(ValidatorId(3)).unwrap_err();
     assert!(error.contains("is final and failed"), "{error}");
+
+    // Nobody dials a guest, whereas the dial to a registered neighbour repeats within 5 rounds.
+    let address = manifest.nodes[3].seed.split_once('@').unwrap().1.to_owned();
+    network.devnet.kill_node(3);
+    let listener = std::net::TcpListener::bind(address).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let height = node.get_status().await.unwrap().height;
+    wait_for_status(&node, |status| status.height.0 >= height.0 + 6).await;
+    assert!(listener.accept().is_err());
 }
