@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use dervanta_consensus::{Message, Status};
 use dervanta_node::{PeerMessage, SyncMessage};
-use dervanta_types::{FinalBlock, Height, ValidatorId, VoteKind};
+use dervanta_transfer::BlockResponse;
+use dervanta_types::{Height, ValidatorId, VoteKind};
 
 use dervanta_adversary::Behaviour;
 use dervanta_adversary::Control;
-use dervanta_adversary::create_invalid_batch;
 
 /// The claimed leads over the true height. A lead of 0 lets the node itself get repairs.
 const CLAIMED_LEADS: [u64; 4] = [0, 2, 1000, u64::MAX];
 
 /// Leaves half of the requests for final blocks unanswered, and returns whether this is one.
 pub fn intercept_message(control: &Control, peer: ValidatorId, message: &Message) -> bool {
-    matches!(message, Message::FinalBlockRequest(height) if (height.0 ^ u64::from(peer.0)) % 2 == 0)
+    matches!(message, Message::BlockRequest(request) if (request.get_height().0 ^ u64::from(peer.0)) % 2 == 0)
         && control.trigger_action(Behaviour::FalseSync)
 }
 
@@ -32,9 +32,9 @@ pub fn falsify_message(control: &Control, message: &PeerMessage) -> Option<PeerM
             let status = Status { height, oldest_height: Height(0), ..status.clone() };
             PeerMessage::Consensus(Message::Status(status))
         }
-        PeerMessage::Consensus(Message::FinalBlock(block)) => {
-            let block = falsify_block(block.clone(), sample_below(3));
-            PeerMessage::Consensus(Message::FinalBlock(block))
+        PeerMessage::Consensus(Message::BlockResponse(response)) => {
+            let response = falsify_block(response.clone(), sample_below(3))?;
+            PeerMessage::Consensus(Message::BlockResponse(response))
         }
         PeerMessage::Sync(response) => {
             PeerMessage::Sync(falsify_response(response.clone(), sample_below(3))?)
@@ -45,7 +45,7 @@ pub fn falsify_message(control: &Control, message: &PeerMessage) -> Option<PeerM
     Some(false_message)
 }
 
-/// Changes a snapshot offer, a chunk, a dealing or a block. Variant 0 of an offer is true, so that peers also
+/// Changes a snapshot offer, a chunk or a dealing. Variant 0 of an offer is true, so that peers also
 /// request chunks.
 fn falsify_response(mut response: SyncMessage, variant_index: usize) -> Option<SyncMessage> {
     match &mut response {
@@ -61,22 +61,25 @@ fn falsify_response(mut response: SyncMessage, variant_index: usize) -> Option<S
         }
         SyncMessage::Chunk(_, Some(chunk)) => *chunk = chunk.iter().map(|byte| !byte).collect(),
         SyncMessage::Dealing(Some(dealing)) => Arc::make_mut(dealing).encrypted_shares.reverse(),
-        SyncMessage::Block(_, Some(block)) => *block = falsify_block(block.clone(), variant_index),
         _ => return None,
     }
     Some(response)
 }
 
-/// Changes the body, the header, or the header and the vote that the certificate names.
-fn falsify_block(mut final_block: FinalBlock, variant_index: usize) -> FinalBlock {
-    let FinalBlock { block, certificate } = &mut final_block;
-    if variant_index == 0 {
-        block.batches.push(Arc::new(create_invalid_batch(block.header.height)));
-    } else {
-        Arc::make_mut(&mut block.header).timestamp_ms += 1;
+/// Changes a part, a lane's hash chain, the header, or the header and the certificate's vote.
+fn falsify_block(mut response: BlockResponse, variant_index: usize) -> Option<BlockResponse> {
+    match &mut response {
+        BlockResponse::Outline(outline, _) => match outline.lane_headers.first_mut() {
+            Some((lane_header, _)) if variant_index == 0 => lane_header.payload.id.0[0] ^= 1,
+            _ => {
+                Arc::make_mut(&mut outline.header).timestamp_ms += 1;
+                if variant_index == 2 {
+                    outline.certificate.vote.kind = VoteKind::Commit(outline.header.compute_id());
+                }
+            }
+        },
+        BlockResponse::Part(.., bytes) => *bytes = bytes.iter().map(|byte| !byte).collect(),
+        BlockResponse::Unavailable(_) => return None,
     }
-    if variant_index == 2 {
-        certificate.vote.kind = VoteKind::Commit(block.header.compute_id());
-    }
-    final_block
+    Some(response)
 }

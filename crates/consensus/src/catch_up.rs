@@ -1,42 +1,72 @@
-//! Fetches final blocks from peers that claim to be ahead. Claims are unverified, so a peer that
-//! does not deliver is asked last from then on.
+//! Fetches final blocks from peers that claim to be ahead.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_types::{FinalBlock, Height, ValidatorId};
+use dervanta_crypto::{Hash, Sampler};
+use dervanta_transfer::{
+    BlockFetcher, BlockOutline, BlockResponse, Finality, OutlineVerifier, Source,
+};
+use dervanta_types::{
+    ChainId, FinalBlock, Height, LaneBatch, LaneBatchHeader, ValidatorId, VoteKind,
+};
 
 use crate::environment::Environment;
-use crate::{Message, Status};
+use crate::lane_store::LaneStore;
+use crate::{HeightContext, Message, Status};
 
-/// Number of heights that are requested or buffered at once.
-const WINDOW_LENGTH: u64 = 8;
-const MAX_REQUESTS_PER_PEER: usize = 2;
-/// A full block takes this long on a slow link, however short the network delay is.
-const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// Every faulty validator can send a claim, but only 30% of the peers that the node chose are
-/// faulty. Any other peer therefore ranks as if it had this many timeouts more.
-const UNSOLICITED_CLAIM_PENALTY: u32 = 8;
-
+/// A peer's unverified statement that it holds final blocks.
 struct Claim {
     /// Whether the peer is a neighbour or a source.
     is_solicited: bool,
-    oldest_height: Height,
-    height: Height,
+    heights: Range<Height>,
     /// From this time the peer is asked for blocks.
     request_time: Duration,
 }
 
-#[derive(Default)]
+struct Verifier<'a> {
+    chain_id: ChainId,
+    context: &'a HeightContext,
+    lanes: &'a LaneStore,
+}
+
+impl OutlineVerifier for Verifier<'_> {
+    fn verify_outline(
+        &mut self,
+        BlockOutline { header, certificate, .. }: &mut BlockOutline,
+    ) -> Finality {
+        let (context, height) = (self.context, self.context.get_height());
+        let get_epoch = |height: Height| height.0 / context.parameters.epoch_length;
+        // The epoch selects the validators, and the parent's version their signature tag.
+        let has_same_keys = get_epoch(header.height) == get_epoch(height)
+            && header.version == context.parent.version;
+        if header.height != height && !has_same_keys {
+            return Finality::Unverifiable;
+        }
+        let is_final = certificate.vote.height == header.height
+            && certificate.vote.kind == VoteKind::Commit(header.compute_id())
+            && context.validators.verify_certificate(&self.chain_id, certificate);
+        if is_final { Finality::Proven } else { Finality::Invalid }
+    }
+
+    fn find_lane_batch(&self, header: &LaneBatchHeader) -> Option<Arc<LaneBatch>> {
+        self.lanes.find_batch(header).cloned()
+    }
+}
+
 pub(crate) struct CatchUp {
     claims: BTreeMap<ValidatorId, Claim>,
-    requests: BTreeMap<Height, (ValidatorId, Duration)>,
-    /// Unverified, since the validator set of a later height is not known yet.
-    blocks: BTreeMap<Height, (ValidatorId, FinalBlock)>,
-    timeout_counts: BTreeMap<ValidatorId, u32>,
+    fetcher: BlockFetcher,
 }
 
 impl CatchUp {
+    pub fn new(env: &Environment, seed: Hash) -> Self {
+        let seed = Sampler::new(seed).sample_below(u64::MAX);
+        Self { claims: BTreeMap::new(), fetcher: BlockFetcher::new(env.timing.network_delay, seed) }
+    }
+
     /// Records that `peer` is above `local_height`.
     pub fn record_claim(
         &mut self,
@@ -50,68 +80,66 @@ impl CatchUp {
         let delay = if is_near { 2 * env.timing.network_delay } else { Duration::ZERO };
         let earlier_time = self.claims.get(&peer).map_or(Duration::MAX, |claim| claim.request_time);
         let request_time = earlier_time.min(env.clock.get_time() + delay);
-        let Status { oldest_height, height, .. } = *status;
         let is_solicited = env.is_neighbour(peer) || env.sources.contains_peer(peer);
-        self.claims.insert(peer, Claim { is_solicited, oldest_height, height, request_time });
+        let heights = status.oldest_height..status.height;
+        self.claims.insert(peer, Claim { is_solicited, heights, request_time });
     }
 
-    /// Buffers a block that was requested from `peer`, or a late answer for `local_height`.
-    pub fn add_block(&mut self, peer: ValidatorId, block: FinalBlock, local_height: Height) {
-        let height = block.get_height();
-        let is_requested = self.requests.get(&height).is_some_and(|request| request.0 == peer);
-        if is_requested || (height == local_height && self.timeout_counts.contains_key(&peer)) {
-            self.blocks.entry(height).or_insert((peer, block));
-        }
-        if is_requested {
-            self.requests.remove(&height);
+    /// Drops the claim of a peer whose connection has ended, and the requests that went with it.
+    pub fn remove_peer(&mut self, peer: ValidatorId) {
+        self.claims.remove(&peer);
+        self.fetcher.forget_peer(peer);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        env: &mut Environment,
+        peer: ValidatorId,
+        response: BlockResponse,
+    ) {
+        if !self.fetcher.handle_response(env.clock.get_time(), peer, response) {
+            env.ban_peer(peer, "invalid part of a final block");
         }
     }
 
-    pub fn take_block(&mut self, height: Height) -> Option<(ValidatorId, FinalBlock)> {
-        self.blocks.remove(&height)
+    /// Returns the verified block of the height of `context`, with the peer that proved it.
+    pub fn take_block(
+        &mut self,
+        env: &mut Environment,
+        context: &HeightContext,
+        lanes: &LaneStore,
+    ) -> Option<(ValidatorId, FinalBlock)> {
+        let mut verifier = Verifier { chain_id: env.chain_id, context, lanes };
+        for peer in self.fetcher.verify_outlines(&mut verifier) {
+            env.ban_peer(peer, "invalid outline of a final block");
+        }
+        self.fetcher.take_block(context.get_height())
     }
 
     pub fn start_height(&mut self, height: Height) {
-        self.claims.retain(|_, claim| claim.height > height);
-        self.requests = self.requests.split_off(&height);
-        self.blocks = self.blocks.split_off(&height);
+        self.claims.retain(|_, claim| claim.heights.end > height);
+        self.fetcher.retry_verification();
     }
 
     /// Keeps the window that starts at `first_height` requested.
     pub fn request_blocks(&mut self, env: &mut Environment, first_height: Height) {
-        self.requests.retain(|_, (peer, deadline)| {
-            let is_expired = env.clock.has_reached(*deadline);
-            if is_expired {
-                *self.timeout_counts.entry(*peer).or_default() += 1;
-                self.claims.remove(peer);
-            }
-            !is_expired
-        });
-        for height in (first_height.0..first_height.0 + WINDOW_LENGTH).map(Height) {
-            if self.requests.contains_key(&height) || self.blocks.contains_key(&height) {
-                continue;
-            }
-            let Some(peer) = self.choose_peer(env, height) else { return };
-            let timeout = MIN_REQUEST_TIMEOUT.max(6 * env.timing.network_delay);
-            self.requests.insert(height, (peer, env.clock.schedule_after(timeout)));
-            env.send_message(&[peer], Message::FinalBlockRequest(height));
+        self.fetcher.set_heights((first_height.0..).map(Height));
+        self.claims.retain(|&peer, _| !env.is_banned(peer));
+        if self.claims.is_empty() {
+            return;
         }
-    }
-
-    fn choose_peer(&self, env: &mut Environment, height: Height) -> Option<ValidatorId> {
-        let mut candidates: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (&peer, claim) in &self.claims {
-            let request_count = self.requests.values().filter(|request| request.0 == peer).count();
-            if (claim.oldest_height..claim.height).contains(&height)
-                && request_count < MAX_REQUESTS_PER_PEER
-                && !env.is_banned(peer)
-                && env.clock.has_reached(claim.request_time)
-            {
-                let penalty = if claim.is_solicited { 0 } else { UNSOLICITED_CLAIM_PENALTY };
-                let timeout_count = self.timeout_counts.get(&peer).copied().unwrap_or(0) + penalty;
-                candidates.entry((timeout_count, request_count)).or_default().push(peer);
-            }
+        let claims =
+            self.claims.iter().filter(|(_, claim)| env.clock.has_reached(claim.request_time));
+        let claims = Vec::from_iter(claims);
+        let iter_sources = |height| {
+            (claims.iter().filter(move |(_, claim)| claim.heights.contains(&height)))
+                .map(|&(&peer, claim)| Source { peer, is_solicited: claim.is_solicited })
+        };
+        for (peer, request) in self.fetcher.poll_requests(env.clock.get_time(), iter_sources) {
+            env.send_message(&[peer], Message::BlockRequest(request));
         }
-        env.sample_peers(candidates.first_key_value()?.1, 1).pop()
+        if let Some(deadline) = self.fetcher.get_next_deadline() {
+            env.clock.schedule_after(deadline - env.clock.get_time());
+        }
     }
 }

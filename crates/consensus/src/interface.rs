@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_lanes::{LaneEvent, LaneRequest};
+use dervanta_transfer::BlockRequest;
 use dervanta_types::{
     Batch, BatchReference, ChainId, Evidence, FinalBlock, Height, StateCertificate, ValidatorId,
 };
@@ -71,12 +72,12 @@ pub enum Action {
         /// The message.
         message: Message,
     },
-    /// Sends [`Message::FinalBlock`] from the block log, if the host holds it.
-    SendFinalBlock {
+    /// Sends [`Message::BlockResponse`] from the block log, within the host's budget for `peer`.
+    ServeBlock {
         /// The requesting peer.
-        recipient: ValidatorId,
-        /// Height of the block.
-        height: Height,
+        peer: ValidatorId,
+        /// Its request.
+        request: BlockRequest,
     },
     /// Replaces the set of peers that stay connected.
     SetNeighbours(Vec<ValidatorId>),

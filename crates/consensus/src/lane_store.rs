@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_types::{
-    Height, LaneBatch, LaneBatchId, LaneSchedule, LaneSegment, MAX_BATCH_BYTES,
+    Height, LaneBatch, LaneBatchHeader, LaneBatchId, LaneSchedule, LaneSegment, MAX_BATCH_BYTES,
     MAX_LANE_BATCH_COUNT, Term, TermId,
 };
 
@@ -81,6 +81,11 @@ impl LaneStore {
         if branches.iter().all(|held| held.id != id) {
             branches.push(HeldBatch { id, batch, verification_time: now });
         }
+    }
+
+    pub fn find_batch(&self, header: &LaneBatchHeader) -> Option<&Arc<LaneBatch>> {
+        let branches = self.batches.get(&(header.term, header.sequence))?;
+        branches.iter().map(|held| &held.batch).find(|batch| batch.header == *header)
     }
 
     pub fn record_equivocation(&mut self, term: TermId) {

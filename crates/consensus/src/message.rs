@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use dervanta_crypto::{BlsSignature, Ed25519Signature};
+use dervanta_transfer::{BlockRequest, BlockResponse};
 use dervanta_types::encoding::Versioned;
 use dervanta_types::{
-    Batch, BatchReference, Bitmap, BlockId, Certificate, FinalBlock, Header, Height, ValidatorId,
-    View, Vote,
+    Batch, BatchReference, Bitmap, BlockId, Certificate, Header, Height, ValidatorId, View, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -128,10 +128,10 @@ pub enum Message {
     BatchRequest(BatchReference),
     /// Answers [`Message::BatchRequest`].
     Batch(Arc<Batch>),
-    /// Asks for a final block.
-    FinalBlockRequest(Height),
-    /// Answers [`Message::FinalBlockRequest`].
-    FinalBlock(FinalBlock),
+    /// Asks for a piece of a final block.
+    BlockRequest(BlockRequest),
+    /// Answers [`Message::BlockRequest`].
+    BlockResponse(BlockResponse),
     /// Asks for new artifacts and batch announcements, for one stall timeout.
     Subscribe,
 }

@@ -5,7 +5,7 @@ pub const MAX_CONTROL_MESSAGE_BYTES: usize = 64 << 10;
 /// Maximum size of a [`Priority::Normal`] message.
 pub const MAX_NORMAL_MESSAGE_BYTES: usize = 512 << 10;
 /// Maximum size of a [`Priority::Bulk`] message.
-pub const MAX_BULK_MESSAGE_BYTES: usize = 24 << 20;
+pub const MAX_BULK_MESSAGE_BYTES: usize = 8 << 20;
 
 /// The traffic class of a message. A class is sent only while every earlier class is empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

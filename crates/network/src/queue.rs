@@ -28,7 +28,7 @@ pub(crate) struct QueueBudget {
 impl QueueBudget {
     pub fn for_registered_peers() -> Self {
         let total = MemoryBudget::new([64 << 20, 256 << 20, 512 << 20]);
-        let max_peer_bytes = [2 << 20, 8 << 20, 48 << 20];
+        let max_peer_bytes = [2 << 20, 8 << 20, 32 << 20];
         Self { max_peer_bytes, guaranteed_bytes: [32 << 10, 0, 0], total }
     }
 
@@ -40,7 +40,7 @@ impl QueueBudget {
 
     pub fn for_guests() -> Self {
         let total = MemoryBudget::new([16 << 20, 64 << 20, 128 << 20]);
-        Self { max_peer_bytes: [256 << 10, 4 << 20, 32 << 20], guaranteed_bytes: [0; 3], total }
+        Self { max_peer_bytes: [256 << 10, 4 << 20, 16 << 20], guaranteed_bytes: [0; 3], total }
     }
 }
 

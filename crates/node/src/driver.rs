@@ -6,12 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
-use dervanta_consensus::{Action, Input, Message, Replica, SafetyRecord, is_guest};
+use dervanta_consensus::{Action, Input, Message, Replica, SafetyRecord};
 use dervanta_network::Priority;
-use dervanta_types::{FinalBlock, Height, ValidatorId};
+use dervanta_types::{FinalBlock, ValidatorId};
 use rayon::ThreadPool;
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tracing::{info, warn};
 
 use crate::chain::Chain;
@@ -27,8 +25,6 @@ use crate::wire::PeerMessage;
 
 /// Upper bound on a wait, in case a state machine names no deadline.
 pub(crate) const MAX_WAIT: Duration = Duration::from_secs(1);
-/// Requests for final blocks beyond this many are dropped; the peer asks another node.
-pub(crate) const MAX_QUEUED_BLOCK_READS: usize = 16;
 
 pub(crate) struct Driver {
     pub replica: Replica,
@@ -45,8 +41,6 @@ pub(crate) struct Driver {
     pub executor: Sender<FinalBlock>,
     /// Runs only work that a vote may wait for. Clients have their own pool.
     pub workers: ThreadPool,
-    pub disk_runtime: Handle,
-    pub block_read_permits: Arc<Semaphore>,
 }
 
 impl Driver {
@@ -128,6 +122,9 @@ impl Driver {
                     if status.height > self.replica.get_height().get_next() {
                         pass_to_sync();
                     }
+                } else if matches!(message, Message::BlockResponse(_)) {
+                    // Catch-up and repair each ignore what the other has requested.
+                    pass_to_sync();
                 }
                 return Some(Input::Message(peer, message));
             }
@@ -140,8 +137,10 @@ impl Driver {
             Action::Send { recipients, message } => {
                 self.peers.send_message(&recipients, &PeerMessage::Consensus(message));
             }
-            Action::SendFinalBlock { recipient, height } => {
-                self.send_final_block(recipient, height)
+            Action::ServeBlock { peer, request } => {
+                // As a frame, the request counts toward the peer's share of the inbox.
+                let message = PeerMessage::Consensus(Message::BlockRequest(request));
+                self.sync_inbox.post_frame(peer, message.get_priority(), message.encode());
             }
             Action::SetNeighbours(peers) => {
                 self.peers.set_persistent_peers(LinkOwner::Replica, &peers);
@@ -184,25 +183,5 @@ impl Driver {
     fn spawn_job(&self, job: impl FnOnce(&Chain) -> Input + Send + 'static) {
         let (chain, mailbox) = (self.chain.clone(), self.mailbox.clone());
         self.workers.spawn_fifo(move || mailbox.post_input(job(&chain)));
-    }
-
-    fn send_final_block(&self, recipient: ValidatorId, height: Height) {
-        // Guests leave half of the reads to validators.
-        if is_guest(recipient)
-            && self.block_read_permits.available_permits() <= MAX_QUEUED_BLOCK_READS / 2
-        {
-            return;
-        }
-        let Ok(permit) = self.block_read_permits.clone().try_acquire_owned() else { return };
-        let (chain, peers) = (self.chain.clone(), self.peers.clone());
-        self.disk_runtime.spawn_blocking(move || {
-            if let Some(block) = chain.load_final_block(height) {
-                peers.send_message(
-                    &[recipient],
-                    &PeerMessage::Consensus(Message::FinalBlock(block)),
-                );
-            }
-            drop(permit);
-        });
     }
 }

@@ -117,7 +117,7 @@ impl<I> Mailbox<I> {
             frames: [
                 FairQueue::new(Priority::Control, MIB / 4, 16 * MIB),
                 FairQueue::new(Priority::Normal, 4 * MIB, 32 * MIB),
-                FairQueue::new(Priority::Bulk, 48 * MIB, 96 * MIB),
+                FairQueue::new(Priority::Bulk, 16 * MIB, 64 * MIB),
             ],
             guest_frames: [
                 FairQueue::new(Priority::Control, MIB / 16, 4 * MIB),

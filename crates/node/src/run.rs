@@ -19,7 +19,6 @@ use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
 use tracing::info;
 
 use crate::NodeOptions;
@@ -27,7 +26,7 @@ use crate::allocator::release_free_pages_periodically;
 use crate::chain::{ChainOptions, SubmitCallback, open_chain};
 use crate::context::ContextBuilder;
 use crate::diagnosis::Monitor;
-use crate::driver::{Driver, MAX_QUEUED_BLOCK_READS};
+use crate::driver::Driver;
 use crate::duties::ValidatorDuties;
 use crate::executor::Executor;
 use crate::extension::{Extension, NoExtension};
@@ -190,8 +189,6 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         key_setup,
         executor: block_sender,
         workers: build_pool("consensus", pool_sizes.consensus, 0)?,
-        disk_runtime: peer_runtime.handle().clone(),
-        block_read_permits: Arc::new(Semaphore::new(MAX_QUEUED_BLOCK_READS)),
     };
     let result = driver.drive_replica();
     client_runtime.shutdown_background();

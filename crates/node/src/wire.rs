@@ -72,7 +72,7 @@ impl PeerMessage {
     /// Returns the priority: transactions yield to votes, and catching up yields to both.
     pub fn get_priority(&self) -> Priority {
         match self {
-            Self::Consensus(Message::FinalBlock(_)) => Priority::Bulk,
+            Self::Consensus(Message::BlockResponse(_)) => Priority::Bulk,
             Self::Consensus(Message::Batch(_)) | Self::Lane(_) => Priority::Normal,
             Self::Consensus(_) => Priority::Control,
             Self::Sync(message) => message.get_priority(),
@@ -84,7 +84,7 @@ impl PeerMessage {
     pub fn expects_bulk_response(&self) -> bool {
         matches!(
             self,
-            Self::Consensus(Message::FinalBlockRequest(_)) | Self::Sync(SyncMessage::Request(_))
+            Self::Consensus(Message::BlockRequest(_)) | Self::Sync(SyncMessage::Request(_))
         )
     }
 
@@ -113,8 +113,8 @@ impl PeerMessage {
             Message::BatchAnnouncement(..) => "batch_announcement",
             Message::BatchRequest(_) => "batch_request",
             Message::Batch(_) => "batch",
-            Message::FinalBlockRequest(_) => "final_block_request",
-            Message::FinalBlock(_) => "final_block",
+            Message::BlockRequest(_) => "final_block_request",
+            Message::BlockResponse(_) => "final_block",
         }
     }
 }

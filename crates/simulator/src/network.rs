@@ -117,8 +117,8 @@ impl MessageClass {
             | Message::Batch(_) => Self::Body,
             Message::Status(_)
             | Message::Subscribe
-            | Message::FinalBlockRequest(_)
-            | Message::FinalBlock(_) => Self::Repair,
+            | Message::BlockRequest(_)
+            | Message::BlockResponse(_) => Self::Repair,
         }
     }
 }

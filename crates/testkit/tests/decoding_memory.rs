@@ -3,7 +3,6 @@
 //! Each case fills a list with its smallest element. The length is just above a power of two, where
 //! a vector has the most spare capacity. `--nocapture` prints the ratios.
 
-use dervanta_consensus::Message;
 use dervanta_lanes::Content;
 use dervanta_node::PeerMessage;
 use dervanta_testkit::fuzz::FINAL_BLOCK;
@@ -68,10 +67,6 @@ fn bounds_memory_of_peer_messages() {
         }))
     };
     let cancel_draw = Operation::CancelDraw { draw: DrawId(0) };
-    assert_message_ratio(
-        "batches",
-        &PeerMessage::Consensus(Message::FinalBlock(create_final_block(ELEMENT_COUNT))),
-    );
     assert_message_ratio("entries", &create_forward(cancel_draw, ELEMENT_COUNT));
     assert_message_ratio("prizes", &create_forward(create_draw(ELEMENT_COUNT), 1));
     assert_message_ratio("draws", &create_forward(create_draw(MAX_TRANSACTION_BYTES / 2), 129));

@@ -93,7 +93,11 @@ impl BlockFetcher {
         self.scheduler.retain_requests(|_, request| self.heights.contains(&request.get_height()));
         self.assemblies.retain(|height, _| self.heights.contains(height));
         self.candidates.retain(|height, _| self.heights.contains(height));
-        // The owner has advanced, and may know further validators or block IDs.
+        self.retry_verification();
+    }
+
+    /// Has the unverifiable outlines checked again, since the owner knows further validators or blocks.
+    pub fn retry_verification(&mut self) {
         self.candidates.values_mut().for_each(|candidate| candidate.needs_check = true);
     }
 
@@ -200,9 +204,9 @@ impl BlockFetcher {
         Some((sender, assembly.into_block()?))
     }
 
-    /// Stops waiting for the answers of `peer`.
+    /// Stops waiting for the answers of `peer`, and counts them as failures.
     pub fn forget_peer(&mut self, peer: ValidatorId) {
-        self.scheduler.retain_requests(|other_peer, _| other_peer != peer);
+        self.scheduler.fail_requests(peer);
     }
 }
 

@@ -14,4 +14,4 @@ mod served_block;
 pub use fetcher::{BlockFetcher, Finality, MAX_HEIGHT_COUNT, OutlineVerifier};
 pub use message::{BlockOutline, BlockRequest, BlockResponse};
 pub use scheduler::{Scheduler, SchedulerConfig, Source};
-pub use served_block::ServedBlock;
+pub use served_block::{ServedBlock, answer_from_block};

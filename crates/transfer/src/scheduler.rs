@@ -180,6 +180,14 @@ impl<Key: Ord + Copy> Scheduler<Key> {
         self.peers.insert(peer, PeerRecord { latency, window: UNPROVEN_PEER_WINDOW });
     }
 
+    /// Forgets the requests to `peer`, and demotes it if one was open.
+    pub fn fail_requests(&mut self, peer: ValidatorId) {
+        if self.iter_pending().any(|(other_peer, _)| other_peer == peer) {
+            self.demote_peer(peer);
+        }
+        self.retain_requests(|other_peer, _| other_peer != peer);
+    }
+
     /// Forgets the requests that `is_needed` rejects.
     pub fn retain_requests(&mut self, is_needed: impl Fn(ValidatorId, Key) -> bool) {
         self.requests.retain(|&key, requests| {

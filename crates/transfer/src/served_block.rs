@@ -72,6 +72,14 @@ impl ServedBlock {
     }
 }
 
+/// Answers `request` for a host that holds its blocks decoded. It encodes all of `block`.
+pub fn answer_from_block(block: Option<&FinalBlock>, request: BlockRequest) -> BlockResponse {
+    match block {
+        Some(block) => ServedBlock::from_block(block).answer_request(request),
+        None => BlockResponse::Unavailable(request),
+    }
+}
+
 fn take_value<T: DeserializeOwned>(bytes: &mut Bytes) -> Option<T> {
     let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
     *bytes = bytes.slice_ref(rest);

@@ -76,7 +76,7 @@ impl ReplicaAdversary {
             match &action {
                 Action::PublishBeacon(height, beacon) => self.env.record_beacon(*height, *beacon),
                 Action::SetNeighbours(peers) => self.env.neighbours.clone_from(peers),
-                Action::SendFinalBlock { .. } if relay::trigger_drop(&self.env) => continue,
+                Action::ServeBlock { .. } if relay::trigger_drop(&self.env) => continue,
                 _ => {}
             }
             if let Action::Send { recipients, message } = action {

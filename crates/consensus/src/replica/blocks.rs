@@ -185,20 +185,14 @@ impl Replica {
         }
     }
 
-    /// Executes a block of the current height that a peer sent, if its certificate is valid.
+    /// Executes a block of the current height that catch-up has fetched and verified.
     pub(super) fn apply_fetched_block(&mut self) {
-        let Some((peer, fetched)) = self.catch_up.take_block(self.round.height) else { return };
-        if self.round.final_block.is_some() {
+        let fetched = self.catch_up.take_block(&mut self.env, &self.round.context, &self.lanes);
+        let (Some((peer, FinalBlock { block, certificate })), None) =
+            (fetched, &self.round.final_block)
+        else {
             return;
-        }
-        let FinalBlock { block, certificate } = fetched;
-        if certificate.vote.height != self.round.height
-            || certificate.vote.kind != VoteKind::Commit(block.header.compute_id())
-            || !block.is_body_consistent()
-            || !self.round.context.validators.verify_certificate(&self.env.chain_id, &certificate)
-        {
-            return self.env.ban_peer(peer, "invalid final block");
-        }
+        };
         if !self.is_decided() {
             self.accept_certificate(certificate);
         }

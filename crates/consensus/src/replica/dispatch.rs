@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use dervanta_types::{Height, ValidatorId, View};
 
 use super::Replica;
-use crate::{Artifact, Message, Route, Subject};
+use crate::{Action, Artifact, Message, Route, Subject};
 
 /// The result of validating an artifact.
 pub(super) enum Verdict {
@@ -50,8 +50,8 @@ fn get_stage(message: &Message) -> Stage {
         | Message::HeaderRequest(_)
         | Message::BatchRequest(_)
         | Message::Batch(_)
-        | Message::FinalBlockRequest(_)
-        | Message::FinalBlock(_) => Stage::Unbound,
+        | Message::BlockRequest(_)
+        | Message::BlockResponse(_) => Stage::Unbound,
     }
 }
 
@@ -97,8 +97,12 @@ impl Replica {
             Message::Batch(batch) => {
                 self.round.proposer_batches.handle_batch(&mut self.env, peer, batch)
             }
-            Message::FinalBlockRequest(height) => self.handle_final_block_request(peer, height),
-            Message::FinalBlock(block) => self.catch_up.add_block(peer, block, self.round.height),
+            Message::BlockRequest(request) => {
+                self.env.actions.push(Action::ServeBlock { peer, request })
+            }
+            Message::BlockResponse(response) => {
+                self.catch_up.handle_response(&mut self.env, peer, response)
+            }
         }
     }
 

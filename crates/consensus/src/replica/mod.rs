@@ -70,6 +70,7 @@ impl Replica {
     ) -> Self {
         let nonce_hash = hash_value("dervanta/fence-nonce", &config.seed);
         let nonce = *nonce_hash.0.first_chunk().expect("a hash has 32 bytes");
+        let catch_up_seed = hash_value("dervanta/catch-up", &config.seed);
         let mut env = Environment::new(config, &context.parameters);
         env.clock.set_time(now);
         let overlay = Overlay {
@@ -82,13 +83,13 @@ impl Replica {
         let round = Round::new(&mut env, context, &safety, None);
         let mut replica = Self {
             fence: Fence::new(nonce, &safety, now.monotonic),
+            catch_up: CatchUp::new(&env, catch_up_seed),
             env,
             safety,
             overlay,
             round,
             lanes: LaneStore::default(),
             heartbeat: None,
-            catch_up: CatchUp::default(),
             deferred: DeferredMessages::default(),
             share_retries: BTreeMap::new(),
             status_retry: Retry::default(),

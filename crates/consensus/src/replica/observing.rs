@@ -85,7 +85,7 @@ impl Replica {
             Message::Subscribe
             | Message::HeaderRequest(_)
             | Message::BatchRequest(_)
-            | Message::FinalBlockRequest(_) => true,
+            | Message::BlockRequest(_) => true,
             _ => false,
         };
         !self.env.is_banned(peer)

@@ -2,16 +2,15 @@
 //!
 //! Broadcasts make the protocol fast. This makes it live, whatever a broadcast has missed.
 
-use dervanta_types::{BatchReference, BlockId, Certificate, Height, ValidatorId, View, VoteKind};
+use dervanta_types::{BatchReference, BlockId, Certificate, ValidatorId, View, VoteKind};
 
 use super::Replica;
-use crate::{Action, Artifact, Message, Route, Status};
+use crate::{Artifact, Message, Route, Status};
 
 /// Sustained requests of each kind that a peer may make in one network delay.
 const STATUS_RATE: u32 = 8;
 const HEADER_REQUEST_RATE: u32 = 16;
 const BATCH_REQUEST_RATE: u32 = 32;
-const FINAL_BLOCK_REQUEST_RATE: u32 = 8;
 /// A node that returns after a long pause needs one skip certificate for each view, and gets one
 /// answer for each status interval. With default timing this is 512 views, or 5 hours, a second.
 const MAX_CERTIFICATES_PER_ANSWER: usize = 128;
@@ -56,7 +55,9 @@ impl Replica {
 
     pub(super) fn handle_link_change(&mut self, peer: ValidatorId, is_connected: bool) {
         self.env.set_connected(peer, is_connected);
-        if is_connected && self.env.is_neighbour(peer) {
+        if !is_connected {
+            self.catch_up.remove_peer(peer);
+        } else if self.env.is_neighbour(peer) {
             self.env.send_message(&[peer], Message::Status(self.get_status()));
         }
     }
@@ -161,12 +162,6 @@ impl Replica {
             && self.env.charge_request(peer, BATCH_REQUEST_RATE)
         {
             self.env.send_message(&[peer], Message::Batch(batch.clone()));
-        }
-    }
-
-    pub(super) fn handle_final_block_request(&mut self, peer: ValidatorId, height: Height) {
-        if height < self.round.height && self.env.charge_request(peer, FINAL_BLOCK_REQUEST_RATE) {
-            self.env.actions.push(Action::SendFinalBlock { recipient: peer, height });
         }
     }
 }

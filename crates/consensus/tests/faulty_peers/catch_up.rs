@@ -18,7 +18,7 @@ fn lagging_node_asks_its_neighbours_before_unsolicited_claimants() {
             Message::Status(Status { height: Height(50), ..Status::default() }),
         );
     }
-    let is_request = |message: &Message| matches!(message, Message::FinalBlockRequest(_));
+    let is_request = |message: &Message| matches!(message, Message::BlockRequest(_));
     let requests = host.poll_messages(Duration::ZERO, is_request);
     assert_eq!(requests.len(), 8);
     assert!(requests.iter().all(|(peer, _)| neighbours.contains(peer)), "{requests:?}");

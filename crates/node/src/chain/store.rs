@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::{fs, io};
 
 use dervanta_crypto::hash_bytes;
@@ -39,6 +40,8 @@ pub(super) struct Store {
     pub results: HeightLog,
     pub history: HistoryStore,
     pub snapshots: SnapshotStore,
+    /// The lowest height that a peer has fetched since the last pruning.
+    pub lowest_requested_height: AtomicU64,
     damaged_heights: Mutex<BTreeSet<Height>>,
     /// Held while pruning, and by a repair between its range check and its write.
     pub pruning_lock: Mutex<()>,
@@ -59,6 +62,7 @@ impl Store {
             results: HeightLog::open(directory.join("results"))?,
             history: HistoryStore::open(directory, is_archive)?,
             snapshots: SnapshotStore::open(directory.join("snapshots"))?,
+            lowest_requested_height: AtomicU64::new(u64::MAX),
             damaged_heights: Mutex::default(),
             pruning_lock: Mutex::default(),
             marker_path: directory.join(MARKER_FILE_NAME),

@@ -94,7 +94,11 @@ impl Chain {
         Ok(())
     }
 
-    fn remove_if_damaged<T>(&self, height: Height, result: Result<T, StorageError>) -> Option<T> {
+    pub(super) fn remove_if_damaged<T>(
+        &self,
+        height: Height,
+        result: Result<T, StorageError>,
+    ) -> Option<T> {
         if let Err(error @ StorageError::Corrupt { .. }) = &result {
             tracing::warn!(height = height.0, %error, "removing a damaged snapshot");
             // A failure disables the store, so the next snapshot reports it and stops the node.

@@ -173,7 +173,8 @@ fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainErro
         let retained_height = height.get_next().0.saturating_sub(options.retained_block_count);
         let indexed_height = (chain.indexed_height.load(Ordering::Relaxed))
             .max(height.0.saturating_sub(MAX_INDEX_LAG_HEIGHTS));
-        store.prune_before(Height(retained_height.min(older_height).min(indexed_height)))?;
+        let needed_height = indexed_height.min(chain.take_leased_height(height));
+        store.prune_before(Height(retained_height.min(older_height).min(needed_height)))?;
     }
     Ok(())
 }

@@ -122,7 +122,7 @@ fn only_a_majority_of_neighbours_turns_a_pause_into_syncing() {
     let diagnosis = classify_stall(&[0, 51, 51, 1000, 51], None);
     assert_eq!(diagnosis.state, NodeState::Syncing);
     assert_eq!(diagnosis.message, "The node is at height 8 of 50, and fetches blocks.");
-    assert!(diagnosis.advice.unwrap().contains("--checkpoint-file"));
+    assert!(diagnosis.advice.unwrap().contains("--checkpoint"));
 }
 
 #[test]

@@ -1,22 +1,34 @@
-//! Schedules the chunks of one snapshot over the peers that offer it.
+//! Downloads the chunks of one snapshot from the peers that offer it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use dervanta_transfer::{Scheduler, SchedulerConfig, Source};
 use dervanta_types::ValidatorId;
+use tracing::warn;
 
-use super::environment::{Effect, Environment, REQUEST_TIMEOUT};
+use super::environment::{Effect, Environment};
 use super::message::{ChunkId, Offer, Request};
-use super::survey::Candidate;
+use super::survey::{Candidate, Survey};
 
-/// The second request hides the round trip of the first.
-const MAX_REQUESTS_PER_PEER: usize = 2;
-/// A 100 Mbit/s downlink receives this many chunks well within [`REQUEST_TIMEOUT`].
-const MAX_REQUEST_COUNT: usize = 24;
-/// Once every missing chunk is requested, idle peers repeat requests, so that a stalling peer does
-/// not delay the end of the download.
-const MAX_REQUESTS_PER_CHUNK: usize = 3;
+/// A long link carries a chunk in 4 s, and an 8 Mbit/s downlink the first window in 10 s.
+const SCHEDULER_CONFIG: SchedulerConfig = SchedulerConfig {
+    initial_timeout: Duration::from_secs(15),
+    min_timeout: Duration::from_secs(1),
+    max_timeout: Duration::from_secs(60),
+    target_latency: Duration::from_secs(8),
+    initial_window: 10,
+    max_window: 24,
+};
+/// A download fails after this time without a chunk.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(150);
+/// Bounds the disk space that a minority's false manifest takes.
+pub(super) const MAX_MINORITY_CHUNK_COUNT: usize = 4096;
+/// 30% of faulty validators win the majority of this many samples with probability 10^-6.
+const CONFIRMING_SURVEY_COUNT: u32 = 3;
+/// A confirmed download is kept for this multiple of its projected duration.
+const DURATION_MARGIN: f64 = 3.0;
 
 pub(super) struct Download {
     pub offer: Offer,
@@ -24,8 +36,19 @@ pub(super) struct Download {
     pub supporters: BTreeSet<ValidatorId>,
     /// The supporters that can still serve it.
     sources: BTreeSet<ValidatorId>,
+    /// Every peer that has answered a survey since the start.
+    respondents: BTreeSet<ValidatorId>,
     missing_indices: BTreeSet<usize>,
-    deadlines: BTreeMap<(ValidatorId, usize), Duration>,
+    scheduler: Scheduler<usize>,
+    start_time: Duration,
+    progress_time: Duration,
+    /// Whether the last survey corroborated the offer.
+    is_corroborated: bool,
+    /// Consecutive surveys in which most of the sample made the offer.
+    majority_count: u32,
+    /// Peers stop offering an old snapshot, but go on serving it. No newer offer replaces the
+    /// download before this time, which bounds the delay that slow, faulty sources can cause.
+    confirmation_end: Duration,
 }
 
 impl Download {
@@ -35,14 +58,48 @@ impl Download {
             missing_indices: (0..offer.manifest.chunk_hashes.len()).collect(),
             offer,
             sources: supporters.clone(),
+            respondents: supporters.clone(),
             supporters,
-            deadlines: BTreeMap::new(),
+            scheduler: Scheduler::new(SCHEDULER_CONFIG, env.sample_seed()),
+            start_time: env.now,
+            progress_time: env.now,
+            is_corroborated: false,
+            majority_count: 0,
+            confirmation_end: Duration::ZERO,
         }
     }
 
-    pub fn add_supporters(&mut self, peers: &BTreeSet<ValidatorId>) {
-        self.supporters.extend(peers);
-        self.sources.extend(peers);
+    /// Adds the respondents that offer the snapshot, and records how many they are.
+    pub fn apply_survey(&mut self, now: Duration, survey: &Survey) {
+        let candidate = survey.candidates.iter().find(|other| other.has_snapshot(&self.offer));
+        for &peer in candidate.iter().flat_map(|candidate| &candidate.supporters) {
+            self.supporters.insert(peer);
+            self.sources.insert(peer);
+        }
+        self.respondents.extend(&survey.respondents);
+        self.is_corroborated = candidate.is_some_and(|offer| survey.is_corroborated(offer));
+        let has_majority = candidate.is_some_and(|offer| survey.has_majority(offer));
+        self.majority_count = if has_majority { self.majority_count + 1 } else { 0 };
+        if self.majority_count >= CONFIRMING_SURVEY_COUNT {
+            let chunk_count = self.offer.manifest.chunk_hashes.len() as f64;
+            let factor = DURATION_MARGIN * chunk_count / self.count_received_chunks().max(1) as f64;
+            self.confirmation_end = self.start_time + (now - self.start_time).mul_f64(factor);
+        }
+        if self.is_paused(now) {
+            warn!(
+                size_bytes = self.offer.manifest.size_bytes,
+                "pausing the download of a snapshot that most peers do not offer"
+            );
+        }
+    }
+
+    pub fn is_confirmed(&self, now: Duration) -> bool {
+        now < self.confirmation_end
+    }
+
+    /// Returns whether the manifest is probably true.
+    pub fn is_credible(&self, now: Duration) -> bool {
+        self.is_corroborated || self.is_confirmed(now)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -53,7 +110,7 @@ impl Download {
         !self.sources.is_empty()
     }
 
-    /// Stores a requested chunk that matches the manifest.
+    /// Stores a requested chunk that matches the manifest, however late it is.
     pub fn handle_chunk(
         &mut self,
         env: &mut Environment,
@@ -61,7 +118,7 @@ impl Download {
         ChunkId { height, index }: ChunkId,
         chunk: Option<Bytes>,
     ) {
-        if height != self.offer.height || self.deadlines.remove(&(peer, index)).is_none() {
+        if height != self.offer.height || !self.scheduler.is_requested(peer, index) {
             return;
         }
         match chunk {
@@ -70,43 +127,40 @@ impl Download {
                 env.ban_peer(peer, "snapshot chunk does not match the offered manifest");
             }
             Some(chunk) => {
-                if self.missing_indices.remove(&index) {
-                    env.effects.push(Effect::WriteChunk(index, chunk));
-                }
+                self.scheduler.record_delivery(env.now, peer, index);
+                self.missing_indices.remove(&index);
+                self.progress_time = env.now;
+                env.effects.push(Effect::WriteChunk(index, chunk));
             }
         }
     }
 
     /// Drops the sources that have failed, and keeps the others busy.
     pub fn request_chunks(&mut self, env: &mut Environment) {
-        for (&(peer, _), &deadline) in &self.deadlines {
-            if deadline <= env.now {
-                env.record_timeout(peer);
-            }
+        if self.is_paused(env.now) {
+            self.progress_time = env.now;
+            return;
+        }
+        if env.now >= self.progress_time + PROGRESS_TIMEOUT {
+            self.sources.iter().for_each(|&peer| env.record_timeout(peer));
         }
         self.sources.retain(|&peer| env.is_usable(peer));
-        self.deadlines.retain(|(peer, _), _| self.sources.contains(peer));
-        for request_count in 0..MAX_REQUESTS_PER_PEER {
-            for &peer in &self.sources {
-                if self.deadlines.len() < MAX_REQUEST_COUNT
-                    && self.deadlines.range((peer, 0)..=(peer, usize::MAX)).count() <= request_count
-                    && let Some(index) = self.choose_chunk(peer)
-                {
-                    self.deadlines.insert((peer, index), env.now + REQUEST_TIMEOUT);
-                    let id = ChunkId { height: self.offer.height, index };
-                    env.send_request(peer, Request::Chunk(id));
-                }
-            }
+        self.scheduler.retain_requests(|peer, _| self.sources.contains(&peer));
+        let iter_sources = |_| self.sources.iter().map(|&peer| Source { peer, is_solicited: true });
+        let indices = self.missing_indices.iter().copied();
+        for (peer, index) in self.scheduler.poll_requests(env.now, indices, iter_sources) {
+            env.send_request(peer, Request::Chunk(ChunkId { height: self.offer.height, index }));
         }
     }
 
-    /// Returns a missing chunk with the fewest open requests, none of them to `peer`.
-    fn choose_chunk(&self, peer: ValidatorId) -> Option<usize> {
-        (0..MAX_REQUESTS_PER_CHUNK).find_map(|request_count| {
-            self.missing_indices.iter().copied().find(|&index| {
-                self.deadlines.keys().filter(|key| key.1 == index).count() == request_count
-                    && !self.deadlines.contains_key(&(peer, index))
-            })
-        })
+    /// Counts all surveys together, because faulty peers often corroborate a single one.
+    fn is_paused(&self, now: Duration) -> bool {
+        self.count_received_chunks() >= MAX_MINORITY_CHUNK_COUNT
+            && 2 * self.supporters.len() <= self.respondents.len()
+            && !self.is_confirmed(now)
+    }
+
+    fn count_received_chunks(&self) -> usize {
+        self.offer.manifest.chunk_hashes.len() - self.missing_indices.len()
     }
 }

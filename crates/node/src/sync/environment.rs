@@ -1,18 +1,17 @@
 //! What the parts of the [`Fetcher`](super::fetcher::Fetcher) share: time, peers and effects.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::{Hash, Sampler};
-use dervanta_types::{FinalBlock, Height, ValidatorId};
+use dervanta_transfer::BlockRequest;
+use dervanta_types::{FinalBlock, ValidatorId};
 
 use super::message::{Offer, Request};
 
-/// Time that a peer has for a chunk or a block.
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const BAN_DURATION: Duration = Duration::from_secs(600);
 /// A timeout proves nothing, so it excludes the peer only briefly and only from synchronization.
 const TIMEOUT_EXCLUSION: Duration = Duration::from_secs(30);
@@ -21,6 +20,7 @@ const TIMEOUT_EXCLUSION: Duration = Duration::from_secs(30);
 #[derive(Debug)]
 pub(super) enum Effect {
     SendRequest(ValidatorId, Request),
+    RequestBlock(ValidatorId, BlockRequest),
     BanPeer(ValidatorId, &'static str),
     /// Stages an empty snapshot, and discards the one that was staged.
     StartDownload(Offer),
@@ -68,26 +68,21 @@ impl Environment {
         peer != self.local_id && self.exclusion_ends.get(&peer).is_none_or(|&end| end <= self.now)
     }
 
-    /// Returns up to `count` usable peers outside `skipped_peers`. No peer can influence the choice.
-    pub fn sample_peers(
-        &mut self,
-        count: usize,
-        skipped_peers: &BTreeSet<ValidatorId>,
-    ) -> Vec<ValidatorId> {
+    /// Returns the usable validators and seeds.
+    pub fn iter_peers(&self) -> impl Iterator<Item = ValidatorId> {
         let seeds = self.seeds.iter().filter(|seed| !self.validators.contains(seed));
-        let peers: Vec<_> = (self.validators.iter().chain(seeds))
-            .filter(|&peer| self.is_usable(*peer) && !skipped_peers.contains(peer))
-            .collect();
-        let indices = self.sampler.sample_distinct(peers.len() as u64, count);
-        indices.into_iter().map(|index| *peers[index as usize]).collect()
+        self.validators.iter().chain(seeds).copied().filter(|&peer| self.is_usable(peer))
     }
 
-    /// Returns whether an effect that the host has yet to carry out repairs the block of `height`.
-    pub fn has_pending_repair(&self, height: Height) -> bool {
-        self.effects.iter().any(|effect| match effect {
-            Effect::RepairBlock(block) => block.get_height() == height,
-            _ => false,
-        })
+    /// Returns up to `count` usable peers. No peer can influence the choice.
+    pub fn sample_peers(&mut self, count: usize) -> Vec<ValidatorId> {
+        let peers = Vec::from_iter(self.iter_peers());
+        let indices = self.sampler.sample_distinct(peers.len() as u64, count);
+        indices.into_iter().map(|index| peers[index as usize]).collect()
+    }
+
+    pub fn sample_seed(&mut self) -> u64 {
+        self.sampler.sample_below(u64::MAX)
     }
 
     pub fn send_request(&mut self, peer: ValidatorId, request: Request) {

@@ -4,16 +4,18 @@
 //! download needs a final anchor above the tip, so no peer can move a node backwards. Consensus
 //! keeps fetching blocks throughout, so no peer can stall a node here either.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_crypto::Hash;
+use dervanta_transfer::BlockResponse;
 use dervanta_types::{Header, Height, ValidatorId};
 
-use super::block_fetch::BlockFetch;
 use super::download::Download;
 use super::environment::{Effect, Environment};
 use super::message::SyncMessage;
+use super::repair::Repair;
 use super::survey::Survey;
 use super::trust::FinalityVerifier;
 use super::{CheckpointError, PinnedBlock};
@@ -23,6 +25,11 @@ pub(super) const FAR_BEHIND_HEIGHT_COUNT: u64 = 64;
 /// Without a block for this long, the node assumes that no peer will deliver the next one.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(4);
+/// During a confirmed download, a survey only finds further sources.
+const CONFIRMED_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
+/// Covers a dial, a handshake and one round trip. It doubles while most answers come too late.
+const MIN_SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_SURVEY_TIMEOUT: Duration = Duration::from_secs(48);
 
 pub(super) struct FetcherConfig {
     /// Height of the tip at the start.
@@ -56,17 +63,24 @@ pub(super) struct Fetcher<V> {
     height: Height,
     progress_time: Duration,
     has_claim: bool,
+    /// Whether a valid download has completed since the node was last synced.
+    has_downloaded: bool,
     next_survey_time: Duration,
+    survey_timeout: Duration,
+    /// The peers that did not answer the last survey, if they were the majority.
+    late_peers: BTreeSet<ValidatorId>,
     survey: Option<Survey>,
     download: Option<Download>,
-    block_fetch: BlockFetch,
+    repair: Repair,
 }
 
 impl<V: FinalityVerifier> Fetcher<V> {
     /// Times are measured from the creation of the fetcher.
     pub fn new(config: FetcherConfig, verifier: V) -> Self {
+        let mut env = Environment::new(config.seed);
         Self {
-            env: Environment::new(config.seed),
+            repair: Repair::new(&mut env),
+            env,
             verifier,
             is_archive: config.is_archive,
             checkpoint: config.checkpoint,
@@ -74,10 +88,12 @@ impl<V: FinalityVerifier> Fetcher<V> {
             height: config.height,
             progress_time: Duration::ZERO,
             has_claim: false,
+            has_downloaded: false,
             next_survey_time: Duration::ZERO,
+            survey_timeout: MIN_SURVEY_TIMEOUT,
+            late_peers: BTreeSet::new(),
             survey: None,
             download: None,
-            block_fetch: BlockFetch::default(),
         }
     }
 
@@ -86,31 +102,36 @@ impl<V: FinalityVerifier> Fetcher<V> {
         self.has_claim = true;
     }
 
-    /// Handles a response, and ignores an unsolicited one. An error stops the node.
-    pub fn handle_response(
-        &mut self,
-        now: Duration,
-        peer: ValidatorId,
-        message: SyncMessage,
-    ) -> Result<(), CheckpointError> {
-        let Self { env, verifier, survey, download, block_fetch, .. } = self;
+    /// Handles a response, and ignores an unsolicited one.
+    pub fn handle_response(&mut self, now: Duration, peer: ValidatorId, message: SyncMessage) {
+        let Self { env, verifier, survey, download, .. } = self;
         env.now = now;
-        match (message, survey, download) {
-            (SyncMessage::Offers(offers), Some(survey), _) => {
-                survey.handle_offers(env, verifier, peer, offers);
-            }
-            (SyncMessage::Chunk(id, chunk), _, Some(download)) => {
-                download.handle_chunk(env, peer, id, chunk);
-            }
-            (SyncMessage::Block(height, block), ..) => {
-                if let Some(block) = block_fetch.handle_block(env, verifier, peer, height, block) {
-                    self.check_final_header(&block.block.header)?;
-                    self.env.effects.push(Effect::RepairBlock(block));
+        match (message, download) {
+            (SyncMessage::Offers(offers), _) => {
+                if self.late_peers.contains(&peer) {
+                    self.late_peers.clear();
+                    self.survey_timeout = (2 * self.survey_timeout).min(MAX_SURVEY_TIMEOUT);
                 }
+                if let Some(survey) = survey {
+                    survey.handle_offers(env, verifier, peer, offers);
+                }
+            }
+            (SyncMessage::Chunk(id, chunk), Some(download)) => {
+                download.handle_chunk(env, peer, id, chunk);
             }
             _ => {}
         }
-        Ok(())
+    }
+
+    /// Handles a piece of a block, and ignores an unsolicited one.
+    pub fn handle_block_response(
+        &mut self,
+        now: Duration,
+        peer: ValidatorId,
+        response: BlockResponse,
+    ) {
+        self.env.now = now;
+        self.repair.handle_response(&mut self.env, peer, response);
     }
 
     /// Bans the `supporters` of a snapshot that did not match its anchor.
@@ -118,7 +139,7 @@ impl<V: FinalityVerifier> Fetcher<V> {
         for &peer in supporters {
             self.env.ban_peer(peer, "offered a snapshot that does not match its anchor");
         }
-        self.has_claim = true;
+        (self.has_claim, self.has_downloaded) = (true, false);
     }
 
     /// Applies every rule that is due, and returns all effects since the last poll. An error stops
@@ -137,12 +158,18 @@ impl<V: FinalityVerifier> Fetcher<V> {
                 .take_if(|checkpoint| new_heights.contains(&checkpoint.height));
             (self.height, self.progress_time) = (local.height, now);
         }
-        if let Some(survey) = self.survey.take_if(|survey| survey.is_complete(now)) {
+        if let Some(survey) =
+            self.survey.take_if(|survey| survey.is_complete(now, self.survey_timeout))
+        {
             self.conclude_survey(survey)?;
         }
+        let was_downloading = self.download.is_some();
         self.advance_download();
+        if was_downloading && self.download.is_none() {
+            self.next_survey_time = self.next_survey_time.min(now + SURVEY_INTERVAL);
+        }
         if local.is_synced || self.is_archive {
-            self.has_claim = false;
+            (self.has_claim, self.has_downloaded) = (false, false);
         } else if self.survey.is_none()
             && now >= self.next_survey_time
             && (std::mem::take(&mut self.has_claim) || self.download.is_some())
@@ -152,10 +179,12 @@ impl<V: FinalityVerifier> Fetcher<V> {
             self.survey = Some(Survey::start(&mut self.env, self.checkpoint, trusted_height));
         }
         let mut heights = local.damaged_heights;
-        heights.retain(|&height| !self.env.has_pending_repair(height));
         heights.extend(self.unconfirmed_checkpoint.map(|checkpoint| checkpoint.height));
         heights.sort_unstable();
-        self.block_fetch.request_block(&mut self.env, &heights);
+        for block in self.repair.poll_blocks(&mut self.env, &mut self.verifier, heights) {
+            self.check_final_header(&block.block.header)?;
+            self.env.effects.push(Effect::RepairBlock(block));
+        }
         Ok(std::mem::take(&mut self.env.effects))
     }
 
@@ -170,6 +199,14 @@ impl<V: FinalityVerifier> Fetcher<V> {
 
     /// Starts a download, gives the current one more sources, or replaces it.
     fn conclude_survey(&mut self, mut survey: Survey) -> Result<(), CheckpointError> {
+        let now = self.env.now;
+        self.late_peers.clear();
+        if !survey.is_half_answered() {
+            self.late_peers.clone_from(&survey.pending_peers);
+        }
+        // Manifests can be large, so a slow survey leaves the link time for the rest.
+        let excess_time = (now - survey.start_time).saturating_sub(MIN_SURVEY_TIMEOUT);
+        self.next_survey_time = self.next_survey_time.max(now + 2 * excess_time);
         if survey.has_more_keys {
             (self.has_claim, self.next_survey_time) = (true, self.env.now);
         }
@@ -187,18 +224,20 @@ impl<V: FinalityVerifier> Fetcher<V> {
         survey.candidates.retain(|candidate| {
             self.height < candidate.offer.height && candidate.offer.height < max_height
         });
-        let Some(best) = survey.choose_candidate() else { return Ok(()) };
-        let is_due = match &mut self.download {
-            Some(download) => {
-                let mut candidates = survey.candidates.iter();
-                let current = candidates.find(|candidate| candidate.has_snapshot(&download.offer));
-                current.inspect(|candidate| download.add_supporters(&candidate.supporters));
-                // This ends a download that a minority serves just fast enough to avoid timeouts.
-                survey.is_corroborated(best)
-                    && !current.is_some_and(|candidate| survey.is_corroborated(candidate))
+        if let Some(download) = &mut self.download {
+            download.apply_survey(now, &survey);
+            if download.is_confirmed(now) {
+                self.next_survey_time = now + CONFIRMED_SURVEY_INTERVAL;
             }
+        }
+        let Some(best) = survey.choose_candidate() else { return Ok(()) };
+        let is_due = match &self.download {
+            // This ends a download that a minority serves just fast enough to avoid timeouts.
+            Some(download) => survey.is_corroborated(best) && !download.is_credible(now),
             None => {
-                let is_far_behind = best.offer.height.0 - self.height.0 >= FAR_BEHIND_HEIGHT_COUNT;
+                // A second download would leave the node as far behind as the first has.
+                let is_far_behind = !self.has_downloaded
+                    && best.offer.height.0 - self.height.0 >= FAR_BEHIND_HEIGHT_COUNT;
                 // While blocks arrive, a minority's offer is not worth the risk of a download.
                 (is_far_behind && survey.is_corroborated(best))
                     || survey.oldest_height > self.height.get_next()
@@ -218,6 +257,7 @@ impl<V: FinalityVerifier> Fetcher<V> {
             return env.effects.push(Effect::DiscardDownload);
         }
         if download.is_complete() {
+            self.has_downloaded = true;
             let supporters = download.supporters.into_iter().collect();
             return env.effects.push(Effect::InstallSnapshot { offer: download.offer, supporters });
         }

@@ -7,9 +7,7 @@ use dervanta_crypto::dkg::Dealing;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_network::Priority;
 use dervanta_storage::SnapshotManifest;
-use dervanta_types::{
-    Certificate, Certification, FinalBlock, Header, Height, HistoryEntry, LeafProof,
-};
+use dervanta_types::{Certificate, Certification, Header, Height, HistoryEntry, LeafProof};
 use serde::{Deserialize, Serialize};
 
 use crate::key_setup::DealingId;
@@ -20,14 +18,12 @@ pub(super) const MAX_OFFER_COUNT: usize = 2;
 /// A request or its response. A request may be dropped, so the requester needs a timeout.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SyncMessage {
-    /// Asks for offers, a chunk or a block.
+    /// Asks for offers, a chunk or a dealing.
     Request(Request),
     /// Answers [`Request::Offers`].
     Offers(Offers),
     /// Answers [`Request::Chunk`]; `None` if the snapshot is replaced or damaged.
     Chunk(ChunkId, Option<Bytes>),
-    /// Answers [`Request::Block`]; `None` if the block is not final, pruned or damaged.
-    Block(Height, Option<FinalBlock>),
     /// Answers [`Request::Dealing`]; `None` if the peer does not hold it.
     Dealing(Option<Arc<Dealing>>),
 }
@@ -41,7 +37,6 @@ pub enum Request {
         pinned_height: Option<Height>,
     },
     Chunk(ChunkId),
-    Block(Height),
     Dealing(DealingId),
 }
 
@@ -91,9 +86,7 @@ impl SyncMessage {
     pub fn get_priority(&self) -> Priority {
         match self {
             Self::Request(_) => Priority::Control,
-            Self::Offers(_) | Self::Chunk(..) | Self::Block(..) | Self::Dealing(_) => {
-                Priority::Bulk
-            }
+            Self::Offers(_) | Self::Chunk(..) | Self::Dealing(_) => Priority::Bulk,
         }
     }
 
@@ -103,7 +96,6 @@ impl SyncMessage {
             Self::Request(_) => "sync_request",
             Self::Offers(_) => "snapshot_offers",
             Self::Chunk(..) => "snapshot_chunk",
-            Self::Block(..) => "sync_block",
             Self::Dealing(_) => "dealing",
         }
     }

@@ -1,15 +1,17 @@
-//! Snapshot synchronization, block repair and scrubbing; `docs/sync.md` describes the protocol.
+//! Snapshot synchronization, block repair, scrubbing, and the service of blocks and snapshots to
+//! peers; `docs/sync.md` describes the protocol.
 //!
 //! [`fetcher`] and [`request_queue`] are state machines without I/O. [`worker`] runs both on one
 //! thread, so that no disk access or signature check of this module delays a vote.
 
-mod block_fetch;
+mod block_cache;
 mod checkpoint;
 mod download;
 mod environment;
 mod fetcher;
 mod message;
 mod pinned_block;
+mod repair;
 mod request_queue;
 mod scrub;
 mod server;
@@ -49,8 +51,8 @@ use crate::peers::Peers;
 
 /// Starts the synchronization and scrub threads, which report a failure to the executor's mailbox.
 ///
-/// Returns the inbox for frames that hold a [`SyncMessage`], or a status that is ahead. Call it
-/// before the executor applies a block.
+/// Returns the inbox for frames that hold a [`SyncMessage`], a block's request or response, or a
+/// status that is ahead. Call it before the executor applies a block.
 pub(crate) fn start_sync(
     options: &NodeOptions,
     genesis: &Genesis,
@@ -94,7 +96,7 @@ pub(crate) fn start_sync(
         executor,
         fetcher: Fetcher::new(config, trust_root),
         download: None,
-        requests: Default::default(),
+        requests: request_queue::RequestQueue::new(),
         server: Server::new(chain.clone(), key_setup.store.clone()),
         key_setup,
     };

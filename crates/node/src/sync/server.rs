@@ -2,41 +2,71 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dervanta_api::Access;
+use dervanta_consensus::Message;
 use dervanta_membership::participant::GroupStore;
+use dervanta_transfer::BlockRequest;
+use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Certification, Height};
 
-use super::message::{BlockProof, ChunkId, MAX_OFFER_COUNT, Offer, Offers, Request, SyncMessage};
-use crate::chain::Chain;
+use super::block_cache::BlockCache;
+use super::message::{BlockProof, MAX_OFFER_COUNT, Offer, Offers, Request, SyncMessage};
+use crate::chain::{Chain, SnapshotLeases};
 use crate::key_setup::{DealingId, FileStore};
+use crate::wire::PeerMessage;
+
+/// Every request that is answered from the disk. They share one budget.
+pub(super) enum DiskRequest {
+    Sync(Request),
+    Block(BlockRequest),
+}
 
 pub(super) struct Server {
     chain: Arc<Chain>,
     group_store: FileStore,
     /// An offer costs the read of a whole block, which the size of the response does not pay for.
     cached_offers: BTreeMap<Height, Offer>,
+    blocks: BlockCache,
+    snapshots: SnapshotLeases,
 }
 
 impl Server {
     pub fn new(chain: Arc<Chain>, group_store: FileStore) -> Self {
-        Self { chain, group_store, cached_offers: BTreeMap::new() }
+        let (cached_offers, blocks, snapshots) = Default::default();
+        Self { chain, group_store, cached_offers, blocks, snapshots }
     }
 
-    pub fn answer_request(&mut self, request: Request) -> SyncMessage {
+    /// Returns the response with its cost in bytes.
+    pub fn answer_request(&mut self, now: Duration, request: DiskRequest) -> (PeerMessage, usize) {
+        let (response, read_cost_bytes) = match request {
+            DiskRequest::Sync(request) => (PeerMessage::Sync(self.answer_sync_request(request)), 0),
+            DiskRequest::Block(request) => {
+                let (response, cost_bytes) = self.blocks.answer_request(&self.chain, now, request);
+                (PeerMessage::Consensus(Message::BlockResponse(response)), cost_bytes)
+            }
+        };
+        let size_bytes = get_encoded_size(&response);
+        (response, size_bytes + read_cost_bytes)
+    }
+
+    pub fn release_unused_data(&mut self, now: Duration) {
+        self.blocks.remove_expired(now);
+        self.snapshots.remove_expired(&self.chain);
+    }
+
+    fn answer_sync_request(&mut self, request: Request) -> SyncMessage {
         match request {
             Request::Offers { trusted_height, pinned_height } => {
                 SyncMessage::Offers(self.list_offers(trusted_height, pinned_height))
             }
-            Request::Chunk(id @ ChunkId { height, index }) => SyncMessage::Chunk(
-                id,
-                self.chain.read_snapshot_chunk(height, index).map(Into::into),
-            ),
+            Request::Chunk(id) => {
+                let chunk = self.snapshots.read_chunk(&self.chain, id.height, id.index);
+                SyncMessage::Chunk(id, chunk.map(Into::into))
+            }
             Request::Dealing(DealingId { group_id, dealing_hash }) => {
                 SyncMessage::Dealing(self.group_store.read_dealing(group_id, &dealing_hash))
-            }
-            Request::Block(height) => {
-                SyncMessage::Block(height, self.chain.load_final_block(height))
             }
         }
     }

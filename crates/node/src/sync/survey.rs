@@ -11,13 +11,9 @@ use super::message::{MAX_OFFER_COUNT, Offer, Offers, Request};
 use super::trust::{Finality, FinalityVerifier};
 
 const SAMPLE_SIZE: usize = 24;
-/// Covers a dial, a handshake and one round trip.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The timeout once half of the sample has answered. Peers delete their old snapshots, so a long
 /// wait for unreachable peers can outlast every offer.
 const MAJORITY_TIMEOUT: Duration = Duration::from_millis(750);
-/// Bounds the disk space and memory that a false manifest costs before it is detected.
-pub(super) const MAX_DOWNLOAD_BYTES: u64 = 4 << 30;
 
 /// An offer whose anchor is final, with the peers that made it.
 #[derive(Clone)]
@@ -34,9 +30,10 @@ pub(super) struct Survey {
     pub has_more_keys: bool,
     /// The proven ID of the final block at the pinned height.
     pub pinned_block_id: Option<BlockId>,
-    pending_peers: BTreeSet<ValidatorId>,
-    respondent_count: usize,
-    start_time: Duration,
+    pub pending_peers: BTreeSet<ValidatorId>,
+    pub respondents: BTreeSet<ValidatorId>,
+    sample_size: usize,
+    pub start_time: Duration,
     checkpoint: Option<PinnedBlock>,
 }
 
@@ -46,7 +43,7 @@ impl Survey {
         checkpoint: Option<PinnedBlock>,
         trusted_height: Height,
     ) -> Self {
-        let mut peers = BTreeSet::from_iter(env.sample_peers(SAMPLE_SIZE, &BTreeSet::new()));
+        let mut peers = BTreeSet::from_iter(env.sample_peers(SAMPLE_SIZE));
         peers.extend(env.seeds.iter().filter(|&&seed| env.is_usable(seed)));
         let request =
             Request::Offers { trusted_height, pinned_height: checkpoint.map(|block| block.height) };
@@ -56,16 +53,20 @@ impl Survey {
             oldest_height: Height(u64::MAX),
             has_more_keys: false,
             pinned_block_id: None,
+            sample_size: peers.len(),
             pending_peers: peers,
-            respondent_count: 0,
+            respondents: BTreeSet::new(),
             start_time: env.now,
             checkpoint,
         }
     }
 
-    pub fn is_complete(&self, now: Duration) -> bool {
-        let has_majority = self.respondent_count >= self.pending_peers.len();
-        let timeout = if has_majority { MAJORITY_TIMEOUT } else { SURVEY_TIMEOUT };
+    pub fn is_half_answered(&self) -> bool {
+        self.respondents.len() >= self.pending_peers.len()
+    }
+
+    pub fn is_complete(&self, now: Duration, timeout: Duration) -> bool {
+        let timeout = if self.is_half_answered() { MAJORITY_TIMEOUT } else { timeout };
         self.pending_peers.is_empty() || now >= self.start_time + timeout
     }
 
@@ -75,7 +76,7 @@ impl Survey {
         env: &mut Environment,
         verifier: &mut impl FinalityVerifier,
         peer: ValidatorId,
-        Offers { oldest_height, mut snapshots, certification, pinned_proof }: Offers,
+        Offers { oldest_height, snapshots, certification, pinned_proof }: Offers,
     ) {
         if !self.pending_peers.remove(&peer) {
             return;
@@ -83,7 +84,6 @@ impl Survey {
         if snapshots.len() > MAX_OFFER_COUNT || !snapshots.iter().all(is_well_formed) {
             return env.ban_peer(peer, "malformed snapshot offer");
         }
-        snapshots.retain(|offer| offer.manifest.size_bytes <= MAX_DOWNLOAD_BYTES);
         self.has_more_keys |=
             certification.is_some_and(|proof| verifier.apply_certification(&proof));
         if let (Some(block), Some(proof), None) =
@@ -99,7 +99,7 @@ impl Survey {
                 Finality::Invalid => return env.ban_peer(peer, "invalid snapshot anchor"),
             }
         }
-        self.respondent_count += 1;
+        self.respondents.insert(peer);
         self.oldest_height = self.oldest_height.min(oldest_height);
         for offer in proven_offers {
             match self.candidates.iter_mut().find(|candidate| candidate.has_snapshot(&offer)) {
@@ -112,7 +112,12 @@ impl Survey {
     /// Returns whether more than a third of the respondents offer `candidate`, so that one of them
     /// is probably correct. A wrong guess costs a download, and never safety.
     pub fn is_corroborated(&self, candidate: &Candidate) -> bool {
-        3 * candidate.supporters.len() > self.respondent_count
+        3 * candidate.supporters.len() > self.respondents.len()
+    }
+
+    /// Returns whether most of the sample offers `candidate`, which silent peers cannot cause.
+    pub fn has_majority(&self, candidate: &Candidate) -> bool {
+        2 * candidate.supporters.len() > self.sample_size
     }
 
     /// Returns the newest corroborated candidate, or else the one with the most supporters.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_membership::Membership;
+pub(super) use dervanta_transfer::Finality;
 use dervanta_types::*;
 use tracing::{debug, warn};
 
@@ -14,16 +15,6 @@ use super::checkpoint::CheckpointSources;
 use super::message::BlockProof;
 use crate::chain::{Chain, ChainState};
 use crate::validator_sets::ValidatorSetCache;
-
-/// The result of checking a proof of finality.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Finality {
-    Proven,
-    /// The node lacks the keys that the proof needs. The sender may be correct.
-    Unverifiable,
-    /// No correct node sends this proof.
-    Invalid,
-}
 
 /// Checks proofs of finality. It is a trait so that tests need no BLS keys.
 pub(super) trait FinalityVerifier {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use dervanta_consensus::Message;
 use dervanta_membership::Identity;
 use dervanta_storage::SnapshotDownload;
 use dervanta_types::api::SnapshotProgress;
@@ -15,7 +16,7 @@ use super::environment::{BAN_DURATION, Effect};
 use super::fetcher::{Fetcher, LocalState};
 use super::message::{Offer, SyncMessage};
 use super::request_queue::RequestQueue;
-use super::server::Server;
+use super::server::{DiskRequest, Server};
 use super::trust::{TrustRoot, verify_tip_certificate};
 use crate::chain::{Chain, ChainError};
 use crate::executor::Executor;
@@ -38,7 +39,7 @@ pub(super) struct Worker {
     pub executor: Arc<Mutex<Executor>>,
     pub fetcher: Fetcher<TrustRoot>,
     pub download: Option<SnapshotDownload>,
-    pub requests: RequestQueue,
+    pub requests: RequestQueue<DiskRequest>,
     pub server: Server,
     pub key_setup: Arc<KeySetup>,
 }
@@ -58,7 +59,7 @@ impl Worker {
                 if let Event::Frame { peer, priority, bytes } = event
                     && let Ok(message) = PeerMessage::decode(&bytes, priority)
                 {
-                    self.handle_message(peer, message)?;
+                    self.handle_message(peer, message);
                 }
             }
         }
@@ -80,28 +81,33 @@ impl Worker {
         }
     }
 
-    fn handle_message(&mut self, peer: ValidatorId, message: PeerMessage) -> Result<()> {
+    fn handle_message(&mut self, peer: ValidatorId, message: PeerMessage) {
         let now = self.origin.elapsed();
         match message {
             PeerMessage::Sync(SyncMessage::Request(request)) => {
-                self.requests.push_request(now, peer, request);
+                self.requests.push_request(now, peer, DiskRequest::Sync(request));
+            }
+            PeerMessage::Consensus(Message::BlockRequest(request)) => {
+                self.requests.push_request(now, peer, DiskRequest::Block(request));
+            }
+            PeerMessage::Consensus(Message::BlockResponse(response)) => {
+                self.fetcher.handle_block_response(now, peer, response);
             }
             PeerMessage::Sync(SyncMessage::Dealing(dealing)) => {
                 self.key_setup.handle_response(peer, dealing);
             }
-            PeerMessage::Sync(response) => self.fetcher.handle_response(now, peer, response)?,
-            // The driver passes on no other message than a status that is ahead.
+            PeerMessage::Sync(response) => self.fetcher.handle_response(now, peer, response),
+            // The only other message that the driver passes on is a status that is ahead.
             _ => self.fetcher.record_claim(),
         }
-        Ok(())
     }
 
     fn serve_request(&mut self) {
         let now = self.origin.elapsed();
+        self.server.release_unused_data(now);
         let Some((peer, request)) = self.requests.pop_request(now) else { return };
-        let response = PeerMessage::Sync(self.server.answer_request(request));
-        let size_bytes = dervanta_types::encoding::get_encoded_size(&response);
-        self.requests.charge_response(now, peer, size_bytes);
+        let (response, cost_bytes) = self.server.answer_request(now, request);
+        self.requests.charge_response(now, peer, cost_bytes);
         self.peers.send_message(&[peer], &response);
     }
 
@@ -110,6 +116,10 @@ impl Worker {
         match effect {
             Effect::SendRequest(peer, request) => {
                 self.peers.send_message(&[peer], &PeerMessage::Sync(SyncMessage::Request(request)));
+            }
+            Effect::RequestBlock(peer, request) => {
+                self.peers
+                    .send_message(&[peer], &PeerMessage::Consensus(Message::BlockRequest(request)));
             }
             Effect::BanPeer(peer, cause) => self.peers.ban_peer(peer, BAN_DURATION, cause),
             Effect::StartDownload(Offer { height, manifest, .. }) => {

@@ -2,6 +2,7 @@
 
 use dervanta_consensus::{Action, Input, Message};
 use dervanta_lanes as lanes;
+use dervanta_transfer::answer_from_block;
 use dervanta_types::{Entry, FinalBlock};
 use rand::RngExt;
 
@@ -76,14 +77,10 @@ impl Simulation {
             Action::Send { recipients, message } => {
                 self.send_message(index, &recipients, Payload::Consensus(message))
             }
-            Action::SendFinalBlock { recipient, height } => {
-                if let Some(block) = self.nodes[index].block_store.get_block(height).cloned() {
-                    self.send_message(
-                        index,
-                        &[recipient],
-                        Payload::Consensus(Message::FinalBlock(block)),
-                    );
-                }
+            Action::ServeBlock { peer, request } => {
+                let block = self.nodes[index].block_store.get_block(request.get_height());
+                let message = Message::BlockResponse(answer_from_block(block, request));
+                self.send_message(index, &[peer], Payload::Consensus(message));
             }
             Action::SetNeighbours(peers) => {
                 self.set_persistent_peers(index, Machine::Replica, peers)

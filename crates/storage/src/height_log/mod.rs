@@ -195,6 +195,17 @@ impl HeightLog {
         self.remove_files(removed_height).map(|()| removed_height.is_some())
     }
 
+    /// Returns the first height of the newest segments that together take at most `max_bytes`.
+    pub fn find_suffix_within(&self, max_bytes: u64) -> Option<u64> {
+        let first_heights = self.index.read().first_heights.clone();
+        let suffix = first_heights.into_iter().rev().scan(max_bytes, |free_bytes, height| {
+            let size_bytes = self.directory.get_file_path(height).metadata().ok()?.len();
+            *free_bytes = free_bytes.checked_sub(size_bytes)?;
+            Some(height)
+        });
+        suffix.last()
+    }
+
     /// Durably removes every record. A crash leaves a prefix of the old range.
     pub fn clear(&self) -> Result<()> {
         self.write_guard.lock().run_write(|| self.remove_all_segments())

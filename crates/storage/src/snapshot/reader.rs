@@ -21,6 +21,11 @@ impl SnapshotReader {
     pub(super) fn new(file: DataFile, manifest: SnapshotManifest) -> Self {
         Self { file, manifest, chunk: Cursor::default(), next_chunk_index: 0 }
     }
+
+    /// Returns the verified chunk `index`, and leaves the position unchanged.
+    pub fn read_chunk(&self, index: usize) -> crate::Result<Vec<u8>> {
+        format::read_chunk(&self.file, &self.manifest, index)
+    }
 }
 
 impl BufRead for SnapshotReader {

@@ -8,6 +8,7 @@ use dervanta_consensus::*;
 use dervanta_crypto::Hash;
 use dervanta_lanes::{self as lanes, Admission, ChainTip, DataPath, EntryVerdict, Payer, Topology};
 use dervanta_node::PeerMessage;
+use dervanta_transfer::answer_from_block;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 
@@ -126,10 +127,10 @@ impl Host {
                 let message = PeerMessage::Consensus(message);
                 self.outbox.extend(recipients.into_iter().map(|peer| (peer, message.clone())));
             }
-            Action::SendFinalBlock { recipient, height } => {
-                let block = self.final_blocks.get(height.get_previous()?.to_index())?;
-                self.outbox
-                    .push((recipient, PeerMessage::Consensus(Message::FinalBlock(block.clone()))));
+            Action::ServeBlock { peer, request } => {
+                let block = self.final_blocks.get(request.get_height().get_previous()?.to_index());
+                let message = Message::BlockResponse(answer_from_block(block, request));
+                self.outbox.push((peer, PeerMessage::Consensus(message)));
             }
             Action::AppendSafetyRecord(record) => self.safety_log.push(record),
             Action::SyncSafetyLog => self.synced_record_count = self.safety_log.len(),

@@ -10,6 +10,7 @@ use std::sync::LazyLock;
 use dervanta_consensus::{Artifact, Message, SafetyRecord, Subject};
 use dervanta_lanes::{Input, LaneRequest};
 use dervanta_node::PeerMessage;
+use dervanta_transfer::BlockResponse;
 use dervanta_types::encoding::{decode, encode};
 use dervanta_types::{Entry, FinalBlock, Height, ValidatorId, View, Vote, VoteKind};
 
@@ -60,8 +61,10 @@ fn get_vote(message: &PeerMessage) -> Option<Vote> {
     let PeerMessage::Consensus(message) = message else { return None };
     match message {
         Message::Vote(vote, _) | Message::RowAggregate { vote, .. } => Some(*vote),
-        Message::Artifact(_, Artifact::Certificate(certificate))
-        | Message::FinalBlock(FinalBlock { certificate, .. }) => Some(certificate.vote),
+        Message::Artifact(_, Artifact::Certificate(certificate)) => Some(certificate.vote),
+        Message::BlockResponse(BlockResponse::Outline(outline, _)) => {
+            Some(outline.certificate.vote)
+        }
         _ => None,
     }
 }

@@ -1,13 +1,11 @@
 //! Block repair and checkpoints.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use dervanta_types::{BlockId, Height, ValidatorId};
+use dervanta_types::{BlockId, Height};
 
 use super::simulation::Behavior::*;
 use super::simulation::{Simulation, create_block};
-use crate::sync::message::SyncMessage;
 use crate::sync::{CheckpointError, PinnedBlock};
 
 fn create_checkpoint(height: u64) -> PinnedBlock {
@@ -41,8 +39,8 @@ fn repairs_block_with_one_request_to_each_peer_at_most() {
         simulation.damaged_heights = vec![Height(100)];
         simulation.run_for(32).unwrap();
         assert_eq!(simulation.damaged_heights, [], "seed {seed}");
-        let peers: BTreeSet<_> = simulation.requests.iter().map(|&(peer, _)| peer).collect();
-        assert_eq!(peers.len(), simulation.requests.len(), "seed {seed}");
+        let peers: BTreeSet<_> = simulation.block_requests.iter().map(|&(peer, _)| peer).collect();
+        assert_eq!(peers.len(), simulation.block_requests.len(), "seed {seed}");
     }
 }
 
@@ -52,19 +50,9 @@ fn asks_only_other_peers_after_registration() {
     let mut simulation = Simulation::new(1, vec![Correct; 3]);
     (simulation.height, simulation.is_synced) = (Height(300), true);
     (simulation.is_registered, simulation.damaged_heights) = (false, vec![Height(5)]);
-    simulation.run_until(|simulation| simulation.requests.len() == 3);
+    simulation.run_until(|simulation| simulation.block_requests.len() == 3);
     simulation.is_registered = true;
-    simulation.run_until(|simulation| simulation.requests.len() == 12);
-}
-
-#[test]
-fn ignores_unsolicited_block() {
-    let mut simulation = Simulation::new(1, vec![Silent; 3]);
-    simulation.damaged_heights = vec![Height(100)];
-    let message = SyncMessage::Block(Height(100), Some(create_block(Height(100))));
-    simulation.fetcher.handle_response(Duration::ZERO, ValidatorId(1), message).unwrap();
-    simulation.run_for(1).unwrap();
-    assert_eq!(simulation.damaged_heights, [Height(100)]);
+    simulation.run_until(|simulation| simulation.block_requests.len() == 12);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! One fetcher and its peers, in virtual time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,16 +9,19 @@ use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_crypto::{BlsSignature, Hash, Sampler, hash_bytes};
 use dervanta_storage::{SNAPSHOT_CHUNK_BYTES, SnapshotManifest};
+use dervanta_transfer::{BlockRequest, BlockResponse, answer_from_block};
 use dervanta_types::*;
 
+use crate::sync::download::MAX_MINORITY_CHUNK_COUNT;
 use crate::sync::environment::Effect;
 use crate::sync::fetcher::{Fetcher, FetcherConfig, LocalState};
 use crate::sync::message::{BlockProof, ChunkId, Offer, Offers, Request, SyncMessage};
-use crate::sync::survey::MAX_DOWNLOAD_BYTES;
 use crate::sync::trust::{Finality, FinalityVerifier};
 use crate::sync::{CheckpointError, PinnedBlock};
 
 const CHUNK_COUNT: usize = 12;
+/// 4.4 GB of chunks whose contents repeat.
+pub const LARGE_CHUNK_COUNT: usize = MAX_MINORITY_CHUNK_COUNT + 100;
 const STEP: Duration = Duration::from_millis(100);
 const VALID_SIGNATURE: BlsSignature = BlsSignature([1; 48]);
 /// Chunks are windows of these bytes, so that the tests allocate none.
@@ -41,7 +44,13 @@ pub enum Behavior {
     /// As `FalseManifest`, and sends each chunk just before its timeout.
     SlowFalseManifest,
     ForgedCertificate,
+    /// Serves a consistent but false snapshot of [`LARGE_CHUNK_COUNT`] chunks.
     OversizedManifest,
+}
+
+enum Response {
+    Sync(SyncMessage),
+    Block(BlockResponse),
 }
 
 pub struct StubVerifier;
@@ -85,25 +94,43 @@ pub fn create_block(height: Height) -> FinalBlock {
         parent_state_signature: None,
         parent_state_root: Hash([0; 32]),
         parent_receipt_root: MerkleTree::default().get_root(),
-        batches: Vec::new(),
+        batches: vec![Batch::default().compute_reference()],
     };
     let vote = Vote { height, view: View(0), kind: VoteKind::Commit(header.compute_id()) };
     let certificate = Certificate { vote, signers: Bitmap::default(), signature: VALID_SIGNATURE };
     FinalBlock {
-        block: Block { header: Arc::new(header), batches: Vec::new(), lane_batches: Vec::new() },
+        block: Block {
+            header: Arc::new(header),
+            batches: vec![Arc::default()],
+            lane_batches: Vec::new(),
+        },
         certificate,
     }
 }
 
 fn get_chunk(index: usize, is_true: bool) -> Bytes {
-    let offset = index + if is_true { 0 } else { CHUNK_COUNT };
+    let offset = index % CHUNK_COUNT + if is_true { 0 } else { CHUNK_COUNT };
     Bytes::from_static(&PAYLOAD[offset..offset + SNAPSHOT_CHUNK_BYTES])
 }
 
-fn create_manifest(is_true: bool) -> Arc<SnapshotManifest> {
-    let chunk_hashes = (0..CHUNK_COUNT).map(|index| hash_bytes(&[&get_chunk(index, is_true)]).0);
-    let size_bytes = (CHUNK_COUNT * SNAPSHOT_CHUNK_BYTES) as u64;
-    Arc::new(SnapshotManifest { size_bytes, chunk_hashes: chunk_hashes.collect() })
+pub fn create_manifest(is_true: bool, chunk_count: usize) -> Arc<SnapshotManifest> {
+    let hashes = (0..CHUNK_COUNT).map(|index| hash_bytes(&[&get_chunk(index, is_true)]).0);
+    let chunk_hashes = Vec::from_iter(hashes).into_iter().cycle().take(chunk_count).collect();
+    Arc::new(SnapshotManifest {
+        size_bytes: (chunk_count * SNAPSHOT_CHUNK_BYTES) as u64,
+        chunk_hashes,
+    })
+}
+
+pub static LARGE_MANIFEST: LazyLock<Arc<SnapshotManifest>> =
+    LazyLock::new(|| create_manifest(true, LARGE_CHUNK_COUNT));
+
+fn load_block(behavior: Behavior, height: Height) -> FinalBlock {
+    let mut block = create_block(height);
+    if behavior == Behavior::ForgedCertificate {
+        block.certificate.signature = BlsSignature([2; 48]);
+    }
+    block
 }
 
 /// The local node is validator 0 once it is registered, and peer `i + 1` has `behaviors[i]`.
@@ -113,7 +140,11 @@ pub struct Simulation {
     pub snapshot_height: Height,
     pub oldest_height: Height,
     /// How far a faulty peer's snapshot is above `snapshot_height`.
-    pub false_height_distance: u64,
+    pub false_height_distance: i64,
+    /// Whether the peers go on serving a snapshot that they have replaced.
+    pub has_leases: bool,
+    /// Time for which a chunk occupies the local node's downlink.
+    pub chunk_duration: Duration,
     /// The local node's state.
     pub is_registered: bool,
     pub height: Height,
@@ -121,14 +152,16 @@ pub struct Simulation {
     pub damaged_heights: Vec<Height>,
     /// What the fetcher has done.
     pub requests: Vec<(ValidatorId, Request)>,
+    pub block_requests: Vec<(ValidatorId, BlockRequest)>,
     pub banned_peers: BTreeSet<ValidatorId>,
     pub download_heights: Vec<Height>,
     pub written_indices: BTreeSet<usize>,
     pub fetcher: Fetcher<StubVerifier>,
     now: Duration,
     sampler: Sampler,
-    responses: BTreeMap<(Duration, usize), (ValidatorId, SyncMessage)>,
-    true_manifest: Arc<SnapshotManifest>,
+    responses: BTreeMap<(Duration, usize), (ValidatorId, Response)>,
+    downlink_time: Duration,
+    pub true_manifest: Arc<SnapshotManifest>,
     false_manifest: Arc<SnapshotManifest>,
 }
 
@@ -160,15 +193,19 @@ impl Simulation {
             is_synced: false,
             damaged_heights: Vec::new(),
             requests: Vec::new(),
+            block_requests: Vec::new(),
             banned_peers: BTreeSet::new(),
             download_heights: Vec::new(),
             written_indices: BTreeSet::new(),
             fetcher: Fetcher::new(config, StubVerifier),
             now: Duration::ZERO,
+            downlink_time: Duration::ZERO,
+            chunk_duration: Duration::ZERO,
+            has_leases: false,
             sampler: Sampler::new(hash_bytes(&[&[seed]])),
             responses: BTreeMap::new(),
-            true_manifest: create_manifest(true),
-            false_manifest: create_manifest(false),
+            true_manifest: create_manifest(true, CHUNK_COUNT),
+            false_manifest: create_manifest(false, CHUNK_COUNT),
         }
     }
 
@@ -196,8 +233,14 @@ impl Simulation {
         while let Some(entry) =
             self.responses.first_entry().filter(|entry| entry.key().0 <= self.now)
         {
-            let (peer, message) = entry.remove();
-            self.fetcher.handle_response(self.now, peer, message)?;
+            match entry.remove() {
+                (peer, Response::Sync(message)) => {
+                    self.fetcher.handle_response(self.now, peer, message)
+                }
+                (peer, Response::Block(response)) => {
+                    self.fetcher.handle_block_response(self.now, peer, response)
+                }
+            }
         }
         let (local_id, first_id) =
             if self.is_registered { (ValidatorId(0), 0) } else { (UNREGISTERED_ID, 1) };
@@ -227,7 +270,29 @@ impl Simulation {
                     _ => Duration::from_millis(50 + self.sampler.sample_below(800)),
                 };
                 let response = self.answer_request(self.get_behavior(peer), request);
-                self.responses.insert((self.now + delay, self.requests.len()), (peer, response));
+                let mut time = self.now + delay;
+                if matches!(response, SyncMessage::Chunk(_, Some(_))) {
+                    self.downlink_time = self.downlink_time.max(self.now) + self.chunk_duration;
+                    time = self.downlink_time + delay;
+                }
+                self.queue_response(time, peer, Response::Sync(response));
+            }
+            Effect::RequestBlock(peer, request) => {
+                assert_ne!(peer, ValidatorId(0), "request to the local node");
+                assert!(!self.banned_peers.contains(&peer), "request to banned peer {peer}");
+                self.block_requests.push((peer, request));
+                let (behavior, height) = (self.get_behavior(peer), request.get_height());
+                let block = (height >= self.oldest_height).then(|| load_block(behavior, height));
+                let mut response = answer_from_block(block.as_ref(), request);
+                match (behavior, &mut response) {
+                    (Behavior::Silent, _) => return,
+                    (Behavior::WrongContent, BlockResponse::Outline(_, part)) => {
+                        *part = Some(vec![1].into())
+                    }
+                    _ => {}
+                }
+                let delay = Duration::from_millis(50 + self.sampler.sample_below(800));
+                self.queue_response(self.now + delay, peer, Response::Block(response));
             }
             Effect::BanPeer(peer, cause) => {
                 assert_ne!(self.get_behavior(peer), Behavior::Correct, "peer {peer}: {cause}");
@@ -236,14 +301,13 @@ impl Simulation {
             Effect::StartDownload(offer) => {
                 assert!(offer.height > self.height);
                 assert_eq!(offer.certificate.signature, VALID_SIGNATURE);
-                assert!(offer.manifest.size_bytes <= MAX_DOWNLOAD_BYTES);
                 self.download_heights.push(offer.height);
                 self.written_indices.clear();
             }
             Effect::WriteChunk(index, _) => assert!(self.written_indices.insert(index)),
             Effect::DiscardDownload => self.written_indices.clear(),
             Effect::InstallSnapshot { offer, supporters } => {
-                assert_eq!(self.written_indices.len(), CHUNK_COUNT);
+                assert_eq!(self.written_indices.len(), offer.manifest.chunk_hashes.len());
                 if offer.manifest == self.true_manifest {
                     self.height = offer.height;
                 } else {
@@ -257,29 +321,24 @@ impl Simulation {
         }
     }
 
+    fn queue_response(&mut self, time: Duration, peer: ValidatorId, response: Response) {
+        let sequence = self.requests.len() + self.block_requests.len();
+        self.responses.insert((time, sequence), (peer, response));
+    }
+
     fn answer_request(&self, behavior: Behavior, request: Request) -> SyncMessage {
         let is_false = matches!(behavior, Behavior::FalseManifest | Behavior::SlowFalseManifest);
-        let load_block = |height| {
-            let mut block = create_block(height);
-            if behavior == Behavior::ForgedCertificate {
-                block.certificate.signature = BlsSignature([2; 48]);
-            }
-            block
-        };
         match request {
             Request::Offers { .. } => {
                 let is_higher = is_false || behavior == Behavior::ForgedCertificate;
                 let distance = if is_higher { self.false_height_distance } else { 0 };
-                let height = Height(self.snapshot_height.0 + distance);
+                let height = Height(self.snapshot_height.0.strict_add_signed(distance));
                 let manifest = match behavior {
-                    Behavior::OversizedManifest => Arc::new(SnapshotManifest {
-                        size_bytes: MAX_DOWNLOAD_BYTES + 1,
-                        chunk_hashes: vec![[0; 32]; (MAX_DOWNLOAD_BYTES >> 20) as usize + 1],
-                    }),
+                    Behavior::OversizedManifest => LARGE_MANIFEST.clone(),
                     _ if is_false => self.false_manifest.clone(),
                     _ => self.true_manifest.clone(),
                 };
-                let FinalBlock { block, certificate } = load_block(height.get_next());
+                let FinalBlock { block, certificate } = load_block(behavior, height.get_next());
                 let snapshots = vec![Offer {
                     height,
                     manifest,
@@ -296,17 +355,10 @@ impl Simulation {
             }
             Request::Chunk(id @ ChunkId { height, index }) => {
                 let is_true = !is_false && behavior != Behavior::WrongContent;
-                let is_held = is_false || height == self.snapshot_height;
+                let is_held = is_false || self.has_leases || height == self.snapshot_height;
                 SyncMessage::Chunk(id, is_held.then(|| get_chunk(index, is_true)))
             }
             Request::Dealing(_) => SyncMessage::Dealing(None),
-            Request::Block(height) => {
-                let mut block = load_block(height);
-                if behavior == Behavior::WrongContent {
-                    block.block.batches.push(Arc::default());
-                }
-                SyncMessage::Block(height, (height >= self.oldest_height).then_some(block))
-            }
         }
     }
 }

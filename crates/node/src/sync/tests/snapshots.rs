@@ -1,11 +1,13 @@
 //! When the fetcher downloads a snapshot, and how it copes with faulty peers.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use dervanta_types::Height;
 
 use super::simulation::Behavior::*;
-use super::simulation::{Behavior, Simulation};
+use super::simulation::{Behavior, LARGE_CHUNK_COUNT, LARGE_MANIFEST, Simulation, create_manifest};
+use crate::sync::download::MAX_MINORITY_CHUNK_COUNT;
 use crate::sync::fetcher::FAR_BEHIND_HEIGHT_COUNT;
 use crate::sync::message::Request;
 
@@ -140,5 +142,45 @@ fn downloads_near_snapshot_at_once_when_the_next_block_is_pruned() {
     let mut simulation = Simulation::new(8, vec![Correct; 3]);
     (simulation.height, simulation.oldest_height) = (Height(230), Height(232));
     simulation.run_for(2).unwrap();
+    assert_eq!(simulation.download_heights, [Height(240)]);
+}
+
+/// The links have 8 and 1 Mbit/s.
+#[test]
+fn slow_downlink_requests_few_chunks_twice() {
+    for chunk_seconds in [1, 8] {
+        let mut simulation = Simulation::new(1, vec![Correct; 24]);
+        simulation.true_manifest = create_manifest(true, 100);
+        simulation.chunk_duration = Duration::from_secs(chunk_seconds.into());
+        simulation.run_for(115 * chunk_seconds).unwrap();
+        assert_eq!((simulation.height, simulation.download_heights.len()), (Height(240), 1));
+    }
+}
+
+#[test]
+fn finishes_a_download_that_outlasts_its_offer_and_then_prefers_blocks() {
+    let mut simulation = Simulation::new(1, [vec![Stalling; 9], vec![Correct; 21]].concat());
+    simulation.true_manifest = create_manifest(true, 200);
+    (simulation.chunk_duration, simulation.has_leases) = (Duration::from_secs(1), true);
+    simulation.run_for(30).unwrap();
+    simulation.snapshot_height = Height(480);
+    simulation.run_for(170).unwrap();
+    simulation.run_until(|state| state.height == Height(240));
+    simulation.run_for(9).unwrap();
+    assert_eq!(simulation.download_heights, [Height(240)]);
+}
+
+#[test]
+fn downloads_more_than_4_gib_only_if_most_peers_offer_it() {
+    let mut simulation =
+        Simulation::new(1, [vec![OversizedManifest; 3], vec![FalseManifest; 7]].concat());
+    // Only the three have a snapshot above the tip.
+    (simulation.height, simulation.false_height_distance) = (Height(239), -1);
+    simulation.run_for(400).unwrap();
+    let chunk_count = simulation.written_indices.len();
+    assert!((MAX_MINORITY_CHUNK_COUNT..LARGE_CHUNK_COUNT).contains(&chunk_count), "{chunk_count}");
+    simulation.true_manifest = LARGE_MANIFEST.clone();
+    simulation.behaviors.fill(Correct);
+    simulation.run_until(|state| state.height == Height(240));
     assert_eq!(simulation.download_heights, [Height(240)]);
 }
