@@ -5,6 +5,10 @@ use dervanta_types::*;
 use crate::checkpoint::fetch_checkpoint;
 use crate::{Client, ClientError, NodeClient, NodeError, VerificationError, VerifiedState};
 
+/// A correct node's steps span nearly a group lifetime each. One whose steps span less than this
+/// fraction of it is not asked to continue, so that it cannot use up the timeout of a read.
+const MIN_STEP_LENGTH_DIVISOR: u64 = 8;
+
 impl Client {
     /// Verifies the current state, and returns it as a root of trust.
     pub async fn export_checkpoint(&self) -> Result<Checkpoint, ClientError> {
@@ -50,7 +54,6 @@ impl Client {
         Ok(state)
     }
 
-    /// Each further path must advance the checkpoint, so a node cannot prolong the loop.
     async fn verify_with_new_keys(
         &self,
         node: &NodeClient,
@@ -61,20 +64,28 @@ impl Client {
         {
             tracing::debug!(?error, "cannot replace the expired checkpoint");
         }
-        let mut has_advanced = true;
+        let mut can_continue = true;
         loop {
             match self.verifier.verify_state(state) {
                 Err(VerificationError::Trust(TrustError::UntrustedGroup { .. }))
-                    if has_advanced =>
+                    if can_continue =>
                 {
                     let start = self.verifier.get_checkpoint();
                     let path = fetch_key_path(node, &start, &state.certificate).await?;
                     self.verifier.apply_key_path(&start, &path)?;
-                    has_advanced = path.get_end_checkpoint(&self.config.chain_id).is_some();
+                    can_continue = self.find_continuation(&start, &path).is_some();
                 }
                 result => return Ok(result?),
             }
         }
+    }
+
+    /// Returns the end of the verified `path`, if its node may be asked to continue from there.
+    fn find_continuation(&self, start: &Checkpoint, path: &KeyPath) -> Option<Checkpoint> {
+        let step_length = self.get_genesis().parameters.group_lifetime / MIN_STEP_LENGTH_DIVISOR;
+        let min_distance = step_length.max(1).saturating_mul(MAX_PATH_STEP_COUNT as u64);
+        path.get_end_checkpoint(&self.config.chain_id)
+            .filter(|end| end.height.0 - start.height.0 >= min_distance)
     }
 
     /// Returns the verified `state` with the whole path from `start` to its signer.
@@ -88,8 +99,8 @@ impl Client {
         let (mut first_keys, mut steps) = (None, Vec::new());
         loop {
             let path = fetch_key_path(node, &start, &state.certificate).await?;
-            path.verify_keys(chain_id, &start).map_err(VerificationError::from)?;
-            let end = path.get_end_checkpoint(chain_id);
+            path.verify_response(chain_id, &start).map_err(VerificationError::from)?;
+            let end = self.find_continuation(&start, &path);
             let start_keys = *first_keys.get_or_insert(path.start_keys);
             steps.extend(path.steps);
             if path.group_keys.iter().any(|key| key.group_id == group_id) {

@@ -113,7 +113,7 @@ impl Verifier {
     /// Verifies `path` and trusts its keys. `start` is a result of [`Self::get_checkpoint`].
     pub fn apply_key_path(&self, start: &Checkpoint, path: &KeyPath) -> Result<(), Error> {
         self.keys.read().check_age(start, self.get_time_ms())?;
-        path.verify_keys(&self.chain_id, start)?;
+        path.verify_response(&self.chain_id, start)?;
         self.signature_check_count.fetch_add(path.steps.len() as u64, Ordering::Relaxed);
         self.keys.write().insert_path(&self.chain_id, start, path);
         Ok(())

@@ -8,9 +8,6 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 use serde::{Deserialize, Serialize};
 
-/// A key path ends at the first step from this count on that yields a checkpoint.
-const MAX_PATH_STEP_COUNT: usize = 64;
-
 /// Consecutive changes, with a certified state that follows the last of them. Its signer was active
 /// before the first.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use crate::key_setup::KeySetup;
 use crate::lanes::{LaneMailbox, TipBuilder};
 use crate::mailbox::Mailbox;
 use crate::registry::RegistryFollower;
-use crate::sync::{PinnedBlock, check_history};
+use crate::sync::{PinnedBlock, check_history, check_timestamp};
 
 /// Older blocks appear only as sync progress, so that a long catch-up does not flood the log.
 const MAX_LOGGED_AGE_MS: u64 = 15 * 60 * 1000;
@@ -55,6 +55,9 @@ impl Executor {
         // The replica hands over blocks until it learns of an installed snapshot.
         if block.get_height() <= self.chain.get_height() {
             return Ok(());
+        }
+        if let Some(checkpoint) = &self.checkpoint {
+            check_timestamp(checkpoint, &block.block.header)?;
         }
         if let Some(pinned_block) = &self.pinned_block {
             pinned_block.check_header(&block.block.header)?;

@@ -13,6 +13,9 @@ use utoipa::ToSchema;
 use crate::encoding::{hash_value, serde_bytes};
 use crate::*;
 
+/// A node ends a path at the first step from this count on that yields a checkpoint.
+pub const MAX_PATH_STEP_COUNT: usize = 64;
+
 /// The difference between the active keys after a block and before it.
 ///
 /// Changes form a hash chain that starts at [`hash_group_keys`] of the genesis keys.
@@ -131,6 +134,21 @@ impl KeyPath {
         }
         let is_complete = compute_list_root(&self.group_keys) == keys_root;
         if is_complete { Ok(()) } else { Err(TrustError::GroupKeysMismatch(trusted_height)) }
+    }
+
+    /// Performs [`Self::verify_keys`] on one response of a node. Every state has a true certificate,
+    /// so a faulty node could otherwise cost a pairing equation for each height.
+    pub fn verify_response(
+        &self,
+        chain_id: &ChainId,
+        start: &Checkpoint,
+    ) -> Result<(), TrustError> {
+        let has_summary = |step: &KeyStep| matches!(step.preimage, StatePreimage::Summary(_));
+        match self.steps.windows(2).skip(MAX_PATH_STEP_COUNT - 1).find(|pair| has_summary(&pair[0]))
+        {
+            Some(pair) => Err(TrustError::DisconnectedStep(pair[1].certificate.statement.height)),
+            None => self.verify_keys(chain_id, start),
+        }
     }
 
     /// Returns the checkpoint of the last step, unless there is none or it has protocol version 1.

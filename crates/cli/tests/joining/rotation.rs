@@ -12,11 +12,11 @@ const GENESIS_VALIDATOR_COUNT: usize = 4;
 const GENESIS_GROUP_COUNT: usize = 8;
 const EPOCH_LENGTH: u64 = 4;
 const PRUNING_ARGUMENTS: [&str; 4] = ["--snapshot-interval", "8", "--retained-blocks", "4"];
-const INSTALLATION_MESSAGE: &str = "installed a snapshot";
+pub const INSTALLATION_MESSAGE: &str = "installed a snapshot";
 /// Inside the first record of a segment.
 const DAMAGE_OFFSET: u64 = 4096 + 40;
 
-async fn start_network(evidence_period: u64) -> TestNetwork {
+pub async fn start_network(evidence_period: u64) -> TestNetwork {
     TestNetwork::start(|options| {
         options.chain.epoch_length = Some(EPOCH_LENGTH);
         options.chain.group_count = Some(GENESIS_GROUP_COUNT as u32);
@@ -107,40 +107,4 @@ async fn client_and_empty_node_verify_from_genesis_after_complete_replacement() 
     wait_for_status(&node, |_| nodes[1].read_log().contains("repaired a damaged block")).await;
     let repaired_block = nodes[1].api.get_block_body(Height(1)).await.unwrap().block;
     assert_eq!(repaired_block, node.get_block_body(Height(1)).await.unwrap().block);
-}
-
-#[tokio::test]
-async fn client_and_empty_node_need_a_checkpoint_after_the_evidence_period() {
-    let mut network = start_network(50).await;
-    // An archive node would let the empty node sync by blocks.
-    for index in 0..2 {
-        network.devnet.kill_node(index);
-        network
-            .devnet
-            .edit_node_command(index, |command| command.retain(|argument| argument != "--archive"));
-        network.devnet.restart_node(index).unwrap();
-        wait_for_status(&network.get_genesis_node(index), |status| status.voting).await;
-    }
-    let node = network.get_genesis_node(0);
-    wait_for_status(&node, |status| status.height.0 >= 80 && status.oldest_height.0 > 1).await;
-    let error = network.run_command(&node, 0, "account show 0").unwrap_err();
-    assert!(error.contains("supply a current checkpoint"), "{error}");
-
-    let (seed, mut empty_node) = (network.get_genesis_seed(3), network.create_node());
-    empty_node.start_process(&["--seed", &seed]);
-    wait_for_status(&node, |_| empty_node.read_log().contains("pass a current --checkpoint")).await;
-    assert_eq!(empty_node.api.get_status().await.unwrap().height, Height(0));
-    let path = empty_node.get_path("checkpoint.json");
-    let checkpoint = network.run_command(&node, 0, "checkpoint --trust-endpoint").unwrap();
-    fs::write(&path, checkpoint.to_string()).unwrap();
-    let path = path.to_str().unwrap();
-    empty_node.start_process(&["--seed", &seed, "--checkpoint-file", path]);
-    wait_for_status(&empty_node.api, |status| status.synced).await;
-    assert!(empty_node.read_log().contains(INSTALLATION_MESSAGE));
-
-    let transfer = format!("transfer 1 1 --checkpoint-file {path}");
-    assert_eq!(network.run_command(&empty_node.api, 0, &transfer).unwrap()["status"], "applied");
-    let export = format!("checkpoint --checkpoint-file {path}");
-    let new_checkpoint = network.run_command(&node, 0, &export).unwrap();
-    assert!(new_checkpoint["height"].as_u64() > checkpoint["height"].as_u64());
 }

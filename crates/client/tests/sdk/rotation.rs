@@ -1,6 +1,10 @@
 //! Following group keys across rotations.
 
-use dervanta_client::{ClientError, SendOutcome, VerificationError};
+use std::sync::Arc;
+
+use dervanta_client::{
+    Client, ClientConfig, ClientError, Observer, SendOutcome, VerificationError,
+};
 use dervanta_types::*;
 
 use crate::mock::Fault::*;
@@ -84,7 +88,10 @@ async fn refuses_new_states_from_a_group_that_is_known_to_have_retired() {
 /// Every rotation replaces all groups, so no step can be skipped.
 #[tokio::test]
 async fn continues_a_key_path_that_exceeds_one_response() {
-    let chain = create_chain(5000);
+    let parameters = Parameters { group_lifetime: 1, ..Default::default() };
+    let chain =
+        SharedChain::new(create_chain_from_genesis(parameters, clock::get_unix_time_ms()).into());
+    chain.lock().produce_block(&[]);
     close_draw(&chain, 2);
     (0..70).for_each(|_| chain.lock().rotate_groups(GROUP_COUNT.into()));
     let client = connect_client(&chain, &[Honest]).await;
@@ -92,4 +99,26 @@ async fn continues_a_key_path_that_exceeds_one_response() {
     assert_eq!(client.get_verifier().get_signature_check_count(), 70);
     let proof = client.export_draw(DrawId(0), &|_| ()).await.unwrap();
     proof.verify_winners(client.get_chain_id(), None, &|_| ()).unwrap();
+}
+
+/// The steps are true, but each spans one height of a lifetime of 8,640.
+#[tokio::test]
+async fn limits_the_short_steps_that_one_node_can_serve() {
+    let chain = create_chain(5000);
+    (0..70).for_each(|_| chain.lock().rotate_groups(GROUP_COUNT.into()));
+    let (sender, paths) = std::sync::mpsc::channel();
+    let observer: Observer = Arc::new(move |exchange| _ = sender.send(exchange.path.clone()));
+    let config =
+        ClientConfig { observer: Some(observer), ..create_config(&chain, &[Honest]).await };
+    Client::connect(config).await.unwrap().get_state().await.unwrap();
+    assert_eq!(paths.try_iter().filter(|path| path.starts_with("/v1/state")).count(), 2);
+
+    let chain = chain.lock();
+    let (start, group_id) =
+        (Checkpoint::from_genesis(&chain.genesis), chain.get_state().certificate.group_id);
+    let mut path = chain.find_key_path(start.height, group_id).unwrap();
+    let end_height = path.get_end_checkpoint(&chain.chain_id).unwrap().height;
+    path.steps.extend(chain.find_key_path(end_height, group_id).unwrap().steps);
+    let expected_error = TrustError::DisconnectedStep(end_height.get_next());
+    assert_eq!(path.verify_response(&chain.chain_id, &start), Err(expected_error));
 }

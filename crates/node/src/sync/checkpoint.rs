@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use dervanta_client::{MAX_CHECKPOINT_BYTES, fetch_checkpoint, parse_checkpoint};
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_storage::write_file_atomically;
-use dervanta_types::{BlockId, ChainId, Checkpoint, GenesisHeader, Height};
+use dervanta_types::{BlockId, ChainId, Checkpoint, GenesisHeader, Header, Height};
 use serde::{Deserialize, Serialize};
 
 use super::PinnedBlock;
@@ -73,6 +73,18 @@ impl NodeOptions {
 pub fn read_checkpoint_file(path: &Path) -> Result<Checkpoint> {
     let text = read_text_file(path, MAX_CHECKPOINT_BYTES as u64)?;
     parse_checkpoint(&text).with_context(|| format!("cannot parse {path:?}"))
+}
+
+/// Fails if `header` is at or below `checkpoint`, but newer. Validators whose bonds have unlocked
+/// could otherwise keep the node synced to a short chain that never reaches the checkpoint.
+pub(crate) fn check_timestamp(
+    checkpoint: &Checkpoint,
+    header: &Header,
+) -> Result<(), CheckpointError> {
+    if header.height <= checkpoint.height && header.timestamp_ms > checkpoint.timestamp_ms {
+        return Err(CheckpointError::HistoryMismatch(header.height));
+    }
+    Ok(())
 }
 
 /// Fails if the local `history_root` has the height of `checkpoint`, but not its history.

@@ -32,10 +32,10 @@ use dervanta_membership::Identity;
 use parking_lot::Mutex;
 
 use self::checkpoint::CheckpointSources;
-pub(crate) use self::checkpoint::check_history;
 pub use self::checkpoint::{
     CheckpointError, CheckpointOption, confirm_checkpoint, read_checkpoint_file,
 };
+pub(crate) use self::checkpoint::{check_history, check_timestamp};
 use self::fetcher::{Fetcher, FetcherConfig};
 pub use self::message::{Request, SyncMessage};
 pub use self::pinned_block::PinnedBlock;

@@ -150,7 +150,7 @@ impl FinalityVerifier for TrustRoot {
     fn apply_certification(&mut self, certification: &Certification) -> bool {
         let Some(start) = self.selected_root else { return false };
         let Certification { key_path, state } = certification;
-        if let Err(error) = key_path.verify_keys(&self.chain_id, &start) {
+        if let Err(error) = key_path.verify_response(&self.chain_id, &start) {
             debug!(%error, "cannot follow a peer's key path");
             return false;
         }

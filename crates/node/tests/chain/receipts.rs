@@ -124,3 +124,25 @@ async fn finds_a_receipt_that_is_far_below_its_expiry_before_and_after_that() {
         assert_eq!(verify_response(&node.api.get_receipts(&query, 0).await), [Applied]);
     }
 }
+
+#[tokio::test]
+async fn keeps_proving_final_outcomes_while_the_newest_block_has_no_certificate() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let transactions = [1, 2].map(|amount| fixture.sign_transfer(0, 1, amount));
+    let queries = transactions.each_ref().map(|transaction| fixture.create_query(transaction));
+    node.commit_transactions(&transactions[..1]);
+    node.apply_block(&node.build_block(&[], get_unix_time_ms()));
+    let response = node.api.get_receipts(&queries, 0).await;
+    assert_eq!(verify_response(&response), [Applied, Expired]);
+    assert_eq!((response.height, response.state.unwrap().get_height()), (Height(2), Height(1)));
+
+    // After a restart, the only certificates are those in the headers.
+    let mut block = node.build_block(&[], get_unix_time_ms());
+    std::sync::Arc::make_mut(&mut block.block.header).parent_state_signature =
+        Some(create_beacon(0));
+    node.apply_block(&block);
+    node.stop_node().await;
+    let node = fixture.start_node().await;
+    assert_eq!(verify_response(&node.api.get_receipts(&queries, 0).await), [Applied, Expired]);
+}
