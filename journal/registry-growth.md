@@ -12,9 +12,9 @@ The registry's tables were indexed by validator ID, and kept every validator. At
 | Sparse rows, with `swap_remove` and a derived index | Constant time for a removal, but a second structure to rebuild and copy, and pages need sorting |
 | Sparse rows in order of ID | A binary search for each lookup, and a removal hashes the tables again |
 
-**Decision:** rows in order of ID, removed together at the end of an epoch. IDs stay 31 bits wide. A row stays for two evidence periods and there are at most 2^19, so even an attacker with 50 times the stake of the reference network needs 157 years to use them up.
+**Decision:** rows in order of ID, removed together at the end of an epoch. There are still only 2^30 IDs, because the transport uses those above. A row stays for two evidence periods and there are at most 400,000, so even an attacker with 40 times the stake of the reference network needs 103 years to use them up.
 
-Sets of validators were bitmaps indexed by ID, which would have grown to 268 MB. They are sorted lists now.
+Sets of validators were bitmaps indexed by ID, which would have grown to 134 MB. They are sorted lists now.
 
 ## The lock in block time
 

@@ -60,6 +60,7 @@ impl DataPath {
                 dissemination.finish_verification(term, id, entry_ids);
             }
             Input::EntriesChecked(verdicts) => mempool.finish_check(env, verdicts),
+            Input::CandidateVerified { is_valid } => mempool.finish_verification(is_valid),
             Input::Executed { tip, included_ids } => {
                 env.set_tip(*tip);
                 dissemination.follow_tip(env);

@@ -47,8 +47,8 @@ pub struct ChainTip {
 /// The party whose entries share one allowance and one turn at a producer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Payer {
-    /// 0 for accounts, and another value for each kind of validator transaction. Each class has
-    /// its own share of a lane.
+    /// 0 for ordinary account transactions. Bond requests, accounts' evidence and each kind of
+    /// validator transaction have another value, and their own, limited share of a lane.
     pub class: u8,
     /// Index of the account or validator.
     pub index: u32,
@@ -67,6 +67,8 @@ pub struct Admission {
     pub allowance: u64,
     /// Within a class, lower values go first.
     pub priority: u64,
+    /// Whether the entry must pass [`Action::VerifyCandidate`] before it enters a batch.
+    pub needs_verification: bool,
 }
 
 /// The result of checking a forwarded entry.
@@ -104,6 +106,11 @@ pub enum Input {
     },
     /// Answers [`Action::CheckEntries`], with one verdict for each entry.
     EntriesChecked(Vec<EntryVerdict>),
+    /// Answers [`Action::VerifyCandidate`].
+    CandidateVerified {
+        /// Whether a batch may hold the entry.
+        is_valid: bool,
+    },
     /// The host's state has advanced, by one block or from a snapshot.
     Executed {
         /// The new state.
@@ -136,6 +143,9 @@ pub enum Action {
     VerifyBatch(LaneBatchId, Arc<LaneBatch>),
     /// Checks entries that peers forwarded. At most one check is in progress.
     CheckEntries(Arc<Vec<(TransactionId, Entry)>>),
+    /// Performs the costly checks of an entry that the local producer or proposer has queued. At
+    /// most one is in progress, and it must not delay the other checks.
+    VerifyCandidate(Box<Entry>),
     /// Passes an event to the replica.
     Notify(LaneEvent),
     /// Submits verified evidence against a producer.

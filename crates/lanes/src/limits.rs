@@ -29,8 +29,8 @@ pub(crate) struct Limits {
     pub window_bytes: usize,
     /// Maximum size of a batch's payload.
     pub max_payload_bytes: usize,
-    /// Key-setup bytes that a lane takes for each class and height.
-    pub key_setup_bytes: usize,
+    /// Bytes after which a lane takes no more of a class other than 0, until the next block.
+    pub class_bytes: usize,
 }
 
 impl Limits {
@@ -51,7 +51,7 @@ impl Limits {
             silence_timeout: idle_interval.max(min_interval) * 5 / 2,
             window_bytes: (block_bytes / LANE_COUNT).max(max_payload_bytes + overhead_bytes),
             max_payload_bytes,
-            key_setup_bytes: parameters.get_key_setup_budget() as usize / 4,
+            class_bytes: parameters.get_key_setup_budget() as usize / 4,
         }
     }
 

@@ -1,7 +1,7 @@
 //! The checks and the order of entries, which producers and execution share.
 //!
 //! The state holds no IDs of validator transactions. Instead each one ceases to be useful once it
-//! has executed, or, like a heartbeat, has no further effect.
+//! has executed.
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::dkg::{Complaint, Dealing};
@@ -160,12 +160,9 @@ impl State {
 
     fn find_due_height(&self, body: &ValidatorTransactionBody) -> Option<Height> {
         match body.operation {
-            // Senders are served in round-robin order. A replay does not advance its sender's
-            // `heartbeat_execution_height`, so it is not due.
+            // Senders are served in round-robin order.
             ValidatorOperation::Heartbeat { .. } => {
-                let tenure = self.registry.find_tenure(body.validator)?;
-                let is_new = Some(body.signed_height) > tenure.last_heartbeat;
-                is_new.then_some(tenure.heartbeat_execution_height)
+                Some(self.registry.find_tenure(body.validator)?.heartbeat_execution_height)
             }
             ValidatorOperation::Deal { group_id, .. } => {
                 Some(self.find_key_setup(group_id)?.deal_deadline)
@@ -203,8 +200,11 @@ impl State {
             })
         };
         match &body.operation {
-            // Even one that changes nothing may be a restart fence, which must reach a block.
-            ValidatorOperation::Heartbeat { .. } => true,
+            // A replay must not take the sender's slot at a producer. A restart fence is signed
+            // again at each height, so it does not stay behind the heartbeat of an earlier run.
+            ValidatorOperation::Heartbeat { .. } => {
+                Some(body.signed_height) > tenure.last_heartbeat
+            }
             ValidatorOperation::SetAddress { address } => {
                 is_change_permitted(tenure.address_change_height)
                     && is_valid_address(address)

@@ -9,10 +9,10 @@ pub const MIN_VALIDATOR_COUNT: usize = 4;
 /// Maximum number of validators that are in the set or wait to join it.
 pub const MAX_VALIDATOR_COUNT: u32 = 65_536;
 /// Maximum number of validators in the state. Each stays for at least two evidence periods, so by
-/// default a registry that is always full uses up the IDs in 157 years.
-pub const MAX_REGISTRY_COUNT: u32 = 1 << 19;
+/// default a registry that is always full uses up the IDs in 103 years.
+pub const MAX_REGISTRY_COUNT: u32 = 400_000;
 /// The IDs from this one name peers that are not registered.
-pub(crate) const VALIDATOR_ID_LIMIT: ValidatorId = ValidatorId((1 << 31) - 1);
+pub(crate) const VALIDATOR_ID_LIMIT: ValidatorId = ValidatorId(1 << 30);
 /// Maximum `group_size`. A dealing of this size, 82 KB, fits in one batch.
 pub const MAX_GROUP_SIZE: u16 = 1024;
 /// Maximum `group_count`.

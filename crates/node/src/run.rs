@@ -135,6 +135,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         duties: duties.clone(),
         chain: chain.clone(),
         workers: build_pool("verification", pool_sizes.consensus, 0)?,
+        candidate_workers: build_pool("candidates", 1, CLIENT_NICE_INCREMENT)?,
     };
     lane_driver.start_thread(tip)?;
     let (block_sender, block_receiver) = mpsc::channel();

@@ -24,6 +24,7 @@ const UNLIMITED_ADMISSION: Admission = Admission {
     cost: 0,
     allowance: u64::MAX,
     priority: 0,
+    needs_verification: false,
 };
 
 #[derive(Default)]

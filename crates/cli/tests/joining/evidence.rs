@@ -2,7 +2,7 @@
 
 use dervanta_crypto::bls::VoteScheme;
 use dervanta_node::keys::KeyDirectory;
-use dervanta_types::{BlockId, Conflict, Evidence, ValidatorId, View, Vote, VoteKind};
+use dervanta_types::{BlockId, Conflict, Evidence, Failure, ValidatorId, View, Vote, VoteKind};
 
 use crate::support::*;
 
@@ -27,7 +27,10 @@ async fn evidence_slashes_only_its_signer_and_only_once_and_makes_it_a_guest() {
     let bond = show_validator(3)["bond"].clone();
 
     let error = submit_evidence(ValidatorId(2)).unwrap_err();
-    assert!(error.contains("is final and failed"), "{error}");
+    assert!(
+        error.contains(&format!("invalid transaction: {}", Failure::InvalidEvidence)),
+        "{error}"
+    );
     assert_eq!(show_validator(2)["bond"], bond);
 
     assert_eq!(submit_evidence(ValidatorId(3)).unwrap()["status"], "applied");

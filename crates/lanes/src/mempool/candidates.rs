@@ -8,24 +8,37 @@ use dervanta_types::{Entry, Height, TransactionId};
 use super::coverage::Coverage;
 use super::fair_queue::{FairQueue, Ticket};
 use crate::environment::Environment;
-use crate::{Admission, Payer};
+use crate::{Action, Admission, Payer};
 
 /// An entry's check is out of date after this many blocks. Its entry node then sends it again.
 const RETAINED_HEIGHT_COUNT: u64 = 3;
 
 /// An entry that is queued, or published and not final.
 struct Record {
+    /// `needs_verification` is cleared once the entry has passed.
     admission: Admission,
     ticket: Ticket,
     check_height: Height,
 }
 
+type Queue = FairQueue<Payer, (TransactionId, Entry)>;
+
 #[derive(Default)]
 struct Class {
-    queue: FairQueue<Payer, (TransactionId, Entry)>,
+    queue: Queue,
+    /// The entries that await their verification.
+    unverified_queue: Queue,
     /// Bytes published since the last block.
     published_bytes: usize,
-    is_key_setup: bool,
+    has_limited_share: bool,
+    /// The value of `verification_count` after the last verification in this class.
+    last_verification_count: u64,
+}
+
+impl Class {
+    fn get_queue(&mut self, admission: &Admission) -> &mut Queue {
+        if admission.needs_verification { &mut self.unverified_queue } else { &mut self.queue }
+    }
 }
 
 #[derive(Default)]
@@ -34,6 +47,9 @@ pub(super) struct Candidates {
     records: HashMap<TransactionId, Record>,
     /// Total cost of each payer's records.
     costs: HashMap<Payer, u64>,
+    /// The entry whose verification is in progress, with its size.
+    verification: Option<(usize, (TransactionId, Entry))>,
+    verification_count: u64,
     /// Whether an entry was added since the flag was last cleared.
     pub has_new_entries: bool,
 }
@@ -51,7 +67,7 @@ impl Candidates {
         entry: Entry,
         admission: Admission,
     ) {
-        let Admission { payer, cost, allowance, priority } = admission;
+        let Admission { payer, cost, allowance, priority, .. } = admission;
         let total_cost = self.costs.get(&payer).unwrap_or(&0).checked_add(cost);
         let Some(total_cost) =
             total_cost.filter(|&total| total <= allowance && !self.contains_entry(&id))
@@ -60,14 +76,54 @@ impl Candidates {
         };
         self.costs.insert(payer, total_cost);
         let class = self.classes.entry(payer.class).or_default();
-        class.is_key_setup = payer.group_id.is_some();
-        let ticket = class.queue.push_value(payer, priority, get_encoded_size(&entry), (id, entry));
+        class.has_limited_share = payer.class != 0;
+        let queue = class.get_queue(&admission);
+        let ticket = queue.push_value(payer, priority, get_encoded_size(&entry), (id, entry));
         self.records.insert(id, Record { admission, ticket, check_height: env.tip.height });
         self.has_new_entries = true;
 
         let evicted: Vec<_> =
-            std::iter::from_fn(|| class.queue.evict_value(env.limits.window_bytes)).collect();
+            std::iter::from_fn(|| queue.evict_value(env.limits.window_bytes)).collect();
         evicted.iter().for_each(|(id, _)| self.remove_entry(id));
+    }
+
+    /// Starts the verification of one entry, unless one is in progress. Classes take turns, and
+    /// one whose verified entries fill its share waits.
+    pub fn start_verification(&mut self, env: &mut Environment) {
+        if self.verification.is_some() {
+            return;
+        }
+        let classes = self.classes.values_mut().filter(|class| {
+            class.unverified_queue.get_size_bytes() > 0
+                && class.queue.get_size_bytes() <= env.limits.class_bytes
+        });
+        let Some(class) = classes.min_by_key(|class| class.last_verification_count) else { return };
+        self.verification_count += 1;
+        class.last_verification_count = self.verification_count;
+        self.verification = class.unverified_queue.pop_value();
+        if let Some((_, (_, entry))) = &self.verification {
+            env.actions.push(Action::VerifyCandidate(Box::new(entry.clone())));
+        }
+    }
+
+    /// An invalid entry keeps its record, so it uses its payer's allowance until it is stale.
+    pub fn finish_verification(&mut self, is_valid: bool) {
+        if let Some((size_bytes, (id, entry))) = self.verification.take()
+            && let Some(Record { admission, ticket, .. }) = self.records.get_mut(&id)
+            && is_valid
+        {
+            let class = self.classes.entry(admission.payer.class).or_default();
+            // The record may have become stale meanwhile, and the entry been queued again.
+            class.unverified_queue.remove_value(*ticket);
+            admission.needs_verification = false;
+            *ticket = class.queue.push_value(
+                admission.payer,
+                admission.priority,
+                size_bytes,
+                (id, entry),
+            );
+            self.has_new_entries = true;
+        }
     }
 
     /// Returns whether [`Self::take_entry`] has something to return.
@@ -125,7 +181,7 @@ impl Candidates {
     pub fn follow_tip(&mut self, env: &Environment, included_ids: &[TransactionId]) {
         self.classes.values_mut().for_each(|class| class.published_bytes = 0);
         if self.records.is_empty() {
-            return *self = Self::default();
+            return *self = Self { verification: self.verification.take(), ..Self::default() };
         }
         let is_stale =
             |record: &Record| record.check_height.0 + RETAINED_HEIGHT_COUNT <= env.tip.height.0;
@@ -138,7 +194,7 @@ impl Candidates {
     fn remove_entry(&mut self, id: &TransactionId) {
         let Some(Record { admission, ticket, .. }) = self.records.remove(id) else { return };
         let Admission { payer, cost, .. } = admission;
-        self.classes.entry(payer.class).or_default().queue.remove_value(ticket);
+        self.classes.entry(payer.class).or_default().get_queue(&admission).remove_value(ticket);
         if let Some(total_cost) = self.costs.remove(&payer).filter(|&total_cost| total_cost > cost)
         {
             self.costs.insert(payer, total_cost - cost);
@@ -147,7 +203,7 @@ impl Candidates {
 }
 
 fn is_next_entry_within(env: &Environment, class: &Class, max_bytes: usize) -> bool {
-    // A block executes only its budget of key setup, so more would be sent again.
-    (!class.is_key_setup || class.published_bytes <= env.limits.key_setup_bytes)
+    // Validators pay no fee, and a block executes only a few entries with costly checks.
+    (!class.has_limited_share || class.published_bytes <= env.limits.class_bytes)
         && class.queue.iter_values().next().is_some_and(|(size_bytes, _)| size_bytes <= max_bytes)
 }

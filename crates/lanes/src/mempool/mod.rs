@@ -162,6 +162,10 @@ impl Mempool {
         forgers.into_iter().for_each(|peer| env.ban_peer(peer, "forged transaction"));
     }
 
+    pub fn finish_verification(&mut self, is_valid: bool) {
+        self.candidates.finish_verification(is_valid);
+    }
+
     /// Returns the batches that the local producer signs now.
     pub fn produce_batches(&mut self, env: &mut Environment) -> Vec<ProducedBatch> {
         self.producer.poll_batches(env, &mut self.candidates, &self.coverage)
@@ -186,6 +190,7 @@ impl Mempool {
             self.pass_to_successor(env);
         }
         self.intake.start_check(env);
+        self.candidates.start_verification(env);
         self.outbox.send_entries(env);
     }
 

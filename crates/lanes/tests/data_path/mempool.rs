@@ -4,7 +4,10 @@ use dervanta_lanes::{Content, LaneRequest};
 use dervanta_types::*;
 
 use crate::network::{BLOCK_BYTES, Network, ROUND_INTERVAL, SECOND};
-use crate::node::{CHAIN_ID, FIRST_VALIDATOR_SENDER, FORGED_SIGNATURE, POOR_SENDER, create_entry};
+use crate::node::{
+    CHAIN_ID, FIRST_COSTLY_SENDER, FIRST_VALIDATOR_SENDER, FORGED_SIGNATURE, POOR_SENDER,
+    create_entry,
+};
 
 /// Delivers `entries` to the first lane's producer. Returns the sender and the producer.
 fn forward_to_producer(network: &mut Network, entries: Vec<Entry>) -> (ValidatorId, ValidatorId) {
@@ -80,6 +83,51 @@ fn keeps_goodput_and_pushes_back_at_twice_the_capacity() {
     assert!(goodput_bytes > BLOCK_BYTES * 3 / 4, "goodput_bytes {goodput_bytes}");
     assert!(network.nodes.values().all(|node| node.is_overloaded));
     assert!(network.latencies[&id] < ROUND_INTERVAL, "another class does not wait for the backlog");
+}
+
+/// In each round, 3,000 validators send each producer 2 heartbeats and 2 invalid entries. Verifying
+/// one entry of each would take 39 s.
+#[test]
+fn free_and_invalid_entries_displace_no_other_kind_and_take_only_their_share() {
+    const ROUND_COUNT: usize = 3;
+    let mut network = Network::start(20);
+    let mut ids = Vec::new();
+    for round_index in 0..ROUND_COUNT {
+        for (index, term) in network.schedule.get_terms().to_vec().into_iter().enumerate() {
+            let (target, first_salt) = (term.producer, 2 * (100 * round_index + index));
+            for peer_index in 0..6 {
+                let senders = (1..=3000).skip(peer_index).step_by(6).flat_map(|offset| {
+                    [FIRST_VALIDATOR_SENDER + offset, FIRST_COSTLY_SENDER + offset]
+                });
+                let entries = senders.flat_map(|sender| {
+                    [0, 1].map(|salt| create_entry(sender, first_salt + salt, 100))
+                });
+                let content =
+                    Content::Forward { target, relay_count: 0, entries: entries.collect() };
+                network.inject_message(ValidatorId(peer_index as u32), target, content);
+            }
+        }
+        network.run_for(SECOND);
+        for sender in [1, FIRST_VALIDATOR_SENDER + 1_000_000, FIRST_COSTLY_SENDER] {
+            ids.push(network.submit_entry(ValidatorId(10), sender, 200));
+        }
+        network.run_for(ROUND_INTERVAL - SECOND);
+    }
+    network.run_for(2 * ROUND_INTERVAL);
+    let latency = network.compute_p99_latency(&ids);
+    assert!(latency < ROUND_INTERVAL + SECOND, "latency {latency:?}");
+    // A lane takes 75,000 bytes of heartbeats for each block, and no invalid entry.
+    let max_entry_count = (ROUND_COUNT + 2) * LANE_COUNT * 760;
+    assert!(network.final_entry_count < max_entry_count, "{} entries", network.final_entry_count);
+}
+
+#[test]
+fn publishes_no_entry_that_fails_its_verification() {
+    let mut network = Network::start(20);
+    let ids = [0, 1]
+        .map(|offset| network.submit_entry(ValidatorId(3), FIRST_COSTLY_SENDER + offset, 200));
+    network.run_for(2 * ROUND_INTERVAL);
+    assert_eq!(ids.map(|id| network.latencies.contains_key(&id)), [true, false]);
 }
 
 #[test]

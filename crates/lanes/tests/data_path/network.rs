@@ -10,11 +10,13 @@ use dervanta_overlay::{Grid, Now};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
 
-use crate::node::{CHAIN_ID, Node, PlainKeys, check_entry, create_entry};
+use crate::node::{CHAIN_ID, FIRST_COSTLY_SENDER, Node, PlainKeys, check_entry, create_entry};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(5);
 pub const BLOCK_BYTES: usize = 20 << 20;
+/// The time of a verdict on a late complaint.
+const VERIFICATION_TIME: Duration = Duration::from_millis(13);
 const UPLINK_TIME_PER_BYTE: Duration = Duration::from_nanos(80);
 
 enum Event {
@@ -286,6 +288,11 @@ impl Network {
                 node.checked_entry_count += entries.len();
                 let verdicts = entries.iter().map(|(_, entry)| check_entry(entry)).collect();
                 self.schedule_event(answer_time, Event::Input(id, Input::EntriesChecked(verdicts)));
+            }
+            Action::VerifyCandidate(entry) => {
+                let is_valid = matches!(*entry, Entry::Validator(transaction) if transaction.body.validator.0 == FIRST_COSTLY_SENDER);
+                let event = Event::Input(id, Input::CandidateVerified { is_valid });
+                self.schedule_event(self.time + VERIFICATION_TIME, event);
             }
             Action::Notify(LaneEvent::BatchVerified(batch_id, batch)) => {
                 assert!(

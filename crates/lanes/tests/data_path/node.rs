@@ -47,8 +47,12 @@ pub fn create_entry(sender: u32, salt: usize, size_bytes: usize) -> Entry {
 
 /// This sender can pay for one entry.
 pub const POOR_SENDER: u32 = 1_000_000;
-/// Senders from this one on belong to a second class.
+/// From this one on, each million senders form a further class.
 pub const FIRST_VALIDATOR_SENDER: u32 = 2_000_000;
+
+/// Entries of the senders from this one need a verification, in order of sender. Only the first
+/// sender's are valid.
+pub const FIRST_COSTLY_SENDER: u32 = 4_000_000;
 
 pub fn check_entry(entry: &Entry) -> EntryVerdict {
     let Entry::Validator(transaction) = entry else { return EntryVerdict::Unusable };
@@ -56,9 +60,12 @@ pub fn check_entry(entry: &Entry) -> EntryVerdict {
         return EntryVerdict::Forged;
     }
     let index = transaction.body.validator.0;
-    let payer = Payer { class: u8::from(index >= FIRST_VALIDATOR_SENDER), index, group_id: None };
-    let allowance = if index == POOR_SENDER { 1 } else { u64::MAX };
-    EntryVerdict::Valid(Admission { payer, cost: 1, allowance, priority: 0 })
+    let class = (index / 1_000_000).saturating_sub(1) as u8;
+    let payer = Payer { class, index, group_id: None };
+    let allowance = if index >= POOR_SENDER { 1 } else { u64::MAX };
+    let needs_verification = index >= FIRST_COSTLY_SENDER;
+    let priority = if needs_verification { index.into() } else { 0 };
+    EntryVerdict::Valid(Admission { payer, cost: 1, allowance, priority, needs_verification })
 }
 
 pub fn sign_batch(

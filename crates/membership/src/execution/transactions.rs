@@ -61,12 +61,10 @@ impl BlockExecution<'_> {
 
     fn execute_heartbeat(&mut self, sender: ValidatorId, signed_height: Height) {
         let registry = &mut self.state.registry;
-        if Some(signed_height) > registry.get_tenure(sender).last_heartbeat {
-            let tenure = registry.edit_tenure(sender);
-            tenure.last_heartbeat = Some(signed_height);
-            tenure.heartbeat_execution_height = self.height;
-            registry.record_activity(sender, signed_height);
-        }
+        let tenure = registry.edit_tenure(sender);
+        tenure.last_heartbeat = Some(signed_height);
+        tenure.heartbeat_execution_height = self.height;
+        registry.record_activity(sender, signed_height);
     }
 
     /// A check takes the offender's bond or bars `sender`, so a validator can waste only one.

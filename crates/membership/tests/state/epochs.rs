@@ -52,7 +52,8 @@ fn heartbeat_only_raises_recorded_height_within_its_window() {
         assert_eq!(chain.get_status(1).last_seen_height.0, expected.unwrap_or(0));
     }
     assert!(!chain.membership.is_useful(&create_heartbeat(&chain, 4, 75)));
-    assert!(chain.membership.is_useful(&create_heartbeat(&chain, 1, 70)), "may be a restart fence");
+    let is_useful = |height| chain.membership.is_useful(&create_heartbeat(&chain, 1, height));
+    assert_eq!([74, 75].map(is_useful), [false, true]);
 }
 
 #[test]

@@ -110,6 +110,6 @@ fn heartbeat_priority_is_round_robin_and_independent_of_the_nonce() {
         chain.membership.get_priority(&transaction.body, &Hash::ZERO)
     };
     let priorities = [3, 2, 0, 1].map(|id| get_priority(create_heartbeat(&chain, id, 0)));
-    assert!(priorities.is_sorted() && priorities[3] < get_priority(replay));
+    assert!(priorities.is_sorted() && !chain.membership.is_useful(&replay));
     assert_eq!(get_priority(create_heartbeat(&chain, 1, 9)), priorities[3]);
 }

@@ -11,6 +11,9 @@ use super::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT, PendingSet};
 use super::verification::verify_entries;
 use super::{Chain, ChainState};
 
+/// Each takes pairings, so the limit keeps a request's cost near that of its signature checks.
+const MAX_VERIFICATIONS_PER_REQUEST: usize = 16;
+
 /// The treatment of a correctly signed transaction that is not refused.
 enum Admission {
     New,
@@ -27,10 +30,14 @@ impl Chain {
     ) -> ReadResult<SubmitResponse> {
         let mut results = Vec::new();
         let (mut result_indices, mut entries) = (Vec::new(), Vec::new());
+        let mut verification_count = 0;
         for (index, encoded) in encoded_transactions.iter().enumerate() {
             let mut result =
                 SubmitResult { id: None, status: TransactionStatus::Refused, error: None };
-            match self.decode_transaction(&encoded.0, &mut result.id) {
+            let decoded = self.decode_transaction(&encoded.0, &mut result.id);
+            match decoded
+                .and_then(|transaction| self.verify_proof(transaction, &mut verification_count))
+            {
                 Ok(transaction) => {
                     result_indices.push(index);
                     entries.push(Entry::Account(transaction));
@@ -104,6 +111,34 @@ impl Chain {
         *id = Some(transaction.body.compute_id(&self.genesis.chain_id));
         transaction.body.check_form().map_err(|error| reject(error.to_string()))?;
         Ok(transaction)
+    }
+
+    /// Refuses an invalid bond request or invalid evidence, which no correct producer would include.
+    fn verify_proof(
+        &self,
+        transaction: Transaction,
+        verification_count: &mut usize,
+    ) -> Result<Transaction, ApiError> {
+        if !matches!(transaction.body.operation, Operation::Bond(_) | Operation::SubmitEvidence(_))
+        {
+            return Ok(transaction);
+        }
+        *verification_count += 1;
+        if *verification_count > MAX_VERIFICATIONS_PER_REQUEST {
+            let message = format!(
+                "one request admits at most {MAX_VERIFICATIONS_PER_REQUEST} bond requests or \
+                 pieces of evidence"
+            );
+            return Err(self.create_error(ErrorCode::Overloaded, message));
+        }
+        let entry = Entry::Account(transaction.clone());
+        match self.options.verification_pool.install(|| self.verify_candidate(&entry)) {
+            Ok(()) => Ok(transaction),
+            Err(cause) => {
+                let message = format!("invalid transaction: {cause}");
+                Err(self.create_state_error(ErrorCode::MalformedTransaction, message))
+            }
+        }
     }
 
     fn admit_transaction(

@@ -4,11 +4,13 @@
 
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_crypto::ed25519::{self, SignedMessage};
-use dervanta_lanes::{Admission, EntryVerdict, Payer};
+use dervanta_lanes::EntryVerdict;
+use dervanta_membership::Rejection;
 use dervanta_types::*;
 use rayon::prelude::*;
 
 use super::{Chain, ChainState};
+use crate::lanes::find_admission;
 
 /// Number of signatures that one thread verifies as a batch.
 const VERIFICATION_CHUNK_LENGTH: usize = 512;
@@ -36,11 +38,30 @@ impl Chain {
     /// Returns the IDs of the entries, if every entry is well formed, has a signer that exists at
     /// the tip, and has a valid signature.
     pub fn verify_batch(&self, batch: &Batch) -> Option<Vec<TransactionId>> {
-        let entries: Vec<_> =
-            self.resolve_signers(&batch.entries).into_iter().collect::<Option<_>>()?;
-        let messages: Vec<_> = entries.iter().map(SignedEntry::get_message).collect();
-        let is_valid = messages.par_chunks(VERIFICATION_CHUNK_LENGTH).all(ed25519::verify_batch);
-        is_valid.then(|| entries.iter().map(|entry| entry.id).collect())
+        let (mut ids, mut messages) = (Vec::new(), Vec::new());
+        let signed_entries = self.resolve_signers(&batch.entries);
+        for (entry, signed_entry) in batch.entries.iter().zip(&signed_entries) {
+            messages.extend(signed_entry.as_ref().map(SignedEntry::get_message));
+            ids.push(match signed_entry {
+                Some(signed_entry) => signed_entry.id,
+                None if self.has_removed_signer(entry) => entry.compute_id(&self.genesis.chain_id),
+                None => return None,
+            });
+        }
+        messages.par_chunks(VERIFICATION_CHUNK_LENGTH).all(ed25519::verify_batch).then_some(ids)
+    }
+
+    /// Such an entry is a no-op. It counts as valid, since other nodes may have verified its batch
+    /// while the signer's key was in the state.
+    fn has_removed_signer(&self, entry: &Entry) -> bool {
+        let Entry::Validator(transaction) = entry else { return false };
+        self.read_state().membership.is_removed_validator(transaction.body.validator)
+    }
+
+    /// Verifies a bond request, evidence or a late complaint, which can take milliseconds.
+    pub fn verify_candidate(&self, entry: &Entry) -> Result<(), Rejection> {
+        let membership = self.read_state().membership.clone();
+        membership.verify_entry(&self.genesis.chain_id, entry)
     }
 
     /// Judges forwarded entries against the tip. One that the next block cannot execute is refused
@@ -102,34 +123,6 @@ fn verify_chunk(entries: &[Option<SignedEntry<'_>>]) -> Vec<Option<TransactionId
         ids[indices[message_index]] = None;
     }
     ids
-}
-
-/// Returns the terms on which a producer takes `entry`, if it is inside its validity window, not
-/// yet included, and paid for.
-fn find_admission(
-    state: &ChainState,
-    id: &TransactionId,
-    entry: &Entry,
-    now_ms: u64,
-) -> Option<Admission> {
-    match entry {
-        Entry::Account(transaction) => {
-            let charge = state
-                .ledger
-                .check_transaction(state.get_parameters(), id, transaction, now_ms)
-                .ok()?;
-            let payer = Payer { class: 0, index: charge.payer.0, group_id: None };
-            Some(Admission { payer, cost: charge.fee.0, allowance: charge.balance.0, priority: 0 })
-        }
-        _ if !is_within_validity_window(entry.get_expiry(), state.tip.height.get_next()) => None,
-        Entry::Validator(transaction) => {
-            let ValidatorTransactionBody { validator, operation, .. } = &transaction.body;
-            let class = 1 + operation.get_kind() as u8;
-            let payer = Payer { class, index: validator.0, group_id: operation.get_group_id() };
-            let admission = Admission { payer, cost: 1, allowance: 1, priority: 0 };
-            state.membership.is_useful(transaction).then_some(admission)
-        }
-    }
 }
 
 fn get_signer_key(state: &ChainState, entry: &Entry) -> Option<Ed25519PublicKey> {

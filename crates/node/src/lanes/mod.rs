@@ -1,5 +1,6 @@
 //! The lanes thread: feeds the data path and carries out its actions.
 
+mod admission;
 mod tip;
 
 use std::sync::Arc;
@@ -9,6 +10,7 @@ use dervanta_crypto::Hash;
 use dervanta_lanes::{Action, ChainTip, DataPath, Input, LaneRequest};
 use rayon::ThreadPool;
 
+pub(crate) use self::admission::find_admission;
 pub(crate) use self::tip::TipBuilder;
 use crate::chain::Chain;
 use crate::driver::MAX_WAIT;
@@ -35,6 +37,8 @@ pub(crate) struct LaneDriver {
     pub chain: Arc<Chain>,
     /// Separate from the replica's, so that no group signature waits for a backlog of batches.
     pub workers: ThreadPool,
+    /// One thread of low priority, because senders can keep it busy without paying.
+    pub candidate_workers: ThreadPool,
 }
 
 impl LaneDriver {
@@ -82,12 +86,17 @@ impl LaneDriver {
             }
             Action::SetLinks(peers) => self.peers.set_persistent_peers(LinkOwner::DataPath, &peers),
             Action::BanPeer { peer, cause } => self.peers.ban_peer(peer, BAN_DURATION, cause),
-            Action::VerifyBatch(id, batch) => self.spawn_job(move |chain| {
+            Action::VerifyBatch(id, batch) => self.spawn_job(&self.workers, move |chain| {
                 let entry_ids = chain.verify_batch(&batch.payload);
                 Input::BatchVerified { term: batch.header.term, id, entry_ids }
             }),
-            Action::CheckEntries(entries) => {
-                self.spawn_job(move |chain| Input::EntriesChecked(chain.check_entries(&entries)))
+            Action::CheckEntries(entries) => self.spawn_job(&self.workers, move |chain| {
+                Input::EntriesChecked(chain.check_entries(&entries))
+            }),
+            Action::VerifyCandidate(entry) => {
+                self.spawn_job(&self.candidate_workers, move |chain| Input::CandidateVerified {
+                    is_valid: chain.verify_candidate(&entry).is_ok(),
+                })
             }
             Action::Notify(event) => {
                 self.replica_mailbox.post_input(dervanta_consensus::Input::Lane(event))
@@ -97,8 +106,8 @@ impl LaneDriver {
         }
     }
 
-    fn spawn_job(&self, job: impl FnOnce(&Chain) -> Input + Send + 'static) {
+    fn spawn_job(&self, pool: &ThreadPool, job: impl FnOnce(&Chain) -> Input + Send + 'static) {
         let (chain, mailbox) = (self.chain.clone(), self.mailbox.clone());
-        self.workers.spawn_fifo(move || mailbox.post_input(job(&chain)));
+        pool.spawn_fifo(move || mailbox.post_input(job(&chain)));
     }
 }

@@ -50,6 +50,7 @@ impl Simulation {
                 let verdicts = entries.iter().map(|(_, entry)| self.check_entry(index, entry));
                 self.push_lane_answer(index, Input::EntriesChecked(verdicts.collect()));
             }
+            Action::VerifyCandidate(_) => unreachable!("no admission has needs_verification"),
             Action::Notify(event) => {
                 self.deliver_input(index, dervanta_consensus::Input::Lane(event))
             }
@@ -74,7 +75,13 @@ impl Simulation {
             Entry::Validator(transaction) => (1, transaction.body.validator.0, 1),
         };
         let payer = Payer { class, index, group_id: None };
-        EntryVerdict::Valid(Admission { payer, cost: 1, allowance, priority: 0 })
+        EntryVerdict::Valid(Admission {
+            payer,
+            cost: 1,
+            allowance,
+            priority: 0,
+            needs_verification: false,
+        })
     }
 
     fn push_lane_answer(&mut self, index: NodeIndex, input: Input) {

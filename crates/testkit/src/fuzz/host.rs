@@ -109,7 +109,13 @@ impl Host {
             }
             lanes::Action::CheckEntries(entries) => {
                 let payer = Payer { class: 0, index: 0, group_id: None };
-                let admission = Admission { payer, cost: 0, allowance: 0, priority: 0 };
+                let admission = Admission {
+                    payer,
+                    cost: 0,
+                    allowance: 0,
+                    priority: 0,
+                    needs_verification: false,
+                };
                 let verdicts = vec![EntryVerdict::Valid(admission); entries.len()];
                 self.deliver_lane_input(lanes::Input::EntriesChecked(verdicts));
             }

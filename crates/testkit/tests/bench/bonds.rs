@@ -41,7 +41,7 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
     let bond = Operation::Bond(Box::new(request));
     let (exit, withdrawal) = (Operation::Exit { validator }, Operation::Withdraw { validator });
     let mut outcomes = Vec::new();
-    let blocks = [vec![bond.clone(), bond, exit, withdrawal.clone()], vec![withdrawal]];
+    let blocks = [vec![bond.clone(), bond, exit, withdrawal.clone()], vec![withdrawal], Vec::new()];
     for (height, operations) in (1..).map(Height).zip(blocks) {
         let bodies: Vec<_> = (operations.into_iter().zip(0..))
             .map(|(operation, salt)| {
