@@ -31,7 +31,7 @@ struct TestNetwork {
 
 impl TestNetwork {
     /// Starts correct validators, and then gives one of them `behaviours`.
-    async fn start(behaviours: &str) -> Self {
+    async fn start(behaviours: &str, flags: ChainFlags) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let options = DevnetOptions {
             directory: directory.path().join("devnet"),
@@ -45,7 +45,7 @@ impl TestNetwork {
                 epoch_length: Some(EPOCH_LENGTH),
                 ejection_timeout: Some(EJECTION_TIMEOUT),
                 bond: Some(BOND),
-                ..ChainFlags::default()
+                ..flags
             },
             node_executable: Some(env!("CARGO_BIN_EXE_dervanta-byzantine").into()),
             ..DevnetOptions::default()
@@ -101,7 +101,7 @@ fn list_bodies(block: &FinalBlock) -> impl Iterator<Item = &ValidatorTransaction
 
 #[tokio::test]
 async fn slashes_equivocating_validator_from_evidence_of_correct_nodes() {
-    let mut network = TestNetwork::start("equivocate").await;
+    let mut network = TestNetwork::start("equivocate", ChainFlags::default()).await;
     let has_evidence = |body: &ValidatorTransactionBody| {
         let ValidatorOperation::SubmitEvidence(evidence) = &body.operation else { return false };
         evidence.offender == FAULTY_VALIDATOR && body.validator != FAULTY_VALIDATOR
@@ -117,7 +117,8 @@ async fn slashes_equivocating_validator_from_evidence_of_correct_nodes() {
 /// The live validator comes first, because the daily limit allows only one ejection.
 #[tokio::test]
 async fn keeps_live_validator_outside_certificates_and_ejects_stopped_one() {
-    let mut network = TestNetwork::start("withhold,drop-relay,unfinished-proposal").await;
+    let mut network =
+        TestNetwork::start("withhold,drop-relay,unfinished-proposal", ChainFlags::default()).await;
     let genesis = Genesis::open(&network.devnet.get_manifest().genesis_directory).unwrap();
     let validator_set = genesis.load_membership().unwrap().get_validator_set(Height(1)).clone();
     let position = validator_set.iter().position(|&id| id == FAULTY_VALIDATOR).unwrap();
@@ -143,4 +144,23 @@ async fn keeps_live_validator_outside_certificates_and_ejects_stopped_one() {
     let status = network.wait_for_removal(stopped_validator).await;
     let expected_bond = Amount(BOND.0 - EJECTION_PENALTY.0);
     assert_eq!((status.stage, status.bond), (ValidatorStage::Ejected, expected_bond));
+}
+
+/// The faulty validator deals a bad share to itself, so its complaint is true.
+#[tokio::test]
+async fn activates_group_under_floods_and_slashes_dealer_on_a_later_complaint() {
+    let flags = ChainFlags {
+        group_lifetime: Some(40),
+        dkg_phase_length: Some(8),
+        activation_delay: Some(4),
+        ..ChainFlags::default()
+    };
+    let behaviours = "dkg-late-complaint,dkg-padded-report,dkg-complaint-flood,free-entry-flood";
+    let mut network = TestNetwork::start(behaviours, flags).await;
+    let status = network.wait_for_removal(FAULTY_VALIDATOR).await;
+    assert_eq!((status.stage, status.bond), (ValidatorStage::Slashed, Amount(0)));
+    // Its last group retires once the correct validators have created replacements.
+    while network.read_status(FAULTY_VALIDATOR).await.group_count > 0 {
+        network.read_next_block().await;
+    }
 }
