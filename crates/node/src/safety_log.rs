@@ -1,21 +1,40 @@
 //! The safety log on disk: loading, appending, compaction and explicit recovery.
 
 use std::path::Path;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread::{self, JoinHandle};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use dervanta_consensus::{SafetyRecord, SafetyState};
 use dervanta_storage::{DirectoryLock, OpenedSafetyLog, SafetyLog};
 use dervanta_types::encoding::{decode_versioned, encode_versioned};
+use dervanta_types::{Height, View};
 use tracing::warn;
 
 use crate::keys::KeyDirectory;
 
-/// The log is rewritten when it has grown by this much, about every seventh full-load block.
-const COMPACTION_GROWTH_BYTES: u64 = 8 * 1024 * 1024;
+/// The log is rewritten once it exceeds both this size and [`COMPACTION_FACTOR`] times its size
+/// after the last rewrite.
+const MIN_COMPACTION_BYTES: u64 = 8 * 1024 * 1024;
+const COMPACTION_FACTOR: u64 = 5;
+const MAX_QUEUED_COMMAND_COUNT: usize = 1024;
 
+enum Command {
+    Append(SafetyRecord),
+    /// Answers once every earlier record is durable.
+    Sync(SyncSender<()>),
+    /// Offers records that are equivalent to all earlier ones.
+    Compact(Vec<SafetyRecord>),
+}
+
+/// A handle to the thread that writes the log. The replica thus goes on while a block is stored.
 pub(crate) struct SafetyJournal {
-    log: SafetyLog,
-    compacted_size_bytes: u64,
+    commands: SyncSender<Command>,
+    thread: Option<JoinHandle<Result<()>>>,
+    /// The view of the newest certificate.
+    certified_view: Option<(Height, View)>,
+    /// The value of `certified_view` at the last [`Command::Compact`].
+    compacted_view: Option<(Height, View)>,
     /// Two processes on one log would sign conflicting votes.
     _lock: DirectoryLock,
 }
@@ -40,26 +59,79 @@ impl SafetyJournal {
             .collect::<Result<_, _>>()
             .with_context(|| format!("cannot decode a record of {}", path.display()))?;
         let state = SafetyState::from_records(records);
-        Ok((Self { log, compacted_size_bytes: 0, _lock: lock }, state))
+        let (commands, receiver) = sync_channel(MAX_QUEUED_COMMAND_COUNT);
+        let builder = thread::Builder::new().name("safety-log".into());
+        let thread = Some(builder.spawn(move || run_commands(log, receiver))?);
+        Ok((
+            Self { commands, thread, certified_view: None, compacted_view: None, _lock: lock },
+            state,
+        ))
     }
 
+    /// Queues `record`. A later call reports a failure to write it.
     pub fn append_record(&mut self, record: &SafetyRecord) -> Result<()> {
-        Ok(self.log.append(&encode_versioned(record))?)
-    }
-
-    pub fn sync_records(&mut self) -> Result<()> {
-        Ok(self.log.sync()?)
-    }
-
-    /// Rewrites the log if it has grown enough. `state` reflects every appended record.
-    pub fn compact_records(&mut self, state: &SafetyState) -> Result<()> {
-        if self.log.get_size_bytes() > self.compacted_size_bytes + COMPACTION_GROWTH_BYTES {
-            self.log
-                .rewrite(&state.to_records().iter().map(encode_versioned).collect::<Vec<_>>())?;
-            self.compacted_size_bytes = self.log.get_size_bytes();
+        if let SafetyRecord::Certificate(certificate) = record {
+            self.certified_view = Some((certificate.vote.height, certificate.vote.view));
         }
-        Ok(())
+        self.send_command(Command::Append(record.clone()))
     }
+
+    /// Returns once every appended record is durable.
+    pub fn sync_records(&mut self) -> Result<()> {
+        let (sender, receiver) = sync_channel(1);
+        self.send_command(Command::Sync(sender))?;
+        receiver.recv().map_err(|_| self.take_failure())
+    }
+
+    /// Lets the log be rewritten after the first certificate of each view, when the disk is idle
+    /// for a round of votes. `state` reflects every appended record.
+    pub fn compact_records(&mut self, state: &SafetyState) -> Result<()> {
+        if self.compacted_view == self.certified_view {
+            return Ok(());
+        }
+        self.compacted_view = self.certified_view;
+        self.send_command(Command::Compact(state.to_records()))
+    }
+
+    fn send_command(&mut self, command: Command) -> Result<()> {
+        self.commands.send(command).map_err(|_| self.take_failure())
+    }
+
+    /// Returns the error with which the thread has ended.
+    fn take_failure(&mut self) -> anyhow::Error {
+        let error = self.thread.take().and_then(|thread| thread.join().ok()?.err());
+        error.unwrap_or_else(|| anyhow!("the thread of the safety log has ended"))
+    }
+}
+
+impl Drop for SafetyJournal {
+    /// Holds the directory lock until the thread has written its last record.
+    fn drop(&mut self) {
+        self.commands = sync_channel(0).0;
+        _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+fn run_commands(mut log: SafetyLog, commands: Receiver<Command>) -> Result<()> {
+    let mut max_size_bytes = MIN_COMPACTION_BYTES;
+    for command in commands {
+        match command {
+            Command::Append(record) => {
+                log.append(&encode_versioned(&record))?;
+                // This overlaps with the notarization, so the prepare vote syncs only itself.
+                if matches!(record, SafetyRecord::Block(..)) {
+                    log.sync()?;
+                }
+            }
+            Command::Sync(sender) => _ = log.sync().map(|()| sender.send(()))?,
+            Command::Compact(records) if log.get_size_bytes() > max_size_bytes => {
+                log.rewrite(&records.iter().map(encode_versioned).collect::<Vec<_>>())?;
+                max_size_bytes = MIN_COMPACTION_BYTES.max(COMPACTION_FACTOR * log.get_size_bytes());
+            }
+            Command::Compact(_) => {}
+        }
+    }
+    Ok(())
 }
 
 /// Clears the incomplete mark of a stopped node's safety log, and returns whether it was set.
@@ -73,4 +145,73 @@ pub fn recover_safety_log(key_directory: &Path) -> Result<bool> {
         journal.sync_records()?;
     }
     Ok(state.is_incomplete())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use dervanta_membership::MAX_BLOCK_BYTES;
+    use dervanta_types::*;
+
+    use super::*;
+
+    /// Returns a block whose entries alone have the maximum size.
+    fn create_full_block() -> Block {
+        let operation = ValidatorOperation::SetAddress { address: "a".repeat(MAX_BATCH_BYTES) };
+        let body = ValidatorTransactionBody {
+            validator: ValidatorId(0),
+            signed_height: Height(1),
+            operation,
+        };
+        let signature = dervanta_crypto::Ed25519Signature([0; 64]);
+        let batch = Batch {
+            entries: vec![Entry::Validator(ValidatorTransaction { body, signature }.into())],
+        };
+        let header = Header {
+            version: PROTOCOL_VERSION,
+            height: Height(1),
+            parent_id: BlockId([0; 32]),
+            timestamp_ms: 0,
+            proposer: ValidatorId(0),
+            beacon: dervanta_crypto::BlsSignature([0; 48]),
+            parent_certificate: None,
+            parent_state_root: dervanta_crypto::Hash::ZERO,
+            parent_state_signature: None,
+            parent_receipt_root: dervanta_crypto::merkle::MerkleTree::default().get_root(),
+            batches: Vec::new(),
+            lanes: Vec::new(),
+        };
+        let batch = Arc::new(batch);
+        let batches = vec![batch; MAX_BLOCK_BYTES as usize / MAX_BATCH_BYTES];
+        Block { header: Arc::new(header), batches, lane_batches: Vec::new() }
+    }
+
+    #[test]
+    fn keeps_a_prepared_block_of_the_maximum_size_through_compaction_and_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("keys");
+        KeyDirectory::create(&path).unwrap();
+        let block = create_full_block();
+        let vote = Vote {
+            height: Height(1),
+            view: View(0),
+            kind: VoteKind::Prepare(block.header.compute_id()),
+        };
+        let certificate =
+            Certificate { vote, signers: Bitmap::default(), signature: block.header.beacon };
+        let records = [
+            SafetyRecord::Block(View(0), block),
+            SafetyRecord::Vote(vote),
+            SafetyRecord::Certificate(certificate),
+        ];
+        let expected_state = SafetyState::from_records(records.clone());
+
+        let (mut journal, _) = SafetyJournal::open(&path).unwrap();
+        records.iter().for_each(|record| journal.append_record(record).unwrap());
+        journal.compact_records(&expected_state).unwrap();
+        journal.sync_records().unwrap();
+        drop(journal);
+        assert!(SafetyJournal::open(&path).unwrap().1.to_records() == expected_state.to_records());
+    }
 }

@@ -7,7 +7,7 @@ use super::Replica;
 use super::dispatch::Verdict;
 use super::ranking::Ranking;
 use crate::safety::HeightSafety;
-use crate::{Action, Artifact, Grid, Message, Route, SafetyRecord};
+use crate::{Artifact, Grid, Message, Route, SafetyRecord};
 
 /// Returns whether a certificate of `vote` would still advance the height: a prepare or skip in
 /// the current view, or a commit in the view that has just ended.
@@ -26,11 +26,9 @@ impl Replica {
         let Some(slots) = self.round.get_slots() else { return };
         let skip_deadline = slots.schedule.skip_deadline;
         let notarized_ids: Vec<_> = slots.notarizations.iter().map(|held| held.block_id).collect();
-        // Storing the likely block now overlaps its fsync with the notarization.
-        if let Some(best) = ranking.eligible_candidates.first()
-            && self.store_block(best.block_id)
-        {
-            self.env.actions.push(Action::SyncSafetyLog);
+        // The host can sync the likely block while the group notarizes it.
+        if let Some(best) = ranking.eligible_candidates.first() {
+            self.store_block(best.block_id);
         }
         for block_id in notarized_ids {
             let vote = self.get_height_safety().finality.decide_prepare(block_id);
@@ -48,14 +46,13 @@ impl Replica {
         }
     }
 
-    /// Appends an assembled block to the safety log, and returns whether it was absent.
-    fn store_block(&mut self, block_id: BlockId) -> bool {
+    /// Appends an assembled block to the safety log, unless it is there.
+    fn store_block(&mut self, block_id: BlockId) {
         if self.get_height_safety().has_block(&block_id) {
-            return false;
+            return;
         }
         let block = self.assemble_block(&block_id).expect("the body is present").clone();
         self.append_record(SafetyRecord::Block(self.get_view(), block));
-        true
     }
 
     /// Logs a vote. [`Replica::send_votes`] signs only what the log holds.
