@@ -6,9 +6,13 @@ use dervanta_types::{Parameters, View};
 
 use crate::roles::{EARLY_RANK_COUNT, RANK_COUNT};
 
-/// One view in this many has no inclusion rule. A height therefore ends even if correct nodes
-/// permanently disagree about a batch.
-const INCLUSION_WAIVER_PERIOD: u32 = 4;
+const RECOVERY_VIEW_PERIOD: u32 = 4;
+
+/// Returns whether `view` has no inclusion rule, and only its rank 0 names lanes. A height therefore
+/// ends even if no batch can travel between correct nodes.
+pub(crate) fn is_recovery_view(view: View) -> bool {
+    view.get_next().0.is_multiple_of(RECOVERY_VIEW_PERIOD)
+}
 
 /// Delays that are the same in every view.
 #[derive(Debug, Clone, Copy)]
@@ -92,8 +96,7 @@ impl ViewSchedule {
             ViewDelay::Fences => (2 * rank_delay).max(timing.round_interval / 2),
         };
         let (seal_time, hold_duration) = (round_end.max(entry_time + delay), 3 * rank_delay);
-        let is_inclusion_waived = view.get_next().0.is_multiple_of(INCLUSION_WAIVER_PERIOD);
-        let inclusion_age = if is_inclusion_waived { Duration::MAX } else { hold_duration };
+        let inclusion_age = if is_recovery_view(view) { Duration::MAX } else { hold_duration };
         let last_turn_time = seal_time + count_rank_delays(RANK_COUNT - 1) * rank_delay;
         Self {
             rank_delay,

@@ -9,6 +9,7 @@ use dervanta_types::{
 use super::Replica;
 use super::dispatch::Verdict;
 use super::round::PendingBlock;
+use crate::timing::is_recovery_view;
 use crate::{Action, Artifact, Proposal, SafetyRecord};
 
 /// With 30% faulty, a proposal misses 0.5% of the columns, which status messages then repair.
@@ -33,7 +34,7 @@ impl Replica {
             return;
         }
         let header = if is_fresh {
-            self.build_header()
+            self.build_header(rank == 0 || !is_recovery_view(self.get_view()))
         } else {
             repeated_id.and_then(|block_id| self.round.get_header(&block_id).cloned())
         };
@@ -42,7 +43,7 @@ impl Replica {
         }
     }
 
-    fn build_header(&mut self) -> Option<Arc<Header>> {
+    fn build_header(&mut self, has_lanes: bool) -> Option<Arc<Header>> {
         let min_timestamp_ms = self.round.get_min_timestamp_ms(&self.env);
         let (env, round) = (&mut self.env, &mut self.round);
         let (parent, beacon) = (&round.context.parent, round.selection.as_ref()?.beacon);
@@ -51,6 +52,7 @@ impl Replica {
         }
         let own_batch =
             round.own_batch.clone().map(|batch| round.proposer_batches.publish_batch(env, batch));
+        let own_batch_bytes = own_batch.map_or(0, |batch| batch.size_bytes);
         Some(Arc::new(Header {
             version: round.context.version,
             height: round.height,
@@ -63,7 +65,7 @@ impl Replica {
             parent_state_signature: round.state_signature,
             parent_receipt_root: parent.receipt_root,
             batches: own_batch.into_iter().collect(),
-            lanes: self.lanes.select_segments(own_batch.map_or(0, |batch| batch.size_bytes)),
+            lanes: if has_lanes { self.lanes.select_segments(own_batch_bytes) } else { Vec::new() },
         }))
     }
 

@@ -73,3 +73,13 @@ fn receipts_arrive_in_time_whatever_30_percent_do_in_the_lanes() -> TestResult {
     }
     Ok(())
 }
+
+/// Every proposer then holds batches that no member can get.
+#[test]
+fn heights_become_final_while_no_lane_message_arrives() -> TestResult {
+    let (mut simulation, height) = start_network(&SimulationConfig::new(0, 4))?;
+    drop_messages(&mut simulation, &[MessageClass::Lane]);
+    run_to_height(&mut simulation, height)?;
+    run_to_height(&mut simulation, height.get_next())?;
+    Ok(())
+}
