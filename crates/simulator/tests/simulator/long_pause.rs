@@ -30,6 +30,8 @@ fn pause_of_1000_views_keeps_one_certificate_for_each_and_resumes() -> TestResul
     let (absent_member, observer) = (members[0].to_index(), members[1].to_index());
     simulation.apply_fault(Fault::Crash(absent_member));
     drop_messages(&mut simulation, &[MessageClass::Lane]);
+    // Neither the lane batches nor the last final block grow with the views.
+    let (initial_log_bytes, _) = measure_node(&mut simulation, observer);
     simulation.submit_transaction(observer);
     simulation.run_until(VIEW_COUNT * TIMEOUT, "the last view", |state| {
         state.get_replica(observer).unwrap().get_view().0 >= VIEW_COUNT
@@ -37,7 +39,8 @@ fn pause_of_1000_views_keeps_one_certificate_for_each_and_resumes() -> TestResul
     assert!(simulation.get_final_height() < height);
 
     let (log_bytes, heap_bytes) = measure_node(&mut simulation, observer);
-    let [log_bytes, heap_bytes] = [log_bytes, heap_bytes].map(|size| size / VIEW_COUNT as usize);
+    let [log_bytes, heap_bytes] =
+        [log_bytes - initial_log_bytes, heap_bytes].map(|size| size / VIEW_COUNT as usize);
     simulation.apply_fault(Fault::HealNetwork);
     // The absent member needs every skip certificate before it may sign a fresh block.
     simulation.apply_fault(Fault::Start(absent_member));

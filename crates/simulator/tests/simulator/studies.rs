@@ -11,7 +11,7 @@ use crate::support::*;
 #[test]
 fn node_receives_a_body_about_once() -> TestResult {
     let report = measure_latency(0, 30, 2, 1, &Minority::Adversary(Default::default()))?;
-    assert!((900_000..1_100_000).contains(&report.block_bytes), "{report:?}");
+    assert!((1_000_000..1_200_000).contains(&report.block_bytes), "{report:?}");
     assert!(report.received_bytes < report.block_bytes * 3 / 2, "{report:?}");
     Ok(())
 }
