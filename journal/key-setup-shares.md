@@ -35,3 +35,11 @@ With lanes, some producer is faulty in 94% of blocks, so a fair queue at the pro
 ## Results
 
 [benchmarks.md](../docs/benchmarks.md#churn) has the simulation of 48 hours. With bad shares the group count falls, because 2,653 slashings are departures too, and the DKG budget is then saturated.
+
+The first three runs with faulty validators have equal figures because they share a seed, and neither padded reports nor the flood changed the outcome of any DKG.
+
+## At the producer
+
+Entries that need a costly check wait in a second queue, and one thread verifies the head of each class in turn. Verifying them with the forwarded signatures would let 3,000 false late complaints delay every purchase by 39 s. One queue with a flag would let a stream of invalid entries keep an unverified one at its head.
+
+A producer queues one heartbeat for each validator. Version 1 accepted a heartbeat that changes nothing, since it might be a restart fence, so anybody could have held that slot with a replay. Such a heartbeat is a no-op now; a fence is signed again at each height anyway.

@@ -34,3 +34,5 @@ While groups of version 1 serve, nobody in the exit queue is omitted. Departed v
 ## Exited members
 
 The estimate for a group at its departure limit, about 2^-34, assumed that a random 8% leave. Faulty validators have no reason to leave, though. If the 31 that leave are all correct and stop, the probability that the rest cannot sign is 2^-23.6. So an exited member now has to send heartbeats until its last group retires, or pay the ejection penalty.
+
+On a devnet of 13 with `ejection_timeout` 16, a validator that had exited at height 24 still had its whole bond at height 78. It was stopped then, and had paid the penalty by height 108.
