@@ -177,6 +177,7 @@ impl State {
             }
             ValidatorOperation::SetAddress { .. }
             | ValidatorOperation::SetRegion(_)
+            | ValidatorOperation::SignalReadiness { .. }
             | ValidatorOperation::SubmitEvidence(_) => None,
         }
     }
@@ -209,6 +210,9 @@ impl State {
                 is_change_permitted(tenure.address_change_height)
                     && is_valid_address(address)
                     && *address != self.registry.get_record(sender).address
+            }
+            ValidatorOperation::SignalReadiness { version } => {
+                self.upgrade.accepts_signal(sender, *version)
             }
             ValidatorOperation::SetRegion(region) => {
                 is_change_permitted(tenure.region_change_height)

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use dervanta_crypto::dkg::Dealing;
-use dervanta_types::{Amount, GroupId, ValidatorId};
+use dervanta_types::{Amount, GroupId, Height, ValidatorId};
 
 use crate::Group;
 
@@ -61,6 +61,10 @@ pub enum Event {
     Activated { group_id: GroupId },
     /// `group_id` cannot be selected from the next height.
     Retired { group_id: GroupId, cause: RemovalCause },
+    /// A quorum is ready for protocol `version`, whose first block has `activation_height`.
+    VersionScheduled { version: u32, activation_height: Height },
+    /// The block is the first of protocol `version`.
+    VersionStarted { version: u32 },
 }
 
 /// Returns the coins that validators forfeited in `events`.
@@ -75,6 +79,12 @@ pub fn sum_penalties(events: &[Event]) -> Amount {
 impl fmt::Display for Event {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::VersionScheduled { version, activation_height } => {
+                write!(formatter, "protocol version {version} starts at height {activation_height}")
+            }
+            Self::VersionStarted { version } => {
+                write!(formatter, "protocol version {version} started")
+            }
             Self::Joined { validator } => write!(formatter, "validator {validator} joined"),
             Self::Exited { validator } => write!(formatter, "validator {validator} exited"),
             Self::Ejected { validator, penalty } => {

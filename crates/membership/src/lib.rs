@@ -25,6 +25,7 @@ mod registry;
 mod state;
 mod status;
 mod table;
+mod upgrade;
 mod validator;
 
 pub use admission::Rejection;
@@ -48,4 +49,5 @@ pub use parameters::{
     MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT, RangeError, validate_parameters,
 };
 pub use state::StateError;
+pub use upgrade::Upgrade;
 pub use validator::{Registration, RegistrationError, Validator, is_valid_address};

@@ -15,7 +15,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::state::State;
 use crate::{
     BlockContext, BlockExecution, CurveArithmetic, DealingArithmetic, Event, Group, GroupEntry,
-    GroupTerm, KeyLog, KeySetup, Rejection, StateError, Validator, ValidatorStage, ValidatorStatus,
+    GroupTerm, KeyLog, KeySetup, Rejection, StateError, Upgrade, Validator, ValidatorStage,
+    ValidatorStatus,
 };
 
 /// Validators, validator sets, groups and DKGs after some block.
@@ -52,6 +53,16 @@ impl Membership {
     /// that version. While the tip has version 1, it is the next height.
     pub fn get_version_2_height(&self) -> Height {
         self.state.version_2_height
+    }
+
+    /// Returns the progress toward the next protocol version.
+    pub fn get_upgrade(&self) -> &Upgrade {
+        &self.state.upgrade
+    }
+
+    /// Returns the number of validators whose readiness counts toward the next protocol version.
+    pub fn count_signals(&self) -> usize {
+        self.state.count_signals()
     }
 
     /// Returns the ciphersuite of the votes at `height`.

@@ -62,6 +62,7 @@ pub fn validate_parameters(parameters: &Parameters) -> Result<(), RangeError> {
     check_range("activation_delay", parameters.activation_delay, 0..=MAX_HEIGHT_SPAN)?;
     check_range("bond", parameters.bond.0, 0..=u64::MAX / u64::from(MAX_VALIDATOR_COUNT))?;
     check_range("evidence_period", parameters.evidence_period, 1..=MAX_HEIGHT_SPAN)?;
+    check_range("upgrade_notice_period", parameters.upgrade_notice_period, 1..=MAX_HEIGHT_SPAN)?;
     check_range("ejection_timeout", parameters.ejection_timeout, 2..=MAX_HEIGHT_SPAN)?;
     check_range("dkg_phase_length", parameters.dkg_phase_length, 1..=MAX_HEIGHT_SPAN)
 }

@@ -15,7 +15,8 @@ use crate::pacing::Pace;
 use crate::registry::Registry;
 use crate::status::BondLock;
 use crate::{
-    Group, GroupEntry, KeySetup, RangeError, RegistrationError, Validator, validate_parameters,
+    Group, GroupEntry, KeySetup, RangeError, RegistrationError, Upgrade, Validator,
+    validate_parameters,
 };
 
 /// Reason that decoded data is not a membership state.
@@ -59,6 +60,7 @@ pub(crate) struct State {
     pub key_setups: Vec<KeySetup>,
     pub schedule: Schedule,
     pub lanes: LaneSchedule,
+    pub upgrade: Upgrade,
 }
 
 /// The changes of the validator set that are requested or recent.
@@ -123,6 +125,7 @@ impl State {
                 reserved_bytes: 0,
             },
             lanes: LaneSchedule::default(),
+            upgrade: Upgrade::default(),
         }
     }
 
@@ -172,6 +175,7 @@ impl State {
             key_setups,
             schedule,
             lanes,
+            upgrade,
         } = self;
         let part_hashes = (
             registry.compute_hash(),
@@ -190,6 +194,7 @@ impl State {
                 churn,
                 schedule,
                 lanes,
+                upgrade,
                 part_hashes,
             ),
         )

@@ -29,6 +29,8 @@ pub(crate) struct ValidatorDuties {
     pub advertised_address: Option<String>,
     /// The value of `--region`.
     pub region: Option<Region>,
+    /// The value of `--signal-version`.
+    pub signal_version: Option<u32>,
     /// What the data path holds: at most one transaction of each kind.
     pub submissions: Mutex<Vec<ValidatorTransaction>>,
     /// One proof against each offender, until the chain has no use for it.
@@ -41,7 +43,7 @@ impl ValidatorDuties {
         membership.needs_heartbeat(find_local_id(membership, &self.identity))
     }
 
-    /// Makes the data path hold the address change, the region change and the evidence that the
+    /// Makes the data path hold the address, region, readiness signal and evidence that the
     /// state calls for, and withdraws those that it has no use for any more.
     pub fn submit_transactions(&self, chain: &Chain, lanes: &LaneMailbox) {
         let membership = &chain.read_state().membership;
@@ -50,11 +52,14 @@ impl ValidatorDuties {
         for transaction in submissions.extract_if(.., |held| !membership.is_useful(held)) {
             lanes.post_request(LaneRequest::Withdraw(vec![compute_id(&transaction)]));
         }
+        let version = membership.get_upgrade().get_version(membership.get_height()) + 1;
         let operations = [
             self.advertised_address
                 .clone()
                 .map(|address| ValidatorOperation::SetAddress { address }),
             self.region.map(ValidatorOperation::SetRegion),
+            (Some(version) <= self.signal_version)
+                .then_some(ValidatorOperation::SignalReadiness { version }),
             self.select_evidence(membership),
         ];
         for operation in operations.into_iter().flatten() {

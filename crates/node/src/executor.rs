@@ -84,6 +84,8 @@ impl Executor {
     }
 
     fn report_progress(&mut self, included_ids: Vec<TransactionId>) -> Result<()> {
+        // The replica must not vote at a height whose rules the node lacks.
+        self.chain.check_protocol_support()?;
         let context = Box::new(self.contexts.build_context(&self.chain)?);
         self.registry.follow_state(&self.chain);
         let tip = Box::new(self.tips.build_tip(&self.chain.read_state()));

@@ -10,10 +10,16 @@ use dervanta_lanes::{self as lanes, ChainTip, DataPath};
 use dervanta_membership::Membership;
 use dervanta_types::{ChainId, ValidatorTransaction};
 
+use crate::chain::Rules;
 use crate::wire::PeerMessage;
 
 /// Hooks for [`run_node_with`](crate::run_node_with). Each default changes nothing.
 pub trait Extension: Send + Sync {
+    /// Returns the protocol versions that the node can execute.
+    fn get_rules(&self) -> Rules {
+        Rules::default()
+    }
+
     /// Receives the arguments with which the replica starts.
     fn start_replica(&self, _config: &ReplicaConfig, _context: &HeightContext) {}
 

@@ -24,6 +24,7 @@ mod options;
 mod peers;
 mod priority;
 mod process_metrics;
+mod protocol_metrics;
 mod registry;
 mod run;
 mod safety_log;

@@ -19,6 +19,7 @@ use tokio::net::TcpListener;
 use crate::chain::Chain;
 use crate::diagnosis::read_diagnosis_metrics;
 use crate::process_metrics::{read_process_metrics, record_start_time};
+use crate::protocol_metrics::read_protocol_metrics;
 
 type CounterByKind = Family<[(&'static str, &'static str); 1], Counter>;
 type HistogramByStage = Family<[(&'static str, &'static str); 1], Histogram>;
@@ -147,6 +148,7 @@ impl Metrics {
         let mut output = String::new();
         text::encode_registry(&mut output, &read_process_metrics())
             .and_then(|()| text::encode_registry(&mut output, &read_diagnosis_metrics(chain)))
+            .and_then(|()| text::encode_registry(&mut output, &read_protocol_metrics(chain)))
             .and_then(|()| text::encode(&mut output, &self.registry))
             .expect("writing to a string does not fail");
         output

@@ -33,6 +33,9 @@ pub struct NodeOptions {
     /// Number of the validator's region, shared by validators within about 40 ms. It affects routing.
     #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u8).range(..REGION_COUNT as i64))]
     pub region: Option<u8>,
+    /// Signals readiness for each protocol version up to this one. A signal cannot be withdrawn.
+    #[arg(long, value_name = "VERSION")]
+    pub signal_version: Option<u32>,
     /// A node through which to reach the chain while the known validators do not answer. Repeatable.
     #[arg(long = "seed", value_name = "KEY@HOST:PORT")]
     pub seeds: Vec<Peer>,

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use dervanta_consensus::{Replica, ReplicaConfig, UNREGISTERED_ID};
 use dervanta_crypto::Hash;
 use dervanta_lanes::LaneRequest;
@@ -55,6 +55,14 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     _ = setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count);
     // Threads inherit the mask, so a write past RLIMIT_FSIZE fails like any other write.
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
+    let rules = extension.get_rules();
+    if let Some(version) = options.signal_version {
+        let supported_version = rules.get_supported_version();
+        ensure!(
+            version <= supported_version,
+            "signal_version is {version}, but this release supports at most {supported_version}"
+        );
+    }
     let pool_sizes = options.get_pool_sizes();
     let genesis = Arc::new(Genesis::open(&options.genesis)?);
     let keys = KeyDirectory::open(&options.key_directory)?;
@@ -70,10 +78,12 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         is_archive: options.archive,
         snapshot_interval: options.snapshot_interval.get(),
         retained_block_count: options.retained_blocks,
+        rules,
         verification_pool: admission_pool,
     };
     let submit = create_submit_callback(lanes.clone());
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
+    chain.check_protocol_support()?;
     let local_id = find_local_id(&chain.read_state().membership, &identity);
     let key_setup =
         Arc::new(KeySetup::new(genesis.chain_id, identity.clone(), &options.data_directory));
@@ -119,6 +129,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let duties = Arc::new(ValidatorDuties {
         chain_id: genesis.chain_id,
         identity: identity.clone(),
+        signal_version: options.signal_version,
         advertised_address: options.advertise.clone(),
         region: options.region.map(Region),
         submissions: Mutex::default(),

@@ -44,6 +44,7 @@ fn example_has_every_option_with_its_default() {
     let without_examples = NodeOptions {
         advertise: None,
         region: None,
+        signal_version: None,
         seeds: Vec::new(),
         threads: None,
         checkpoint: None,

@@ -6,11 +6,13 @@
 
 mod history;
 pub mod migration;
+mod rules;
 mod snapshot;
 mod state;
 mod transition;
 
 pub use history::build_history_entry;
+pub use rules::{Migration, Rules, UnsupportedVersion};
 pub use snapshot::SnapshotError;
 pub use state::{State, Tip, compute_summary};
 pub use transition::{BlockOutput, HeaderError, check_field};

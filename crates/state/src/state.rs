@@ -110,7 +110,7 @@ impl State {
 
     /// Returns the protocol version of a fresh block at the next height.
     pub fn get_next_version(&self) -> u32 {
-        PROTOCOL_VERSION
+        self.membership.get_upgrade().get_version(self.tip.height.get_next())
     }
 
     /// Returns the parameters of the next block.

@@ -7,7 +7,7 @@ use dervanta_ledger::{BlockContext, ExecutedBlock};
 use dervanta_membership::{self as membership, Event, sum_penalties};
 use dervanta_types::*;
 
-use crate::{State, Tip, build_history_entry, compute_summary};
+use crate::{Rules, State, Tip, build_history_entry, compute_summary};
 
 /// Reason that a block does not extend a state.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -49,16 +49,30 @@ impl State {
     }
 
     /// Executes a block that has passed [`Self::check_header`].
-    pub fn execute_block(&mut self, FinalBlock { block, certificate }: &FinalBlock) -> BlockOutput {
+    pub fn execute_block(&mut self, block: &FinalBlock) -> BlockOutput {
+        self.execute_block_with(&Rules::default(), block)
+    }
+
+    /// Performs [`Self::execute_block`] with `rules`.
+    ///
+    /// # Panics
+    ///
+    /// Panics if [`Rules::check_next_block`] fails.
+    pub fn execute_block_with(
+        &mut self,
+        rules: &Rules,
+        FinalBlock { block, certificate }: &FinalBlock,
+    ) -> BlockOutput {
         let output = match block.header.version {
             1 => self.execute_version1_block(block),
-            _ => self.apply_rules(block),
+            _ => self.apply_rules(rules, block),
         };
         self.tip.certificate = Some(certificate.clone());
         output
     }
 
-    fn apply_rules(&mut self, block: &Block) -> BlockOutput {
+    fn apply_rules(&mut self, rules: &Rules, block: &Block) -> BlockOutput {
+        rules.migrate_state(self, block.header.version);
         let mut history_records = self.finish_version1();
         let header = &block.header;
         let context = BlockContext {

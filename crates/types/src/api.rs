@@ -115,6 +115,28 @@ pub struct StatusResponse {
     pub indexed: bool,
     /// Newest height in the index's history; `None` while the node has none.
     pub indexed_height: Option<Height>,
+    /// The protocol versions of the chain and the node.
+    #[serde(default)]
+    pub protocol: ProtocolStatus,
+}
+
+/// The protocol versions of the chain and the node, and the progress of an upgrade.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProtocolStatus {
+    /// Version of the newest final block.
+    pub version: u32,
+    /// Highest version whose rules the node has.
+    pub supported_version: u32,
+    /// Release of the node's software.
+    pub software_version: String,
+    /// Number of validators in the set that have signalled readiness for the next version.
+    pub signal_count: u32,
+    /// Number of signals that schedules that version.
+    pub required_signal_count: u32,
+    /// First height of that version, once it is scheduled.
+    pub activation_height: Option<Height>,
+    /// Number of active groups that version 1 sampled. Faulty validators could steer those samples.
+    pub version_1_group_count: u32,
 }
 
 /// `GET /v1/prices`

@@ -56,9 +56,17 @@ pub struct Parameters {
     /// Total size of the most recently finished draws that stay in the state.
     #[serde(default = "get_default_recent_draw_bytes")]
     pub recent_draw_bytes: u32,
+    /// Time between a quorum of readiness signals and the first block of the next protocol version.
+    #[serde(default = "Parameters::get_default_notice_period")]
+    pub upgrade_notice_period: u64,
 }
 
 impl Parameters {
+    /// Returns three days of 5-second rounds.
+    pub(crate) fn get_default_notice_period() -> u64 {
+        51_840
+    }
+
     /// Returns 4 MiB for each second of `round_interval_ms`, at least 4 MiB and at most 20 MiB.
     pub fn compute_default_block_bytes(round_interval_ms: u64) -> u32 {
         ((4 << 20) * round_interval_ms.clamp(1000, 5000) / 1000) as u32
@@ -93,6 +101,7 @@ impl Default for Parameters {
             evidence_period: 120_960,
             ejection_timeout: 720,
             ejection_penalty: Amount(10_000_000),
+            upgrade_notice_period: Self::get_default_notice_period(),
             state_byte_price: get_default_state_byte_price(),
             max_state_bytes: get_default_max_state_bytes(),
             recent_draw_bytes: get_default_recent_draw_bytes(),

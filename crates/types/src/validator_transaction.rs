@@ -60,6 +60,12 @@ pub enum ValidatorOperation {
         /// The accusation.
         complaint: Complaint,
     },
+    /// States that the validator's node has the rules of the next protocol version, and that its
+    /// operator wants them activated.
+    SignalReadiness {
+        /// The version after the current one.
+        version: u32,
+    },
 }
 
 /// The kinds of validator transactions. Each has its own share of a lane and of a block's checks.
@@ -81,6 +87,8 @@ pub enum ValidatorOperationKind {
     Report,
     /// Complaints after a DKG.
     LateComplaint,
+    /// Signals of readiness for a protocol version.
+    Readiness,
 }
 
 /// The order in which producers and blocks serve validator transactions, the least first.
@@ -103,6 +111,7 @@ impl ValidatorOperation {
         match self {
             Self::Heartbeat { .. } => ValidatorOperationKind::Heartbeat,
             Self::SetAddress { .. } => ValidatorOperationKind::Address,
+            Self::SignalReadiness { .. } => ValidatorOperationKind::Readiness,
             Self::SetRegion(_) => ValidatorOperationKind::Region,
             Self::SubmitEvidence(_) => ValidatorOperationKind::Evidence,
             Self::Deal { .. } => ValidatorOperationKind::Deal,
@@ -127,7 +136,8 @@ impl ValidatorOperation {
             Self::Heartbeat { .. }
             | Self::SetAddress { .. }
             | Self::SubmitEvidence(_)
-            | Self::SetRegion(_) => None,
+            | Self::SetRegion(_)
+            | Self::SignalReadiness { .. } => None,
         }
     }
 }

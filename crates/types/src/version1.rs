@@ -66,6 +66,7 @@ impl From<&Parameters> for crate::Parameters {
             evidence_period: parameters.evidence_period,
             ejection_timeout: parameters.ejection_timeout,
             ejection_penalty: parameters.ejection_penalty,
+            upgrade_notice_period: Self::get_default_notice_period(),
             state_byte_price: Amount(1),
             max_state_bytes: 16 << 30,
             recent_draw_bytes: 8 << 20,

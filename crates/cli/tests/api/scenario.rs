@@ -157,6 +157,7 @@ impl Scenario {
         let directory = tempfile::tempdir().unwrap();
         let genesis = Genesis::open(&self.network.devnet.get_manifest().genesis_directory);
         let options = ChainOptions {
+            rules: Default::default(),
             data_directory: directory.path().into(),
             is_archive: true,
             snapshot_interval: 0,

@@ -101,6 +101,7 @@ impl<'a> BlockExecution<'a> {
         if height == execution.state.version_2_height {
             execution.discard_pending_groups();
         }
+        execution.events.extend(execution.state.activate_upgrade());
         execution.execute_samples();
 
         let state = &mut *execution.state;
@@ -168,6 +169,7 @@ impl<'a> BlockExecution<'a> {
         self.record_key_change(&parent_keys);
 
         self.state.height = self.height;
+        self.events.extend(self.state.schedule_upgrade());
         self.state.registry.commit_changes();
         self.state.groups.terms.commit_changes();
         self.events

@@ -41,6 +41,9 @@ impl BlockExecution<'_> {
                 let tenure = registry.edit_tenure(validator);
                 (tenure.region, tenure.region_change_height) = (*region, Some(self.height));
             }
+            ValidatorOperation::SignalReadiness { .. } => {
+                self.state.upgrade.record_signal(validator)
+            }
             ValidatorOperation::SubmitEvidence(evidence) => {
                 self.execute_evidence(validator, evidence);
             }

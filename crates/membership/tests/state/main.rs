@@ -10,3 +10,4 @@ mod quotas;
 mod rotation;
 mod sampling;
 mod slashing;
+mod upgrades;

@@ -13,8 +13,8 @@ use crate::diagnosis::Demand;
 
 impl Backend for Chain {
     fn get_status(&self) -> StatusResponse {
-        let oldest_height = self.get_oldest_height();
-        self.head.lock().get_status(&self.genesis, oldest_height)
+        let (oldest_height, protocol) = (self.get_oldest_height(), self.get_protocol_status());
+        self.head.lock().get_status(&self.genesis, oldest_height, protocol)
     }
 
     fn get_diagnosis(&self) -> DiagnosisResponse {

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use dervanta_state::{HeaderError, SnapshotError};
+use dervanta_state::{HeaderError, SnapshotError, UnsupportedVersion};
 use dervanta_storage::StorageError;
 use dervanta_types::encoding::DecodeError;
 use dervanta_types::{ChainId, Height};
@@ -30,6 +30,8 @@ pub enum ChainError {
     WrongChain { directory: PathBuf, actual: ChainId, expected: ChainId },
     #[error(transparent)]
     Header(#[from] HeaderError),
+    #[error(transparent)]
+    UnsupportedVersion(#[from] UnsupportedVersion),
     #[error(
         "the stored {record_name} of height {height} has a valid checksum, but this release cannot \
          use it: {cause}; no block or snapshot was changed, so start the release that wrote it"

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
-use dervanta_types::api::StatusResponse;
+use dervanta_types::api::{ProtocolStatus, StatusResponse};
 use dervanta_types::{
     CertifiedState, EventId, Height, StateCertificate, StateStatement, StateSummary,
 };
@@ -128,7 +128,12 @@ impl Head {
             && clock.unix_ms.saturating_sub(self.statement.timestamp_ms) <= self.max_tip_age_ms
     }
 
-    pub fn get_status(&self, genesis: &Genesis, oldest_height: Height) -> StatusResponse {
+    pub fn get_status(
+        &self,
+        genesis: &Genesis,
+        oldest_height: Height,
+        protocol: ProtocolStatus,
+    ) -> StatusResponse {
         let StateStatement { height, block_id, timestamp_ms, state_root } = self.statement;
         StatusResponse {
             chain_id: genesis.chain_id,
@@ -145,6 +150,7 @@ impl Head {
             oldest_height,
             indexed: false,
             indexed_height: None,
+            protocol,
         }
     }
 

@@ -30,6 +30,7 @@ mod tickets;
 mod transfer;
 mod verification;
 mod version1_keys;
+mod versions;
 mod views;
 mod writer;
 
@@ -38,7 +39,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use dervanta_crypto::BlsSignature;
-pub use dervanta_state::Tip;
+pub use dervanta_state::{Rules, Tip};
 use dervanta_types::{Height, StateCertificate, Transaction, TransactionId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
@@ -69,6 +70,8 @@ pub struct ChainOptions {
     pub snapshot_interval: u64,
     /// Minimum number of newest blocks that pruning keeps.
     pub retained_block_count: u64,
+    /// The protocol versions that the node can execute.
+    pub rules: Rules,
     /// Threads that verify the signatures of submitted transactions.
     pub verification_pool: Arc<rayon::ThreadPool>,
 }
@@ -106,7 +109,7 @@ pub fn open_chain(
 ) -> Result<(Arc<Chain>, ChainWriter), ChainError> {
     let clock = Arc::new(NodeClock::new(&genesis.header.parameters));
     let store = Store::open(&options.data_directory, &genesis.chain_id, options.is_archive)?;
-    let state = recovery::recover_state(&genesis, &store)?;
+    let state = recovery::recover_state(&genesis, &options.rules, &store)?;
     let chain = Arc::new(Chain {
         head: Mutex::new(Head::new(&genesis, &state, clock.clone())),
         clock,

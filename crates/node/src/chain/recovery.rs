@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use dervanta_state::{SnapshotError, State};
+use dervanta_state::{Rules, SnapshotError, State};
 use dervanta_storage::{HeightLog, StorageError};
 use dervanta_types::encoding::decode_versioned;
 use dervanta_types::{FinalBlock, Height, History};
@@ -19,12 +19,16 @@ use super::store::Store;
 use super::{ChainError, ChainState};
 use crate::genesis::Genesis;
 
-pub(super) fn recover_state(genesis: &Genesis, store: &Store) -> Result<ChainState, ChainError> {
+pub(super) fn recover_state(
+    genesis: &Genesis,
+    rules: &Rules,
+    store: &Store,
+) -> Result<ChainState, ChainError> {
     let (base_state, damaged_snapshots) = load_base_state(genesis, store)?;
     let base_height = base_state.tip.height;
     let mut state = ChainState::from(base_state);
     index_recent_results(store, &mut state);
-    replay_blocks(store, &mut state)?;
+    replay_blocks(rules, store, &mut state)?;
 
     let height = state.tip.height;
     store.claim_directory(&genesis.chain_id)?;
@@ -106,11 +110,12 @@ fn index_recent_results(store: &Store, state: &mut ChainState) {
 }
 
 /// Executes the log above the tip up to its first damaged block, and restores missing results.
-fn replay_blocks(store: &Store, state: &mut ChainState) -> Result<(), ChainError> {
+fn replay_blocks(rules: &Rules, store: &Store, state: &mut ChainState) -> Result<(), ChainError> {
     let mut next_block = read_next_block(store, state)?;
     while let Some(block) = next_block {
         let (parent_height, parent_history) = (state.tip.height, state.history.clone());
-        let applied_block = state.execute_block(&block);
+        rules.check_next_block(state)?;
+        let applied_block = state.execute_block(rules, &block);
         // The next header confirms the execution before its results can replace the stored ones.
         next_block = read_next_block(store, state)?;
         if store.has_results(&applied_block) {

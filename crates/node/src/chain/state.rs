@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dervanta_crypto::BlsSignature;
 use dervanta_membership::Event;
-use dervanta_state::{BlockOutput, State, Tip};
+use dervanta_state::{BlockOutput, Rules, State, Tip};
 use dervanta_types::api::{BeaconResponse, BlockResponse};
 use dervanta_types::*;
 
@@ -48,7 +48,7 @@ impl Deref for ChainState {
 
 impl ChainState {
     /// Executes a block that has passed [`State::check_header`].
-    pub(super) fn execute_block(&mut self, block: &FinalBlock) -> AppliedBlock {
+    pub(super) fn execute_block(&mut self, rules: &Rules, block: &FinalBlock) -> AppliedBlock {
         let block_response = self.describe_block(&block.block);
         let beacon_response = self.describe_next_beacon(block.block.header.beacon);
         let parent_signature = block.block.header.parent_state_signature;
@@ -56,7 +56,7 @@ impl ChainState {
             parent_signature.and_then(|signature| self.attach_signature(signature));
         self.certified_ancestor = certified_parent.or(self.certified_ancestor);
         let BlockOutput { executed_block, events, history_records } =
-            self.replicated.execute_block(block);
+            self.replicated.execute_block_with(rules, block);
 
         let indexed_results = IndexedResults::from(executed_block);
         let results = indexed_results.results.clone();

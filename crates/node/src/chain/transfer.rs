@@ -69,6 +69,7 @@ impl Chain {
         download: SnapshotDownload,
         anchor: &Header,
     ) -> Result<VerifiedSnapshot, ChainError> {
+        self.options.rules.check_version(anchor.version, anchor.height)?;
         let reject = |cause| ChainError::InvalidSnapshot { anchor_height: anchor.height, cause };
         let mut state = State::read_snapshot(self.genesis.chain_id, download.open_reader()?)
             .map_err(|error| ChainError::from_snapshot_error(error, reject))?;

@@ -40,6 +40,7 @@ impl ChainWriter {
         self.write_results()?;
         let (chain, header) = (&*self.chain, &block.block.header);
         let mut state = ChainState::clone(&chain.read_state());
+        chain.options.rules.check_next_block(&state)?;
         state.check_header(header)?;
         // Nobody sees the clone before the block is durable, so the two steps overlap.
         let applied_block = thread::scope(|scope| {
@@ -47,7 +48,7 @@ impl ChainWriter {
                 chain.store.blocks.append(header.height.0, &encode_versioned(block))?;
                 chain.store.blocks.sync()
             });
-            let applied_block = state.execute_block(block);
+            let applied_block = state.execute_block(&chain.options.rules, block);
             write.join().unwrap_or_else(|panic| resume_unwind(panic)).map(|()| applied_block)
         })?;
         let results = &applied_block.results;

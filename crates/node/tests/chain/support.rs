@@ -68,6 +68,7 @@ impl Fixture {
         );
         let pool = rayon::ThreadPoolBuilder::new().num_threads(2).build().unwrap();
         let options = ChainOptions {
+            rules: Default::default(),
             data_directory: directory.path().join("data"),
             is_archive: true,
             snapshot_interval: 10,

@@ -1,6 +1,6 @@
 //! The membership state of version 1 as that of version 2.
 
-use dervanta_membership::Membership;
+use dervanta_membership::{Membership, Upgrade};
 use dervanta_types::{Height, LaneSchedule, Parameters, Region};
 use dervanta_version1::membership as version1;
 
@@ -56,7 +56,7 @@ pub(super) fn migrate_membership(source: &version1::Membership, timestamp_ms: u6
         (&source.validator_sets, &source.churn),
         (active, qualified, &groups.tip_group, &groups.terms),
         (key_log, groups.logged_height),
-        (&source.key_setups, &source.schedule, LaneSchedule::default()),
+        (&source.key_setups, &source.schedule, LaneSchedule::default(), Upgrade::from_version(2)),
     ))
 }
 

@@ -88,6 +88,9 @@ impl Configuration {
                 bond,
                 evidence_period: flags.evidence_period.unwrap_or(defaults.evidence_period),
                 ejection_timeout: flags.ejection_timeout.unwrap_or(defaults.ejection_timeout),
+                upgrade_notice_period: flags
+                    .upgrade_notice_period
+                    .unwrap_or(defaults.upgrade_notice_period),
                 ejection_penalty: Amount(bond.0 / 100),
                 ..defaults
             },
@@ -149,6 +152,11 @@ impl Configuration {
         )?;
         check_flag("--bond", flags.bond, parameters.bond)?;
         check_flag("--evidence-period", flags.evidence_period, parameters.evidence_period)?;
+        check_flag(
+            "--upgrade-notice-period",
+            flags.upgrade_notice_period,
+            parameters.upgrade_notice_period,
+        )?;
         check_flag("--ejection-timeout", flags.ejection_timeout, parameters.ejection_timeout)?;
         check_flag("--wan", flags.wan.then_some(true), self.is_wan)
     }

@@ -156,6 +156,9 @@ pub struct ChainFlags {
     /// Heights of inactivity after which a validator is ejected [default: 720]
     #[arg(long, value_name = "N")]
     pub ejection_timeout: Option<u64>,
+    /// Heights between a quorum of readiness signals and the next protocol version [default: 51840]
+    #[arg(long, value_name = "N")]
+    pub upgrade_notice_period: Option<u64>,
 
     /// Injects the delays and bandwidth limits of a network over eight regions
     #[arg(long)]

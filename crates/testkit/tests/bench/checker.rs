@@ -79,6 +79,7 @@ impl TestHistory {
             oldest_height: Height(0),
             indexed: false,
             indexed_height: None,
+            protocol: Default::default(),
             clock_ms: 0,
         };
         modify(&mut status);

@@ -53,6 +53,7 @@ fn apply_empty_block(writer: &mut ChainWriter) {
 fn applies_blocks_while_the_snapshot_thread_is_stalled() {
     let directory = tempfile::tempdir().unwrap();
     let options = ChainOptions {
+        rules: Default::default(),
         data_directory: directory.path().join("data"),
         is_archive: false,
         snapshot_interval: 1,

@@ -61,6 +61,7 @@ impl Fixture {
         let genesis = Arc::new(genesis.unwrap());
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
         let options = ChainOptions {
+            rules: Default::default(),
             data_directory: directory.path().join("data"),
             is_archive: false,
             snapshot_interval: 10,

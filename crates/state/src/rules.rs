@@ -1,0 +1,66 @@
+//! The protocol versions that a program can execute.
+
+use dervanta_types::Height;
+
+use crate::State;
+
+/// Versions from this one on start by signal.
+const FIRST_SIGNALLED_VERSION: u32 = 3;
+
+/// Converts the state at the start of a version's first block. It must be deterministic.
+pub type Migration = fn(&mut State);
+
+/// The chain has, or will have, a version whose rules the program lacks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "protocol version {version} applies at height {height}, but this release supports only \
+     versions up to {supported_version}; install a newer release and restart the node"
+)]
+#[expect(missing_docs, reason = "the message describes the fields")]
+pub struct UnsupportedVersion {
+    pub version: u32,
+    pub height: Height,
+    pub supported_version: u32,
+}
+
+/// The protocol versions that a program can execute. The default is this release's.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Rules {
+    /// The migration of each version from 3 on, in order.
+    pub migrations: &'static [Migration],
+}
+
+impl Rules {
+    /// Returns the highest version.
+    pub fn get_supported_version(&self) -> u32 {
+        FIRST_SIGNALLED_VERSION - 1 + self.migrations.len() as u32
+    }
+
+    /// Fails unless the program has the rules of `version`, which applies at `height`.
+    pub fn check_version(&self, version: u32, height: Height) -> Result<(), UnsupportedVersion> {
+        let supported_version = self.get_supported_version();
+        let error = UnsupportedVersion { version, height, supported_version };
+        if version <= supported_version { Ok(()) } else { Err(error) }
+    }
+
+    /// Fails unless the program can execute the block after `state`.
+    pub fn check_next_block(&self, state: &State) -> Result<(), UnsupportedVersion> {
+        self.check_version(state.get_next_version(), state.tip.height.get_next())
+    }
+
+    /// Fails if `state` has scheduled a version whose rules the program lacks.
+    pub fn check_schedule(&self, state: &State) -> Result<(), UnsupportedVersion> {
+        let upgrade = state.membership.get_upgrade();
+        (upgrade.get_activation_height())
+            .map_or(Ok(()), |height| self.check_version(upgrade.get_version(height), height))
+    }
+
+    /// Runs the migration of a signalled `version`, if the next block is its first.
+    pub(crate) fn migrate_state(&self, state: &mut State, version: u32) {
+        if version > state.tip.version
+            && let Some(index) = version.checked_sub(FIRST_SIGNALLED_VERSION)
+        {
+            self.migrations[index as usize](state);
+        }
+    }
+}
