@@ -129,7 +129,8 @@ async fn activates_version_3_while_nodes_are_replaced_one_by_one() {
         let &SendOutcome::Final { height, outcome: Outcome::Applied(_), fee } = outcome else {
             panic!("expected an applied transaction, got {outcome:?}");
         };
-        let version_index = usize::from(height >= activation_height);
+        // A block charges the prices in its parent's state.
+        let version_index = usize::from(height > activation_height);
         assert_eq!(fee, Some(Amount([1, 2][version_index])), "height {height}");
         counts_by_version[version_index] += 1;
     }

@@ -43,7 +43,7 @@ pub use groups::{GroupEntry, GroupStatus, GroupTerm, compute_departure_limit};
 pub use identity::Identity;
 pub use key_log::{KeyLog, KeyUpdate};
 pub use key_setup::KeySetup;
-pub use membership::Membership;
+pub use membership::{Membership, MembershipSummary};
 pub use parameters::{
     MAX_BLOCK_BYTES, MAX_DEALER_COUNT, MAX_GROUP_COUNT, MAX_GROUP_SIZE, MAX_REGISTRY_COUNT,
     MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT, RangeError, validate_parameters,

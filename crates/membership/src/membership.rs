@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dervanta_crypto::bls::VoteScheme;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
-use dervanta_types::encoding::Versioned;
+use dervanta_types::encoding::{Versioned, get_encoded_size, hash_value};
 use dervanta_types::{
     Amount, CertifiedState, ChainId, Entry, GroupId, GroupKey, Height, LaneSchedule, Parameters,
     Region, ValidatorId, ValidatorPriority, ValidatorTransaction, ValidatorTransactionBody,
@@ -31,6 +31,21 @@ pub struct Membership {
 
 impl Versioned for Membership {
     const FORMAT_VERSION: u8 = 2;
+}
+
+/// The preimage of the commitment to a [`Membership`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MembershipSummary {
+    /// Size of the encoded state. It bounds what a peer's snapshot can make a node decode.
+    pub size_bytes: u64,
+    content_hash: Hash,
+}
+
+impl MembershipSummary {
+    /// Returns the commitment.
+    pub fn compute_hash(&self) -> Hash {
+        hash_value("dervanta/membership-summary", self)
+    }
 }
 
 impl Membership {
@@ -246,7 +261,15 @@ impl Membership {
     /// Returns the commitment to the whole state. Groups, dealings and tables enter it by their
     /// cached hashes.
     pub fn compute_hash(&self) -> Hash {
-        self.state.compute_hash()
+        self.compute_summary().compute_hash()
+    }
+
+    /// Returns the preimage of [`Self::compute_hash`].
+    pub fn compute_summary(&self) -> MembershipSummary {
+        MembershipSummary {
+            size_bytes: get_encoded_size(self) as u64,
+            content_hash: self.state.compute_hash(),
+        }
     }
 
     /// Returns `false` if the next block would certainly ignore `transaction`, whatever the rest

@@ -71,8 +71,9 @@ impl Chain {
     ) -> Result<VerifiedSnapshot, ChainError> {
         self.options.rules.check_version(anchor.version, anchor.height)?;
         let reject = |cause| ChainError::InvalidSnapshot { anchor_height: anchor.height, cause };
-        let mut state = State::read_snapshot(self.genesis.chain_id, download.open_reader()?)
-            .map_err(|error| ChainError::from_snapshot_error(error, reject))?;
+        let mut state =
+            State::read_peer_snapshot(self.genesis.chain_id, anchor, download.open_reader()?)
+                .map_err(|error| ChainError::from_snapshot_error(error, reject))?;
         state.check_header(anchor).map_err(|error| reject(error.to_string()))?;
         state.tip.certificate = anchor.parent_certificate.clone();
         Ok(VerifiedSnapshot { download, state: state.into() })

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_node::chain::ChainError;
+use dervanta_state::State;
 use dervanta_storage::{HeightLog, SnapshotStore, StorageError};
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::*;
@@ -153,11 +154,13 @@ async fn stops_without_a_change_at_an_unusable_block_with_a_valid_checksum() {
 #[tokio::test]
 async fn stops_without_a_change_at_an_unusable_snapshot_with_a_valid_checksum() {
     let fixture = Fixture::new();
-    let state_root = write_history(&fixture, 25).await.statements[19].state_root;
+    write_history(&fixture, 25).await;
     let snapshots = SnapshotStore::open(fixture.get_data_path("snapshots")).unwrap();
     let mut other_root = Vec::new();
     snapshots.open_snapshot(20).unwrap().read_to_end(&mut other_root).unwrap();
-    let offset = other_root.windows(32).position(|window| window == state_root.0).unwrap();
+    let state = State::read_snapshot(fixture.genesis.chain_id, &other_root[..]).unwrap();
+    let root_hash = state.summary.unwrap().group_keys.hash;
+    let offset = other_root.windows(32).position(|window| window == root_hash.0).unwrap();
     other_root[offset] ^= 1;
     for payload in [&other_root[..], &other_root[..40], &[1, 0, 0, 0, 0, 0, 0, 0, 99]] {
         let mut writer = snapshots.begin_snapshot(20).unwrap();

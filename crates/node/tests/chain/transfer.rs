@@ -4,6 +4,7 @@ use std::fs;
 
 use dervanta_crypto::{Hash, hash_bytes};
 use dervanta_node::chain::{ChainError, VerifiedSnapshot};
+use dervanta_state::{SnapshotError, State};
 use dervanta_storage::{HeightLog, SnapshotManifest, SnapshotStore};
 use dervanta_types::*;
 
@@ -76,6 +77,32 @@ async fn rejects_snapshot_that_differs_from_its_anchor_and_publishes_nothing() {
     let parent_receipt_root = scenario.blocks[5].block.header.parent_receipt_root;
     check_rejection(payload, &Header { parent_receipt_root, ..anchor.clone() });
     assert_eq!(node.chain.list_snapshot_heights(), [Height(30), Height(40)]);
+}
+
+#[tokio::test]
+async fn reads_nothing_beyond_a_preamble_with_a_false_root_or_membership_size() {
+    let scenario = Scenario::create().await;
+    let (chain_id, payload) = (scenario.fixture.genesis.chain_id, &scenario.payload);
+    let state = State::read_snapshot(chain_id, &payload[..]).unwrap();
+    let preamble_end = 8 + u64::from_le_bytes(*payload.first_chunk().unwrap()) as usize;
+    let accounts_hash = state.summary.unwrap().ledger.accounts.hash;
+    for field in [accounts_hash.0.to_vec(), encoding::encode(&state.membership.compute_summary())] {
+        let mut forgery = payload.clone();
+        forgery[payload.windows(field.len()).position(|window| window == field).unwrap()] ^= 1;
+        let mut reader = &forgery[..];
+        let result = State::read_peer_snapshot(chain_id, scenario.get_anchor(), &mut reader);
+        assert!(matches!(result, Err(SnapshotError::Mismatch(_))));
+        assert_eq!(reader.len(), payload.len() - preamble_end);
+    }
+}
+
+#[tokio::test]
+async fn stops_at_a_snapshot_of_a_later_protocol_version_instead_of_blaming_peers() {
+    let scenario = Scenario::create().await;
+    let node = scenario.fixture.start_node().await;
+    let anchor = Header { version: 3, ..scenario.get_anchor().clone() };
+    let error = verify_payload(&node, &[99; 64], &anchor).err();
+    assert!(matches!(error, Some(ChainError::UnsupportedVersion(_))), "{error:?}");
 }
 
 #[tokio::test]
