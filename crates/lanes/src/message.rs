@@ -1,6 +1,7 @@
 //! Messages between data paths. They share one traffic class, so each link delivers them in order.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use dervanta_crypto::{Ed25519Signature, Hash, hash_parts};
 use dervanta_types::encoding::{encode, serde_bytes};
@@ -8,6 +9,9 @@ use dervanta_types::{
     ChainId, Entry, LaneBatch, LaneBatchHeader, LaneBatchId, TermId, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
+
+/// By this time the recipient has pulled a batch elsewhere, or the entry node has tried other paths.
+const DATA_LIFETIME: Duration = Duration::from_secs(2);
 
 /// How much of a term a node holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +95,14 @@ pub enum Content {
 }
 
 impl Content {
+    /// Returns the time for which the message may wait in a send queue.
+    pub fn get_lifetime(&self) -> Duration {
+        match self {
+            Self::Subscription(_) | Self::Equivocation(_) => Duration::MAX,
+            _ => DATA_LIFETIME,
+        }
+    }
+
     /// Returns the label of the message in metrics and logs.
     pub fn get_kind(&self) -> &'static str {
         match self {

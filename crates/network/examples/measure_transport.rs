@@ -45,7 +45,7 @@ impl Mesh {
                 wire_versions: 2..=2,
                 seeds: Vec::new(),
                 listen_address: ([127, 0, 0, 1], 0).into(),
-                peers: Vec::new(),
+                peers: Default::default(),
                 conditions,
             };
             let node = Network::start(config, counter.clone()).await.unwrap();
@@ -53,7 +53,9 @@ impl Mesh {
             peers.push(Peer { key: derive_peer_key(&secret_key), address });
             nodes.push(node);
         }
-        nodes.iter().for_each(|node| node.set_peers(peers.iter().cloned().map(Some).collect()));
+        nodes
+            .iter()
+            .for_each(|node| node.set_peers((0..).map(PeerId).zip(peers.clone()).collect()));
         Self { nodes, counter }
     }
 

@@ -39,6 +39,9 @@ pub struct LinkConditions {
 }
 
 impl LinkConditions {
+    /// Number of emulated regions.
+    pub const REGION_COUNT: usize = REGION_COUNT;
+
     /// Eight regions (`PeerId % 8`) with round trips of 20 to 280 ms and up to 10% jitter, and an
     /// uplink of 100 Mbit/s that all links of the node share.
     pub const fn wan() -> Self {
@@ -74,7 +77,11 @@ impl Emulator {
     }
 
     pub fn sample_handshake_delay(&self, peer: PeerId) -> Duration {
-        self.sample_one_way_delay(peer) * 2 * HANDSHAKE_ROUND_TRIPS
+        self.sample_round_trip(peer) * HANDSHAKE_ROUND_TRIPS
+    }
+
+    pub fn sample_round_trip(&self, peer: PeerId) -> Duration {
+        self.sample_one_way_delay(peer) * 2
     }
 
     fn sample_one_way_delay(&self, peer: PeerId) -> Duration {

@@ -1,6 +1,6 @@
 //! What the caller provides: the configuration and the event handler.
 
-use std::{net::SocketAddr, ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
 
@@ -17,8 +17,9 @@ pub struct Config {
     pub wire_versions: RangeInclusive<u8>,
     /// The address on which to accept connections.
     pub listen_address: SocketAddr,
-    /// The registered peers, indexed by [`PeerId`]. The key of this node is never dialed or accepted.
-    pub peers: Vec<Option<Peer>>,
+    /// The registered peers, with IDs below [`PeerId::FIRST_SEED`]. The key of this node is never
+    /// dialed or accepted.
+    pub peers: BTreeMap<PeerId, Peer>,
     /// Peers that can be dialed whether or not they are registered.
     pub seeds: Vec<Peer>,
     /// The delay and bandwidth to emulate.

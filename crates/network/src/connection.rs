@@ -22,6 +22,7 @@ use crate::{
     rate_limit::RateLimiter,
     reassembly::{Progress, Reassembler},
     record::RecordStream,
+    round_trip::RoundTrip,
     shared::{Inbox, Shared},
 };
 
@@ -61,6 +62,7 @@ pub(crate) struct Connection {
     is_read_closed: bool,
     is_write_closed: bool,
     pub remote: Remote,
+    pub round_trip: RoundTrip,
     pub established_at: Instant,
     /// The start of the idle timeout. A ping from the peer counts, because the peer may be the
     /// only end for which the link is persistent.
@@ -70,6 +72,10 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn new(shared: Arc<Shared>, session: Session, now: Instant) -> Self {
         shared.counters.connection_count.add(1);
+        let emulated_delay =
+            shared.emulator.as_ref().map(|emulator| emulator.sample_round_trip(session.remote.id));
+        let round_trip = session.round_trip + emulated_delay.unwrap_or_default();
+        session.stream.set_round_trip(round_trip);
         Self {
             shared,
             stream: session.stream,
@@ -81,6 +87,7 @@ impl Connection {
             is_read_closed: false,
             is_write_closed: false,
             remote: session.remote,
+            round_trip: RoundTrip::new(round_trip, now),
             established_at: now,
             last_used_at: now,
         }
@@ -162,11 +169,14 @@ impl Connection {
                 break;
             }
             let Shared { counters, handler, reassembly_budget, .. } = &*self.shared;
-            let mut frame_count = 0;
+            let (mut frame_count, old_round_trip) = (0, self.round_trip.get_estimate());
             let result = self.stream.poll_read(context, |frame| {
                 frame_count += 1;
                 match frame {
-                    Frame::Pong => return Ok(()),
+                    Frame::Pong => {
+                        self.round_trip.record_pong(now);
+                        return Ok(());
+                    }
                     Frame::Ping => self.is_pong_due = true,
                     Frame::Fragment(fragment) => {
                         let start_reservation = || {
@@ -190,6 +200,11 @@ impl Connection {
             counters.bytes_received.add(byte_count);
             rate_limiter.record_transfer(byte_count as u32, frame_count, now);
             self.liveness.record_receive(now);
+            let round_trip = self.round_trip.get_estimate();
+            if round_trip != old_round_trip && !self.is_closing() {
+                self.stream.set_round_trip(round_trip);
+                state.inbox.lock().round_trip = Some(round_trip);
+            }
             if byte_count == 0 {
                 self.is_read_closed = true;
                 self.start_closing(now);
@@ -205,7 +220,8 @@ impl Connection {
     ) -> Result<(), ConnectionError> {
         loop {
             if !self.stream.has_output() {
-                self.fill_batch(state)?;
+                let is_congested = self.stream.poll_drained(context)?.is_pending();
+                self.fill_batch(state, is_congested)?;
             }
             if !self.stream.has_output() {
                 break;
@@ -226,14 +242,20 @@ impl Connection {
     }
 
     /// Moves frames from the send queue to the stream, through the delay line under emulation.
-    fn fill_batch(&mut self, state: &mut PollState<'_>) -> Result<(), ConnectionError> {
+    /// While the socket `is_congested`, only `Control` frames join the bytes that it holds.
+    fn fill_batch(
+        &mut self,
+        state: &mut PollState<'_>,
+        is_congested: bool,
+    ) -> Result<(), ConnectionError> {
         let now = state.now;
         let is_closing = self.is_closing();
         let mut pop_frame = |priority| {
-            if is_closing {
+            if is_closing || (is_congested && priority != Priority::Control) {
                 return None;
             }
             if priority == Priority::Control && take(&mut self.liveness.is_ping_due) {
+                self.round_trip.record_ping(now);
                 return Some(Frame::Ping);
             }
             if priority == Priority::Control && take(&mut self.is_pong_due) {
@@ -245,7 +267,15 @@ impl Connection {
                 state.add_deadline(Some(resume_time));
                 return None;
             }
-            let fragment = state.inbox.lock().queue.pop_fragment(priority)?;
+            let fragment = {
+                let queue = &mut state.inbox.lock().queue;
+                self.shared
+                    .counters
+                    .dropped_messages
+                    .add(queue.remove_expired_messages(priority, now));
+                queue.pop_fragment(priority)?
+            };
+            self.liveness.is_ping_due |= self.round_trip.needs_sample(now);
             if let Some(pacer) = pacer {
                 pacer.lock().record_transfer(fragment.payload.len() as u32, 1, now);
             }

@@ -3,8 +3,9 @@
 //! The first IK message can be replayed. The confirmation depends on the responder's ephemeral
 //! key, so a connection reaches its link only if the initiator is live.
 
-use std::{net::IpAddr, ops::RangeInclusive, sync::Arc};
+use std::{net::IpAddr, ops::RangeInclusive, sync::Arc, time::Duration};
 
+use rand::seq::SliceRandom;
 use snow::{
     Builder,
     params::DHChoice,
@@ -13,11 +14,13 @@ use snow::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    time::Instant,
 };
 use zeroize::Zeroizing;
 
 use crate::{
     PeerId, PeerKey,
+    address::resolve_peer,
     error::ConnectionError,
     record::{RecordStream, TAG_BYTES},
     shared::Shared,
@@ -104,10 +107,12 @@ pub(crate) struct Remote {
 pub(crate) struct Session {
     pub stream: RecordStream,
     pub remote: Remote,
+    /// Time from this end's handshake message to the peer's next one.
+    pub round_trip: Duration,
 }
 
 pub(crate) async fn dial_peer(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     id: PeerId,
     failure_count: usize,
 ) -> Result<Session, ConnectionError> {
@@ -118,17 +123,24 @@ pub(crate) async fn dial_peer(
             tokio::time::sleep(emulator.sample_handshake_delay(id)).await;
         }
         shared.wait_until_unblocked(id).await;
-        let mut socket = connect_socket(&peer.address).await?;
+        let mut addresses = resolve_peer(shared, &peer).await?;
+        // An address can also accept the connection and fail the handshake.
+        if failure_count > 0 {
+            addresses.shuffle(&mut rand::rng());
+        }
+        let mut socket = connect_socket(addresses).await?;
         configure_stream(&socket)?;
 
         let builder = shared.identity.create_builder()?;
         let mut noise = builder.remote_public_key(&peer.key.0)?.build_initiator()?;
         let mut request = [0; REQUEST_BYTES];
         noise.write_message(&shared.identity.payload, &mut request)?;
+        let start_time = Instant::now();
         socket.write_all(&request).await?;
 
         let mut response = [0; RESPONSE_BYTES];
         socket.read_exact(&mut response).await?;
+        let round_trip = start_time.elapsed();
         let mut payload = Payload::default();
         noise.read_message(&response, &mut payload)?;
         let (incarnation, wire_version) = shared.identity.negotiate_version(payload)?;
@@ -139,7 +151,7 @@ pub(crate) async fn dial_peer(
         socket.write_all(&confirmation).await?;
 
         let remote = Remote { id, key: peer.key, incarnation, wire_version, is_initiator: false };
-        Ok(Session { stream: RecordStream::new(socket, cipher), remote })
+        Ok(Session { stream: RecordStream::new(socket, cipher), remote, round_trip })
     })
     .await
 }
@@ -166,6 +178,7 @@ pub(crate) async fn accept_peer(
         configure_stream(&socket)?;
         let mut response = [0; RESPONSE_BYTES];
         noise.write_message(&shared.identity.payload, &mut response)?;
+        let start_time = Instant::now();
         socket.write_all(&response).await?;
         // The response comes first, so that the initiator also learns why the connection fails.
         let (incarnation, wire_version) = shared.identity.negotiate_version(payload)?;
@@ -178,6 +191,7 @@ pub(crate) async fn accept_peer(
         shared.add_inbound_session(key, address, |id| Session {
             stream: RecordStream::new(socket, cipher),
             remote: Remote { id, key, incarnation, wire_version, is_initiator: true },
+            round_trip: start_time.elapsed(),
         })
     })
     .await

@@ -7,6 +7,7 @@
 //! A *link* is the state for one peer: its send queue and the task that dials it. A *connection*
 //! is one authenticated TCP stream of a link. See `docs/transport.md` for the wire format.
 
+mod address;
 mod address_book;
 mod budget;
 mod conditions;
@@ -14,6 +15,7 @@ mod config;
 mod connection;
 mod error;
 mod frame;
+mod guests;
 mod handshake;
 mod link;
 mod listener;
@@ -25,13 +27,15 @@ mod queue;
 mod rate_limit;
 mod reassembly;
 mod record;
+mod round_trip;
 mod shared;
 mod socket;
 mod statistics;
 
-pub use address_book::MAX_GUEST_COUNT;
+pub use address::{AddressError, parse_address};
 pub use conditions::LinkConditions;
 pub use config::{Config, Handler, Timeouts};
+pub use guests::MAX_GUEST_COUNT;
 pub use handshake::derive_peer_key;
 pub use network::Network;
 pub use peer::{ParsePeerError, Peer, PeerId, PeerKey};

@@ -126,6 +126,7 @@ impl Link {
         let mut inbox = self.inbox.lock();
         inbox.queue.restart_partial_messages();
         inbox.wire_version = Some(remote.wire_version);
+        inbox.round_trip = Some(connection.round_trip.get_estimate());
         drop(inbox);
         match self.active.replace(connection) {
             Some(previous) => self.close_connection(previous, now),
@@ -144,6 +145,7 @@ impl Link {
     }
 
     fn take_active(&mut self) -> Option<Connection> {
+        self.inbox.lock().round_trip = None;
         self.active.take().inspect(|_| self.shared.handler.handle_link_change(self.peer, false))
     }
 
@@ -193,6 +195,11 @@ impl Link {
                 && inbox.banned_until.is_none()
                 && state.check_deadline(dial_time)
             {
+                // The backoff runs during the dial, so that after a timeout the next starts at once.
+                // Jitter separates the dials of the many peers that lose a node at the same time.
+                let backoff = self.dial_backoff.mul_f64(rand::random_range(0.75..1.0));
+                drop(inbox);
+                self.schedule_dial(state.now, backoff);
                 let (shared, peer) = (Arc::clone(&self.shared), self.peer);
                 let failure_count = self.dial_failure_count;
                 self.dial =
@@ -202,8 +209,6 @@ impl Link {
         let Some(dial) = &mut self.dial else { return };
         let Poll::Ready(result) = dial.as_mut().poll(context) else { return };
         self.dial = None;
-        // Jitter separates the dials of the many peers that lose a node at the same time.
-        self.schedule_dial(state.now, self.dial_backoff.mul_f64(rand::random_range(0.75..1.0)));
         let max_backoff = MAX_DIAL_BACKOFF * self.shared.probe_factor.load(Relaxed);
         self.dial_backoff = max_backoff.min(self.dial_backoff * 2);
         match result {

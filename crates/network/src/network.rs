@@ -1,7 +1,11 @@
 //! The public handle.
 
 use std::{
-    collections::HashSet, io, net::SocketAddr, sync::Arc, sync::atomic::Ordering::Relaxed,
+    collections::{BTreeMap, HashSet},
+    io,
+    net::SocketAddr,
+    sync::Arc,
+    sync::atomic::Ordering::Relaxed,
     time::Duration,
 };
 
@@ -58,13 +62,37 @@ impl Network {
     /// The message is dropped and counted if it is oversized, if a queue limit is reached, if the
     /// next dial fails, or if `peer` is unknown, banned or this node.
     pub fn send(&self, peer: PeerId, priority: Priority, message: Bytes) {
+        self.queue_message(peer, priority, message, None);
+    }
+
+    /// Like [`send`](Self::send), but also drops `message` if its transmission has not started
+    /// within `lifetime`. A slow link then builds no backlog of obsolete data.
+    pub fn send_within(
+        &self,
+        peer: PeerId,
+        priority: Priority,
+        message: Bytes,
+        lifetime: Duration,
+    ) {
+        self.queue_message(peer, priority, message, Instant::now().checked_add(lifetime));
+    }
+
+    fn queue_message(
+        &self,
+        peer: PeerId,
+        priority: Priority,
+        message: Bytes,
+        expiry: Option<Instant>,
+    ) {
         let is_queued = self.shared.update_link(peer, |inbox| {
             let budget = match (peer.is_guest(), inbox.is_persistent) {
                 (true, _) => &self.shared.guest_queue_budget,
                 (false, true) => &self.shared.persistent_queue_budget,
                 (false, false) => &self.shared.queue_budget,
             };
-            !inbox.is_banned() && inbox.queue.push_message(priority, message, budget)
+            let expired_count = inbox.queue.remove_expired_messages(priority, Instant::now());
+            self.shared.counters.dropped_messages.add(expired_count);
+            !inbox.is_banned() && inbox.queue.push_message(priority, message, expiry, budget)
         });
         if is_queued != Some(true) {
             self.shared.counters.dropped_messages.add(1);
@@ -81,7 +109,13 @@ impl Network {
 
     /// Returns the wire version of the newest connection to `peer`, if its link has had one.
     pub fn get_wire_version(&self, peer: PeerId) -> Option<u8> {
-        self.shared.update_link(peer, |inbox| inbox.wire_version)?
+        self.shared.read_link(peer, |inbox| inbox.wire_version)?
+    }
+
+    /// Returns the measured round trip to `peer` while it is connected, without queueing delay as
+    /// far as possible. A faulty peer can choose its own value.
+    pub fn get_round_trip(&self, peer: PeerId) -> Option<Duration> {
+        self.shared.read_link(peer, |inbox| inbox.round_trip)?
     }
 
     /// Returns the current ID of each seed.
@@ -109,8 +143,8 @@ impl Network {
 
     /// Replaces the registered peers. An ID whose key changed or was removed loses its connections,
     /// queued messages and ban. So does a seed or guest whose key is now registered; it reconnects
-    /// under its index. A changed address applies to the next dial.
-    pub fn set_peers(&self, peers: Vec<Option<Peer>>) {
+    /// under its new ID. A changed address applies to the next dial.
+    pub fn set_peers(&self, peers: BTreeMap<PeerId, Peer>) {
         let shared = &self.shared;
         let persistent_peers = self.persistent_peers.lock();
         shared.set_peers(peers);
@@ -124,7 +158,11 @@ impl Network {
     pub fn ban_peer(&self, peer: PeerId, duration: Duration) {
         let end = Instant::now() + duration.min(MAX_BAN_DURATION);
         self.shared.update_link(peer, |inbox| {
-            inbox.banned_until = inbox.banned_until.max(Some(end));
+            if peer.is_guest() {
+                self.shared.address_book.write().guests.ban_guest(peer, end);
+            } else {
+                inbox.banned_until = inbox.banned_until.max(Some(end));
+            }
             inbox.reset_link(&self.shared.counters);
         });
     }

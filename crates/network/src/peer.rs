@@ -2,11 +2,13 @@
 
 use std::{fmt, str::FromStr};
 
+use crate::parse_address;
+
 /// The X25519 public key that authenticates a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerKey(pub [u8; 32]);
 
-/// A registered peer's index in the address book, or the temporary ID of a seed or a guest. It is
+/// A registered peer's ID in the address book, or the temporary ID of a seed or a guest. It is
 /// never sent on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerId(pub u32);
@@ -34,7 +36,9 @@ impl PeerId {
 
 /// A string that does not describe a [`Peer`].
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("peer {0:?} is not KEY@HOST:PORT with a KEY of 64 hex digits")]
+#[error(
+    "peer {0:?} is not KEY@HOST:PORT with a KEY of 64 hex digits and an address that can be dialed"
+)]
 pub struct ParsePeerError(String);
 
 /// Formats as `KEY@HOST:PORT`.
@@ -51,9 +55,7 @@ impl FromStr for Peer {
         let parse_peer = || {
             let (key, address) = text.split_once('@')?;
             let key = PeerKey(hex::FromHex::from_hex(key).ok()?);
-            let (host, port) = address.rsplit_once(':')?;
-            let is_valid = !host.is_empty() && port.parse::<u16>().is_ok();
-            is_valid.then(|| Self { key, address: address.to_owned() })
+            Some(Self { key, address: parse_address(address).ok()? })
         };
         parse_peer().ok_or_else(|| ParsePeerError(text.to_owned()))
     }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use tokio::time::Instant;
 
 use crate::{
     budget::{MemoryBudget, Reservation},
@@ -12,6 +13,9 @@ use crate::{
 
 /// Charged for each message, so that the byte limits also bound the message count.
 const MESSAGE_OVERHEAD_BYTES: usize = 64;
+/// The fragments of a message that needs several are this short, so that a higher priority waits
+/// for little.
+const SPLIT_FRAGMENT_BYTES: usize = 4 << 10;
 /// The capacity that an empty queue keeps after a burst.
 pub(crate) const IDLE_QUEUE_CAPACITY: usize = 4;
 
@@ -44,12 +48,30 @@ impl QueueBudget {
     }
 }
 
+struct QueuedMessage {
+    bytes: Bytes,
+    expiry: Option<Instant>,
+    _reservation: Option<Reservation>,
+}
+
 #[derive(Default)]
 struct PriorityQueue {
-    messages: VecDeque<(Bytes, Option<Reservation>)>,
+    messages: VecDeque<QueuedMessage>,
     queued_bytes: usize,
     /// The offset of the next fragment in the first message.
     offset: usize,
+}
+
+impl PriorityQueue {
+    fn remove_first_message(&mut self) {
+        let message = self.messages.pop_front();
+        self.queued_bytes -=
+            message.map_or(0, |message| message.bytes.len() + MESSAGE_OVERHEAD_BYTES);
+        self.offset = 0;
+        if self.messages.is_empty() {
+            self.messages.shrink_to(IDLE_QUEUE_CAPACITY);
+        }
+    }
 }
 
 /// A message stays queued until its last fragment is taken, so it can restart on a new connection.
@@ -62,6 +84,7 @@ impl SendQueue {
         &mut self,
         priority: Priority,
         message: Bytes,
+        expiry: Option<Instant>,
         budget: &QueueBudget,
     ) -> bool {
         let queue = &mut self.0[priority as usize];
@@ -78,24 +101,41 @@ impl SendQueue {
             return false;
         }
         queue.queued_bytes += byte_count;
-        queue.messages.push_back((message, reservation));
+        queue.messages.push_back(QueuedMessage {
+            bytes: message,
+            expiry,
+            _reservation: reservation,
+        });
         true
+    }
+
+    /// Removes the expired messages at the front that have not started, and returns their number.
+    pub fn remove_expired_messages(&mut self, priority: Priority, now: Instant) -> usize {
+        let queue = &mut self.0[priority as usize];
+        let initial_count = queue.messages.len();
+        while queue.offset == 0
+            && queue
+                .messages
+                .front()
+                .and_then(|message| message.expiry)
+                .is_some_and(|time| time <= now)
+        {
+            queue.remove_first_message();
+        }
+        initial_count - queue.messages.len()
     }
 
     pub fn pop_fragment(&mut self, priority: Priority) -> Option<Fragment> {
         let queue = &mut self.0[priority as usize];
-        let (message, _) = queue.messages.front()?;
+        let message = &queue.messages.front()?.bytes;
         let offset = queue.offset;
-        queue.offset = message.len().min(offset + MAX_FRAGMENT_BYTES);
+        let fragment_bytes =
+            if message.len() > MAX_FRAGMENT_BYTES { SPLIT_FRAGMENT_BYTES } else { message.len() };
+        queue.offset = message.len().min(offset + fragment_bytes);
         let payload = message.slice(offset..queue.offset);
         let fragment = Fragment { priority, message_length: message.len(), offset, payload };
         if fragment.is_last() {
-            queue.queued_bytes -= message.len() + MESSAGE_OVERHEAD_BYTES;
-            queue.offset = 0;
-            queue.messages.pop_front();
-            if queue.messages.is_empty() {
-                queue.messages.shrink_to(IDLE_QUEUE_CAPACITY);
-            }
+            queue.remove_first_message();
         }
         Some(fragment)
     }
@@ -120,7 +160,7 @@ mod tests {
         budget: &QueueBudget,
     ) -> (SendQueue, usize) {
         let (mut queue, message) = (SendQueue::default(), Bytes::from(vec![0; message_bytes]));
-        while queue.push_message(priority, message.clone(), budget) {}
+        while queue.push_message(priority, message.clone(), None, budget) {}
         let message_count = queue.get_message_count();
         (queue, message_count)
     }

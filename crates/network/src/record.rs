@@ -8,18 +8,20 @@ use std::{
     io,
     pin::Pin,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use bytes::{Buf, BufMut, BytesMut};
 use snow::TransportState;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
 };
 
 use crate::{
     error::ConnectionError,
     frame::{Frame, MAX_FRAME_BYTES, decode_frame},
+    socket::{MAX_UNSENT_BYTES, check_writable, set_acknowledgement_timeout},
 };
 
 const LENGTH_BYTES: usize = 2;
@@ -28,7 +30,7 @@ pub(crate) const RECORD_OVERHEAD_BYTES: usize = LENGTH_BYTES + TAG_BYTES;
 const MAX_CIPHERTEXT_BYTES: usize = MAX_FRAME_BYTES + TAG_BYTES;
 const READ_BUFFER_BYTES: usize = 80 << 10;
 /// No frame joins a batch of this size, because nothing can overtake an encrypted frame.
-const WRITE_BATCH_BYTES: usize = 64 << 10;
+const WRITE_BATCH_BYTES: usize = MAX_UNSENT_BYTES / 2;
 
 thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
@@ -41,11 +43,19 @@ pub(crate) struct RecordStream {
     cipher: TransportState,
     partial_record: Vec<u8>,
     output: BytesMut,
+    /// Bytes written since the kernel last reported few unsent bytes.
+    unchecked_bytes: usize,
 }
 
 impl RecordStream {
     pub fn new(socket: TcpStream, cipher: TransportState) -> Self {
-        Self { socket, cipher, partial_record: Vec::new(), output: BytesMut::new() }
+        Self {
+            socket,
+            cipher,
+            partial_record: Vec::new(),
+            output: BytesMut::new(),
+            unchecked_bytes: 0,
+        }
     }
 
     /// Reads once and passes each complete frame to `handle_frame`. Returns the number of bytes
@@ -100,10 +110,27 @@ impl RecordStream {
         !self.output.is_empty()
     }
 
+    /// Adapts the detection of a dead peer to `round_trip`.
+    pub fn set_round_trip(&self, round_trip: Duration) {
+        set_acknowledgement_timeout(&self.socket, round_trip);
+    }
+
+    /// Is ready once the kernel has sent nearly everything that was written.
+    pub fn poll_drained(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while self.unchecked_bytes >= WRITE_BATCH_BYTES {
+            ready!(self.socket.poll_write_ready(context))?;
+            if self.socket.try_io(Interest::WRITABLE, || check_writable(&self.socket)).is_ok() {
+                self.unchecked_bytes = 0;
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
     /// Writes once, and returns the number of bytes written.
     pub fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
         let byte_count = ready!(Pin::new(&mut self.socket).poll_write(context, &self.output))?;
         self.output.advance(byte_count);
+        self.unchecked_bytes += byte_count;
         if self.output.is_empty() {
             self.output = BytesMut::new();
         }

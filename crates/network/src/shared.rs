@@ -4,10 +4,11 @@
 //! the handler runs.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     net::IpAddr,
     sync::{Arc, atomic::AtomicU32},
     task::Waker,
+    time::Duration,
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -15,10 +16,12 @@ use tokio::{net::TcpListener, runtime::Handle, sync::watch, time::Instant};
 
 use crate::{
     Config, Handler, Peer, PeerId, PeerKey, Timeouts,
+    address::PrivateChainCheck,
     address_book::AddressBook,
     budget::ReassemblyBudget,
     conditions::Emulator,
     error::ConnectionError,
+    guests::Vacancy,
     handshake::{Identity, Session},
     link::Link,
     queue::{QueueBudget, SendQueue},
@@ -38,6 +41,8 @@ pub(crate) struct Inbox {
     pub sessions: Vec<Session>,
     /// The result of the newest handshake.
     pub wire_version: Option<u8>,
+    /// Present while the link has an active connection.
+    pub round_trip: Option<Duration>,
     pub banned_until: Option<Instant>,
     pub is_persistent: bool,
     pub is_blocked: bool,
@@ -103,6 +108,7 @@ pub(crate) struct Shared {
     pub guest_pacer: Mutex<RateLimiter>,
     pub reassembly_budget: ReassemblyBudget,
     pub address_book: RwLock<AddressBook>,
+    pub private_chain_check: PrivateChainCheck,
     pub blocked_peers: watch::Sender<HashSet<PeerId>>,
     /// `None` after shutdown. It is outside the accept task so that shutdown frees the port at once.
     pub listener: Mutex<Option<TcpListener>>,
@@ -133,6 +139,7 @@ impl Shared {
             guest_pacer: Mutex::new(RateLimiter::new(Rate::GUEST_OUTBOUND, Instant::now())),
             reassembly_budget: ReassemblyBudget::new(),
             address_book: RwLock::new(AddressBook::new(config.seeds)),
+            private_chain_check: PrivateChainCheck::default(),
             blocked_peers: watch::Sender::default(),
             listener: Mutex::new(Some(listener)),
             links: RwLock::default(),
@@ -143,7 +150,7 @@ impl Shared {
     }
 
     /// Replaces the registered peers, and resets each link whose ID now names another key or none.
-    pub fn set_peers(&self, peers: Vec<Option<Peer>>) {
+    pub fn set_peers(&self, peers: BTreeMap<PeerId, Peer>) {
         self.address_book.write().set_peers(peers);
         let local_id = self.address_book.read().find_id(&self.identity.key);
         if let Some((emulator, local_id)) = self.emulator.as_ref().zip(local_id) {
@@ -181,14 +188,32 @@ impl Shared {
         create_session: impl FnOnce(PeerId) -> Session,
     ) -> Result<(), ConnectionError> {
         let mut links = self.links.write();
-        let peer = self.address_book.write().admit_key(key, address);
+        let peer = self.admit_key(&links, key, address);
         let peer = peer.ok_or(ConnectionError::RefusedKey(key))?;
         let result =
             self.start_link(&mut links, peer, |inbox| inbox.add_session(create_session(peer)));
         if !links.contains_key(&peer) {
-            self.address_book.write().remove_guest(peer);
+            self.address_book.write().guests.remove_guest(peer);
         }
         result.ok_or(ConnectionError::RefusedKey(key))
+    }
+
+    /// Returns the ID of `key`. An unknown key becomes a guest if there is a vacancy.
+    fn admit_key(&self, links: &Links, key: PeerKey, address: IpAddr) -> Option<PeerId> {
+        let mut address_book = self.address_book.write();
+        if let Some(id) = address_book.find_id(&key) {
+            return Some(id);
+        }
+        let vacancy = address_book.guests.find_vacancy(&key, address)?;
+        let id = address_book.guests.insert_guest(key, address);
+        if let Vacancy::Evict(evicted_id) = vacancy {
+            address_book.guests.remove_guest(evicted_id);
+            drop(address_book);
+            if let Some(inbox) = links.get(&evicted_id) {
+                update_inbox(inbox, |inbox| inbox.reset_link(&self.counters));
+            }
+        }
+        Some(id)
     }
 
     fn start_link<T>(
@@ -211,6 +236,11 @@ impl Shared {
         Some(update_inbox(inbox, update))
     }
 
+    /// Applies `read` to the link of `peer`, if there is one. It neither starts nor wakes a task.
+    pub fn read_link<T>(&self, peer: PeerId, read: impl FnOnce(&Inbox) -> T) -> Option<T> {
+        Some(read(&self.links.read().get(&peer)?.lock()))
+    }
+
     pub fn update_all_links(&self, mut update: impl FnMut(PeerId, &mut Inbox)) {
         for (&peer, inbox) in self.links.read().iter() {
             update_inbox(inbox, |inbox| update(peer, inbox));
@@ -223,7 +253,7 @@ impl Shared {
         let is_removed = links.get(&peer).is_some_and(|inbox| predicate(&inbox.lock()));
         if is_removed {
             links.remove(&peer);
-            self.address_book.write().remove_guest(peer);
+            self.address_book.write().guests.remove_guest(peer);
         }
         is_removed
     }
@@ -238,7 +268,7 @@ impl Shared {
         let peer = self.address_book.read().find_id(key);
         let is_allowed = match peer {
             Some(peer) => self.links.read().get(&peer).is_none_or(|held| !held.lock().is_banned()),
-            None => self.address_book.read().has_guest_capacity(address),
+            None => self.address_book.read().guests.find_vacancy(key, address).is_some(),
         };
         let is_local = *key == self.identity.key;
         (is_allowed && !is_local).then_some(peer).ok_or(ConnectionError::RefusedKey(*key))

@@ -34,11 +34,12 @@ mod validator_sets;
 mod wire;
 
 pub use configuration::{ConfigurationError, NodeArguments};
+pub use dervanta_network::parse_address;
 pub use diagnosis::DiagnosisMessage;
 pub use extension::Extension;
 pub use keyring::IdentitySigner;
 pub use logging::{LogFormat, LogQueue, start_logging, start_node_logging};
-pub use options::{NodeOptions, parse_address};
+pub use options::NodeOptions;
 pub use registry::describe_peer;
 pub use run::{run_node, run_node_with};
 pub use safety_log::recover_safety_log;

@@ -5,8 +5,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
 use clap::{Arg, ArgAction};
-use dervanta_membership::{RegistrationError, is_valid_address};
-use dervanta_network::Peer;
+use dervanta_network::{Peer, parse_address};
 use dervanta_types::REGION_COUNT;
 
 use crate::{CheckpointOption, LogFormat};
@@ -88,16 +87,6 @@ fn allow_explicit_boolean(argument: Arg) -> Arg {
     }
     let argument = argument.num_args(0..=1).require_equals(true).value_name("BOOLEAN");
     argument.default_missing_value("true").hide_possible_values(true)
-}
-
-/// Accepts what the chain accepts as a validator's address.
-pub fn parse_address(text: &str) -> Result<String, RegistrationError> {
-    let address = text.to_owned();
-    if is_valid_address(text) {
-        Ok(address)
-    } else {
-        Err(RegistrationError::InvalidAddress { address })
-    }
 }
 
 /// Number of threads in each pool.

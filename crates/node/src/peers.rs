@@ -91,11 +91,16 @@ impl Peers {
         let Some(message) = self.extension.filter_message(message) else { return };
         let bytes = message.encode();
         self.metrics.record_sent(message.get_kind(), bytes.len(), recipients.len());
+        let priority = message.get_priority();
+        let lifetime = match &*message {
+            PeerMessage::Lane(message) => message.content.get_lifetime(),
+            _ => Duration::MAX,
+        };
         for recipient in recipients {
             if message.expects_bulk_response() {
                 self.network.expect_bulk_messages(PeerId(recipient.0));
             }
-            self.network.send(PeerId(recipient.0), message.get_priority(), bytes.clone());
+            self.network.send_within(PeerId(recipient.0), priority, bytes.clone(), lifetime);
         }
     }
 

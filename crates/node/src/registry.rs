@@ -1,5 +1,6 @@
 //! Keeps the transport and the replica in step with the validator registry.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dervanta_consensus::{FIRST_GUEST_ID, Input, Overlay, UNREGISTERED_ID};
@@ -41,14 +42,10 @@ fn iter_bonded_validators(
     })
 }
 
-/// Returns the transport's address book, in which a peer's index is its validator ID.
-pub(crate) fn list_peers(membership: &Membership) -> Vec<Option<Peer>> {
-    let mut peers = Vec::new();
-    for (id, validator) in iter_bonded_validators(membership) {
-        peers.resize(id.to_index(), None);
-        peers.push(Some(describe_peer(validator)));
-    }
-    peers
+/// Returns the transport's address book, in which a peer's ID is its validator ID.
+pub(crate) fn list_peers(membership: &Membership) -> BTreeMap<PeerId, Peer> {
+    let validators = iter_bonded_validators(membership);
+    validators.map(|(id, validator)| (PeerId(id.0), describe_peer(validator))).collect()
 }
 
 pub(crate) struct RegistryFollower {

@@ -8,6 +8,7 @@ use dervanta_crypto::ed25519::is_weak_key;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_membership::Registration;
 use dervanta_node::keys::KeyDirectory;
+use dervanta_node::parse_address;
 use dervanta_types::AccountId;
 use dervanta_types::encoding::hash_value;
 use rayon::prelude::*;
@@ -27,7 +28,7 @@ pub struct RegisterOptions {
     #[arg(long, value_name = "NAME")]
     network: String,
     /// Address at which peers reach the validator
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     address: String,
     /// Public key of the account that owns the validator; see `wallet show`
     #[arg(long, value_name = "HEX")]

@@ -78,7 +78,7 @@ async fn applies_new_address_book() {
     node.wait_for_link_changes(&[true]).await;
 
     let mut peers = cluster.list_peers(2);
-    peers[1].as_mut().unwrap().key = derive_peer_key(&create_secret_key(9));
+    peers.get_mut(&PeerId(1)).unwrap().key = derive_peer_key(&create_secret_key(9));
     node.network.set_peers(peers);
     peer.wait_for_link_changes(&[true, false]).await;
     peer.send_number(node.id, 0);
@@ -109,4 +109,23 @@ async fn dials_persistent_peer_after_ban_expires() {
     node.network.set_persistent_peers(vec![peer.id]);
     node.wait_for_link_changes(&[true]).await;
     assert!(start.elapsed() >= duration);
+}
+
+/// The other registered addresses are reserved for documentation, and the test never dials them.
+#[tokio::test]
+async fn dials_a_loopback_address_on_a_public_chain_only_as_a_seed() {
+    let cluster = Cluster::new(5);
+    let peer = cluster.start_node(1).await;
+    let mut config = cluster.create_config(0);
+    for index in 2..5 {
+        config.peers.get_mut(&PeerId(index)).unwrap().address = format!("192.0.2.{index}:7000");
+    }
+    let node = Node::start(config.clone(), Timeouts::default()).await;
+    node.send_number(peer.id, 1);
+    node.wait_for_drops(1).await;
+    node.network.shutdown();
+
+    config.seeds = vec![cluster.peers[1].clone()];
+    Node::start(config, Timeouts::default()).await.send_number(peer.id, 2);
+    assert_eq!(peer.wait_for_numbers(1).await, [2]);
 }

@@ -98,3 +98,16 @@ async fn limits_inbound_message_rate_without_loss() {
     // 20,000 messages are the burst, and at most 2,700 are in the last read.
     assert!(start.elapsed() >= Duration::from_millis(350));
 }
+
+#[tokio::test]
+async fn drops_only_the_messages_that_expire_in_the_queue() {
+    let cluster = Cluster::new(2);
+    let (node, peer) = cluster.start_pair(Timeouts::default()).await;
+    let lifetimes = [Duration::ZERO, LONG_DURATION, Duration::ZERO, LONG_DURATION];
+    for (number, lifetime) in (0_u32..).zip(lifetimes) {
+        let message = number.to_be_bytes().to_vec().into();
+        node.network.send_within(peer.id, Priority::Normal, message, lifetime);
+    }
+    assert_eq!(peer.wait_for_numbers(2).await, [1, 3]);
+    node.wait_for_drops(2).await;
+}

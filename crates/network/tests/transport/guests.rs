@@ -13,9 +13,9 @@ async fn start_with_one_peer(cluster: &Cluster, index: u32) -> Node {
 #[tokio::test]
 async fn moves_guest_and_seed_to_registered_ids_and_back() {
     let cluster = Cluster::new(2);
-    let seed = Config { peers: Vec::new(), ..cluster.create_config(0) };
+    let seed = Config { peers: cluster.list_peers(0), ..cluster.create_config(0) };
     let guest = Config {
-        peers: Vec::new(),
+        peers: cluster.list_peers(0),
         seeds: vec![cluster.peers[0].to_string().parse().unwrap()],
         ..cluster.create_config(1)
     };
@@ -45,7 +45,7 @@ async fn dials_either_address_of_registered_seed() {
     let obsolete = Peer { address: cluster.peers[2].address.clone(), ..cluster.peers[0].clone() };
     for (registered, configured) in [(&obsolete, &cluster.peers[0]), (&cluster.peers[0], &obsolete)]
     {
-        let (peers, seeds) = (vec![Some(registered.clone())], vec![configured.clone()]);
+        let (peers, seeds) = ([(PeerId(0), registered.clone())].into(), vec![configured.clone()]);
         let config = Config { peers, seeds, ..cluster.create_config(1) };
         let node = Node::start(config, Timeouts::default()).await;
         node.network.set_persistent_peers(vec![seed.id]);
@@ -77,6 +77,24 @@ async fn admits_registered_peer_while_guests_are_at_their_limit() {
     guests[0].network.shutdown();
     late_guest.network.set_persistent_peers(vec![node.id]);
     late_guest.wait_for_link_changes(&[true]).await;
+}
+
+#[tokio::test]
+async fn admits_a_guest_after_banning_one_in_every_slot() {
+    let guest_count = MAX_GUEST_COUNT as u32 + 1;
+    let cluster = Cluster::new(guest_count + 1);
+    let node = start_with_one_peer(&cluster, 0).await;
+    for index in 1..=guest_count {
+        let guest = start_with_one_peer(&cluster, index).await;
+        guest.send_number(node.id, index);
+        let guest_id = node.wait_for_messages(index as usize).await.last().unwrap().0;
+        node.network.ban_peer(guest_id, LONG_DURATION);
+        guest.wait_for_link_changes(&[true, false]).await;
+        if index == guest_count {
+            guest.send_number(node.id, 0);
+            guest.wait_for_drops(1).await;
+        }
+    }
 }
 
 #[tokio::test]

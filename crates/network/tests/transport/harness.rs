@@ -1,6 +1,6 @@
 //! Test nodes that record their events.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dervanta_network::*;
@@ -110,8 +110,8 @@ impl Cluster {
     }
 
     /// Returns an address book of the first `count` nodes.
-    pub fn list_peers(&self, count: usize) -> Vec<Option<Peer>> {
-        self.peers[..count].iter().cloned().map(Some).collect()
+    pub fn list_peers(&self, count: usize) -> BTreeMap<PeerId, Peer> {
+        (0..).map(PeerId).zip(self.peers[..count].iter().cloned()).collect()
     }
 
     pub fn create_config(&self, index: u32) -> Config {

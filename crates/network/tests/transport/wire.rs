@@ -4,7 +4,7 @@ use dervanta_network::*;
 use snow::{Builder, TransportState};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
 };
 
 use crate::harness::*;
@@ -26,7 +26,9 @@ impl RawClient {
             .and_then(|builder| builder.remote_public_key(&cluster.peers[0].key.0))
             .and_then(Builder::build_initiator)
             .unwrap();
-        let mut socket = TcpStream::connect(&cluster.peers[0].address).await.unwrap();
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        let mut socket = socket.connect(cluster.peers[0].address.parse().unwrap()).await.unwrap();
         let (mut request, mut response, mut confirmation) = ([0; 106], [0; 58], [0; 16]);
         noise.write_message(&[2; 10], &mut request).unwrap();
         socket.write_all(&request).await.unwrap();
@@ -122,4 +124,25 @@ async fn replayed_request_times_out_and_leaves_link_open() {
     assert_eq!(node.wait_for_numbers(1).await, [9]);
     assert_eq!(*node.recorder.link_changes.lock(), [true]);
     assert_eq!(node.get_connection_count(), 1);
+}
+
+/// The client's small receive buffer stalls the link, as a small congestion window would.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn sends_control_message_after_few_bulk_bytes_on_a_stalled_link() {
+    let cluster = Cluster::new(2);
+    let node = start_node_without_timeouts(&cluster).await;
+    let mut client = RawClient::connect(&cluster).await;
+    node.wait_for_link_changes(&[true]).await;
+    node.network.send(PeerId(1), Priority::Bulk, vec![0; 1 << 20].into());
+    wait_until(|| node.network.get_statistics().bytes_sent > 0).await;
+    node.send_number(PeerId(1), 7);
+
+    let (mut byte_count, mut frame) = (0, vec![Priority::Bulk as u8; 1 << 16]);
+    while frame[0] != Priority::Control as u8 {
+        let mut record = vec![0; client.socket.read_u16().await.unwrap().into()];
+        byte_count += client.socket.read_exact(&mut record).await.unwrap();
+        client.cipher.read_message(&record, &mut frame).unwrap();
+    }
+    assert!(byte_count < 24 << 10, "{byte_count}");
 }

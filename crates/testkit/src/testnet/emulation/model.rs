@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::testnet::LinkSettings;
 
-const REGION_COUNT: usize = 8;
+const REGION_COUNT: usize = LinkConditions::REGION_COUNT;
 /// An uplink's drop-tail queue holds what it transmits in this time.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
