@@ -7,8 +7,11 @@ use dervanta_types::encoding::append_encoding;
 use dervanta_types::{ACCOUNT_STATE_BYTES, Account, AccountId, Amount, Failure, Record};
 
 use crate::table::{Layout, Table};
+use crate::tree::FANOUT;
 
 const KEYS_PER_CHUNK: usize = 2048;
+
+type Balances = [Amount; Account::RECORDS_PER_LEAF];
 
 /// Keys are stored apart from the leaves, so that a change of a balance copies none.
 #[derive(Clone, Default)]
@@ -26,7 +29,7 @@ impl AccountLayout {
 impl Layout for AccountLayout {
     type Record = Account;
     type Row = Amount;
-    type Leaf = [Amount; Account::RECORDS_PER_LEAF];
+    type Leaves = [Balances; FANOUT];
 
     fn create_row(&mut self, index: u64, account: Account) -> Amount {
         let (chunk_index, offset) =
@@ -50,11 +53,11 @@ impl Layout for AccountLayout {
         ACCOUNT_STATE_BYTES
     }
 
-    fn pack_leaf(balances: &[Amount]) -> Self::Leaf {
+    fn pack_leaf(balances: &[Amount]) -> Balances {
         std::array::from_fn(|index| balances.get(index).copied().unwrap_or_default())
     }
 
-    fn unpack_leaf(leaf: &Self::Leaf) -> impl Iterator<Item = Amount> {
+    fn unpack_leaf(leaf: &Balances) -> impl Iterator<Item = Amount> {
         leaf.iter().copied()
     }
 }

@@ -12,6 +12,7 @@ use dervanta_types::{
 use crate::closing::{ClosingBudget, DrawQueues, Queue, get_queue_position};
 use crate::table::{Layout, Table};
 use crate::ticket_list::TicketList;
+use crate::tree::FANOUT;
 
 /// Returns the total of the coin prizes of `terms`.
 pub(crate) fn sum_coin_prizes(terms: &DrawTerms) -> u128 {
@@ -46,7 +47,7 @@ impl Layout for DrawLayout {
     type Record = Draw;
     /// `None` once the draw has left the state.
     type Row = Option<Arc<StoredDraw>>;
-    type Leaf = Self::Row;
+    type Leaves = [Self::Row; FANOUT];
 
     fn create_row(&mut self, _: u64, record: Draw) -> Self::Row {
         Some(Arc::new(StoredDraw { record, tickets: TicketList::default() }))
@@ -69,11 +70,11 @@ impl Layout for DrawLayout {
         record.terms.get_record_bytes() + list_bytes
     }
 
-    fn pack_leaf(rows: &[Self::Row]) -> Self::Leaf {
+    fn pack_leaf(rows: &[Self::Row]) -> Self::Row {
         rows[0].clone()
     }
 
-    fn unpack_leaf(leaf: &Self::Leaf) -> impl Iterator<Item = Self::Row> {
+    fn unpack_leaf(leaf: &Self::Row) -> impl Iterator<Item = Self::Row> {
         std::iter::once(leaf.clone())
     }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use string_interner::backend::StringBackend;
 use string_interner::{DefaultSymbol, StringInterner, Symbol};
 
+use crate::leaf_array::ByteStrings;
 use crate::table::{Layout, Table};
 
 /// The dictionary never drops a name, so it is bounded. Further names are stored with their items.
@@ -133,8 +134,8 @@ impl ItemLayout {
 impl Layout for ItemLayout {
     type Record = Item;
     type Row = ItemRow;
-    /// The concatenated encodings of [`PackedRow`] values.
-    type Leaf = Arc<[u8]>;
+    /// A leaf is the concatenated encodings of [`PackedRow`] values.
+    type Leaves = ByteStrings;
 
     fn create_row(&mut self, _: u64, item: Item) -> ItemRow {
         let Item { owner, issuer, price, name, listing_sequence, edition: _ } = item;
@@ -157,14 +158,14 @@ impl Layout for ItemLayout {
         }
     }
 
-    fn pack_leaf(rows: &[ItemRow]) -> Arc<[u8]> {
+    fn pack_leaf(rows: &[ItemRow]) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(512);
         rows.iter().for_each(|row| append_encoding(&PackedRow::from(row), &mut bytes));
-        bytes.into()
+        bytes
     }
 
-    fn unpack_leaf(leaf: &Arc<[u8]>) -> impl Iterator<Item = ItemRow> {
-        let mut bytes = &leaf[..];
+    fn unpack_leaf(leaf: &[u8]) -> impl Iterator<Item = ItemRow> {
+        let mut bytes = leaf;
         std::iter::from_fn(move || {
             let row: PackedRow;
             (row, bytes) = postcard::take_from_bytes(bytes).ok()?;

@@ -12,7 +12,7 @@ use dervanta_crypto::{Hash, hash_parts};
 use dervanta_types::encoding::encode;
 use dervanta_types::{BlockResults, Height, TransactionId};
 
-use crate::tree::{LeafUpdate, MAX_LEAF_COUNT, Tree};
+use crate::tree::{FANOUT, LeafUpdate, MAX_LEAF_COUNT, Tree};
 
 /// Maximum number of IDs with one expiry, which one block retires.
 pub(crate) const MAX_BUCKET_LENGTH: usize = 5_000_000;
@@ -47,14 +47,37 @@ fn get_sort_key(entry: &ReplayEntry) -> (u128, u128) {
 pub(crate) struct Run {
     pub entries: Vec<ReplayEntry>,
     pub hash: Hash,
+    /// A Bloom filter of 16 bits for each entry. Nearly every ID that a block looks up is new, and
+    /// this saves the cache misses of a binary search for 99% of those.
+    filter: Vec<u64>,
+}
+
+/// Returns the index of the word for `id` in a filter of `word_count`, and its bits in that word.
+fn locate_filter_bits(id: &TransactionId, word_count: usize) -> (usize, u64) {
+    let bits = u64::from_le_bytes(id.0.as_chunks().0[0]);
+    let mask = [0, 6, 12].iter().fold(0, |mask, shift| mask | 1 << ((bits >> shift) % 64));
+    ((bits >> 32) as usize % word_count, mask)
 }
 
 impl Run {
     pub fn new(entries: Vec<ReplayEntry>) -> Arc<Self> {
-        Arc::new(Self {
-            hash: hash_parts("dervanta/replay-run", &[entries.as_flattened()]),
-            entries,
-        })
+        let mut filter = vec![0; 1 + entries.len() / 4];
+        for entry in &entries {
+            let (index, mask) = locate_filter_bits(&split_entry(entry).0, filter.len());
+            filter[index] |= mask;
+        }
+        let hash = hash_parts("dervanta/replay-run", &[entries.as_flattened()]);
+        Arc::new(Self { entries, hash, filter })
+    }
+
+    fn find_inclusion_distance(&self, id: &TransactionId) -> Option<u32> {
+        let (word_index, mask) = locate_filter_bits(id, self.filter.len());
+        if self.filter[word_index] & mask != mask {
+            return None;
+        }
+        let key = get_sort_key(&build_entry(id, 0));
+        let index = self.entries.binary_search_by_key(&key, get_sort_key).ok()?;
+        Some(split_entry(&self.entries[index]).1)
     }
 }
 
@@ -95,7 +118,7 @@ fn merge_runs(runs: &[&[ReplayEntry]]) -> Vec<ReplayEntry> {
 #[derive(Clone)]
 pub(crate) struct ReplaySet {
     /// The leaf at each expiry is its bucket.
-    buckets: Tree<Bucket>,
+    buckets: Tree<[Bucket; FANOUT]>,
     id_count: u64,
     /// IDs of the block that is executing.
     pending_ids: BTreeMap<Height, HashSet<TransactionId>>,
@@ -127,16 +150,12 @@ impl BucketView<'_> {
 
     /// Returns the distance from the committed block that included `id` to the expiry.
     pub fn find_inclusion_distance(&self, id: &TransactionId) -> Option<u32> {
-        let key = get_sort_key(&build_entry(id, 0));
-        self.runs.iter().find_map(|run| {
-            let index = run.entries.binary_search_by_key(&key, get_sort_key).ok()?;
-            Some(split_entry(&run.entries[index]).1)
-        })
+        self.runs.iter().find_map(|run| run.find_inclusion_distance(id))
     }
 }
 
 impl ReplaySet {
-    pub fn get_buckets(&self) -> &Tree<Bucket> {
+    pub fn get_buckets(&self) -> &Tree<[Bucket; FANOUT]> {
         &self.buckets
     }
 

@@ -6,11 +6,14 @@ use dervanta_types::encoding::{append_encoding, decode};
 use dervanta_types::{Failure, LeafProof, Record, RecordProof};
 use serde::de::DeserializeOwned;
 
+use crate::leaf_array::LeafArray;
 use crate::tree::{EMPTY_LEAF, LeafUpdate, Tree};
 use crate::write_set::{Extent, WriteSet};
 
 /// Maximum number of records in a table, so that both an ID and the count fit `u32`.
 pub(crate) const MAX_RECORD_COUNT: u64 = u32::MAX as u64;
+
+type Leaf<L> = <<L as Layout>::Leaves as LeafArray>::Leaf;
 
 /// The in-memory layout of a table's records.
 pub(crate) trait Layout: Clone + Default {
@@ -18,8 +21,8 @@ pub(crate) trait Layout: Clone + Default {
     type Record: Record + DeserializeOwned;
     /// The form in which execution reads and writes a record. The default is that of an empty leaf.
     type Row: Clone + Default;
-    /// The form in which the rows of one leaf are stored.
-    type Leaf: Clone + Default;
+    /// The form in which leaves are stored.
+    type Leaves: LeafArray;
 
     /// Converts the record at `index`. Records at higher indices do not exist yet.
     fn create_row(&mut self, index: u64, record: Self::Record) -> Self::Row;
@@ -30,17 +33,17 @@ pub(crate) trait Layout: Clone + Default {
     /// Returns the size of `row` in the state, which is 0 exactly if it has been removed.
     fn measure_row(&self, row: &Self::Row) -> u64;
 
-    fn pack_leaf(rows: &[Self::Row]) -> Self::Leaf;
+    fn pack_leaf(rows: &[Self::Row]) -> <Self::Leaves as LeafArray>::Value;
 
     /// Returns the rows of `leaf`. It may omit or add default rows at the end.
-    fn unpack_leaf(leaf: &Self::Leaf) -> impl Iterator<Item = Self::Row>;
+    fn unpack_leaf(leaf: &Leaf<Self>) -> impl Iterator<Item = Self::Row>;
 }
 
 /// Rows and counts include the write set. Roots, proofs and iteration cover only the tree.
 #[derive(Clone, Default)]
 pub(crate) struct Table<L: Layout> {
     layout: L,
-    tree: Tree<L::Leaf>,
+    tree: Tree<L::Leaves>,
     write_set: WriteSet<L::Row>,
     extent: Extent,
 }
@@ -58,7 +61,7 @@ impl<L: Layout> Table<L> {
         &self.layout
     }
 
-    pub fn get_tree(&self) -> &Tree<L::Leaf> {
+    pub fn get_tree(&self) -> &Tree<L::Leaves> {
         &self.tree
     }
 
@@ -145,7 +148,7 @@ impl<L: Layout> Table<L> {
             }
             bytes.clear();
             self.encode_rows(leaf_index, &rows, &mut bytes);
-            let value = if bytes == EMPTY_LEAF { L::Leaf::default() } else { L::pack_leaf(&rows) };
+            let value = if bytes == EMPTY_LEAF { Default::default() } else { L::pack_leaf(&rows) };
             LeafUpdate { value, hash: hash_leaf(&bytes) }
         });
         self.tree = tree;
@@ -169,7 +172,7 @@ impl<L: Layout> Table<L> {
     }
 
     /// Appends the encoding of `leaf`, which is at `leaf_index`.
-    pub fn encode_leaf(&self, leaf_index: u64, leaf: &L::Leaf, buffer: &mut Vec<u8>) {
+    pub fn encode_leaf(&self, leaf_index: u64, leaf: &Leaf<L>, buffer: &mut Vec<u8>) {
         let rows: Vec<_> = self.iter_leaf_rows(leaf_index, leaf).collect();
         self.encode_rows(leaf_index, &rows, buffer);
     }
@@ -195,7 +198,7 @@ impl<L: Layout> Table<L> {
         row
     }
 
-    fn iter_leaf_rows(&self, leaf_index: u64, leaf: &L::Leaf) -> impl Iterator<Item = L::Row> {
+    fn iter_leaf_rows(&self, leaf_index: u64, leaf: &Leaf<L>) -> impl Iterator<Item = L::Row> {
         let rows = L::unpack_leaf(leaf).chain(std::iter::repeat_with(L::Row::default));
         rows.take(self.count_leaf_rows(leaf_index))
     }

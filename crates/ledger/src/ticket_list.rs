@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use dervanta_types::{PURCHASES_PER_LEAF, Purchase, TicketLeaf, hash_leaf_value};
 
-use crate::tree::{LeafUpdate, Tree};
+use crate::tree::{FANOUT, LeafUpdate, Tree};
 
-pub(crate) type TicketList = Tree<Option<Arc<TicketLeaf>>>;
+pub(crate) type TicketList = Tree<[Option<Arc<TicketLeaf>>; FANOUT]>;
 
 impl TicketList {
     pub fn append_purchases(&mut self, purchases: impl IntoIterator<Item = Purchase>) {

@@ -1,7 +1,7 @@
 //! A copy-on-write Merkle tree that holds its leaves' values.
 //!
 //! Its root and paths are those of [`MerkleTree`](dervanta_crypto::merkle::MerkleTree). A node
-//! stores two levels of that binary tree, so it has four children. Clones share every node, and an
+//! spans four levels of that binary tree, so it has 16 children. Clones share every node, and an
 //! update copies only the paths that it changes. A subtree of empty leaves takes no memory.
 
 use std::sync::{Arc, LazyLock};
@@ -9,10 +9,16 @@ use std::sync::{Arc, LazyLock};
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::{MerklePath, MerkleRoot, hash_children, hash_leaf};
 
+use crate::leaf_array::LeafArray;
+
 /// Number of children of a node.
-pub(crate) const FANOUT: usize = 4;
+pub(crate) const FANOUT: usize = 16;
+/// Number of levels of the binary tree within a node.
+const LEVEL_BIT_COUNT: usize = FANOUT.ilog2() as usize;
+/// A node also stores the hash of each group of this many children, so one change takes six hashes.
+const GROUP_LENGTH: usize = 4;
 /// The greatest level of a root. Leaves have level 0.
-const MAX_LEVEL: usize = 24;
+const MAX_LEVEL: usize = 12;
 /// Maximum number of leaves in a tree.
 pub(crate) const MAX_LEAF_COUNT: u64 = count_leaves(MAX_LEVEL);
 /// The encoding of an empty leaf: an empty list.
@@ -20,7 +26,7 @@ pub(crate) const EMPTY_LEAF: &[u8] = &[0];
 
 /// Returns the number of leaves under a full node of `level`.
 const fn count_leaves(level: usize) -> u64 {
-    1 << (2 * level)
+    1 << (LEVEL_BIT_COUNT * level)
 }
 
 /// Returns the hash of a full node of `level` whose leaves are all empty.
@@ -53,7 +59,8 @@ pub(crate) struct Span {
 
 impl Span {
     pub fn for_root(leaf_count: u64) -> Self {
-        let level = leaf_count.next_power_of_two().ilog2().div_ceil(2).max(1) as usize;
+        let level =
+            (leaf_count.next_power_of_two().ilog2() as usize).div_ceil(LEVEL_BIT_COUNT).max(1);
         Self { level, start: 0, end: leaf_count }
     }
 
@@ -69,7 +76,7 @@ impl Span {
 
     /// Returns the index of the child above the leaf at `leaf_index`.
     fn find_child(self, leaf_index: u64) -> usize {
-        (leaf_index >> (2 * (self.level - 1))) as usize % FANOUT
+        (leaf_index >> (LEVEL_BIT_COUNT * (self.level - 1))) as usize % FANOUT
     }
 }
 
@@ -80,34 +87,78 @@ pub(crate) struct LeafUpdate<L> {
 }
 
 #[derive(Clone)]
+struct ChildHashes {
+    children: [Hash; FANOUT],
+    groups: [Hash; FANOUT / GROUP_LENGTH],
+}
+
+impl ChildHashes {
+    fn create_empty(child_level: usize) -> Self {
+        let children = [get_empty_hash(child_level); FANOUT];
+        Self { children, groups: [combine_hashes(&children[..GROUP_LENGTH]); _] }
+    }
+
+    fn get_group(&self, span: Span, group_index: usize) -> &[Hash] {
+        let start = group_index * GROUP_LENGTH;
+        &self.children[start..span.count_children().min(start + GROUP_LENGTH)]
+    }
+
+    fn get_group_hashes(&self, span: Span) -> &[Hash] {
+        &self.groups[..span.count_children().div_ceil(GROUP_LENGTH)]
+    }
+
+    /// Returns the hash of the node at `span`, after a change of the leaves at `indices`.
+    fn update_groups(&mut self, span: Span, indices: &[u64]) -> Hash {
+        let find_group = |index: &u64| span.find_child(*index) / GROUP_LENGTH;
+        for indices in indices.chunk_by(|left, right| find_group(left) == find_group(right)) {
+            let group_index = find_group(&indices[0]);
+            self.groups[group_index] = combine_hashes(self.get_group(span, group_index));
+        }
+        combine_hashes(self.get_group_hashes(span))
+    }
+
+    /// Appends the siblings of `leaf_index` within the node at `span`, from the top down.
+    fn append_siblings(&self, span: Span, leaf_index: u64, siblings: &mut Vec<Hash>) {
+        let child = span.find_child(leaf_index);
+        for (hashes, index) in [
+            (self.get_group_hashes(span), child / GROUP_LENGTH),
+            (self.get_group(span, child / GROUP_LENGTH), child % GROUP_LENGTH),
+        ] {
+            siblings.extend(hashes.chunks(2).nth((index / 2) ^ 1).map(combine_hashes));
+            siblings.extend(hashes.get(index ^ 1));
+        }
+    }
+}
+
+#[derive(Clone)]
 struct Children<T> {
-    values: [T; FANOUT],
-    hashes: [Hash; FANOUT],
+    values: T,
+    hashes: ChildHashes,
 }
 
 impl<T: Default> Children<T> {
     fn create_empty(level: usize) -> Arc<Self> {
-        Arc::new(Self { values: Default::default(), hashes: [get_empty_hash(level); FANOUT] })
+        Arc::new(Self { values: T::default(), hashes: ChildHashes::create_empty(level) })
     }
 }
 
 #[derive(Clone, Default)]
-enum Node<L> {
+enum Node<A> {
     /// A full node whose leaves are all empty, or a node beyond the last leaf.
     #[default]
     Empty,
     /// A node of level 1.
-    Leaves(Arc<Children<L>>),
-    Branches(Arc<Children<Node<L>>>),
+    Leaves(Arc<Children<A>>),
+    Branches(Arc<Children<[Node<A>; FANOUT]>>),
 }
 
-impl<L: Clone + Default> Node<L> {
+impl<A: LeafArray> Node<A> {
     /// Updates the leaves at `indices`, which are within `span`, and returns the node's new hash.
     fn update_leaves(
         &mut self,
         span: Span,
         indices: &[u64],
-        update_leaf: &mut impl FnMut(u64, &L) -> LeafUpdate<L>,
+        update_leaf: &mut impl FnMut(u64, &A::Leaf) -> LeafUpdate<A::Value>,
     ) -> Hash {
         let hashes = match self {
             Self::Empty => {
@@ -121,8 +172,9 @@ impl<L: Clone + Default> Node<L> {
                 let Children { values, hashes } = Arc::make_mut(children);
                 for &index in indices {
                     let child = span.find_child(index);
-                    LeafUpdate { value: values[child], hash: hashes[child] } =
-                        update_leaf(index, &values[child]);
+                    let LeafUpdate { value, hash } = update_leaf(index, values.get_leaf(child));
+                    values.set_leaf(child, value);
+                    hashes.children[child] = hash;
                 }
                 hashes
             }
@@ -132,13 +184,13 @@ impl<L: Clone + Default> Node<L> {
                     |&left: &u64, &right: &u64| span.find_child(left) == span.find_child(right);
                 for indices in indices.chunk_by(have_same_child) {
                     let child = span.find_child(indices[0]);
-                    hashes[child] =
+                    hashes.children[child] =
                         values[child].update_leaves(span.get_child(child), indices, update_leaf);
                 }
                 hashes
             }
         };
-        let hash = combine_hashes(&hashes[..span.count_children()]);
+        let hash = hashes.update_groups(span, indices);
         if hash == get_empty_hash(span.level) {
             *self = Self::Empty;
         }
@@ -146,24 +198,24 @@ impl<L: Clone + Default> Node<L> {
     }
 }
 
-/// A tree whose empty leaves have the value `L::default()`.
+/// A tree whose nodes of level 1 each store their leaves in an `A`.
 #[derive(Clone)]
-pub(crate) struct Tree<L> {
+pub(crate) struct Tree<A> {
     root: MerkleRoot,
-    node: Node<L>,
+    node: Node<A>,
 }
 
-impl<L> Default for Tree<L> {
+impl<A> Default for Tree<A> {
     fn default() -> Self {
         Self { root: MerkleRoot { leaf_count: 0, hash: Hash::ZERO }, node: Node::Empty }
     }
 }
 
-impl<L: Clone + Default> Tree<L> {
+impl<A: LeafArray> Tree<A> {
     /// Returns a tree of `leaf_count` empty leaves, at most [`MAX_LEAF_COUNT`].
     pub fn with_empty_leaves(leaf_count: u64) -> Self {
         let mut tree = Self::default();
-        let empty_leaf = LeafUpdate { value: L::default(), hash: get_empty_hash(0) };
+        let empty_leaf = LeafUpdate { value: A::Value::default(), hash: get_empty_hash(0) };
         tree.set_leaves(leaf_count.checked_sub(1).map(|index| (index, empty_leaf)));
         tree
     }
@@ -173,12 +225,12 @@ impl<L: Clone + Default> Tree<L> {
     }
 
     /// Returns the leaf at `index`. For an empty or absent one, it returns `None` or the default.
-    pub fn get_leaf(&self, index: u64) -> Option<&L> {
+    pub fn get_leaf(&self, index: u64) -> Option<&A::Leaf> {
         (index < self.root.leaf_count).then(|| self.find_leaf(index, |_, _| ()).ok())?
     }
 
     /// Returns the leaves from `start` with their indices, except for most empty ones.
-    pub fn iter_leaves(&self, start: u64) -> impl Iterator<Item = (u64, &L)> {
+    pub fn iter_leaves(&self, start: u64) -> impl Iterator<Item = (u64, &A::Leaf)> {
         let mut next_index = start;
         std::iter::from_fn(move || {
             while next_index < self.root.leaf_count {
@@ -199,7 +251,7 @@ impl<L: Clone + Default> Tree<L> {
         let mut child_hashes = [get_empty_hash(span.level - 1); FANOUT];
         _ = self.find_leaf(span.start, |ancestor, hashes| {
             if ancestor.level == span.level {
-                child_hashes = *hashes;
+                child_hashes = hashes.children;
             }
         });
         child_hashes
@@ -211,14 +263,11 @@ impl<L: Clone + Default> Tree<L> {
             return None;
         }
         let mut siblings = Vec::new();
-        let mut add_siblings = |span: Span, hashes: &[Hash; FANOUT]| {
-            let (hashes, child) = (&hashes[..span.count_children()], span.find_child(leaf_index));
-            siblings.extend(hashes.chunks(2).nth((child / 2) ^ 1).map(combine_hashes));
-            siblings.extend(hashes.get(child ^ 1));
-        };
+        let mut add_siblings =
+            |span, hashes: &ChildHashes| hashes.append_siblings(span, leaf_index, &mut siblings);
         if let Err(mut span) = self.find_leaf(leaf_index, &mut add_siblings) {
             while span.level > 0 {
-                add_siblings(span, &[get_empty_hash(span.level - 1); FANOUT]);
+                add_siblings(span, &ChildHashes::create_empty(span.level - 1));
                 span = span.get_child(span.find_child(leaf_index));
             }
         }
@@ -231,15 +280,15 @@ impl<L: Clone + Default> Tree<L> {
     pub fn update_leaves(
         &mut self,
         indices: &[u64],
-        mut update_leaf: impl FnMut(u64, &L) -> LeafUpdate<L>,
+        mut update_leaf: impl FnMut(u64, &A::Leaf) -> LeafUpdate<A::Value>,
     ) {
         let Some(last_index) = indices.last() else { return };
         let span = Span::for_root(self.root.leaf_count.max(last_index + 1));
         if self.root.leaf_count > 0 {
             for level in Span::for_root(self.root.leaf_count).level..span.level {
-                let mut children = Children::create_empty(level);
+                let mut children = Children::<[_; FANOUT]>::create_empty(level);
                 let Children { values, hashes } = Arc::make_mut(&mut children);
-                (values[0], hashes[0]) = (std::mem::take(&mut self.node), self.root.hash);
+                (values[0], hashes.children[0]) = (std::mem::take(&mut self.node), self.root.hash);
                 self.node = Node::Branches(children);
             }
         }
@@ -248,7 +297,7 @@ impl<L: Clone + Default> Tree<L> {
     }
 
     /// Performs [`Self::update_leaves`] with known values.
-    pub fn set_leaves(&mut self, leaves: impl IntoIterator<Item = (u64, LeafUpdate<L>)>) {
+    pub fn set_leaves(&mut self, leaves: impl IntoIterator<Item = (u64, LeafUpdate<A::Value>)>) {
         let (indices, updates): (Vec<_>, Vec<_>) = leaves.into_iter().unzip();
         let mut updates = updates.into_iter();
         self.update_leaves(&indices, |_, _| updates.next().expect("each index has an update"));
@@ -260,8 +309,8 @@ impl<L: Clone + Default> Tree<L> {
     fn find_leaf(
         &self,
         index: u64,
-        mut visit_node: impl FnMut(Span, &[Hash; FANOUT]),
-    ) -> Result<&L, Span> {
+        mut visit_node: impl FnMut(Span, &ChildHashes),
+    ) -> Result<&A::Leaf, Span> {
         let (mut node, mut span) = (&self.node, Span::for_root(self.root.leaf_count));
         loop {
             let child = span.find_child(index);
@@ -269,7 +318,7 @@ impl<L: Clone + Default> Tree<L> {
                 Node::Empty => return Err(span),
                 Node::Leaves(children) => {
                     visit_node(span, &children.hashes);
-                    return Ok(&children.values[child]);
+                    return Ok(children.values.get_leaf(child));
                 }
                 Node::Branches(children) => {
                     visit_node(span, &children.hashes);
@@ -291,12 +340,12 @@ mod tests {
     use super::*;
 
     /// The value 0 has the encoding of an empty leaf.
-    fn set_values(tree: &mut Tree<u8>, values: impl IntoIterator<Item = (u64, u8)>) {
+    fn set_values(tree: &mut Tree<[u8; FANOUT]>, values: impl IntoIterator<Item = (u64, u8)>) {
         let build_update = |value| LeafUpdate { value, hash: hash_leaf(&[value]) };
         tree.set_leaves(values.into_iter().map(|(index, value)| (index, build_update(value))));
     }
 
-    fn assert_matches_plain_tree(tree: &Tree<u8>, values: &[u8]) {
+    fn assert_matches_plain_tree(tree: &Tree<[u8; FANOUT]>, values: &[u8]) {
         let expected = MerkleTree::from_leaves(values.iter().map(|&value| hash_leaf(&[value])));
         assert_eq!(tree.get_root(), expected.get_root());
         for index in 0..=values.len() {
@@ -307,7 +356,7 @@ mod tests {
         assert!(tree.iter_leaves(0).filter(is_present).eq((0..).zip(values).filter(is_present)));
     }
 
-    fn count_unshared_nodes(node: &Node<u8>) -> usize {
+    fn count_unshared_nodes(node: &Node<[u8; FANOUT]>) -> usize {
         match node {
             Node::Leaves(children) if Arc::strong_count(children) == 1 => 1,
             Node::Branches(children) if Arc::strong_count(children) == 1 => {
@@ -341,7 +390,7 @@ mod tests {
 
     #[test]
     fn creates_any_number_of_empty_leaves() {
-        for leaf_count in 0..90 {
+        for leaf_count in 0..300 {
             let tree = Tree::with_empty_leaves(leaf_count as u64);
             assert_matches_plain_tree(&tree, &vec![0; leaf_count]);
         }
@@ -350,13 +399,13 @@ mod tests {
     #[test]
     fn copies_one_path_for_an_update_and_frees_empty_subtrees() {
         let mut tree = Tree::default();
-        set_values(&mut tree, (0..count_leaves(6)).map(|index| (index, 1)));
+        set_values(&mut tree, (0..count_leaves(4)).map(|index| (index, 1)));
         let original = tree.clone();
         set_values(&mut tree, [(77, 2)]);
-        assert_eq!(count_unshared_nodes(&tree.node), 6);
+        assert_eq!(count_unshared_nodes(&tree.node), 4);
 
         drop(original);
-        set_values(&mut tree, (1..count_leaves(6)).map(|index| (index, 0)));
-        assert_eq!(count_unshared_nodes(&tree.node), 6);
+        set_values(&mut tree, (1..count_leaves(4)).map(|index| (index, 0)));
+        assert_eq!(count_unshared_nodes(&tree.node), 4);
     }
 }

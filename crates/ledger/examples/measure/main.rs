@@ -9,7 +9,7 @@ mod workload;
 
 use std::collections::VecDeque;
 use std::error::Error;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use dervanta_crypto::hash_bytes;
 use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger};
@@ -31,7 +31,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut ledger = print_duration("genesis", build_genesis);
     print_memory("at genesis");
     measure_blocks(&mut ledger, &mut workload, state_count, block_count);
-    print_duration("clone", || ledger.clone());
+    let start_time = read_cpu_time();
+    (0..1_000).for_each(|_| drop(std::hint::black_box(ledger.clone())));
+    println!("clone: {:.1?}", (read_cpu_time() - start_time) / 1_000);
 
     let account_proof_bytes = get_encoded_size(&ledger.prove_account(AccountId(1_000_000)));
     let item_proof_bytes = get_encoded_size(&ledger.prove_item(ItemId(1_000_000)));
@@ -57,11 +59,11 @@ fn measure_blocks(
     let (mut receipt_count, mut failure_count) = (0, 0);
     for _ in 0..block_count {
         let block = workload.generate_block(ledger);
-        let start_time = Instant::now();
+        let start_time = read_cpu_time();
         previous_states.push_front(ledger.clone());
         previous_states.truncate(state_count.saturating_sub(1));
         let receipts = execute_next_block(ledger, &block).results.receipts;
-        durations.push(start_time.elapsed());
+        durations.push(read_cpu_time() - start_time);
         receipt_count += receipts.len();
         failure_count +=
             receipts.iter().filter(|receipt| matches!(receipt.outcome, Outcome::Failed(_))).count();
@@ -69,7 +71,7 @@ fn measure_blocks(
     let durations = &mut durations[block_count / 2..];
     durations.sort();
     let (median, maximum) = (durations[durations.len() / 2], durations[durations.len() - 1]);
-    println!("block: median {median:.1?}, maximum {maximum:.1?}");
+    println!("block: median CPU time {median:.1?}, maximum {maximum:.1?}");
     println!("receipts: {receipt_count}, of which {failure_count} are failures");
     print_memory("after the blocks");
 }
@@ -95,11 +97,19 @@ fn print_duration<T>(label: &str, run_step: impl FnOnce() -> T) -> T {
     result
 }
 
-/// Prints nothing on systems without procfs.
 fn print_memory(label: &str) {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let fields = ["VmRSS", "VmHWM", "VmData"];
     for line in status.lines().filter(|line| fields.iter().any(|field| line.starts_with(field))) {
         println!("memory {label}: {line}");
     }
+}
+
+/// Returns the CPU time of this thread, which other processes disturb less than the elapsed time.
+fn read_cpu_time() -> Duration {
+    // The kernel updates the counter when it schedules.
+    std::thread::yield_now();
+    let text = std::fs::read_to_string("/proc/thread-self/schedstat").expect("the system is Linux");
+    let nanoseconds = text.split(' ').next().and_then(|field| field.parse().ok());
+    Duration::from_nanos(nanoseconds.expect("schedstat starts with an integer"))
 }

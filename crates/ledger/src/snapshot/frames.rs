@@ -1,6 +1,6 @@
 //! A tree as a stream that authenticates itself from the root down.
 //!
-//! Nodes appear in pre-order. A node of at most 64 leaves is a frame: a little-endian `u32` size,
+//! Nodes appear in pre-order. A node of at most 256 leaves is a frame: a little-endian `u32` size,
 //! then each leaf's encoding as a byte string. A larger node is the hashes of its children. A node
 //! whose hash is that of an empty subtree is omitted.
 
@@ -12,12 +12,13 @@ use dervanta_types::encoding::{DecodeError, append_encoding, decode};
 use serde::de::DeserializeOwned;
 
 use super::{SnapshotError, require_match};
+use crate::leaf_array::LeafArray;
 use crate::tree::{EMPTY_LEAF, Span, Tree, combine_hashes, get_empty_hash};
 
-/// The level of a node with 64 leaves.
-const FRAME_LEVEL: usize = 3;
+/// The level of a node with 256 leaves.
+const FRAME_LEVEL: usize = 2;
 /// The largest leaf is a draw of under 6 KiB.
-pub(super) const MAX_FRAME_BYTES: usize = 512 * 1024;
+pub(super) const MAX_FRAME_BYTES: usize = 2 << 20;
 
 /// The index, hash and value of each leaf of a frame that is not empty.
 pub(super) type Leaves<T> = Vec<(u64, Hash, T)>;
@@ -41,10 +42,10 @@ impl Traversal {
     }
 }
 
-pub(super) fn write_tree<L: Clone + Default>(
+pub(super) fn write_tree<A: LeafArray>(
     writer: &mut dyn Write,
-    tree: &Tree<L>,
-    encode_leaf: &dyn Fn(u64, &L, &mut Vec<u8>),
+    tree: &Tree<A>,
+    encode_leaf: &impl Fn(u64, &A::Leaf, &mut Vec<u8>),
 ) -> io::Result<()> {
     let mut traversal = Traversal::new(&tree.get_root());
     let (mut frame, mut leaf_bytes) = (Vec::new(), Vec::new());

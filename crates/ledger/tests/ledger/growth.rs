@@ -132,9 +132,9 @@ fn snapshot_size_is_independent_of_the_number_of_past_draws_and_items() {
         fixture.ledger = restore_snapshot(&fixture.ledger);
         (get_state_bytes(&fixture), encode_snapshot(&fixture.ledger).len())
     };
-    let (early, late) = (measure_after_blocks(10), measure_after_blocks(300));
+    let (early, late) = (measure_after_blocks(70), measure_after_blocks(700));
     assert_eq!(late.0, early.0);
     // Only the depth of the trees and the length of integers grow.
-    assert!(late.1 < early.1 + 2_000, "the snapshot grew from {} to {} bytes", early.1, late.1);
+    assert!(late.1 < early.1 * 11 / 10, "the snapshot grew from {} to {} bytes", early.1, late.1);
     assert_eq!(fixture.get_item(1_000), Item::BURNED);
 }

@@ -72,7 +72,7 @@ fn stops_reading_at_the_first_frame_of_a_false_ticket_list() {
     let result = Ledger::read_snapshot(&mut reader, &ledger.get_summary());
     assert!(matches!(result, Err(SnapshotError::SummaryMismatch)));
     let false_bytes = snapshot.len() - reader.len() - offset;
-    assert!(false_bytes < 9_000, "{false_bytes} bytes were read after the false one");
+    assert!(false_bytes < 36_000, "{false_bytes} bytes were read after the false one");
 }
 
 #[test]
