@@ -142,7 +142,7 @@ pub trait Backend: Send + Sync + 'static {
     ) -> ReadResult<TicketPage>;
 
     /// Reads the winners of a draw whose deciding beacon is known.
-    fn read_winners(&self, id: DrawId) -> ReadResult<WinnersResponse>;
+    fn read_winners(&self, id: DrawId, access: Access) -> ReadResult<WinnersResponse>;
 
     /// Reads the beacon of a final height, or of the next height if it is known.
     fn read_beacon(&self, height: Height, access: Access) -> ReadResult<BeaconResponse>;

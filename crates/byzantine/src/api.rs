@@ -248,8 +248,8 @@ impl Backend for FaultyBackend {
         })
     }
 
-    fn read_winners(&self, id: DrawId) -> ReadResult<WinnersResponse> {
-        self.falsify_result(id.0.into(), self.backend.read_winners(id), |response| {
+    fn read_winners(&self, id: DrawId, access: Access) -> ReadResult<WinnersResponse> {
+        self.falsify_result(id.0.into(), self.backend.read_winners(id, access), |response| {
             response.winners.iter_mut().for_each(|winner| winner.account.0 ^= 1);
         })
     }

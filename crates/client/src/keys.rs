@@ -20,9 +20,11 @@ impl Client {
     /// checkpoint of a trusted URL.
     pub(crate) async fn select_root(&self) -> Result<(), ClientError> {
         let Self { config, verifier, .. } = self;
-        let stored_checkpoint =
-            self.checkpoint_store.as_ref().and_then(|store| store.load_checkpoint());
         let mut result = verifier.check_trust_age();
+        // A node that lags behind the stored checkpoint has no key path from it.
+        let stored_checkpoint = (self.checkpoint_store.as_ref())
+            .and_then(|store| store.load_checkpoint())
+            .filter(|_| !(config.allow_stale && result.is_ok()));
         for checkpoint in [config.checkpoint, stored_checkpoint].into_iter().flatten() {
             result = verifier.trust_checkpoint(checkpoint);
             if result.is_ok() {

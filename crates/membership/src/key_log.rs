@@ -8,6 +8,8 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 use serde::{Deserialize, Serialize};
 
+type KeyMap = BTreeMap<GroupId, GroupKey>;
+
 /// Consecutive changes, with a certified state that follows the last of them. Its signer was active
 /// before the first.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,10 +116,20 @@ impl KeyLog {
     ///
     /// `active_keys` are those of the newest state, and `height` is not below the pruned height.
     pub fn list_signer_keys(&self, active_keys: &[GroupKey], height: Height) -> Vec<GroupKey> {
-        let mut keys = index_keys(active_keys);
+        self.add_retired_keys(self.revert_keys(active_keys, height), height)
+    }
+
+    /// Returns the keys that were active after the block of `height`.
+    fn revert_keys(&self, active_keys: &[GroupKey], height: Height) -> KeyMap {
+        let mut keys = active_keys.iter().map(|key| (key.group_id, *key)).collect();
         for change in self.iter_newest_changes().take_while(|change| change.height > height) {
             replace_keys(&mut keys, &change.added, &change.removed);
         }
+        keys
+    }
+
+    /// Lists `keys` together with those that the block of `height` retired under version 2 or later.
+    fn add_retired_keys(&self, mut keys: KeyMap, height: Height) -> Vec<GroupKey> {
         if let Some(change) = self.find_change(height).filter(|_| height > self.version1_height) {
             replace_keys(&mut keys, &[], &change.removed);
         }
@@ -133,7 +145,8 @@ impl KeyLog {
         group_id: GroupId,
     ) -> Option<KeyPath> {
         let has_group = |keys: &[GroupKey]| find_key_index(keys, group_id).is_some();
-        let mut group_keys = self.list_signer_keys(active_keys, start_height);
+        let mut step_keys = self.revert_keys(active_keys, start_height);
+        let mut group_keys = self.add_retired_keys(step_keys.clone(), start_height);
         let (start_keys, mut steps) = (compute_list_root(&group_keys), Vec::new());
         let retirement = self.iter_newest_changes().find(|change| has_group(&change.removed));
         let updates: Vec<_> = (self.iter_updates_after(start_height))
@@ -149,14 +162,17 @@ impl KeyLog {
                 })?;
             let (update, skipped_updates) = (updates[index], updates.split_off(..=index)?);
             let signer = prove_list_element(&group_keys, signer_index)?;
+            let new_changes = skipped_updates.iter().flat_map(|update| &update.changes);
+            for change in new_changes.clone().filter(|change| change.height > start_height) {
+                replace_keys(&mut step_keys, &change.removed, &change.added);
+            }
             let mut preimage = update.preimage.clone();
             group_keys = match &mut preimage {
                 StatePreimage::Summary(_) => {
-                    self.list_signer_keys(active_keys, update.get_height())
+                    self.add_retired_keys(step_keys.clone(), update.get_height())
                 }
                 StatePreimage::Version1 { changes, .. } => {
-                    changes
-                        .extend(skipped_updates.iter().flat_map(|update| update.changes.clone()));
+                    changes.extend(new_changes.cloned());
                     list_surviving_keys(changes)
                 }
             };
@@ -234,15 +250,7 @@ fn find_key_index(keys: &[GroupKey], group_id: GroupId) -> Option<usize> {
     keys.binary_search_by_key(&group_id, |key| key.group_id).ok()
 }
 
-fn index_keys(keys: &[GroupKey]) -> BTreeMap<GroupId, GroupKey> {
-    keys.iter().map(|key| (key.group_id, *key)).collect()
-}
-
-fn replace_keys(
-    keys: &mut BTreeMap<GroupId, GroupKey>,
-    old_keys: &[GroupKey],
-    new_keys: &[GroupKey],
-) {
+fn replace_keys(keys: &mut KeyMap, old_keys: &[GroupKey], new_keys: &[GroupKey]) {
     for key in old_keys {
         keys.remove(&key.group_id);
     }

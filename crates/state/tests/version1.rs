@@ -186,3 +186,27 @@ fn refuses_a_version_that_falls_or_is_not_scheduled() {
     execute_empty_block(&mut state);
     assert_eq!(list_valid_versions(&state), [2]);
 }
+
+#[test]
+fn leads_from_the_genesis_and_the_checkpoint_file_of_version_1_to_every_later_group() {
+    let chain = StoredChain::unpack_fixture();
+    let genesis = serde_json::from_slice(&chain.read_file("genesis/genesis.json")).unwrap();
+    let checkpoint_file = fs::read(format!("{FIXTURE_DIRECTORY}/checkpoint.json")).unwrap();
+    let mut checkpoints =
+        vec![Checkpoint::from_genesis(&genesis), serde_json::from_slice(&checkpoint_file).unwrap()];
+    // Block 48 retires a group, which a checkpoint of version 1 does not list.
+    checkpoints.push(chain.load_snapshot(48).create_checkpoint());
+    let mut state = chain.replay_blocks(chain.load_snapshot(48));
+    execute_empty_block(&mut state);
+    let (log, keys) = (state.membership.get_key_log(), state.membership.get_group_keys());
+    let mut step_count = 0;
+    for checkpoint in checkpoints {
+        for key in &keys {
+            let path = log.find_path(&keys, checkpoint.height, key.group_id).unwrap();
+            path.verify_response(&state.chain_id, &checkpoint).unwrap();
+            assert!(path.group_keys.contains(key));
+            step_count += path.steps.len();
+        }
+    }
+    assert!(step_count > 0);
+}

@@ -42,8 +42,8 @@ define_errors! {
     KeyPathErrors: HeightErrors = [HeightNotReached];
     StateErrors: QueryErrors = [NotSynced, HeightNotReached];
     RecordErrors: StateErrors = [NotFound];
-    TicketErrors: RecordErrors = [Pruned];
-    WinnerErrors: RecordErrors = [NotFinal];
+    DrawErrors: RecordErrors = [Pruned];
+    WinnerErrors: DrawErrors = [NotFinal];
     ListErrors: StateErrors = [NotIndexed];
     AccountListErrors: ListErrors = [NotFound];
     HistoryErrors: AccountListErrors = [Pruned];

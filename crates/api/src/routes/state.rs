@@ -11,7 +11,7 @@ use utoipa_axum::routes;
 use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult, check_count};
 use crate::Backend;
 use crate::extract::{PathValue, QueryValue};
-use crate::openapi::errors::{RecordErrors, StateErrors, TicketErrors, WinnerErrors};
+use crate::openapi::errors::{DrawErrors, RecordErrors, StateErrors, WinnerErrors};
 
 pub(super) fn build_state_router() -> ApiRouter {
     ApiRouter::new()
@@ -102,12 +102,14 @@ async fn get_item(
 }
 
 /// Returns a draw.
+///
+/// One that has left the state has no `proof`; `/v1/history/draws/{index}` proves it.
 #[utoipa::path(
     get,
     path = "/v1/draws/{index}",
     tag = "state",
     params(("index" = DrawId, Path), FreshnessOptions, ProofOption),
-    responses((status = 200, body = RecordResponse<Draw>), RecordErrors)
+    responses((status = 200, body = RecordResponse<Draw>), DrawErrors)
 )]
 async fn get_draw(
     State(context): ContextState,
@@ -136,7 +138,7 @@ struct TicketPageOptions {
     path = "/v1/draws/{index}/tickets",
     tag = "state",
     params(("index" = DrawId, Path), FreshnessOptions, TicketPageOptions),
-    responses((status = 200, body = TicketPage), TicketErrors)
+    responses((status = 200, body = TicketPage), DrawErrors)
 )]
 async fn get_tickets(
     State(context): ContextState,
@@ -168,8 +170,9 @@ async fn get_winners(
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<WinnersResponse> {
     let stale_options = ReadOptions { allow_stale: true, ..options.into() };
-    let result =
-        context.read_current_state(stale_options, move |backend, _| backend.read_winners(id)).await;
+    let result = context
+        .read_current_state(stale_options, move |backend, access| backend.read_winners(id, access))
+        .await;
     if result.is_err() && !options.allow_stale {
         context.check_synced()?;
     }

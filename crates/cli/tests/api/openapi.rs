@@ -10,6 +10,10 @@ use serde_json::{Value, json};
 use crate::events::{parse_events, read_events_until};
 use crate::scenario::*;
 
+/// Their 410 takes 8 MiB of newer draws or an evidence period, so other tests cover it.
+const LATE_PRUNING_TEMPLATES: [&str; 3] =
+    ["/v1/draws/{index}", "/v1/draws/{index}/winners", "/v1/key-path"];
+
 #[tokio::test(flavor = "multi_thread")]
 async fn every_operation_and_status_matches_the_document() {
     let mut scenario = Scenario::start().await;
@@ -32,8 +36,8 @@ async fn every_operation_and_status_matches_the_document() {
         .filter(|(operation, status)| operation.list_error_codes(*status) != ["unavailable"])
         .map(|(operation, status)| (operation.get_name(), status))
         .collect();
-    // The key log is pruned after the evidence period, which the tests of checkpoints outlast.
-    assert_eq!(missing_statuses, [("GET /v1/key-path".to_owned(), 410)]);
+    let late_statuses = LATE_PRUNING_TEMPLATES.map(|template| (format!("GET {template}"), 410));
+    assert_eq!(missing_statuses, late_statuses);
 }
 
 impl Scenario {
@@ -252,7 +256,7 @@ impl Scenario {
         let cursor = page["next_cursor"].as_str().unwrap();
         for operation in self.iter_operations(410) {
             let query = match operation.template.as_str() {
-                "/v1/key-path" => continue,
+                path if LATE_PRUNING_TEMPLATES.contains(&path) => continue,
                 "/v1/events" => "after=0".into(),
                 "/v1/transactions/{id}" => format!("expiry={}", self.transaction.body.expiry),
                 path if path.starts_with("/v1/accounts/") => format!("cursor={cursor}"),

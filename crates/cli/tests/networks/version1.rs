@@ -77,6 +77,30 @@ impl StoredDevnet {
         assert_eq!(block_ids, [block_ids[0]; 4]);
     }
 
+    /// A current root proves the receipts, the beacons and the exported draw of version 1.
+    fn verify_stored_history(&self) {
+        let read_file = |name| fs::read_to_string(self.workspace.get_path(name)).unwrap();
+        for line in read_file("receipts.jsonl").lines() {
+            let receipt: Value = line.parse().unwrap();
+            let (id, expiry) = (receipt["id"].as_str().unwrap(), &receipt["expiry"]);
+            let result = self.run_command(&format!("receipt {id} --expiry {expiry}"));
+            assert_eq!(result["height"], receipt["height"]);
+        }
+        for height in [1, 2, 30, 50, 55, 56, 57] {
+            assert_eq!(self.run_command(&format!("beacon verify {height}"))["verified"], true);
+        }
+        let result = self.run_command("draw anchor draw-proof.json --output anchored.json");
+        let [chain_id, checkpoint] =
+            ["chain_id", "checkpoint"].map(|key| result[key].as_str().unwrap());
+        let arguments = format!(
+            "draw verify --file anchored.json --chain-id {chain_id} --checkpoint {checkpoint}"
+        );
+        assert_eq!(
+            self.workspace.run_command(&arguments),
+            self.run_command("draw verify --file draw-proof.json")
+        );
+    }
+
     /// Draw 1 sold two of its four tickets under version 1.
     fn settle_open_draw(&self) {
         let outcome =
@@ -94,6 +118,7 @@ async fn continues_from_different_tips_with_the_stored_history() {
     chain.start_nodes(0..4).await;
     chain.assert_common_upgrade().await;
     chain.settle_open_draw();
+    chain.verify_stored_history();
 
     let read_file = |name| fs::read_to_string(chain.workspace.get_path(name)).unwrap();
     let proof: Value = serde_json::from_str(&read_file("draw-proof.json")).unwrap();

@@ -136,3 +136,15 @@ async fn links_an_old_proof_to_a_newer_checkpoint_that_then_verifies_it_at_any_t
     let linked_proof = client.anchor_draw_proof(&proof, &checkpoint, &|_| ()).await.unwrap();
     assert_eq!(verify_later(&linked_proof, checkpoint), Ok(proof.winners));
 }
+
+#[tokio::test]
+async fn exports_a_draw_that_has_left_the_state() {
+    let parameters = Parameters { recent_draw_bytes: 0, ..Default::default() };
+    let chain =
+        SharedChain::new(create_chain_from_genesis(parameters, clock::get_unix_time_ms()).into());
+    close_draw(&chain, 10);
+    (0..3).for_each(|_| chain.lock().produce_block(&[]));
+    assert_eq!(chain.lock().ledger.get_draw(DRAW), None);
+    let proof = export_proof(create_config(&chain, &[ForgedCertificate, Honest]).await).await;
+    assert_eq!(verify_proof(&proof, None).unwrap().winners.len(), 3);
+}

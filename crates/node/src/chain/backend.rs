@@ -112,13 +112,19 @@ impl Backend for Chain {
         with_proof: bool,
         access: Access,
     ) -> ReadResult<RecordResponse<Draw>> {
-        self.read_record(
-            "draw",
-            id,
-            Ledger::get_draw,
-            with_proof.then_some(Ledger::prove_draw),
-            access,
-        )
+        let prove_draw = with_proof.then_some(Ledger::prove_draw);
+        match self.read_record("draw", id, Ledger::get_draw, prove_draw, access) {
+            Err(ReadError::Api(error)) if error.code == ErrorCode::NotFound => {
+                let state = self.read_state();
+                let record = self.load_draw(&state, id, access)?;
+                if state.ledger.get_draw(id).is_some() {
+                    // A block has created the draw since the first read.
+                    return self.read_draw(id, with_proof, access);
+                }
+                Ok(RecordResponse { height: state.tip.height, record, proof: None })
+            }
+            result => result,
+        }
     }
 
     fn read_tickets(
@@ -131,9 +137,9 @@ impl Backend for Chain {
         self.load_ticket_page(id, cursor, limit, access)
     }
 
-    fn read_winners(&self, id: DrawId) -> ReadResult<WinnersResponse> {
+    fn read_winners(&self, id: DrawId, access: Access) -> ReadResult<WinnersResponse> {
         let state = self.read_state();
-        let draw = self.get_draw(&state, id)?;
+        let draw = self.load_draw(&state, id, access)?;
         let next_beacon = self.head.lock().get_beacon_after(state.tip.height);
         let reject =
             |code, cause| Err(self.create_error(code, format!("draw {id} {cause}")).into());
@@ -235,10 +241,6 @@ impl Chain {
             None => None,
         };
         Ok(RecordResponse { height: state.tip.height, record, proof })
-    }
-
-    pub(super) fn get_draw(&self, state: &ChainState, id: DrawId) -> Result<Draw, ApiError> {
-        state.ledger.get_draw(id).ok_or_else(|| self.create_not_found_error("draw", id))
     }
 
     fn create_not_found_error(&self, record_name: &str, id: impl Display) -> ApiError {

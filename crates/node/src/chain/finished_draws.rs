@@ -1,46 +1,80 @@
-//! Proofs of settled and cancelled draws.
+//! Reads and proofs of settled and cancelled draws, which leave the state for the history.
 
 use dervanta_api::{Access, ReadResult};
 use dervanta_types::api::{ErrorCode, HistoryResponse};
 use dervanta_types::*;
 
-use super::Chain;
+use super::{Chain, ChainState};
 
 impl Chain {
+    /// Returns the draw `id` from `state`, or else from the results of the block that finished it.
+    pub(super) fn load_draw(
+        &self,
+        state: &ChainState,
+        id: DrawId,
+        access: Access,
+    ) -> ReadResult<Draw> {
+        match state.ledger.get_draw(id) {
+            Some(draw) => Ok(draw),
+            None => self.read_draw_record(state, id, access, |records, index| {
+                Some(records[index].draw.clone())
+            }),
+        }
+    }
+
     pub(super) fn prove_finished_draw(
         &self,
         id: DrawId,
         root_height: Option<Height>,
         access: Access,
     ) -> ReadResult<HistoryResponse<FinishedDrawProof>> {
-        let finish_height = self.find_finish_height(id, access)?;
-        let recent = self.read_state().recent.clone();
-        let record = self.load_results(&recent, finish_height, access)?.and_then(|entry| {
-            let records = &entry.results.finished_draws;
-            prove_list_element(records, records.iter().position(|record| record.draw_id == id)?)
-        });
-        let record = record.ok_or_else(|| {
-            self.create_absence_error(&self.store.results, "draw record", finish_height)
-        })?;
+        let record = self.read_draw_record(&self.read_state(), id, access, prove_list_element)?;
         let HistoryResponse { height, state, root, proof: history } =
-            self.prove_history(finish_height, root_height, access)?;
+            self.prove_history(record.leaf.draw.status_height, root_height, access)?;
         Ok(HistoryResponse { height, state, root, proof: FinishedDrawProof { record, history } })
     }
 
-    fn find_finish_height(&self, id: DrawId, access: Access) -> ReadResult<Height> {
-        let draw = self.get_draw(&self.read_state(), id)?;
+    /// Applies `read` to the draws that finished in one block with the draw `id`, and to its index.
+    fn read_draw_record<T>(
+        &self,
+        state: &ChainState,
+        id: DrawId,
+        access: Access,
+        read: impl FnOnce(&[DrawRecord], usize) -> Option<T>,
+    ) -> ReadResult<T> {
+        let height = self.find_finish_height(state, id, access)?;
+        let value = self.load_cached_results(&state.recent, height, access)?.and_then(|entry| {
+            let records = &entry.results.finished_draws;
+            read(records, records.iter().position(|record| record.draw_id == id)?)
+        });
+        value.ok_or_else(|| {
+            self.create_absence_error(&self.store.results, "draw record", height).into()
+        })
+    }
+
+    fn find_finish_height(
+        &self,
+        state: &ChainState,
+        id: DrawId,
+        access: Access,
+    ) -> ReadResult<Height> {
         let reject = |code, cause| self.create_error(code, format!("draw {id} {cause}")).into();
-        match draw.status {
-            DrawStatus::Settled { closing_height, .. } => Ok(closing_height.get_next()),
-            DrawStatus::Cancelled => {
-                access.require_disk()?;
-                let cause = "is not indexed by this node; use an archive node";
-                self.store
-                    .history
-                    .read_draw_height(id)
-                    .ok_or_else(|| reject(ErrorCode::Pruned, cause))
+        match state.ledger.get_draw(id) {
+            // A draw of protocol version 1 has no `status_height` until it enters the history.
+            Some(draw) if draw.is_finished() && draw.status_height > Height(0) => {
+                Ok(draw.status_height)
             }
-            _ => Err(reject(ErrorCode::NotFinal, "is neither settled nor cancelled")),
+            Some(_) => {
+                Err(reject(ErrorCode::NotFinal, "is not settled or cancelled in the history"))
+            }
+            None if state.summary.is_some_and(|summary| id.0 < summary.ledger.draw_count) => {
+                access.require_disk()?;
+                let height = self.store.history.read_draw_height(id);
+                height.ok_or_else(|| {
+                    reject(ErrorCode::Pruned, "has left the state; use an archive node")
+                })
+            }
+            None => Err(reject(ErrorCode::NotFound, "does not exist")),
         }
     }
 }

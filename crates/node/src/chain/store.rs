@@ -15,7 +15,7 @@ use dervanta_storage::{
 use dervanta_types::encoding::{
     decode_versioned, decode_with_version, encode_versioned, encode_with_version,
 };
-use dervanta_types::{BlockResults, ChainId, DrawStatus, FinalBlock, Height};
+use dervanta_types::{BlockResults, ChainId, FinalBlock, Height};
 use parking_lot::Mutex;
 
 use super::history_store::HistoryStore;
@@ -105,12 +105,8 @@ impl Store {
     }
 
     pub fn index_finished_draws(&self, results: &BlockResults) -> Result<(), ChainError> {
-        for change in &results.draw_changes {
-            if matches!(change.status, DrawStatus::Settled { .. } | DrawStatus::Cancelled) {
-                self.history.write_draw_height(change.draw, results.height)?;
-            }
-        }
-        Ok(())
+        (results.finished_draws.iter())
+            .try_for_each(|record| self.history.write_draw_height(record.draw_id, results.height))
     }
 
     /// Returns whether the logs hold the results and the history record of `block`.

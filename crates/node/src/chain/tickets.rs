@@ -10,7 +10,10 @@ use parking_lot::Mutex;
 use super::Chain;
 use super::recent::{IndexedResults, RecentBlocks};
 
-/// The results that were last loaded for a ticket list of several pages.
+/// A shorter ticket list is cheap to load again, so it does not evict a long one from the cache.
+const MIN_CACHED_PURCHASE_COUNT: usize = 1000;
+
+/// The results with a long ticket list that were last loaded.
 ///
 /// A settled list is one record, so without this each page would read and decode all of it.
 #[derive(Default)]
@@ -25,7 +28,7 @@ impl Chain {
         access: Access,
     ) -> ReadResult<TicketPage> {
         let state = self.read_state();
-        let (height, draw) = (state.tip.height, self.get_draw(&state, id)?);
+        let (height, draw) = (state.tip.height, self.load_draw(&state, id, access)?);
         let build_page = |purchases: &[Purchase]| {
             let start = purchases.len().min(cursor as usize);
             let end = purchases.len().min(start.saturating_add(limit));
@@ -41,11 +44,7 @@ impl Chain {
         };
         let (recent, settlement_height) = (state.recent.clone(), closing_height.get_next());
         drop(state);
-        let results = if draw.purchase_count as usize > limit {
-            self.load_cached_results(&recent, settlement_height, access)?
-        } else {
-            self.load_results(&recent, settlement_height, access)?
-        };
+        let results = self.load_cached_results(&recent, settlement_height, access)?;
         let mut settled_draws = results.iter().flat_map(|entry| &entry.results.settled_draws);
         let settled_draw = settled_draws.find(|settled| settled.draw == id).ok_or_else(|| {
             self.create_absence_error(&self.store.results, "ticket list", settlement_height)
@@ -53,7 +52,7 @@ impl Chain {
         Ok(build_page(&settled_draw.purchases))
     }
 
-    fn load_cached_results(
+    pub(super) fn load_cached_results(
         &self,
         recent: &RecentBlocks,
         height: Height,
@@ -64,7 +63,8 @@ impl Chain {
             return Ok(Some(results));
         }
         let results = self.load_results(recent, height, access)?;
-        if results.is_some() {
+        let mut settled_draws = results.iter().flat_map(|entry| &entry.results.settled_draws);
+        if settled_draws.any(|settled| settled.purchases.len() >= MIN_CACHED_PURCHASE_COUNT) {
             // The old results are freed after the lock is released.
             let _old_results = std::mem::replace(&mut *cache.lock(), results.clone());
         }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod events;
+mod history;
 mod leases;
 mod limits;
 mod marketplace;

@@ -41,16 +41,15 @@ impl Fixture {
     }
 
     pub fn with_round_interval(round_interval_ms: u64) -> Self {
+        Self::with_parameters(Parameters { round_interval_ms, ..Parameters::default() })
+    }
+
+    pub fn with_parameters(parameters: Parameters) -> Self {
         let directory = TempDir::new().unwrap();
         let identities: Vec<_> = (0..4).map(get_identity).collect();
         let registrations = (identities.iter())
             .map(|identity| identity.create_registration("127.0.0.1:1".into(), AccountId(3)));
-        let parameters = Parameters {
-            round_interval_ms,
-            group_count: 3,
-            state_byte_price: Amount(0),
-            ..Parameters::default()
-        };
+        let parameters = Parameters { group_count: 3, state_byte_price: Amount(0), ..parameters };
         let ceremony = Ceremony::new(parameters, registrations.collect(), 4).unwrap();
         let ceremony = run_local_ceremony(ceremony, &identities, |_| {}).unwrap();
         let mut ledger = LedgerBuilder::new();

@@ -98,7 +98,7 @@ pub fn create_chain_from_genesis(parameters: Parameters, timestamp_ms: u64) -> M
         let public_key = SigningKey::from_seed(&[index; 32]).get_public_key();
         builder.add_account(Account::new(public_key, Amount(INITIAL_BALANCE)));
     }
-    let ledger = builder.build(&Parameters::default()).unwrap();
+    let ledger = builder.build(&parameters).unwrap();
     let group_keys = list_group_keys(0, GROUP_COUNT.into());
     let genesis = GenesisHeader {
         version: PROTOCOL_VERSION,
@@ -298,7 +298,7 @@ impl MockChain {
             parent_timestamp_ms: parent_statement.map_or(0, |statement| statement.timestamp_ms),
             randomness,
             fee_recipient: AccountId(0),
-            parameters: &Parameters::default(),
+            parameters: &self.genesis.parameters,
         };
         let block = self.ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry);
         for (index, receipt) in block.results.receipts.iter().enumerate() {

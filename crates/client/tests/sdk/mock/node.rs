@@ -379,7 +379,18 @@ async fn get_draw(
     State(node): State<Node>,
     Path(id): Path<DrawId>,
 ) -> NodeResult<RecordResponse<Draw>> {
-    node.read_record(|chain| chain.ledger.prove_draw(id))
+    let removed_draw = {
+        let chain = node.chain.lock();
+        chain.prove_finished_draw(id, None).filter(|_| chain.ledger.get_draw(id).is_none())
+    };
+    match removed_draw {
+        Some(proof) => Ok(Json(RecordResponse {
+            height: Height(u64::MAX),
+            record: proof.record.leaf.draw,
+            proof: None,
+        })),
+        None => node.read_record(|chain| chain.ledger.prove_draw(id)),
+    }
 }
 
 #[derive(serde::Deserialize)]

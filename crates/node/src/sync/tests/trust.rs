@@ -20,7 +20,9 @@ use crate::chain::{Chain, ChainOptions, open_chain};
 use crate::genesis::Genesis;
 use crate::keyring::IdentitySigner;
 use crate::keys::{KeyDirectory, KeyHistory};
-use crate::sync::checkpoint::{CheckpointSources, confirm_checkpoint};
+use crate::sync::checkpoint::{
+    CheckpointSources, check_history, check_timestamp, confirm_checkpoint,
+};
 use crate::sync::environment::Environment;
 use crate::sync::message::{BlockProof, Offer, Offers};
 use crate::sync::survey::Survey;
@@ -245,5 +247,24 @@ fn accepts_an_expired_checkpoint_only_while_its_confirmation_is_recent() {
         confirm_checkpoint(&key_directory, checkpoint, get_unix_time_ms() - confirmation_age_ms)
             .unwrap();
         assert_eq!(is_accepted(&mut trust_root, offers.clone()), is_valid);
+    }
+}
+
+#[test]
+fn detects_a_chain_that_contradicts_the_checkpoint() {
+    let fixture = Fixture::new(0);
+    let (chain_id, offers) = (fixture.genesis.chain_id, fixture.sign_offers(DISTANT_HEIGHT));
+    let CertifiedState { certificate, summary } = offers.certification.unwrap().state;
+    let checkpoint = Checkpoint::from_state(&chain_id, &certificate.statement, &summary);
+    let mut history_root = summary.history;
+    assert_eq!(check_history(&chain_id, &checkpoint, &history_root), Ok(()));
+    history_root.hash = Hash::ZERO;
+    assert!(check_history(&chain_id, &checkpoint, &history_root).is_err());
+
+    for (height, delay_ms, is_valid) in [(1, 1, false), (500, 0, true), (501, 1, true)] {
+        let timestamp_ms = checkpoint.timestamp_ms + delay_ms;
+        let header =
+            Header { timestamp_ms, ..(*create_block(Height(height)).block.header).clone() };
+        assert_eq!(check_timestamp(&checkpoint, &header).is_ok(), is_valid, "height {height}");
     }
 }
