@@ -8,10 +8,12 @@ use crate::support::Workspace;
 const PLAN: &str = r#"
 version = 1
 rate = 10
+tracked_sender = 0
 phases = [
     { name = "lossy", duration = "3s", loss_percent = 5 },
     { name = "partition", duration = "3s", action = { partition = { fraction = 0.25 } } },
     { name = "burst", duration = "3s", rate = 30, action = "heal" },
+    { name = "flood", duration = "7s", flood = { account_count = 1, rate = 10 } },
 ]
 "#;
 const COMMAND: &str = "testnet emulate --plan plan.toml --output-directory run --nodes 4 \
@@ -42,6 +44,9 @@ fn applies_each_phase_to_packets_or_names_the_missing_privilege() {
         [0; 3]
     );
     assert!(total["applied"].as_u64() > Some(0), "{total}");
+    assert!(total["tracked_sender"]["offered"].as_u64() > Some(0), "{total}");
+    assert!(report["phases"][3]["flood"]["accepted"].as_u64() > Some(0));
+    assert!(total["blocks"]["mean_bytes"].as_u64() > Some(0), "{total}");
     let list_affected_phases = |field: &str| {
         [0, 1, 2].map(|index| report["phases"][index]["network"][field].as_u64().unwrap() > 0)
     };

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use dervanta_types::AccountId;
 use tokio_util::sync::CancellationToken;
 
 use super::Rush;
@@ -62,6 +63,9 @@ pub struct PlayerOptions {
     /// Maximum number of transactions in a batch [default: all that are due at once]
     #[arg(long, value_name = "COUNT")]
     pub batch_length: Option<NonZeroUsize>,
+    /// The account whose transactions are tagged.
+    #[arg(skip)]
+    pub tracked_sender: Option<AccountId>,
 }
 
 impl BenchOptions {

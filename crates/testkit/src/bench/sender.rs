@@ -1,21 +1,25 @@
 //! Signs and sends batches, and records their outcomes.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_client::{Client, Quote, SendOptions, SendOutcome};
+use dervanta_client::{Client, SendOptions, SendOutcome};
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_types::api::MAX_REQUEST_ENTRY_COUNT;
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{Height, MAX_EXPIRY_DISTANCE};
+use dervanta_types::{Height, MAX_EXPIRY_DISTANCE, Operation};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::{PlayerOptions, RecordLog, Request, Session};
-use crate::history::TransactionRecord;
+use crate::history::{TransactionRecord, TransactionTags};
+use crate::replay::Model;
 
 /// Greatest distance from the known height to the expiry, which bounds the wait for an outcome.
 pub(crate) const EXPIRY_DISTANCE: u64 = MAX_EXPIRY_DISTANCE - 10;
+/// Time from a closing purchase to its draw's close.
+const CLOSING_LEAD_MS: Range<u64> = 10_000..15_000;
 /// Longer than any run: [`Sender::drain_batches`] decides when a batch is abandoned.
 const SEND_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
@@ -74,25 +78,25 @@ impl<'a> Sender<'a> {
     fn send_batch(&mut self, requests: Vec<(Instant, Request)>) {
         let Session { history, keyring, manifest, .. } = self.session;
         let (model, chain_id) = (history.read_model(), manifest.chain_id);
-        let timestamp_ms =
-            model.get_timestamp_ms(model.get_height()).expect("the height is replayed");
-        let quote = Quote {
-            height: model.get_height().max(self.client.get_highest_height()),
-            timestamp_ms,
-            prices: model.prices,
-            parameters: self.client.get_genesis().parameters.clone(),
-        };
+        let mut quote = self.session.create_quote(&model);
+        quote.height = quote.height.max(self.client.get_highest_height());
         let expiry = quote.get_default_expiry().min(Height(quote.height.0 + EXPIRY_DISTANCE));
         let (origin, origin_ms) = self.clock_origin;
         let (mut new_records, mut scheduled_times, mut bodies) = (vec![], vec![], vec![]);
         for (scheduled_time, Request { sender, operation }) in requests {
             let body = quote.create_body(sender, expiry, operation);
+            let scheduled_ms = origin_ms + (scheduled_time - origin).as_millis() as u64;
+            let tags = TransactionTags {
+                is_closing_purchase: is_closing_purchase(&model, &body.operation, scheduled_ms),
+                is_tracked: self.players.tracked_sender == Some(sender),
+            };
             new_records.push(TransactionRecord {
                 id: body.compute_id(&chain_id),
-                scheduled_ms: origin_ms + (scheduled_time - origin).as_millis() as u64,
+                scheduled_ms,
                 send_lag: Duration::ZERO,
                 outcome: SendOutcome::Unknown,
                 latency: None,
+                tags,
             });
             let seed = keyring.find_seed(&model, sender).expect("the keyring has the sender");
             scheduled_times.push(scheduled_time);
@@ -115,4 +119,11 @@ impl<'a> Sender<'a> {
             client.send_transactions(&transactions, options, record_outcome).await;
         });
     }
+}
+
+fn is_closing_purchase(model: &Model, operation: &Operation, scheduled_ms: u64) -> bool {
+    let Operation::BuyTickets { draw, .. } = operation else { return false };
+    (model.draws.get_record(draw.to_index())).is_some_and(|draw| {
+        CLOSING_LEAD_MS.contains(&draw.terms.close_time_ms.saturating_sub(scheduled_ms))
+    })
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use dervanta_client::{Client, ClientConfig, NodeClient, Observer};
+use dervanta_client::{Client, ClientConfig, NodeClient, Observer, Quote};
 use dervanta_types::Parameters;
 use dervanta_types::clock::get_unix_time_ms;
 use tokio::task::JoinSet;
@@ -19,7 +19,7 @@ use crate::devnet::DevnetManifest;
 use crate::devnet::creation::open_genesis;
 use crate::devnet::process::raise_open_file_limit;
 use crate::history::{History, MAX_FINAL_READ_COUNT};
-use crate::replay::BlockSource;
+use crate::replay::{BlockSource, Model};
 
 /// One generator's replay of a chain, and what it has sent. Dropping it aborts the replay.
 pub(crate) struct Session {
@@ -92,6 +92,13 @@ impl Session {
         let client = Client::connect(config).await.context("cannot connect to the devnet")?;
         self.history.catch_up_replay(&client, timeout).await?;
         Ok(client)
+    }
+
+    /// Returns the height and the prices with which to sign after the replayed state `model`.
+    pub fn create_quote(&self, model: &Model) -> Quote {
+        let height = model.get_height();
+        let timestamp_ms = model.get_timestamp_ms(height).expect("the height is replayed");
+        Quote { height, timestamp_ms, prices: model.prices, parameters: self.parameters.clone() }
     }
 
     /// Monitors the nodes of the shard until the returned set is dropped.

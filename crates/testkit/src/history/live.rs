@@ -189,7 +189,7 @@ impl History {
             state_root: None,
             timestamp_ms: header.timestamp_ms,
             first_seen_ms,
-            size_bytes: sum_batch_sizes(&header.batches),
+            size_bytes: header.sum_body_bytes(),
             view: final_block.certificate.vote.view,
             key_setup_bytes: (final_block.block.iter_validator_transactions())
                 .filter(|transaction| transaction.body.operation.is_key_setup())

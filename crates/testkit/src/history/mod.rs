@@ -16,7 +16,9 @@ pub use checker::Checker;
 pub use exchange_log::ExchangeLog;
 pub use final_check::MAX_FINAL_READ_COUNT;
 pub use live::History;
-pub use record::{BlockStatistics, Observation, Sample, Source, Timeline, TransactionRecord};
+pub use record::{
+    BlockStatistics, Observation, Sample, Source, Timeline, TransactionRecord, TransactionTags,
+};
 pub use summary::{OutcomeKind, ReceiptTiming, Summarize, TransactionSummary};
 pub use violation::{Violation, ViolationKind};
 

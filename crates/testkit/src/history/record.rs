@@ -78,6 +78,15 @@ pub struct Sample {
     pub observation: Observation,
 }
 
+/// The subsets of a load to which a transaction belongs, which a report shows separately.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionTags {
+    /// It buys tickets 10 to 15 s before the close of a draw, which does not sell out first.
+    pub is_closing_purchase: bool,
+    /// Its sender is the plan's `tracked_sender`.
+    pub is_tracked: bool,
+}
+
 /// One transaction that a client sent.
 #[derive(Debug, Clone)]
 pub struct TransactionRecord {
@@ -91,6 +100,8 @@ pub struct TransactionRecord {
     pub outcome: SendOutcome,
     /// Time from the scheduled send time to the verified receipt; `None` without a receipt.
     pub latency: Option<Duration>,
+    /// Its subsets, as far as they are known before the outcome.
+    pub tags: TransactionTags,
 }
 
 /// The identity and the figures of one final block.

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use dervanta_client::SendOutcome;
-use dervanta_types::{Height, Outcome};
+use dervanta_types::{Failure, Height, Outcome};
 use serde::{Deserialize, Serialize};
 
-use super::TransactionRecord;
+use super::{TransactionRecord, TransactionTags};
 
 /// A [`SendOutcome`] without its details.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +55,8 @@ pub struct TransactionSummary {
     pub outcome: OutcomeKind,
     /// `None` without a receipt.
     pub receipt: Option<ReceiptTiming>,
+    /// Its subsets.
+    pub tags: TransactionTags,
 }
 
 impl TransactionSummary {
@@ -84,11 +86,17 @@ impl Summarize for TransactionRecord {
             }
             _ => None,
         };
+        let is_sold_out = matches!(
+            self.outcome,
+            SendOutcome::Final { outcome: Outcome::Failed(Failure::SoldOut), .. }
+        );
+        let is_closing_purchase = self.tags.is_closing_purchase && !is_sold_out;
         TransactionSummary {
             scheduled_ms: self.scheduled_ms,
             send_lag_ms: round_up_to_ms(self.send_lag),
             outcome: OutcomeKind::from(&self.outcome),
             receipt,
+            tags: TransactionTags { is_closing_purchase, ..self.tags },
         }
     }
 }

@@ -27,9 +27,11 @@ pub use self::host::{
     HostPhase, HostRecord, HostSample, LogMessage, NodeExit, NodePhase, NodeStart, Observation,
     StartCause, StartOptions, run_host,
 };
-pub use self::load::{GeneratorSample, LoadOptions, LoadRecord, LoadStep, LoadSummary, run_load};
+pub use self::load::{
+    FloodCounts, GeneratorSample, LoadOptions, LoadRecord, LoadStep, LoadSummary, run_load,
+};
 pub use self::network_record::{LinkSettings, NetworkPhase, NetworkRecord, PacketCounts};
-pub use self::plan::{Action, ChurnKind, Conditions, Phase, Plan, PlannedRequest};
+pub use self::plan::{Action, ChurnKind, Conditions, Flood, Phase, Plan, PlannedRequest};
 pub use self::prepare::{PrepareOptions, prepare_testnet};
 pub use self::report::{ReportOptions, TestnetReport, write_report};
 pub use self::status::{StatusOptions, TestnetStatus, check_status};

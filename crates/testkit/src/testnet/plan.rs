@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use dervanta_crypto::{Hash, hash_parts};
+use dervanta_types::AccountId;
 use dervanta_types::encoding::hash_value;
 use serde::{Deserialize, Serialize};
 
 use super::LinkSettings;
+use crate::bench::MAX_RATE;
 use crate::devnet::ARCHIVE_NODE_COUNT;
 use crate::devnet::configuration::Configuration;
 
@@ -35,6 +37,9 @@ pub struct Plan {
     /// Seed of the node sets.
     #[serde(default)]
     pub seed: u64,
+    /// An account whose transactions the report also shows separately.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tracked_sender: Option<AccountId>,
     /// The phases, each of which starts when the previous one ends.
     pub phases: Vec<Phase>,
 }
@@ -62,6 +67,19 @@ pub struct Phase {
     /// Replaces the emulator's uplink limit during this phase.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub uplink_mbit_per_second: Option<f64>,
+    /// Further transactions during this phase, which the latencies omit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub flood: Option<Flood>,
+}
+
+/// Failing transactions of 3 kB from a few accounts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Flood {
+    /// Number of sending accounts.
+    pub account_count: u32,
+    /// Transactions a second, over all of them and all load machines.
+    pub rate: u32,
 }
 
 /// A change of the conditions. A `fraction` of the genesis validators is rounded down.
@@ -300,6 +318,10 @@ impl Phase {
     fn check_values(&self) -> Result<()> {
         let Self { name, duration, churn_per_hour, action, .. } = self;
         self.resolve_link(LinkSettings::DEFAULT).check_values()?;
+        if let Some(Flood { account_count, rate }) = self.flood {
+            ensure!(account_count > 0, "the flood's account_count is 0; expected at least 1");
+            ensure!(rate <= MAX_RATE, "the flood's rate is {rate}; expected at most {MAX_RATE}");
+        }
         ensure!(
             (1..=MAX_PHASE_NAME_BYTES).contains(&name.len())
                 && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte)),

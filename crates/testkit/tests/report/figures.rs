@@ -159,3 +159,23 @@ fn marks_stage_percentile_above_highest_bucket_as_lower_bound() {
     let text = run.read_output("report.md").replace(' ', "");
     assert!(text.contains("|1000/2000|1000/>2000|>2000/>2000|"), "{text}");
 }
+
+#[test]
+fn reports_tagged_transactions_and_floods_separately() {
+    let mut run = TestRun::new();
+    for load in &mut run.loads {
+        load.floods.insert(1, FloodCounts { submitted: 10, accepted: 4 });
+        load.transactions[..2].iter_mut().for_each(|entry| entry.tags.is_closing_purchase = true);
+    }
+    run.loads[0].transactions[0].outcome = OutcomeKind::Failed;
+    run.loads[0].transactions[100].tags.is_tracked = true;
+    let report = run.merge_records().unwrap();
+    for (pointer, expected) in [
+        ("/closing_purchases/offered", json!([4, null, null])),
+        ("/closing_purchases/applied", json!([3, null, null])),
+        ("/tracked_sender/latency_ms/p50", json!([null, 23_000, null])),
+        ("/flood/accepted", json!([null, 8, null])),
+    ] {
+        assert_eq!(list_values(&report, pointer), expected, "{pointer}");
+    }
+}

@@ -130,7 +130,13 @@ fn create_load(chain_id: ChainId, plan: &Plan, index: u32) -> LoadRecord {
         let block = blocks.iter().find(|block| block.timestamp_ms > scheduled_ms).unwrap();
         let latency_ms = (block.first_seen_ms - scheduled_ms) as u32;
         let receipt = Some(ReceiptTiming { height: block.height, latency_ms });
-        TransactionSummary { scheduled_ms, send_lag_ms: 5, outcome: OutcomeKind::Applied, receipt }
+        TransactionSummary {
+            tags: Default::default(),
+            scheduled_ms,
+            send_lag_ms: 5,
+            outcome: OutcomeKind::Applied,
+            receipt,
+        }
     };
     let times_ms = (START_MS + 100 * u64::from(index)..START_MS + 60_000).step_by(200);
     let create_sample = |seconds: u64| GeneratorSample {
@@ -147,6 +153,7 @@ fn create_load(chain_id: ChainId, plan: &Plan, index: u32) -> LoadRecord {
         step: LoadStep::Complete,
         error: None,
         samples: [0, 30, 70].map(create_sample).into(),
+        floods: Default::default(),
         checked_answer_count: 1000,
         violation_count: 0,
         violations: Vec::new(),

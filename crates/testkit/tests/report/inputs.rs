@@ -123,6 +123,7 @@ fn stores_transaction_in_under_four_bytes() {
         record.transactions.extend((0..8).rev().map(|rank| {
             let (send_lag_ms, has_receipt) = (rank * 4 / 3, rng.random_bool(0.99));
             TransactionSummary {
+                tags: Default::default(),
                 scheduled_ms: sent_ms - u64::from(send_lag_ms),
                 send_lag_ms,
                 outcome: if has_receipt { OutcomeKind::Applied } else { OutcomeKind::Unknown },
@@ -139,5 +140,5 @@ fn stores_transaction_in_under_four_bytes() {
     assert!(LoadRecord::decode_record(&bytes).is_err());
     bytes["dervanta-load".len()] = 2;
     let message = LoadRecord::decode_record(&bytes).unwrap_err().to_string();
-    assert_eq!(message, "the load record has version 2; expected 1");
+    assert_eq!(message, "the load record has version 3; expected 2");
 }

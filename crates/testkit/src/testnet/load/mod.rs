@@ -1,5 +1,6 @@
 //! `testnet load`: one shard of the bench, on the wall clock of a plan.
 
+mod flood;
 mod record;
 mod recorder;
 
@@ -15,7 +16,8 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-pub use self::record::{GeneratorSample, LoadRecord, LoadStep};
+use self::flood::send_floods;
+pub use self::record::{FloodCounts, GeneratorSample, LoadRecord, LoadStep};
 use self::recorder::LoadRecorder;
 use super::Plan;
 use super::timeline::{Timeline, convert_to_offset_ms, print_progress};
@@ -113,6 +115,7 @@ pub async fn run_load(options: LoadOptions) -> Result<LoadSummary> {
         checked_answer_count: 0,
         violation_count: 0,
         violations: Vec::new(),
+        floods: Default::default(),
         blocks: Vec::new(),
         transactions: Vec::new(),
     };
@@ -120,6 +123,7 @@ pub async fn run_load(options: LoadOptions) -> Result<LoadSummary> {
     recorder.write_record()?;
     let end_offsets_ms = phase_ranges.iter().map(|range| convert_to_offset_ms(range.end)).collect();
     tasks.spawn(recorder.clone().write_periodically(timeline, end_offsets_ms));
+    tasks.spawn(send_floods(recorder.clone(), plan.clone(), shard, timeline));
 
     let mut result = Err(anyhow!("a signal stopped the command"));
     run_until_signal(async {
@@ -195,7 +199,8 @@ async fn execute_steps(
         let offset = Duration::from_millis(timeline.get_offset_ms().max(0).cast_unsigned());
         let schedule = Schedule::Generated(create_profile(plan, shard, offset));
         let stop = CancellationToken::new();
-        session.offer_load(&client, options.players, &schedule, &stop).await
+        let players = PlayerOptions { tracked_sender: plan.tracked_sender, ..options.players };
+        session.offer_load(&client, players, &schedule, &stop).await
     };
     // The first poll of the setup creates the workload. The load does not wait for its outcomes.
     let ((), sender) = tokio::join!(biased; setup, load);

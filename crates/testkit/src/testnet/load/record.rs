@@ -3,6 +3,7 @@
 //! A file is [`MAGIC`], a version byte, and a gzip stream of the record's binary encoding. Times are
 //! in milliseconds since the Unix epoch.
 
+use std::collections::BTreeMap;
 use std::io::{Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,11 +14,13 @@ use flate2::write::GzEncoder;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::bench::Shard;
-use crate::history::{BlockStatistics, OutcomeKind, ReceiptTiming, TransactionSummary, Violation};
+use crate::history::{
+    BlockStatistics, OutcomeKind, ReceiptTiming, TransactionSummary, TransactionTags, Violation,
+};
 use crate::testnet::Plan;
 
 const MAGIC: &[u8] = b"dervanta-load";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// Maximum size after decompression, which is enough for 100 million transactions.
 const MAX_RECORD_BYTES: u64 = 1 << 30;
 
@@ -49,6 +52,26 @@ pub struct GeneratorSample {
     pub peak_resident_mib: u64,
 }
 
+/// The transactions of a flood.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FloodCounts {
+    /// Those whose request has ended.
+    pub submitted: u64,
+    /// Those that a node claimed to accept.
+    pub accepted: u64,
+}
+
+impl FloodCounts {
+    /// Returns the sum with `other`.
+    #[must_use]
+    pub fn add_counts(self, other: Self) -> Self {
+        Self {
+            submitted: self.submitted.saturating_add(other.submitted),
+            accepted: self.accepted.saturating_add(other.accepted),
+        }
+    }
+}
+
 /// The content of the output file of `testnet load`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct LoadRecord {
@@ -75,6 +98,8 @@ pub struct LoadRecord {
     pub violation_count: u64,
     /// The first violations.
     pub violations: Vec<Violation>,
+    /// The floods, by phase index.
+    pub floods: BTreeMap<usize, FloodCounts>,
     /// The replayed blocks, from height 1.
     pub blocks: Vec<BlockStatistics>,
     /// The offered transactions, in order of scheduled send time. A pending one is `Unknown`.
@@ -137,6 +162,7 @@ struct Row {
     outcome: OutcomeKind,
     /// The time of the receipt and its height.
     receipt: Option<(i64, i64)>,
+    tags: TransactionTags,
 }
 
 /// The latest value of one column.
@@ -165,6 +191,7 @@ fn serialize_rows<S: Serializer>(
             scheduled_ms: scheduled.encode_value(transaction.scheduled_ms),
             sent_ms: sent.encode_value(add_time(transaction.send_lag_ms)),
             outcome: transaction.outcome,
+            tags: transaction.tags,
             receipt: transaction.receipt.map(|ReceiptTiming { height, latency_ms }| {
                 (received.encode_value(add_time(latency_ms)), heights.encode_value(height.0))
             }),
@@ -183,6 +210,7 @@ fn deserialize_rows<'de, D: Deserializer<'de>>(
             scheduled_ms,
             send_lag_ms: get_delay(sent.decode_value(row.sent_ms)),
             outcome: row.outcome,
+            tags: row.tags,
             receipt: row.receipt.map(|(time_ms, height)| ReceiptTiming {
                 height: Height(heights.decode_value(height)),
                 latency_ms: get_delay(received.decode_value(time_ms)),

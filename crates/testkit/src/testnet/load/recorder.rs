@@ -1,5 +1,6 @@
 //! Rewrites the record of a load while it runs.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use nix::sys::time::TimeValLike;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
-use super::{GeneratorSample, LoadRecord, LoadStep};
+use super::{FloodCounts, GeneratorSample, LoadRecord, LoadStep};
 use crate::bench::Session;
 use crate::testnet::timeline::{SAMPLE_INTERVAL, Timeline, convert_to_offset_ms, print_progress};
 
@@ -24,6 +25,7 @@ pub(super) struct LoadRecorder {
     path: PathBuf,
     /// Separate from `record`, so that the load never waits for a write.
     step: Mutex<LoadStep>,
+    floods: Mutex<BTreeMap<usize, FloodCounts>>,
     /// Locked during a write, so that an older record never replaces a newer one.
     record: Mutex<LoadRecord>,
 }
@@ -31,11 +33,23 @@ pub(super) struct LoadRecorder {
 impl LoadRecorder {
     /// Takes the `record` of a load that has not started.
     pub fn new(session: Session, path: PathBuf, record: LoadRecord) -> Self {
-        Self { session, path, step: Mutex::new(record.step), record: Mutex::new(record) }
+        Self {
+            session,
+            path,
+            step: Mutex::new(record.step),
+            floods: Mutex::default(),
+            record: Mutex::new(record),
+        }
     }
 
     pub fn set_step(&self, step: LoadStep) {
         *self.step.lock() = step;
+    }
+
+    pub fn add_flood_counts(&self, phase_index: usize, counts: FloodCounts) {
+        let mut floods = self.floods.lock();
+        let total = floods.entry(phase_index).or_default();
+        *total = total.add_counts(counts);
     }
 
     pub fn set_error(&self, error: &anyhow::Error) {
@@ -47,6 +61,7 @@ impl LoadRecorder {
         let Session { history, load_records, .. } = &self.session;
         let mut record = self.record.lock();
         record.step = *self.step.lock();
+        record.floods = self.floods.lock().clone();
         record.samples.push(sample_process()?);
         record.transactions = load_records.copy_summaries();
         record.blocks = history.get_blocks_after(Height(0));

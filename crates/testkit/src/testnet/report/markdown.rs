@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
 use super::hosts::{NodeFigures, StartTimes};
-use super::phase::PeriodReport;
+use super::phase::{PeriodReport, SubsetReport};
 use super::plots::PLOTS;
 use super::{GeneratorReport, TestnetReport};
 use crate::bench::{LatencyPercentiles, NodeStatistic, OutcomeCounts, Stage, StagePercentiles};
@@ -36,7 +36,14 @@ impl Display for TestnetReport {
         let violations = self.violation_details.iter().map(ToString::to_string);
         write!(formatter, "{}", format_list("Violations", violations.collect()))?;
         write!(formatter, "{}", format_list("Missing or partial records", self.gaps.clone()))?;
-        let tables = [format_transactions, format_costs, format_network, format_stages];
+        let tables = [
+            format_transactions,
+            format_subsets,
+            format_floods,
+            format_costs,
+            format_network,
+            format_stages,
+        ];
         write!(
             formatter,
             "{}",
@@ -106,6 +113,44 @@ fn format_transactions(report: &TestnetReport) -> String {
     let note = "By send time, in seconds. A transaction without a receipt is infinitely late. \
                 Trimmed figures omit the last three rounds, which can wait through the next fault.";
     format_table("Transactions", note, &headings, rows)
+}
+
+fn format_subsets(report: &TestnetReport) -> String {
+    let rows = list_periods(report).flat_map(|period| {
+        let subsets = [
+            ("closing purchases", period.closing_purchases),
+            ("tracked sender", period.tracked_sender),
+        ];
+        subsets.into_iter().filter_map(|(name, subset)| {
+            let SubsetReport { counts, latency_ms } = subset?;
+            let applied = format!("{:.2}%", 100.0 * counts.applied as f64 / counts.offered as f64);
+            Some(format_cells![
+                period.name,
+                name,
+                counts.offered,
+                applied,
+                format_percentiles(latency_ms)
+            ])
+        })
+    });
+    let headings = ["Phase", "Subset", "Offered", "Applied", "p50 / p99 / worst"];
+    let note =
+        "A closing purchase is sent 10 to 15 s before the close of a draw that has not sold out.";
+    format_table("Subsets", note, &headings, rows)
+}
+
+fn format_floods(report: &TestnetReport) -> String {
+    let rows = report.phases.iter().filter_map(|phase| {
+        let (flood, period) = (phase.flood?, &phase.period);
+        Some(format_cells![
+            period.name,
+            flood.submitted,
+            flood.accepted,
+            period.blocks.mean_bytes / 1000
+        ])
+    });
+    let headings = ["Phase", "Submitted", "Accepted", "Mean block (kB)"];
+    format_table("Floods", "Transactions of 3 kB, which the tables above omit.", &headings, rows)
 }
 
 fn format_costs(report: &TestnetReport) -> String {

@@ -9,8 +9,8 @@ use super::hosts::{NodeFigures, StartTimes};
 use super::membership::MembershipFigures;
 use super::run::MergedRun;
 use crate::bench::{BlockSummary, CriticalPath, LatencyPercentiles, OutcomeCounts};
-use crate::history::TransactionSummary;
-use crate::testnet::{HostPhase, NetworkPhase, StartCause};
+use crate::history::{TransactionSummary, TransactionTags};
+use crate::testnet::{FloodCounts, HostPhase, NetworkPhase, StartCause};
 
 /// The next phase's action can delay the transactions of this many rounds before it.
 const TRIMMED_ROUND_COUNT: u64 = 3;
@@ -32,6 +32,10 @@ pub struct PeriodReport {
     /// The same without the sends of the last three rounds, which can wait through the next
     /// phase's fault. `None` if no other transaction remains.
     pub trimmed_latency_ms: Option<LatencyPercentiles>,
+    /// The ticket purchases that were sent 10 to 15 s before their draw's close, unless it sold out.
+    pub closing_purchases: Option<SubsetReport>,
+    /// The transactions of the plan's `tracked_sender`.
+    pub tracked_sender: Option<SubsetReport>,
     /// The part of the latency that passed in the generator before the send.
     pub send_lag_ms: LatencyPercentiles,
     /// Time from the start to the first receipt of one of the transactions.
@@ -54,6 +58,30 @@ pub struct PeriodReport {
     pub unexpected_exit_count: usize,
 }
 
+/// Some of a period's transactions, of which there is at least one.
+#[derive(Debug, Clone, Copy, Serialize)]
+pub struct SubsetReport {
+    /// Their outcomes.
+    #[serde(flatten)]
+    pub counts: OutcomeCounts,
+    /// Time from the scheduled send time to the verified receipt.
+    pub latency_ms: LatencyPercentiles,
+}
+
+impl SubsetReport {
+    fn summarize_subset(
+        transactions: &[TransactionSummary],
+        has_tag: fn(TransactionTags) -> bool,
+    ) -> Option<Self> {
+        let subset: Vec<_> =
+            transactions.iter().filter(|entry| has_tag(entry.tags)).copied().collect();
+        (!subset.is_empty()).then(|| Self {
+            counts: OutcomeCounts::count_outcomes(&subset),
+            latency_ms: LatencyPercentiles::compute_percentiles(&subset),
+        })
+    }
+}
+
 /// One phase.
 #[derive(Debug, Clone, Serialize)]
 pub struct PhaseReport {
@@ -66,6 +94,8 @@ pub struct PhaseReport {
     pub received_bytes_per_block_byte: Option<f64>,
     /// The emulated network, if the run had one.
     pub network: Option<NetworkPhase>,
+    /// The flood, if the phase had one.
+    pub flood: Option<FloodCounts>,
 }
 
 impl MergedRun<'_> {
@@ -85,7 +115,9 @@ impl MergedRun<'_> {
                 .network
                 .as_ref()
                 .and_then(|record| record.network_phases.get(index).copied());
-            PhaseReport { period, nodes, received_bytes_per_block_byte, network }
+            let floods = records.loads.values().filter_map(|load| load.floods.get(&index));
+            let flood = floods.copied().reduce(FloodCounts::add_counts);
+            PhaseReport { period, nodes, received_bytes_per_block_byte, network, flood }
         };
         let phases = periods_ms.iter().enumerate().map(summarize_phase).collect();
         let end_ms = periods_ms.last().expect("a plan has a phase").end;
@@ -125,6 +157,10 @@ impl MergedRun<'_> {
             latency_ms: LatencyPercentiles::compute_percentiles(transactions),
             trimmed_latency_ms: (!trimmed.is_empty())
                 .then(|| LatencyPercentiles::compute_percentiles(trimmed)),
+            closing_purchases: SubsetReport::summarize_subset(transactions, |tags| {
+                tags.is_closing_purchase
+            }),
+            tracked_sender: SubsetReport::summarize_subset(transactions, |tags| tags.is_tracked),
             send_lag_ms: LatencyPercentiles::rank_times(lags_ms, transactions.len()),
             resume_ms: first_receipt_ms.map(|time_ms| time_ms - period_ms.start),
             blocks: BlockSummary::summarize_blocks(blocks),
