@@ -138,7 +138,7 @@ fn stores_transaction_in_under_four_bytes() {
 
     bytes[1000] ^= 1;
     assert!(LoadRecord::decode_record(&bytes).is_err());
-    bytes["dervanta-load".len()] = 2;
+    bytes["dervanta-load".len()] = 3;
     let message = LoadRecord::decode_record(&bytes).unwrap_err().to_string();
     assert_eq!(message, "the load record has version 3; expected 2");
 }
