@@ -3,12 +3,13 @@ import { type Checkpoint, type Hex, parseCheckpoint } from '@dervanta/sdk';
 const CONFIG_VERSION = 1;
 const MAX_ENDPOINT_COUNT = 256;
 
-/** The content of `/config.json`. `chainId` and `checkpoint` are the only trusted inputs. */
+/** The content of `/config.json`. `chainId`, `checkpoint` and `checkpointUrl` are the only trusted inputs. */
 export interface Config {
   chainId: Hex;
   endpoints: string[];
   faucetUrl: string | undefined;
   checkpoint: Checkpoint | undefined;
+  checkpointUrl: string | undefined;
 }
 
 /** Downloads and validates the site's configuration. */
@@ -22,7 +23,10 @@ export async function fetchConfig(): Promise<Config> {
 /** Validates `json`, and resolves its relative URLs against `origin`. */
 export function parseConfig(json: unknown, origin: string): Config {
   if (typeof json !== 'object' || json === null) rejectValue('the content', 'a JSON object');
-  const { version, chain_id, endpoints, faucet_url, checkpoint } = json as Record<string, unknown>;
+  const { version, chain_id, endpoints, faucet_url, checkpoint, checkpoint_url } = json as Record<
+    string,
+    unknown
+  >;
   if (version !== CONFIG_VERSION) rejectValue('version', String(CONFIG_VERSION));
   if (typeof chain_id !== 'string' || !/^[0-9a-f]{64}$/i.test(chain_id)) {
     rejectValue('chain_id', '64 hex digits');
@@ -34,7 +38,12 @@ export function parseConfig(json: unknown, origin: string): Config {
     chainId: chain_id.toLowerCase(),
     endpoints: endpoints.map((url, index) => parseEndpoint(`endpoints[${index}]`, url, origin)),
     faucetUrl: faucet_url == null ? undefined : parseUrl('faucet_url', faucet_url, origin),
-    checkpoint: checkpoint == null ? undefined : parseCheckpoint(JSON.stringify(checkpoint)),
+    checkpoint:
+      checkpoint == null
+        ? undefined
+        : parseCheckpoint(typeof checkpoint === 'string' ? checkpoint : JSON.stringify(checkpoint)),
+    checkpointUrl:
+      checkpoint_url == null ? undefined : parseUrl('checkpoint_url', checkpoint_url, origin),
   };
 }
 
@@ -42,8 +51,8 @@ export function parseConfig(json: unknown, origin: string): Config {
  * Limits requests to the configured origins. The policy in `index.html` cannot name them, and a
  * browser enforces the intersection of both policies.
  */
-export function restrictConnections({ endpoints, faucetUrl }: Config): void {
-  const urls = [...endpoints, ...(faucetUrl === undefined ? [] : [faucetUrl])];
+export function restrictConnections({ endpoints, faucetUrl, checkpointUrl }: Config): void {
+  const urls = [...endpoints, faucetUrl, checkpointUrl].filter((url) => url !== undefined);
   // A policy has no syntax for an IPv6 address, so only the scheme can permit one.
   const sources = urls
     .map((url) => new URL(url))

@@ -2,6 +2,7 @@
 
 import { describe, expect, test } from 'vitest';
 
+import { formatCoins } from '../src/text/format.js';
 import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
 import { applyOperations, connectClient, createRecord, defineDraw } from './support/ledger.js';
 import { createPlayer, executeForm, getActivity } from './support/player.js';
@@ -67,7 +68,11 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
     await executeForm(buyer, 'Buy item', 'Buy for 1,500 coins');
     await buyer.expectSection('Ownership', `Owner account ${buyer.account} (you)`);
     await expectText(buyer.page.getByRole('banner'), '98,499 coins');
-    await expectText(seller.page.getByRole('banner'), '101,496 coins');
+    // The grant, the price, four base fees, and the state of the item.
+    await expectText(
+      seller.page.getByRole('banner'),
+      formatCoins(101_496n - 32n - BigInt(name.length)),
+    );
 
     await buyer.submitForm('Transfer the item', { 'Recipient account': 999_999 });
     await expectText(getActivity(buyer), /Failed .* The account does not exist.* Verified/);
@@ -178,7 +183,7 @@ test('a second click after the receipt pays only with a confirmation', async () 
   await player.page.getByRole('button', { name: 'Send', exact: true }).dblclick({ delay: 250 });
   await player.expectSection('Send coins', 'You already sent this');
   await player.checkPage('transaction-repeat');
-  await player.clickButton('Do not repeat');
+  await player.clickButton('Cancel');
   await player.clickButton('Send');
   await executeForm(player, 'Send 1,000 coins', 'Repeat it');
   await expectText(player.page.getByRole('banner'), '97,998 coins');
@@ -225,4 +230,29 @@ test('a lost answer of the faucet is not called a refusal, and its account is li
   await visitor.expectContent('the coins may still arrive');
   await visitor.clickButton('Get free coins');
   await visitor.expectContent(`account ${account} (you)`);
+});
+
+test('a fee above the base fee is shown before it is signed, and in the receipt', async () => {
+  const player = await createPlayer(site);
+  await player.page.goto('/draws/new');
+  await player.submitForm('Create the draw', { 'Draw name': 'Fair' });
+  await player.expectContent(
+    'The fee is 541 coins',
+    'at most 1,084 coins',
+    'deposit of about 100 coins',
+  );
+  await player.checkPage('fee-question');
+  await player.clickButton('Pay the fee');
+  await expectText(getActivity(player), 'Fee: 541 coins');
+  await player.page.waitForURL(/\/draw\/\d+$/);
+  await getActivity(player).getByRole('link', { name: 'Receipt' }).click();
+  await player.expectContent('Maximum fee 1,084 coins', 'Fee 541 coins');
+});
+
+test('a burned item has no owner and no forms', async () => {
+  await applyOperations(site.devnet, 2, [{ type: 'burn_item', item: 2 }]);
+  const visitor = await Visitor.create(site);
+  await visitor.page.goto('/item/2');
+  await visitor.expectSection('Burned', 'Verified');
+  await visitor.checkPage('item-burned');
 });

@@ -87,17 +87,10 @@ test('a changed transaction fails verification', async () => {
   await visitor.expectContent('Verification failed', 'does not hash to transaction');
 });
 
-test('a header is verified by the next block, and a changed one fails', async () => {
+test('a header is verified by the history, and a changed one fails', async () => {
   const client = await connectClient(site.devnet);
-  let height = 0;
-  // A proposer may omit its parent's state signature.
-  for await (const { unverifiedBlock } of client.streamEvents({ topics: ['block'], after: 1 })) {
-    height = unverifiedBlock.height - 1;
-    if (unverifiedBlock.header?.parentStateSignature) break;
-  }
+  const height = 2;
   const visitor = await Visitor.create(site);
-  // Another node may not have the next block yet.
-  visitor.allowsFailedRequests = true;
   await visitor.page.goto(`/block/${height}`);
   await visitor.expectSection(
     'Header',

@@ -13,6 +13,7 @@ const devnet = JSON.parse(await readText('devnet.json'));
 const client = await Client.connect({
   chainId: devnet.chain_id,
   endpoints: devnet.nodes.map((node) => node.api_url),
+  checkpointUrl: devnet.checkpoint_url,
 });
 
 async function applyOperation(account, operation) {
@@ -27,7 +28,7 @@ const { created, height } = await applyOperation(0, {
   name: 'Example draw',
   ticketPrice: 10n,
   ticketCap: 6,
-  closeTimeMs: BigInt(Date.now() + 600_000),
+  closeTimeMs: BigInt((await client.getChainTimeMs()) + 600_000),
   prizes: [
     { type: 'coins', amount: 500n },
     { type: 'coins', amount: 100n },

@@ -1,21 +1,15 @@
 /** The verifying client. */
 
 import { ChainView, type FreshnessOptions } from './chain-view.js';
-import { ClientError, WalletError } from './errors.js';
+import { ClientError, requireField, WalletError } from './errors.js';
 import { type ChainEvent, EventStream, type StreamOptions, type Topic } from './events.js';
+import { type Quote, quoteBody } from './fees.js';
 import { type EndpointOptions, Endpoints, type ReadOptions } from './network/endpoints.js';
-import {
-  type Attempt,
-  fetchAccountsByKey,
-  fetchBeacon,
-  fetchHeader,
-  fetchReceipt,
-  fetchRecord,
-  fetchTicketPages,
-  fetchTransactionBody,
-  findRecentBlock,
-} from './reads.js';
-import { type CertifiedState, type Checkpoint, GENESIS, type Genesis } from './schema/chain.js';
+import type { Attempt } from './reads/attempt.js';
+import { fetchBeacon, fetchHeader, findRecentBlock } from './reads/history.js';
+import { fetchAccountsByKey, fetchRecord, fetchTicketPages } from './reads/records.js';
+import { fetchReceipt, fetchTransactionBody } from './reads/transactions.js';
+import type { CertifiedState, GroupKey } from './schema/chain.js';
 import {
   checkArgument,
   defineInteger,
@@ -25,7 +19,8 @@ import {
   U32,
   U53,
 } from './schema/codec.js';
-import type { Account, Draw, Item, Outcome } from './schema/ledger.js';
+import { GENESIS, type Genesis } from './schema/genesis.js';
+import type { Account, Draw, Item } from './schema/ledger.js';
 import type { WithId } from './schema/marketplace.js';
 import type { Operation, TransactionBody } from './schema/operation.js';
 import { ACCOUNT_TABLE, DRAW_TABLE, ITEM_TABLE, type Table } from './schema/proofs.js';
@@ -33,6 +28,10 @@ import { Pacing } from './send/pacing.js';
 import { type SendOptions, type SendResult, sendTransactions } from './send/send.js';
 import type { CallOptions } from './timing.js';
 import type { Signer, Transaction } from './transaction.js';
+import { type BodyContext, type BodyOptions, createBody } from './transaction-body.js';
+import type { Checkpoint } from './trust/checkpoint.js';
+import { checkKeyList } from './trust/key-path.js';
+import { fetchKeyPath, type TrustOptions, TrustRoot } from './trust/trust-root.js';
 import { UnverifiedReader } from './unverified.js';
 import type { VerifiedBeacon } from './verify/beacon.js';
 import {
@@ -42,22 +41,22 @@ import {
   verifyTickets,
   verifyWinners,
 } from './verify/draw.js';
+import { checkClaims, openDrawProof } from './verify/draw-proof.js';
+import { checkGenesis } from './verify/genesis.js';
 import type { VerifiedHeader } from './verify/header.js';
-import { checkGenesis, KeyHistory } from './verify/key-history.js';
-import type { Verified } from './verify/proofs.js';
+import type { Verified, VerifiedReceipt } from './verify/proofs.js';
 import type { Wallet } from './wallet.js';
 
-/** Distance to a new transaction's expiry. The margin to the limit of 60 allows for a lagging node. */
-const EXPIRY_DISTANCE = 50;
+/** Timeout of a read that may download every header of protocol version 1. */
+const HEADER_CHAIN_TIMEOUT_MS = 600_000;
 /** Time that each purchase adds to the read timeout of a ticket list: enough for 3 Mbit/s. */
 const PURCHASE_TIMEOUT_MS = 0.1;
 const SEARCHED_BLOCK_COUNT = defineInteger(1, 1000);
 
-/** Settings of a {@link Client}. Its only trusted inputs are `chainId` and `checkpoint`. */
-export interface ClientOptions extends EndpointOptions, FreshnessOptions, CallOptions {
+/** Settings of a {@link Client}. Its only trusted inputs are `chainId` and the {@link TrustOptions}. */
+export interface ClientOptions
+  extends EndpointOptions, FreshnessOptions, TrustOptions, CallOptions {
   chainId: Hex;
-  /** Replaces the genesis keys. A chain that is older than its evidence period needs one. */
-  checkpoint?: Checkpoint;
 }
 
 /** Verified access to one chain through untrusted nodes, with failover. */
@@ -75,7 +74,7 @@ export class Client {
     this.#pacing = new Pacing(view.keys.genesis.parameters);
   }
 
-  /** Downloads the genesis header that hashes to `options.chainId`. */
+  /** Downloads the genesis header that hashes to `options.chainId`, and selects a root of trust. */
   static async connect(options: ClientOptions): Promise<Client> {
     const chainId = checkArgument('chainId', HASH, options.chainId);
     const endpoints = new Endpoints(options);
@@ -87,8 +86,8 @@ export class Client {
       },
       { signal: options.signal },
     );
-    const keys = new KeyHistory(chainId, genesis, options.checkpoint);
-    keys.checkAge(Date.now());
+    const keys = new TrustRoot(chainId, genesis, options);
+    await keys.selectRoot(options.signal);
     return new Client(new ChainView(keys, options), endpoints);
   }
 
@@ -168,19 +167,28 @@ export class Client {
     return this.#getValue(DRAW_TABLE, id, options);
   }
 
+  /** Returns the keys of the groups that are active before or after the current block. */
+  getGroupKeys(options: CallOptions = {}): Promise<Verified<GroupKey[]>> {
+    return this.#read(async ({ view, node, signal }) => {
+      const { certificate, summary } = await view.fetchState(node, signal);
+      const { height } = certificate.statement;
+      const path = await fetchKeyPath(node, height, certificate.groupId, signal);
+      const { groupKeys } = requireField(path, 'key path');
+      checkKeyList(groupKeys, summary.groupKeys, height);
+      return { height, value: groupKeys };
+    }, options);
+  }
+
   /** Returns the beacon of `height`. */
   async getBeacon(height: number, options: CallOptions = {}): Promise<VerifiedBeacon> {
     checkArgument('height', U53, height);
-    return this.#read((attempt) => fetchBeacon(attempt, height), options);
+    return this.#readHistory((attempt) => fetchBeacon(attempt, height), options);
   }
 
-  /**
-   * Returns the header of `height`. It needs the next block, and fails with `no_certificate` as
-   * the cause if that block's proposer omitted the state signature.
-   */
+  /** Returns the header of `height`. */
   async getHeader(height: number, options: CallOptions = {}): Promise<VerifiedHeader> {
     checkArgument('height', defineInteger(1, Number.MAX_SAFE_INTEGER - 1), height);
-    return this.#read((attempt) => fetchHeader(attempt, height), options);
+    return this.#readHistory((attempt) => fetchHeader(attempt, height), options);
   }
 
   /** Returns the height of `blockId`, or proves that none of the newest `blockCount` blocks has it. */
@@ -210,7 +218,7 @@ export class Client {
   async getReceipt(
     id: Hex,
     options: CallOptions & { expiry?: number } = {},
-  ): Promise<Verified<Outcome>> {
+  ): Promise<VerifiedReceipt> {
     checkArgument('id', HASH, id);
     return this.#read((attempt) => fetchReceipt(attempt, id, options.expiry), options);
   }
@@ -218,13 +226,10 @@ export class Client {
   /** Recomputes the winners of a closed or settled draw from its ticket list and its beacon. */
   async verifyDraw(
     drawId: number,
-    { signal, onProgress }: DrawOptions = {},
-  ): Promise<VerifiedDraw> {
-    onProgress?.({ stage: 'record' });
-    const { state, record: draw } = await this.#getRecord(DRAW_TABLE, drawId, { signal });
-    const beaconHeight = getBeaconHeight(drawId, draw);
-    onProgress?.({ stage: 'beacon' });
-    const beacon = await this.getBeacon(beaconHeight, { signal });
+    options: DrawOptions = {},
+  ): Promise<VerifiedDraw & { state: CertifiedState }> {
+    const facts = await this.#getDrawFacts(drawId, options);
+    const [{ draw }, { signal, onProgress }] = [facts, options];
     const tickets = await this.#read(
       (attempt) =>
         verifyTickets(draw, fetchTicketPages(attempt, drawId, draw), { ...attempt, onProgress }),
@@ -234,24 +239,47 @@ export class Client {
       },
     );
     onProgress?.({ stage: 'winners' });
-    return verifyWinners({ drawId, state, draw, tickets, beacon });
+    return verifyWinners({ ...facts, drawId, tickets });
+  }
+
+  /**
+   * Verifies the `text` of a draw proof of any age or format version against the current state,
+   * whatever its own anchor. An old draw needs an archive node among the endpoints.
+   */
+  async verifyDrawProof(text: string, options: DrawOptions = {}): Promise<VerifiedDraw> {
+    const proof = openDrawProof(this.chainId, text);
+    return checkClaims(proof, await this.#getDrawFacts(proof.drawId, options), options);
   }
 
   /** Follows the keys to the current state, and returns them as a root of trust. */
   async exportCheckpoint(options: CallOptions = {}): Promise<Checkpoint> {
     await this.getState(options);
-    return this.#view.keys.getCheckpoint();
+    return { ...this.#view.keys.checkpoint };
   }
 
-  /** Signs `operation` without sending it. It reads the state if no recent height is known. */
+  /** Returns what `operation` costs `sender` at the verified current prices. */
+  async quoteOperation(
+    sender: number,
+    operation: Operation,
+    options: BodyOptions & CallOptions = {},
+  ): Promise<Quote> {
+    const context = await this.#getBodyContext(options);
+    return quoteBody(createBody(sender, operation, context, options), context);
+  }
+
+  /** Signs `operation` without sending it. It reads the state if no recent one is known. */
   async signOperation(
     signer: Signer,
     operation: Operation,
-    { signal }: CallOptions = {},
+    options: BodyOptions & CallOptions = {},
   ): Promise<Transaction> {
-    signal?.throwIfAborted();
-    const height = this.#view.recentHeight ?? (await this.getState({ signal })).height;
-    return signer.signOperation(this.chainId, height + EXPIRY_DISTANCE, operation);
+    const body = createBody(
+      signer.account,
+      operation,
+      await this.#getBodyContext(options),
+      options,
+    );
+    return signer.signBody(this.chainId, body);
   }
 
   /** Sends `transactions` in shared requests, and returns their results in the same order. */
@@ -273,7 +301,7 @@ export class Client {
   async executeOperation(
     signer: Signer,
     operation: Operation,
-    options: SendOptions = {},
+    options: BodyOptions & SendOptions = {},
   ): Promise<SendResult> {
     return this.sendTransaction(await this.signOperation(signer, operation, options), options);
   }
@@ -290,8 +318,10 @@ export class Client {
   }
 
   async #getValue<R>(table: Table<R>, id: number, options: CallOptions): Promise<Verified<R>> {
+    const minHeight = this.highestHeight;
     const { state, record } = await this.#getRecord(table, id, options);
-    return { height: state.certificate.statement.height, value: record };
+    // Only a finished draw can have a lower state, and it has the same value at every later height.
+    return { height: Math.max(state.certificate.statement.height, minHeight), value: record };
   }
 
   async #getRecord<R>(table: Table<R>, id: number, options: CallOptions) {
@@ -303,6 +333,31 @@ export class Client {
     if (record !== undefined) return { state, record };
     const { height } = state.certificate.statement;
     throw new ClientError('not_found', `${table.kind} ${id} does not exist at height ${height}`);
+  }
+
+  /** Proves the record and the beacon of a closed or settled draw. */
+  async #getDrawFacts(drawId: number, { signal, onProgress }: DrawOptions) {
+    onProgress?.({ stage: 'record' });
+    const { state, record: draw } = await this.#getRecord(DRAW_TABLE, drawId, { signal });
+    const beaconHeight = getBeaconHeight(drawId, draw);
+    onProgress?.({ stage: 'beacon' });
+    const beacon = await this.getBeacon(beaconHeight, { signal });
+    return { height: state.certificate.statement.height, state, draw, beacon };
+  }
+
+  async #getBodyContext({ signal }: CallOptions): Promise<BodyContext> {
+    signal?.throwIfAborted();
+    const state = this.#view.recentState ?? (await this.getState({ signal })).value;
+    const { roundIntervalMs } = this.genesis.parameters;
+    return { ...state.certificate.statement, roundIntervalMs, prices: state.summary.ledger.prices };
+  }
+
+  #readHistory<T>(read: (attempt: Attempt) => Promise<T>, { signal }: CallOptions): Promise<T> {
+    const hasVersion1Blocks = this.genesis.version === 1;
+    return this.#read(read, {
+      signal,
+      ...(hasVersion1Blocks && { timeoutMs: HEADER_CHAIN_TIMEOUT_MS }),
+    });
   }
 
   #read<T>(read: (attempt: Attempt) => Promise<T>, options: ReadOptions): Promise<T> {

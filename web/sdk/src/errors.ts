@@ -31,14 +31,12 @@ export class FormatError extends DervantaError<'invalid_format'> {
 /** An answer is not what the chain certifies. */
 export class VerificationError extends DervantaError<
   | 'chain_id_mismatch'
-  | 'unsupported_version'
-  | 'invalid_checkpoint'
+  | 'checkpoint_mismatch'
   | 'trust_expired'
-  | 'unknown_keys'
-  | 'obsolete_state'
+  | 'clock_behind'
   | 'untrusted_group'
   | 'group_keys_mismatch'
-  | 'disconnected_change'
+  | 'disconnected_step'
   | 'state_root_mismatch'
   | 'invalid_certificate'
   | 'height_below_minimum'
@@ -57,10 +55,23 @@ export class VerificationError extends DervantaError<
   | 'draw_not_closed'
   | 'winners_mismatch'
   | 'false_winner'
-  | 'untrusted_checkpoint'
+  | 'false_beacon'
+  | 'false_draw_record'
   | 'event_out_of_order'
 > {
   override readonly name = 'VerificationError';
+}
+
+/** No root of trust confirms a draw proof. It is neither verified nor shown to be forged. */
+export class NotAnchoredError extends DervantaError<'not_anchored'> {
+  override readonly name = 'NotAnchoredError';
+
+  constructor() {
+    super(
+      'not_anchored',
+      'the proof is not anchored to the checkpoint or to unexpired genesis keys; decide it with Client.verifyDrawProof and an archive node',
+    );
+  }
 }
 
 /**
@@ -72,7 +83,6 @@ export class NodeError extends DervantaError<
   | 'transport'
   | 'invalid_response'
   | 'no_receipt'
-  | 'no_certificate'
   | 'not_indexed'
   | 'lagging'
   | 'still_pending'
@@ -101,9 +111,12 @@ export class ResponseError extends DervantaError {
 
 /**
  * A call failed at every endpoint that it tried (`exhausted`, with the most informative error as
- * `cause`), got no answer (`timeout`), or proved that its record does not exist (`not_found`).
+ * `cause`), got no answer (`timeout`), proved that its record does not exist (`not_found`), or needed
+ * a checkpoint that no `checkpointUrl` supplied (`checkpoint_unavailable`).
  */
-export class ClientError extends DervantaError<'exhausted' | 'timeout' | 'not_found'> {
+export class ClientError extends DervantaError<
+  'exhausted' | 'timeout' | 'not_found' | 'checkpoint_unavailable'
+> {
   override readonly name = 'ClientError';
   declare readonly cause?: DervantaError;
 }

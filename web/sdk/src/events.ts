@@ -15,6 +15,7 @@ import {
   Rotation,
 } from './network/endpoints.js';
 import { readChunks, requireNodeFault } from './network/node-client.js';
+import { acceptBeacon } from './reads/history.js';
 import { BEACON } from './schema/chain.js';
 import {
   checkArgument,
@@ -205,8 +206,7 @@ export class EventStream {
     };
     switch (position.index) {
       case BEACON_INDEX: {
-        await this.view.renewKeys(node, height, signal);
-        const beacon = await this.view.acceptBeacon(node, parseData(BEACON), signal);
+        const beacon = await acceptBeacon({ view: this.view, node, signal }, parseData(BEACON));
         return { type: 'beacon', id, height, beacon };
       }
       case BLOCK_INDEX:

@@ -8,31 +8,32 @@ export {
   DervantaError,
   FormatError,
   NodeError,
+  NotAnchoredError,
   redactUrl,
   ResponseError,
   VerificationError,
   WalletError,
 } from './errors.js';
 export type { ChainEvent, DrawChange, StreamOptions, Topic } from './events.js';
-export { formatCheckpoint, parseBondRequest, parseCheckpoint, parseEvidence } from './files.js';
+export type { Quote } from './fees.js';
+export { parseBondRequest, parseEvidence } from './files.js';
 export type { ListOptions, Page, PagedList } from './paged-list.js';
 export type {
   Beacon,
   Certificate,
   CertifiedState,
-  ChainParameters,
-  Checkpoint,
-  Genesis,
   GroupKey,
   Header,
   LedgerSummary,
   MerkleRoot,
+  Prices,
   StateStatement,
   StateSummary,
   VoteKind,
 } from './schema/chain.js';
 export type { Hex } from './schema/codec.js';
 export type { Diagnosis, PauseReason, Shortfall, SyncProgress, Tally } from './schema/diagnosis.js';
+export type { ChainParameters, Genesis } from './schema/genesis.js';
 export { MAX_NAME_BYTES, MAX_PRIZE_COUNT } from './schema/ledger.js';
 export type {
   Account,
@@ -55,6 +56,7 @@ export type {
   Evidence,
   Operation,
   TransactionBody,
+  TransactionExtension,
 } from './schema/operation.js';
 export type { ApiError } from './schema/responses.js';
 export type { Block, Dkg, Group, NodeStatus, Validator } from './schema/views.js';
@@ -67,11 +69,20 @@ export {
   type Signer,
   type Transaction,
 } from './transaction.js';
+export type { BodyOptions } from './transaction-body.js';
+export {
+  type Checkpoint,
+  formatCheckpoint,
+  formatCheckpointText,
+  parseCheckpoint,
+} from './trust/checkpoint.js';
+export type { CheckpointStore } from './trust/checkpoint-store.js';
+export type { TrustOptions } from './trust/trust-root.js';
 export type { NodeOptions, UnverifiedReader } from './unverified.js';
 export type { GroupSelection, VerifiedBeacon } from './verify/beacon.js';
 export type { DrawOptions, DrawProgress, VerifiedDraw, VerifiedWinner } from './verify/draw.js';
 export { type DrawProofOptions, verifyDrawProof } from './verify/draw-proof.js';
 export type { VerifiedHeader } from './verify/header.js';
-export type { Verified } from './verify/proofs.js';
+export type { Verified, VerifiedReceipt } from './verify/proofs.js';
 export type { NumberedPurchase, TicketList } from './verify/ticket-list.js';
 export { Wallet } from './wallet.js';

@@ -1,7 +1,7 @@
 /** Signing and encoding of transactions. */
 
 import { ed25519 } from '@noble/curves/ed25519.js';
-import { bytesToHex, concatBytes, hexToBytes, randomBytes } from '@noble/hashes/utils.js';
+import { bytesToHex, concatBytes, hexToBytes } from '@noble/hashes/utils.js';
 import { encodeDomain, hashParts } from './crypto/hash.js';
 import {
   checkArgument,
@@ -12,11 +12,11 @@ import {
   U32,
 } from './schema/codec.js';
 import { type Operation, TRANSACTION_BODY, type TransactionBody } from './schema/operation.js';
+import { type BodyOptions, createBody } from './transaction-body.js';
 
-const FORMAT_VERSION = '01';
 const TRANSACTION_NAMESPACE = encodeDomain('dervanta/transaction');
-/** Salts below this value take at most 3 bytes as a varint. */
-const SALT_MODULUS = 2 ** 21;
+/** The values of a chain with the default parameters. */
+const DEFAULT_CONTEXT = { roundIntervalMs: 5000, prices: { spaceUnit: 1n, stateByte: 1n } };
 
 /** A signed transaction. `structuredClone` and IndexedDB preserve it. */
 export interface Transaction {
@@ -27,13 +27,16 @@ export interface Transaction {
 /** Returns the ID of `body` on the chain `chainId`. */
 export function computeTransactionId(chainId: Hex, body: TransactionBody): Hex {
   checkArgument('chainId', HASH, chainId);
-  return hashParts('dervanta/transaction-id', chainId, encodeValue(TRANSACTION_BODY, body));
+  const domain =
+    body.maxFee === undefined ? 'dervanta/transaction-id' : 'dervanta/transaction-id/2';
+  return hashParts(domain, chainId, encodeValue(TRANSACTION_BODY, body));
 }
 
 /** Returns the bytes that a node accepts for `transaction`. */
 export function encodeTransaction({ body, signature }: Transaction): Hex {
   const encodedBody = bytesToHex(encodeValue(TRANSACTION_BODY, body));
-  return FORMAT_VERSION + encodedBody + checkArgument('signature', ED25519_SIGNATURE, signature);
+  const format = body.maxFee === undefined ? '01' : '02';
+  return format + encodedBody + checkArgument('signature', ED25519_SIGNATURE, signature);
 }
 
 /** Signs `body` with the key of the Ed25519 `seed`. */
@@ -45,25 +48,32 @@ export function signBody(chainId: Hex, body: TransactionBody, seed: Uint8Array):
   return { body: structuredClone(body), signature: bytesToHex(ed25519.sign(message, seed)) };
 }
 
-/**
- * Signs for one account. `Wallet.createSigner` returns one.
- *
- * Equal bodies are one transaction. The salt is therefore a counter, which cannot repeat within
- * 2^21 transactions; its random start separates signers that share an account.
- */
+/** Signs for one account. `Wallet.createSigner` returns one. */
 export class Signer {
   readonly account: number;
   readonly #seed: Uint8Array;
-  #nextSalt = new DataView(randomBytes(4).buffer).getUint32(0);
 
   constructor(account: number, seed: Uint8Array) {
     this.account = checkArgument('account', U32, account);
     this.#seed = seed;
   }
 
-  /** Signs `operation` with the next salt. Each call creates a distinct transaction. */
-  signOperation(chainId: Hex, expiry: number, operation: Operation): Transaction {
-    const salt = this.#nextSalt++ % SALT_MODULUS;
-    return signBody(chainId, { sender: this.account, expiry, salt, operation }, this.#seed);
+  /** Signs `body`, whose sender must be this account. */
+  signBody(chainId: Hex, body: TransactionBody): Transaction {
+    return signBody(chainId, body, this.#seed);
+  }
+
+  /** Signs `operation` offline. The default maximum fee assumes that both prices are 1. */
+  signOperation(
+    chainId: Hex,
+    expiry: number,
+    operation: Operation,
+    options: Omit<BodyOptions, 'expiry'> = {},
+  ): Transaction {
+    const context = { ...DEFAULT_CONTEXT, height: expiry };
+    return this.signBody(
+      chainId,
+      createBody(this.account, operation, context, { ...options, expiry }),
+    );
   }
 }

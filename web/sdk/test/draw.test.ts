@@ -17,6 +17,10 @@ const DRAW: Draw = {
   purchaseCount: 9_999_999,
   ticketListHash: '00'.repeat(32),
   status: { type: 'open' },
+  ticketListFormat: 'tree',
+  statusHeight: 1,
+  openTimeMs: 1,
+  deposit: 0n,
 };
 
 test('a draw is active until a block reaches its close time', () => {

@@ -20,18 +20,7 @@ const [transfer, otherTransfer] = [
   await applyOperation(seller, TRANSFER),
 ];
 
-/** A proposer may omit the state signature that verifies its parent's header. */
-async function findCertifiedHeight(): Promise<number> {
-  for await (const { unverifiedBlock } of honestClient.streamEvents({
-    topics: ['block'],
-    after: 1,
-  })) {
-    if (unverifiedBlock.header?.parentStateSignature) return unverifiedBlock.height - 1;
-  }
-  throw new Error('the stream ended');
-}
-
-const certifiedHeight = await findCertifiedHeight();
+const HEADER_HEIGHT = 2;
 
 // The first healthy endpoint is selected, so every call starts at the proxy.
 beforeEach(() => void vi.spyOn(Math, 'random').mockReturnValue(0));
@@ -60,7 +49,7 @@ const READS = {
   items: async (client: Client) => (await client.getItem(0)).value,
   receipts: (client: Client) => client.getReceipt(transfer.id, transfer.transaction.body),
   beacons: (client: Client) => client.getBeacon(3),
-  blocks: (client: Client) => client.getHeader(certifiedHeight),
+  blocks: (client: Client) => client.getHeader(HEADER_HEIGHT),
   transactions: (client: Client) => client.getTransactionBody(transfer.id),
   tickets: async (client: Client) => (await client.verifyDraw(drawId)).winners,
 };
@@ -94,7 +83,7 @@ describe.each<[string, keyof typeof READS, ProxyHandler, string]>([
     'invalid_certificate',
   ],
   ['proof of another account', 'accounts', forwardTo('/v1/accounts/2?proof=true'), 'wrong_leaf'],
-  ['missing proof', 'accounts', forwardTo('/v1/accounts/50'), 'invalid_response'],
+  ['missing proof', 'accounts', forwardTo('/v1/accounts/50'), 'missing_field'],
   ['denied account', 'accounts', answerWithError(404, 'not_found'), 'missing_field'],
   ['changed owner', 'items', changeField('/proof/record/leaf/0/owner/account'), 'invalid_path'],
   ['changed receipt', 'receipts', sendChangedReceipt, 'invalid_path'],
@@ -132,7 +121,7 @@ describe.each<[string, keyof typeof READS, ProxyHandler, string]>([
 });
 
 test('verifies the unchanged header and transaction body', async () => {
-  const { blockId, header } = await honestClient.unverified.getBlock(certifiedHeight);
+  const { blockId, header } = await honestClient.unverified.getBlock(HEADER_HEIGHT);
   expect(await READS.blocks(honestClient)).toEqual({ ...header, blockId });
   expect(await READS.transactions(honestClient)).toEqual(transfer.transaction.body);
 });
@@ -210,7 +199,7 @@ describe('sending', () => {
   });
 
   test.each<[string, RegExp, ProxyHandler]>([
-    ['false_refusal', /transactions/, answerWithError(400, 'insufficient_fee')],
+    ['false_refusal', /transactions/, answerWithError(400, 'insufficient_fee', 1_000_000)],
     [
       'invalid_path',
       /receipts/,

@@ -4,6 +4,7 @@ import { readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { describe, expect, onTestFinished, test, vi } from 'vitest';
 import {
+  type BodyOptions,
   FormatError,
   type Operation,
   parseBondRequest,
@@ -47,6 +48,7 @@ describe.concurrent('operations', () => {
     expect((await client.getAccount(id)).value).toEqual(account);
     expect(await client.getReceipt(result.id)).toEqual({
       height: result.height,
+      fee: FEE,
       value: { type: 'applied', created: { type: 'nothing' } },
     });
     expect(await collectElements(unverified.listAccountsByKey(wallet.publicKey))).toEqual([
@@ -68,9 +70,10 @@ describe.concurrent('operations', () => {
     const item = await createRecord(seller, { type: 'mint_item', name });
     const getItem = async () => (await client.getItem(item)).value;
     await applyOperation(seller, { type: 'list_item', item, price: 2n ** 63n });
-    expect(await collectElements(unverified.listListings())).toEqual([
-      { id: item, ...(await getItem()) },
-    ]);
+    expect(await collectElements(unverified.listListings())).toContainEqual({
+      id: item,
+      ...(await getItem()),
+    });
     await applyOperation(seller, { type: 'cancel_listing', item });
     const purchase = { type: 'buy_item', item, price: 70n } as const;
     expect(await client.executeOperation(buyer, purchase)).toMatchObject({
@@ -85,10 +88,55 @@ describe.concurrent('operations', () => {
       name,
       issuer: 0,
       price: null,
+      listingSequence: 0,
       owner: { type: 'account', id: 50 },
     });
     const items = await collectElements(unverified.listAccountItems(50, { limit: 1 }));
     expect(items.map(({ id }) => id)).toEqual([50, 150, item]);
+  });
+
+  test('keeps the newer of two listings that arrive in reverse order, and burns the item', async () => {
+    const item = await createRecord(seller, { type: 'mint_item', name: 'Shield' });
+    const olderListing = await client.signOperation(seller, { type: 'list_item', item, price: 1n });
+    await applyOperation(seller, { type: 'list_item', item, price: 1000n });
+    expect(await client.sendTransaction(olderListing)).toMatchObject({ failure: 'stale_listing' });
+    expect((await client.getItem(item)).value.price).toBe(1000n);
+    await applyOperation(seller, { type: 'burn_item', item });
+    expect((await client.getItem(item)).value.owner).toEqual({ type: 'burned' });
+  });
+
+  test.each<[string, Operation, BodyOptions]>([
+    ['a transfer', TRANSFER, {}],
+    ['a long memo', TRANSFER, { memo: 'é'.repeat(128) }],
+    ['a distant expiry', TRANSFER, { expiry: 10_000 }],
+    [
+      'an account',
+      { type: 'create_account', publicKey: Wallet.generate().publicKey, amount: 0n },
+      {},
+    ],
+    ['an item', { type: 'mint_item', name: '剣' }, {}],
+    ['a draw', describeDraw(7), {}],
+  ])('quotes the fee of %s', async (_, operation, options) => {
+    const { fee, maxFee, deposit } = await client.quoteOperation(0, operation, options);
+    const result = await client.executeOperation(seller, operation, options);
+    expect(result).toMatchObject({ status: 'applied', fee, transaction: { body: { maxFee } } });
+    expect(await client.getTransactionBody(result.id)).toEqual(result.transaction.body);
+    if (result.status === 'applied' && result.created.type === 'draw') {
+      expect((await client.getDraw(result.created.id)).value.deposit).toBe(deposit);
+    }
+  });
+
+  test('reports the refusal of a maximum fee below the price', async () => {
+    expect(await client.executeOperation(seller, TRANSFER, { maxFee: 0n })).toMatchObject({
+      error: { code: 'fee_too_low' },
+    });
+  });
+
+  test('does not sign a draw with more prizes than tickets', async () => {
+    const { prizes, ...terms } = describeDraw(1);
+    await expect(
+      client.signOperation(seller, { ...terms, prizes: [...prizes, ...prizes] }),
+    ).rejects.toThrow('operation.prizes: expected at most ticketCap (1) prizes');
   });
 
   test('cancels a draw, which then has no winners', async () => {
@@ -280,4 +328,15 @@ describe('with a wrong local clock', () => {
     const timeMs = await (await connectClient()).getChainTimeMs();
     expect(Math.abs(timeMs - getTrueTimeMs())).toBeLessThan(15_000);
   });
+});
+
+test('reads a final receipt with one request while blocks arrive', async () => {
+  const { id, height } = await applyOperation(seller, TRANSFER);
+  const other = await connectClient({ endpoints: devnet.endpoints.slice(0, 1) });
+  await other.getReceipt(id);
+  const fetchSpy = vi.spyOn(globalThis, 'fetch');
+  onTestFinished(() => fetchSpy.mockRestore());
+  let readCount = 0;
+  for (; other.highestHeight < height + 5; readCount++) await other.getReceipt(id);
+  expect(fetchSpy).toHaveBeenCalledTimes(readCount);
 });

@@ -10,7 +10,12 @@ import { startDevnet } from './support/devnet.js';
 const PACKAGE_DIRECTORY = fileURLToPath(new URL('..', import.meta.url));
 
 async function runProgram(directory: string, program: string, ...programArguments: string[]) {
-  return (await promisify(execFile)(program, programArguments, { cwd: directory })).stdout;
+  return (
+    await promisify(execFile)(program, programArguments, {
+      cwd: directory,
+      env: { ...process.env, XDG_STATE_HOME: directory },
+    })
+  ).stdout;
 }
 
 test('runs the example from the packed archive in an empty project', async () => {

@@ -1,24 +1,39 @@
 /** Each proof of the shared vectors, and each modified copy, gets the Rust verifier's verdict. */
 
-import { describe, expect, test } from 'vitest';
-import { DervantaError, type DrawProgress, verifyDrawProof } from '../src/index.js';
-import { CHECKPOINT, LEDGER_SUMMARY } from '../src/schema/chain.js';
-import { defineOptional, HASH, U32, U53 } from '../src/schema/codec.js';
+import { afterEach, beforeEach, describe, expect, test, vi } from 'vitest';
 import {
-  ACCOUNT_TABLE,
-  defineLeafProof,
-  EXPIRY_PROOF,
-  ITEM_TABLE,
-  RECEIPT_PROOF,
-  type Table,
-} from '../src/schema/proofs.js';
-import { verifyExpiry, verifyReceipt, verifyRecord } from '../src/verify/proofs.js';
+  DervantaError,
+  type DrawProgress,
+  formatCheckpointText,
+  verifyDrawProof,
+} from '../src/index.js';
+import { BEACON, CERTIFIED_STATE, LEDGER_SUMMARY, MERKLE_ROOT } from '../src/schema/chain.js';
+import { HASH, U32, U53 } from '../src/schema/codec.js';
+import { GENESIS } from '../src/schema/genesis.js';
+import { BEACON_PROOF, EXPIRY_PROOF, RECEIPT_PROOF } from '../src/schema/history.js';
+import { KEY_PATH } from '../src/schema/key-path.js';
+import { ACCOUNT_TABLE, defineLeafProof, ITEM_TABLE, type Table } from '../src/schema/proofs.js';
+import { CHECKPOINT, createGenesisCheckpoint } from '../src/trust/checkpoint.js';
+import { TrustedKeys } from '../src/trust/trusted-keys.js';
+import { verifyBeaconProof } from '../src/verify/beacon.js';
+import { computeChainId } from '../src/verify/genesis.js';
+import { checkHeight, verifyExpiry, verifyReceipt, verifyRecord } from '../src/verify/proofs.js';
 import { modifyJson, mutateScalar } from './support/json.js';
 import { type ProofCase, VECTORS } from './support/vectors.js';
 
 type Input = ProofCase['input'];
 
+/** The codes that have another name in the Rust SDK. */
+const RUST_CODES = new Map([
+  ['trust_expired', 'expired'],
+  ['wrong_block', 'disconnected_header'],
+]);
 const LEDGER = LEDGER_SUMMARY.parse(VECTORS.proofs.ledger);
+const HISTORY_ROOT = MERKLE_ROOT.parse(VECTORS.proofs.history_root);
+const TRUST_GENESIS = GENESIS.parse(VECTORS.trust.genesis);
+const TRUST_CHAIN_ID = computeChainId(TRUST_GENESIS);
+
+afterEach(() => void vi.useRealTimers());
 
 function verifyTableInput<R>(table: Table<R>, { index, proof }: Input) {
   return verifyRecord(LEDGER, table, U32.parse(index), defineLeafProof(table.leaf).parse(proof));
@@ -28,18 +43,38 @@ const VERIFIERS = {
   account: (input: Input) => verifyTableInput(ACCOUNT_TABLE, input),
   item: (input: Input) => verifyTableInput(ITEM_TABLE, input),
   receipt: ({ id, proof }: Input) =>
-    verifyReceipt(LEDGER, HASH.parse(id), RECEIPT_PROOF.parse(proof)),
+    verifyReceipt(HISTORY_ROOT, HASH.parse(id), RECEIPT_PROOF.parse(proof)),
   expiry: ({ id, expiry, proof }: Input) =>
-    verifyExpiry(LEDGER, HASH.parse(id), U53.parse(expiry), EXPIRY_PROOF.parse(proof)),
-  draw: (input: Input) =>
-    verifyDrawProof(JSON.stringify(input.proof), {
+    verifyExpiry(HISTORY_ROOT, HASH.parse(id), U53.parse(expiry), EXPIRY_PROOF.parse(proof)),
+  draw(input: Input) {
+    vi.setSystemTime(U53.parse(input.now_ms));
+    return verifyDrawProof(JSON.stringify(input.proof), {
       chainId: HASH.parse(input.chain_id),
-      checkpoint: defineOptional(CHECKPOINT).parse(input.checkpoint) ?? undefined,
-    }),
+      checkpoint: input.checkpoint === null ? undefined : CHECKPOINT.parse(input.checkpoint),
+    });
+  },
+  async key_path(input: Input) {
+    const [checkpoint, nowMs] = [CHECKPOINT.parse(input.checkpoint), U53.parse(input.now_ms)];
+    const keys = new TrustedKeys(TRUST_CHAIN_ID, TRUST_GENESIS, checkpoint);
+    await keys.applyKeyPath(checkpoint, KEY_PATH.parse(input.path), nowMs);
+    keys.verifyState(CERTIFIED_STATE.parse(input.state), nowMs);
+  },
+  version1_beacon(input: Input) {
+    const [beacon, proof] = [BEACON.parse(input.beacon), BEACON_PROOF.parse(input.proof)];
+    checkHeight(U53.parse(input.height), beacon.height);
+    const root = MERKLE_ROOT.parse(VECTORS.trust.version1_beacon.history_root);
+    return verifyBeaconProof(TRUST_CHAIN_ID, root, proof, beacon);
+  },
 };
 
+test('computes the checkpoint of genesis', () => {
+  expect(formatCheckpointText(createGenesisCheckpoint(TRUST_CHAIN_ID, TRUST_GENESIS))).toBe(
+    VECTORS.trust.genesis_checkpoint,
+  );
+});
+
 describe.each(Object.keys(VERIFIERS) as (keyof typeof VERIFIERS)[])('%s proof', (kind) => {
-  const { input, mutations, variants } = VECTORS.proofs[kind];
+  const { input, mutations, variants } = { ...VECTORS.proofs, ...VECTORS.trust }[kind];
 
   async function getVerdict(modify: (input: Input) => void): Promise<string> {
     const copy = structuredClone(input);
@@ -48,7 +83,8 @@ describe.each(Object.keys(VERIFIERS) as (keyof typeof VERIFIERS)[])('%s proof', 
       await VERIFIERS[kind](copy);
       return 'valid';
     } catch (error) {
-      if (error instanceof DervantaError) return error.code as string;
+      if (error instanceof DervantaError)
+        return RUST_CODES.get(String(error.code)) ?? String(error.code);
       throw error;
     }
   }
@@ -77,7 +113,8 @@ describe.each(Object.keys(VERIFIERS) as (keyof typeof VERIFIERS)[])('%s proof', 
 });
 
 describe('verifyDrawProof', () => {
-  const { chain_id, proof } = VECTORS.proofs.draw.input;
+  const { chain_id, now_ms, proof } = VECTORS.proofs.draw.input;
+  beforeEach(() => void vi.setSystemTime(U53.parse(now_ms)));
   const [chainId, text] = [HASH.parse(chain_id), JSON.stringify(proof, null, 2)];
 
   test('reads a file with a byte order mark and CRLF, and reports each stage', async () => {

@@ -4,10 +4,10 @@ import { expect, test } from 'vitest';
 import { ChainView } from '../src/chain-view.js';
 import type { Draw, Purchase } from '../src/index.js';
 import { NodeClient } from '../src/network/node-client.js';
-import { fetchTicketPages } from '../src/reads.js';
-import { GENESIS } from '../src/schema/chain.js';
+import { fetchTicketPages } from '../src/reads/records.js';
+import { GENESIS } from '../src/schema/genesis.js';
 import { HASH } from '../src/schema/codec.js';
-import { KeyHistory } from '../src/verify/key-history.js';
+import { TrustRoot } from '../src/trust/trust-root.js';
 import { collectElements } from './support/fixture.js';
 import { startProxy } from './support/proxy.js';
 import { VECTORS } from './support/vectors.js';
@@ -27,7 +27,7 @@ async function downloadPurchases(failingCursor?: number): Promise<Purchase[]> {
     return Response.json({ purchases });
   });
   const { chain_id, genesis } = VECTORS.proofs.draw.input.proof as Record<string, unknown>;
-  const view = new ChainView(new KeyHistory(HASH.parse(chain_id), GENESIS.parse(genesis)), {});
+  const view = new ChainView(new TrustRoot(HASH.parse(chain_id), GENESIS.parse(genesis), {}), {});
   const attempt = {
     view,
     node: new NodeClient(endpoint, 60_000),

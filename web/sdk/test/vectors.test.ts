@@ -43,9 +43,13 @@ test.each(VECTORS.samples)('samples below $bound', ({ seed, bound, values }) => 
 });
 
 test.each(VECTORS.winners)('selects the winners of draw $draw_id', (vector) => {
-  const tickets = new TicketList();
-  tickets.appendPurchases(vector.purchases.map((json) => PURCHASE.parse(json)));
-  expect(tickets.hash).toBe(vector.ticket_list_hash);
+  const [tickets, chainedTickets] = [new TicketList('tree'), new TicketList('chain')];
+  const purchases = vector.purchases.map((json) => PURCHASE.parse(json));
+  for (const list of [tickets, chainedTickets]) list.appendPurchases(purchases);
+  expect([tickets.hash, chainedTickets.hash]).toEqual([
+    vector.ticket_list_root,
+    vector.ticket_list_hash,
+  ]);
   const { winners } = selectWinners(vector.randomness, vector.draw_id, tickets, vector.prize_count);
   expect(winners).toMatchObject(vector.winners);
 });
@@ -70,7 +74,8 @@ describe('transactions', () => {
   });
 
   test.each(VECTORS.malformed_operations)('rejects malformed operation %#', (operation) => {
-    expect(() => OPERATION.parse(operation)).toThrow(FormatError);
+    const signer = Wallet.importSeed(seed, 0).createSigner();
+    expect(() => signer.signOperation(chainId, 1, OPERATION.parse(operation))).toThrow(FormatError);
   });
 
   test.each(VECTORS.outcomes)('encodes the outcome $outcome', ({ outcome, encoding }) => {

@@ -40,14 +40,12 @@ test('hides the seed from logs and JSON', () => {
   expect(JSON.parse(JSON.stringify(wallet))).toEqual({ publicKey: wallet.publicKey, account: 7 });
 });
 
-test('signs equal operations with distinct salts of at most three bytes', () => {
-  const signer = wallet.createSigner();
+test('gives equal operations of separate signers consecutive salts, which cannot collide', () => {
   const salts = Array.from(
     { length: 20 },
-    () => signer.signOperation(SEED, 1, { type: 'cancel_draw', draw: 0 }).body.salt,
+    () => wallet.createSigner().signOperation(SEED, 1, { type: 'cancel_draw', draw: 0 }).body.salt,
   );
-  expect(new Set(salts).size).toBe(20);
-  expect(Math.max(...salts)).toBeLessThan(2 ** 21);
+  expect(salts.map((salt) => salt - (salts[0] ?? 0))).toEqual([...salts.keys()]);
 });
 
 test('has no signer without an account', () => {

@@ -92,6 +92,7 @@ impl Configuration {
                     .upgrade_notice_period
                     .unwrap_or(defaults.upgrade_notice_period),
                 ejection_penalty: Amount(bond.0 / 100),
+                recent_draw_bytes: flags.recent_draw_bytes.unwrap_or(defaults.recent_draw_bytes),
                 ..defaults
             },
         };
@@ -150,6 +151,7 @@ impl Configuration {
             flags.max_key_setup_bytes,
             parameters.max_key_setup_bytes,
         )?;
+        check_flag("--recent-draw-bytes", flags.recent_draw_bytes, parameters.recent_draw_bytes)?;
         check_flag("--bond", flags.bond, parameters.bond)?;
         check_flag("--evidence-period", flags.evidence_period, parameters.evidence_period)?;
         check_flag(

@@ -149,6 +149,10 @@ pub struct ChainFlags {
     #[arg(long, value_name = "COINS")]
     pub bond: Option<Amount>,
 
+    /// Bytes of finished draws that the state retains; archives prove older ones [default: 8388608]
+    #[arg(long, value_name = "N")]
+    pub recent_draw_bytes: Option<u32>,
+
     /// Heights for which an offence can be proved and a bond stays locked [default: 120960]
     #[arg(long, value_name = "N")]
     pub evidence_period: Option<u64>,

@@ -9,6 +9,7 @@ export type FailureKind =
   | 'not_indexed'
   | 'false_answer'
   | 'trust_expired'
+  | 'wrong_clock'
   | 'invalid_input'
   | 'unavailable';
 
@@ -21,12 +22,11 @@ const KIND_BY_CODE = new Map<string, FailureKind>([
   ['invalid_request', 'invalid_input'],
 ]);
 
-/** The failed checks that an honest node can cause, by lag or by pruning. */
+/** The failed checks that a true answer can cause. */
 const KIND_BY_BENIGN_CODE = new Map<string, FailureKind>([
   ['stale_state', 'unavailable'],
   ['height_below_minimum', 'unavailable'],
-  ['obsolete_state', 'unavailable'],
-  ['unknown_keys', 'pruned'],
+  ['clock_behind', 'wrong_clock'],
   ['trust_expired', 'trust_expired'],
 ]);
 
@@ -51,6 +51,8 @@ export function getRootCause(error: unknown): unknown {
 export function classifyFailure(error: unknown): FailureKind {
   if (error instanceof ClientError && error.code === 'not_found') return 'absent';
   const cause = getRootCause(error);
+  if (cause instanceof ClientError && cause.code === 'checkpoint_unavailable')
+    return 'trust_expired';
   if (error instanceof FormatError) return 'invalid_input';
   // A node chooses the code of its own errors, so it must not be taken for that of a check.
   if (cause instanceof VerificationError)

@@ -9,7 +9,7 @@ import { computed, type Signal, signal } from '@preact/signals';
 
 import type { Config } from '../config.js';
 import { waitForDelay } from '../timing.js';
-import { isFalseAnswer } from './failure.js';
+import { classifyFailure, isFalseAnswer } from './failure.js';
 import { explainStall, fetchDiagnoses, type Health } from './health.js';
 
 /** Number of heights in the live feed. */
@@ -50,6 +50,8 @@ export class ChainMonitor {
   });
   /** Time by which the newest block is ahead of the device's clock, if that exceeds the allowance. */
   readonly clockLagMs = signal<number | undefined>(undefined);
+  /** The error by which the root of trust or the device's clock prevents every verification. */
+  readonly trustFailure = signal<unknown>(undefined);
   /** Values of `performance.now()`: when `state` last changed, and when that last showed progress. */
   #arrivalTimeMs = 0;
   #progressTimeMs = -Infinity;
@@ -63,13 +65,19 @@ export class ChainMonitor {
   ) {}
 
   /** Connects to the configured chain, and starts to follow it. */
-  static async connect({ chainId, endpoints, checkpoint }: Config): Promise<ChainMonitor> {
+  static async connect({
+    chainId,
+    endpoints,
+    checkpoint,
+    checkpointUrl,
+  }: Config): Promise<ChainMonitor> {
     const health = signal<Health>({ type: 'running' });
     const lastFalseAnswer = signal<FalseAnswer | undefined>(undefined);
     const client = await Client.connect({
       chainId,
       endpoints,
       checkpoint,
+      checkpointUrl,
       // An old state is acceptable only while a notice says that it is old.
       allowStale: () => health.peek().type !== 'running',
       onEndpointError: (endpoint, error) => {
@@ -83,7 +91,11 @@ export class ChainMonitor {
 
   /** Reads and publishes the current state. A failure appears in `health` instead of throwing. */
   async refreshState(): Promise<void> {
-    const state = await this.client.getState().catch(() => undefined);
+    const state = await this.client.getState().catch((error: unknown) => {
+      const kind = classifyFailure(error);
+      if (kind === 'trust_expired' || kind === 'wrong_clock') this.trustFailure.value = error;
+    });
+    if (state) this.trustFailure.value = undefined;
     const height = this.height.peek();
     if (!state || state.height <= (height ?? -1)) return;
     // The first state of a paused chain is no evidence of progress.

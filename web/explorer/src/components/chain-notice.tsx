@@ -2,6 +2,7 @@ import type { PauseReason } from '@dervanta/sdk';
 
 import { useExplorer } from '../context.js';
 import { formatDuration, formatNumber } from '../text/format.js';
+import { FailureNotice } from './query-view.js';
 import { Notice } from './status.js';
 import { RelativeTime } from './values.js';
 
@@ -20,9 +21,23 @@ const TEXT_BY_REASON: Record<PauseReason, string> = {
 /** Says why the verified state does not advance. It is empty while it does. */
 export function ChainNotice() {
   const { monitor } = useExplorer();
-  const [health, clockLagMs] = [monitor.health.value, monitor.clockLagMs.value];
+  const error = monitor.trustFailure.value;
   return (
     <section class="chain-notice container" aria-label="Network status" aria-live="polite">
+      {error === undefined ? (
+        <HealthNotice />
+      ) : (
+        <FailureNotice error={error} onRetry={() => location.reload()} />
+      )}
+    </section>
+  );
+}
+
+function HealthNotice() {
+  const { monitor } = useExplorer();
+  const [health, clockLagMs] = [monitor.health.value, monitor.clockLagMs.value];
+  return (
+    <>
       {health.type === 'paused' && (
         <Notice tone="warning" title="The chain is paused">
           <p>
@@ -64,7 +79,7 @@ export function ChainNotice() {
           </p>
         </Notice>
       )}
-    </section>
+    </>
   );
 }
 

@@ -26,6 +26,10 @@ const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
   close_time_passed: 'The closing time has passed',
   not_draw_creator: 'The sender did not create the draw',
   draw_has_tickets: 'The draw has already sold a ticket',
+  fee_below_price: 'The price of the block exceeded the maximum fee',
+  stale_listing: 'A newer listing or cancellation of the item is already final',
+  state_full: 'The ledger has no space for a new record',
+  block_limit_exceeded: 'The block had reached its limit of such operations',
 };
 
 /** Describes `operation` in one line. */
@@ -66,6 +70,12 @@ export function OperationSummary({ operation }: { operation: Operation }) {
       return (
         <>
           Cancel the listing of <IndexLink kind="item" index={operation.item} />
+        </>
+      );
+    case 'burn_item':
+      return (
+        <>
+          Burn <IndexLink kind="item" index={operation.item} />
         </>
       );
     case 'buy_item':

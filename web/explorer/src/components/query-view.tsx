@@ -35,7 +35,12 @@ const APPEARANCE_BY_KIND: Record<FailureKind, { tone: Tone; title: string; text?
   trust_expired: {
     tone: 'danger',
     title: 'The trusted keys are too old',
-    text: 'Reload the page. If this remains, the site needs a newer checkpoint in /config.json.',
+    text: 'Check the date of your device, and reload the page. If this remains, the site supplies no current checkpoint.',
+  },
+  wrong_clock: {
+    tone: 'danger',
+    title: 'Check the clock of your device',
+    text: 'It is over an hour behind the chain, so your browser cannot tell which keys are current.',
   },
   invalid_input: { tone: 'neutral', title: 'Invalid request' },
   false_answer: { tone: 'danger', title: 'Verification failed' },

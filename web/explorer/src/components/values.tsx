@@ -1,4 +1,4 @@
-import type { Hex, Owner, Prize } from '@dervanta/sdk';
+import type { Hex, Owner, Prize, VerifiedBeacon } from '@dervanta/sdk';
 import { useEffect, useState } from 'preact/hooks';
 
 import { useExplorer } from '../context.js';
@@ -7,6 +7,7 @@ import type { IndexKind } from '../text/parse.js';
 import { sanitizeName } from '../text/sanitize.js';
 import { Icon } from './icon.js';
 import { Fact } from './layout.js';
+import { TrustBadge } from './status.js';
 
 const CLOCK_INTERVAL_MS = 1000;
 
@@ -43,7 +44,23 @@ export function StateHeightFact({ height }: { height: number }) {
   );
 }
 
+/** The group that signed `beacon`. Under protocol version 1, only its key is proven, not its ID. */
+export function SignerLink({ beacon }: { beacon: VerifiedBeacon }) {
+  return (
+    <>
+      <IndexLink kind="group" index={beacon.groupId} />
+      {!beacon.selection && (
+        <>
+          {' '}
+          <TrustBadge trust="reported" />
+        </>
+      )}
+    </>
+  );
+}
+
 export function OwnerLink({ owner }: { owner: Owner }) {
+  if (owner.type === 'burned') return <>Nobody</>;
   if (owner.type === 'account') return <IndexLink kind="address" index={owner.id} />;
   return (
     <>

@@ -4,7 +4,7 @@ import { useHeightQuery } from '../chain/use-query.js';
 import { Fact, HeightLinks, Page, Section } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
 import { EmptyState } from '../components/status.js';
-import { HexValue, IndexLink } from '../components/values.js';
+import { HexValue, IndexLink, SignerLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCount, formatNumber } from '../text/format.js';
 
@@ -41,8 +41,9 @@ function BeaconFacts(beacon: VerifiedBeacon) {
           <IndexLink kind="block" index={beacon.height} isBare />
         </Fact>
         <Fact label="Signed by">
-          <IndexLink kind="group" index={beacon.groupId} />, which the previous beacon selected
-          among {formatCount(beacon.selection.activeGroupCount, 'group')}
+          <SignerLink beacon={beacon} />
+          {beacon.selection &&
+            `, which the previous beacon selected among ${formatCount(beacon.selection.activeGroupCount, 'group')}`}
         </Fact>
         <Fact label="Group key">
           <HexValue hex={beacon.groupPublicKey} label="group key" />

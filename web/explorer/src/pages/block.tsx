@@ -7,7 +7,7 @@ import { TransactionRow } from '../components/operation.js';
 import { PagedView } from '../components/paged-view.js';
 import { FailureNotice, QueryView } from '../components/query-view.js';
 import { EmptyState } from '../components/status.js';
-import { HexValue, IndexLink, RelativeTime } from '../components/values.js';
+import { HexValue, IndexLink, RelativeTime, SignerLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins, formatCount, formatNumber, formatTimestamp } from '../text/format.js';
 
@@ -57,14 +57,10 @@ function BlockView({ height }: { height: number }) {
   );
 }
 
-/** Shows the node's `block` as reported, until the next block lets the browser verify it. */
+/** Shows the node's `block` as reported, until the browser has verified its header. */
 function BlockHeader({ height, block }: { height: number; block: Block }) {
-  const { client, monitor } = useExplorer();
-  const hasNextBlock = (monitor.height.value ?? 0) > height;
-  const query = useQuery(
-    async (signal) => (hasNextBlock ? client.getHeader(height, { signal }) : undefined),
-    [height, hasNextBlock],
-  );
+  const { client } = useExplorer();
+  const query = useQuery((signal) => client.getHeader(height, { signal }), [height]);
   if (query.status === 'failed' && classifyFailure(query.error) === 'false_answer') {
     return <FailureNotice error={query.error} onRetry={query.retryQuery} />;
   }
@@ -106,13 +102,13 @@ function BlockBeacon({ height }: { height: number }) {
       }
     >
       <QueryView query={query}>
-        {({ randomness, groupId }) => (
+        {(beacon) => (
           <dl class="facts">
             <Fact label="Randomness">
-              <HexValue hex={randomness} label="randomness" />
+              <HexValue hex={beacon.randomness} label="randomness" />
             </Fact>
             <Fact label="Signed by">
-              <IndexLink kind="group" index={groupId} />
+              <SignerLink beacon={beacon} />
             </Fact>
           </dl>
         )}

@@ -7,7 +7,7 @@ import { Icon } from '../components/icon.js';
 import { Section } from '../components/layout.js';
 import { FailureNotice } from '../components/query-view.js';
 import { Notice } from '../components/status.js';
-import { IndexLink } from '../components/values.js';
+import { IndexLink, SignerLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCount, formatNumber, formatTickets } from '../text/format.js';
 import { getErrorMessage } from '../text/sanitize.js';
@@ -91,9 +91,10 @@ function Steps(result: VerifiedDraw) {
   return (
     <ol class="steps">
       <Step title="Group key" value={beacon.groupPublicKey}>
-        The previous beacon selects <IndexLink kind="group" index={beacon.groupId} /> among{' '}
-        {formatCount(beacon.selection.activeGroupCount, 'active group')}. Its key follows from the
-        keys that this site pins.
+        The previous beacon selects <SignerLink beacon={beacon} />
+        {beacon.selection &&
+          ` among ${formatCount(beacon.selection.activeGroupCount, 'active group')}`}
+        . The history in the current certified state proves its key.
       </Step>
       <Step title="Beacon signature" value={beacon.signature}>
         The first after the draw closed is <IndexLink kind="beacon" index={beacon.height} />. Its

@@ -19,17 +19,14 @@ export function GroupPage({ index }: { index: number }) {
   const { client } = useExplorer();
   const query = useQuery(
     (signal) =>
-      Promise.all([
-        client.unverified.getGroup(index, { signal }),
-        client.exportCheckpoint({ signal }),
-      ]),
+      Promise.all([client.unverified.getGroup(index, { signal }), client.getGroupKeys({ signal })]),
     [index],
   );
   return (
     <Page title={`Group ${formatNumber(index)}`} subtitle={GROUP_DESCRIPTION}>
       <QueryView query={query}>
-        {([group, checkpoint]) => {
-          const activeKey = checkpoint.groupKeys.find(({ groupId }) => groupId === index);
+        {([group, keys]) => {
+          const activeKey = keys.value.find(({ groupId }) => groupId === index);
           return (
             <>
               <Section title="Key" trust={activeKey ? 'verified' : 'reported'}>

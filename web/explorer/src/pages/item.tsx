@@ -20,44 +20,51 @@ export function ItemPage({ index }: { index: number }) {
   if (acceptedPrice === null && price !== null) setAcceptedPrice(price);
   const account = player?.account.value;
   const title = `Item ${formatNumber(index)}`;
-  const header = query.status === 'ready' && {
-    heading: <Name name={query.value.value.name} />,
-    subtitle: title,
-    emblem: <Emblem index={index} />,
-  };
+  const header = query.status === 'ready' &&
+    query.value.value.owner.type !== 'burned' && {
+      heading: <Name name={query.value.value.name} />,
+      subtitle: title,
+      emblem: <Emblem index={index} />,
+    };
   return (
     <Page title={title} {...header}>
       <QueryView query={query}>
-        {({ height, value: item }) => (
-          <div class="columns">
-            <Section title="Ownership" trust="verified">
-              <dl class="facts">
-                <Fact label="Owner">
-                  <OwnerLink owner={item.owner} />
-                </Fact>
-                <Fact label="Price">
-                  {item.price === null ? 'Not for sale' : formatCoins(item.price)}
-                </Fact>
-                <Fact label="Minted by">
-                  <IndexLink kind="address" index={item.issuer} />
-                </Fact>
-                <StateHeightFact height={height} />
-              </dl>
+        {({ height, value: item }) =>
+          item.owner.type === 'burned' ? (
+            <Section title="Burned" trust="verified">
+              <p>Its owner has destroyed this item.</p>
             </Section>
-            {item.owner.type === 'account' && item.owner.id === account ? (
-              <OwnerActions item={index} isListed={item.price !== null} />
-            ) : (
-              item.price !== null && (
-                <Purchase
-                  item={index}
-                  price={item.price}
-                  acceptedPrice={acceptedPrice ?? item.price}
-                  onAccept={setAcceptedPrice}
-                />
-              )
-            )}
-          </div>
-        )}
+          ) : (
+            <div class="columns">
+              <Section title="Ownership" trust="verified">
+                <dl class="facts">
+                  <Fact label="Owner">
+                    <OwnerLink owner={item.owner} />
+                  </Fact>
+                  <Fact label="Price">
+                    {item.price === null ? 'Not for sale' : formatCoins(item.price)}
+                  </Fact>
+                  <Fact label="Minted by">
+                    <IndexLink kind="address" index={item.issuer} />
+                  </Fact>
+                  <StateHeightFact height={height} />
+                </dl>
+              </Section>
+              {item.owner.type === 'account' && item.owner.id === account ? (
+                <OwnerActions item={index} isListed={item.price !== null} />
+              ) : (
+                item.price !== null && (
+                  <Purchase
+                    item={index}
+                    price={item.price}
+                    acceptedPrice={acceptedPrice ?? item.price}
+                    onAccept={setAcceptedPrice}
+                  />
+                )
+              )}
+            </div>
+          )
+        }
       </QueryView>
     </Page>
   );

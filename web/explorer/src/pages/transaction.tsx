@@ -6,9 +6,9 @@ import { Fact, Page, Section } from '../components/layout.js';
 import { OperationSummary, OutcomeBadge, OutcomeDetail } from '../components/operation.js';
 import { QueryView } from '../components/query-view.js';
 import { EmptyState, LoadingState, Notice } from '../components/status.js';
-import { HexValue, IndexLink } from '../components/values.js';
+import { HexValue, IndexLink, Name } from '../components/values.js';
 import { useExplorer } from '../context.js';
-import { formatNumber } from '../text/format.js';
+import { formatCoins, formatNumber } from '../text/format.js';
 
 export function TransactionPage({ id }: { id: Hex }) {
   return (
@@ -54,7 +54,7 @@ function TransactionView({ id }: { id: Hex }) {
       </Section>
       <Section title="Receipt" trust={isVerified ? 'verified' : undefined}>
         <QueryView query={receiptQuery}>
-          {({ height, value: outcome }) => (
+          {({ height, value: outcome, fee }) => (
             <dl class="facts">
               <Fact label="Status">
                 <OutcomeBadge outcome={outcome} />
@@ -62,6 +62,7 @@ function TransactionView({ id }: { id: Hex }) {
               <Fact label="Result">
                 <OutcomeDetail outcome={outcome} operation={body?.operation} />
               </Fact>
+              {fee !== null && <Fact label="Fee">{formatCoins(fee)}</Fact>}
               <Fact label="Final in">
                 <IndexLink kind="block" index={height} />
               </Fact>
@@ -83,6 +84,15 @@ function RequestFacts({ body }: { body: TransactionBody }) {
       <Fact label="Sender">
         <IndexLink kind="address" index={body.sender} />
       </Fact>
+      {body.extensions?.map(
+        (extension) =>
+          extension.type === 'memo' && (
+            <Fact label="Memo">
+              <Name name={extension.text} />
+            </Fact>
+          ),
+      )}
+      {body.maxFee !== undefined && <Fact label="Maximum fee">{formatCoins(body.maxFee)}</Fact>}
       <Fact label="Valid until">height {formatNumber(body.expiry)}</Fact>
     </dl>
   );

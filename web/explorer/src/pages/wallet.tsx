@@ -18,7 +18,7 @@ export const READ_ONLY_TEXT =
   'The explorer is read-only: the site has no faucet, or the browser’s storage is unusable.';
 
 export function WalletPage() {
-  const { client, player } = useExplorer();
+  const { monitor, player } = useExplorer();
   const account = player?.account.value;
   if (!player || account === undefined) {
     return (
@@ -33,14 +33,15 @@ export function WalletPage() {
       </Page>
     );
   }
-  const fee = formatCoins(client.genesis.parameters.transactionFee);
+  const prices = monitor.state.value?.summary.ledger.prices;
   return (
     <Page
       title="Wallet"
       subtitle={
         <>
           This browser holds the key of <IndexLink kind="address" index={account} />, and clearing
-          its site data deletes it. Each transaction costs {fee}.
+          its site data deletes it.
+          {prices && ` A purchase or a transfer costs a fee of ${formatCoins(prices.spaceUnit)}.`}
         </>
       }
     >

@@ -1,4 +1,4 @@
-import { type Created, MAX_NAME_BYTES, type Operation } from '@dervanta/sdk';
+import { type Created, MAX_NAME_BYTES, type Operation, type Quote } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 import { useState } from 'preact/hooks';
 
@@ -7,6 +7,7 @@ import { Section } from '../components/layout.js';
 import { OperationSummary } from '../components/operation.js';
 import { Notice } from '../components/status.js';
 import { useExplorer } from '../context.js';
+import { formatCoins } from '../text/format.js';
 import type { Player } from './player.js';
 
 export const MAX_U32 = 2n ** 32n - 1n;
@@ -42,58 +43,89 @@ interface ActionFormProps {
   children?: ComponentChildren;
 }
 
-/** A repeated operation that awaits the visitor's decision. */
-interface Repeat {
-  operation: Operation;
-  resolveDecision: (isConfirmed: boolean) => void;
+/** What the visitor must confirm before a transaction is sent. */
+interface Question {
+  title: string;
+  content: ComponentChildren;
+  confirmLabel: string;
 }
 
+type OpenQuestion = Question & { resolveAnswer: (isConfirmed: boolean) => void };
+
 /**
- * A form that sends one operation, and asks before it sends the same one again. `Activity` shows the
- * progress and the outcome.
+ * A form that sends one operation. It asks first if that costs more than the base fee, or repeats
+ * an earlier one. `Activity` shows the progress and the outcome.
  */
 export function ActionForm({ createOperation, onApplied, ...formProps }: ActionFormProps) {
-  const { player } = useExplorer();
-  const [repeat, setRepeat] = useState<Repeat>();
+  const { client, player } = useExplorer();
+  const [question, setQuestion] = useState<OpenQuestion>();
+
+  function askQuestion(newQuestion: Question): Promise<boolean> {
+    return new Promise<boolean>((resolveAnswer) =>
+      setQuestion({ ...newQuestion, resolveAnswer }),
+    ).finally(() => setQuestion(undefined));
+  }
 
   async function submitOperation(values: FormData) {
-    if (!player) return;
+    const account = player?.account.peek();
+    if (!player || account === undefined) return;
     const operation = createOperation(values);
-    let transaction = await player.signOperation(operation);
-    // No task runs between this check and the storing of an unconfirmed transaction.
+    const quote = await client.quoteOperation(account, operation);
+    const isCostly = quote.fee + quote.deposit > client.genesis.parameters.transactionFee;
+    if (isCostly && !(await askQuestion(describeCost(quote)))) return;
+    // A question takes time, so the close time and the expiry are chosen after it.
+    const signOperation = () => player.signOperation(createOperation(values), quote.maxFee);
+    let transaction = await signOperation();
+    // No task runs between this check and the storing of a transaction that passes it.
     if (player.outbox.findRepeat(operation)) {
-      const isConfirmed = await new Promise<boolean>((resolveDecision) =>
-        setRepeat({ operation, resolveDecision }),
-      );
-      setRepeat(undefined);
-      if (!isConfirmed) return;
-      // The first signature was never sent, and may have expired during the question.
-      transaction = await player.signOperation(createOperation(values));
+      if (!(await askQuestion(describeRepeat(operation)))) return;
+      transaction = await signOperation();
     }
     const outcome = await player.outbox.sendTransaction(transaction);
     if (outcome.status === 'applied') onApplied?.(outcome.created);
   }
 
   return (
-    <div class="stack" onInput={() => repeat?.resolveDecision(false)}>
+    <div class="stack" onInput={() => question?.resolveAnswer(false)}>
       <Form {...formProps} onSubmit={submitOperation} />
-      {repeat && <RepeatQuestion {...repeat} />}
+      {question && <QuestionNotice key={question.title} {...question} />}
     </div>
   );
 }
 
-/** It appears below the submit button, so the second click of a double click cannot confirm it. */
-function RepeatQuestion({ operation, resolveDecision }: Repeat) {
+function describeCost({ fee, maxFee, deposit }: Quote): Question {
+  const depositText = ` The draw also holds a deposit of about ${formatCoins(deposit)} until it ends.`;
+  return {
+    title: `The fee is ${formatCoins(fee)}`,
+    content: `If prices rise meanwhile, it is at most ${formatCoins(maxFee)}.${deposit > 0n ? depositText : ''}`,
+    confirmLabel: 'Pay the fee',
+  };
+}
+
+function describeRepeat(operation: Operation): Question {
+  return {
+    title: 'You already sent this',
+    content: (
+      <>
+        <OperationSummary operation={operation} />. Another transaction would execute in addition to
+        the first.
+      </>
+    ),
+    confirmLabel: 'Repeat it',
+  };
+}
+
+/** The second click of a double click was aimed at something else, so it confirms nothing. */
+function QuestionNotice({ title, content, confirmLabel, resolveAnswer }: OpenQuestion) {
   return (
     <div role="alert">
-      <Notice tone="warning" title="You already sent this">
-        <p>
-          <OperationSummary operation={operation} />. Another transaction would execute in addition
-          to the first.
-        </p>
+      <Notice tone="warning" title={title}>
+        <p>{content}</p>
         <p class="row">
-          <button onClick={() => resolveDecision(false)}>Do not repeat</button>
-          <button onClick={() => resolveDecision(true)}>Repeat it</button>
+          <button onClick={() => resolveAnswer(false)}>Cancel</button>
+          <button onClick={({ detail: clickCount }) => clickCount < 2 && resolveAnswer(true)}>
+            {confirmLabel}
+          </button>
         </p>
       </Notice>
     </div>

@@ -2,6 +2,7 @@ import { Icon } from '../components/icon.js';
 import { OperationSummary, OutcomeDetail } from '../components/operation.js';
 import { Notice, type Tone, TrustBadge } from '../components/status.js';
 import { IndexLink } from '../components/values.js';
+import { formatCoins } from '../text/format.js';
 import type { Outbox } from './outbox.js';
 import type { Submission } from './submission-store.js';
 
@@ -17,6 +18,8 @@ const APPEARANCE_BY_STATUS: Record<Submission['outcome']['status'], { tone: Tone
 
 const REASON_BY_REFUSAL = new Map([
   ['insufficient_fee', 'the balance does not cover the fee'],
+  ['fee_too_low', 'prices have risen above its maximum fee'],
+  ['draw_closed', 'ticket sales have ended'],
   ['unknown_sender', 'your account does not exist'],
   ['invalid_signature', 'your account has another key'],
 ]);
@@ -98,6 +101,7 @@ function SubmissionDetail({
               }
               operation={transaction.body.operation}
             />
+            {typeof outcome.fee === 'bigint' && ` Fee: ${formatCoins(outcome.fee)}.`}
           </p>
           <p>
             <a href={`/tx/${id}`}>Receipt</a> in <IndexLink kind="block" index={outcome.height} />{' '}

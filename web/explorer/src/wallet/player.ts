@@ -55,10 +55,10 @@ export class Player {
   }
 
   /** Signs `operation` without sending it. */
-  signOperation(operation: Operation): Promise<Transaction> {
+  signOperation(operation: Operation, maxFee: bigint): Promise<Transaction> {
     const signer = this.#signer.peek();
     if (!signer) throw new Error('the wallet has no account');
-    return this.monitor.client.signOperation(signer, operation);
+    return this.monitor.client.signOperation(signer, operation, { maxFee });
   }
 
   async #verifyGrant({ account, height }: Grant, wallet: Wallet): Promise<void> {

@@ -10,7 +10,7 @@ import { afterAll, beforeAll, expect, onTestFinished } from 'vitest';
 
 import { type Devnet, startDevnet } from '../../../sdk/test/support/devnet.js';
 
-const EXPLORER_DIRECTORY = fileURLToPath(new URL('../../dist', import.meta.url));
+export const EXPLORER_DIRECTORY = fileURLToPath(new URL('../../dist', import.meta.url));
 const BROWSER_NAMES = ['chromium', 'chromium-browser', 'google-chrome'];
 const BROWSER_FLAGS = ['--disable-gpu', '--disable-quic', '--disable-background-networking'];
 const ACTION_TIMEOUT_MS = 45_000;

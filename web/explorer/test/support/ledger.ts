@@ -9,7 +9,7 @@ import type { Devnet } from '../../../sdk/test/support/devnet.js';
 const DRAW_DURATION_MS = 3_600_000;
 
 export function connectClient({ chainId, endpoints }: Devnet): Promise<Client> {
-  return Client.connect({ chainId, endpoints });
+  return Client.connect({ chainId, endpoints, checkpointStore: null });
 }
 
 /** Executes `operations` for `account`, from 0 to 3, and fails unless all are applied. */

@@ -2,6 +2,9 @@
 
 import { DESKTOP, expectText, type Site, type Viewport, Visitor } from './browser.js';
 
+/** The forms whose fee exceeds the base fee, and needs a confirmation. */
+const STATE_CREATING_LABELS = ['Mint', 'Create the draw'];
+
 /** Returns a visitor whom the faucet has funded, on the wallet's page. */
 export async function createPlayer(site: Site, viewport: Viewport = DESKTOP) {
   const visitor = await Visitor.create(site, viewport);
@@ -23,6 +26,7 @@ export async function executeForm(
   ...form: Parameters<Visitor['submitForm']>
 ) {
   await visitor.submitForm(...form);
+  if (STATE_CREATING_LABELS.includes(form[0])) await visitor.clickButton('Pay the fee');
   await expectText(
     getActivity(visitor),
     new RegExp(`Final ${summary}.* Receipt in block [\\d,]+ Verified`),

@@ -13,6 +13,8 @@ const REFUSAL_CODES = [
   'unknown_sender',
   'expiry_too_far',
   'insufficient_fee',
+  'fee_too_low',
+  'draw_closed',
 ];
 
 /** Number of blocks by which a node may trail the verified height and still forward transactions. */

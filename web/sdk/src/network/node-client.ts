@@ -97,18 +97,23 @@ export async function* readChunks(response: Response): AsyncGenerator<Uint8Array
   }
 }
 
-async function readJson<T>(parser: Parser<T>, response: Response): Promise<T> {
+/** Returns the body of `response`, whose size is limited. */
+export async function readText(response: Response): Promise<string> {
   const decoder = new TextDecoder();
   let [text, byteCount] = ['', 0];
-  try {
-    for await (const chunk of readChunks(response)) {
-      byteCount += chunk.length;
-      if (byteCount > MAX_RESPONSE_BYTES) {
-        throw new FormatError(`expected at most ${MAX_RESPONSE_BYTES} bytes`);
-      }
-      text += decoder.decode(chunk, { stream: true });
+  for await (const chunk of readChunks(response)) {
+    byteCount += chunk.length;
+    if (byteCount > MAX_RESPONSE_BYTES) {
+      throw new FormatError(`expected at most ${MAX_RESPONSE_BYTES} bytes`);
     }
-    return parseJson(parser, text);
+    text += decoder.decode(chunk, { stream: true });
+  }
+  return text;
+}
+
+async function readJson<T>(parser: Parser<T>, response: Response): Promise<T> {
+  try {
+    return parseJson(parser, await readText(response));
   } catch (cause) {
     if (!(cause instanceof FormatError)) throw cause;
     const message = `invalid response with HTTP status ${response.status}: ${cause.message}`;

@@ -5,7 +5,7 @@ import { type DervantaError, ResponseError, VerificationError } from '../errors.
 /** The answers by which a node says that it cannot serve a request that another node may serve. */
 const INCAPABLE_CODES = ['pruned', 'not_indexed'];
 /** The answers by which a node says that the chain lacks the data. */
-const ABSENT_CODES = ['no_receipt', 'no_certificate', 'not_final', 'not_found'];
+const ABSENT_CODES = ['no_receipt', 'not_final', 'not_found'];
 
 /** Returns whether the node says that it keeps no such data. */
 export function isNodeIncapable({ code }: DervantaError): boolean {

@@ -14,14 +14,13 @@ import {
   U32,
   U53,
   U64,
+  U8,
 } from './codec.js';
 
-/** Version of the protocol rules, and of the genesis and checkpoint formats. */
-export const PROTOCOL_VERSION = 1;
-
 /** More keys than this do not fit in a response. */
-const MAX_KEY_COUNT = 2 ** 16;
+export const MAX_KEY_COUNT = 2 ** 16;
 const MAX_BATCH_COUNT = 256;
+const MAX_LANE_COUNT = 2048;
 
 /** A commitment to a list of leaves. The count fixes the shape of the tree. */
 export interface MerkleRoot {
@@ -31,43 +30,74 @@ export interface MerkleRoot {
 
 export const MERKLE_ROOT = defineRecord<MerkleRoot>({ leafCount: U53, hash: HASH });
 
-/** Commitment to the whole ledger. */
-export interface LedgerSummary {
+/** The prices of the next block. */
+export interface Prices {
+  /** Price of each started 128 bytes of a transaction: the fee of a purchase, trade or transfer. */
+  spaceUnit: bigint;
+  /** Price of each byte of new state. */
+  stateByte: bigint;
+}
+
+/** The part of the ledger's commitment that every protocol version has. */
+export interface LedgerTables {
   accountCount: number;
   itemCount: number;
   drawCount: number;
   accounts: MerkleRoot;
   items: MerkleRoot;
   draws: MerkleRoot;
-  /** Root over one entry for each block. */
-  history: MerkleRoot;
-  replaySetHash: Hex;
-  bonds: { bonded: bigint; forfeited: bigint };
 }
 
-export const LEDGER_SUMMARY = defineRecord<LedgerSummary>({
+export const LEDGER_TABLE_FIELDS = {
   accountCount: U32,
   itemCount: U32,
   drawCount: U32,
   accounts: MERKLE_ROOT,
   items: MERKLE_ROOT,
   draws: MERKLE_ROOT,
-  history: MERKLE_ROOT,
+};
+
+export const BOND_TOTALS = defineRecord({ bonded: U64, forfeited: U64 });
+
+/** Commitment to the whole ledger. */
+export interface LedgerSummary extends LedgerTables {
+  height: number;
+  collections: MerkleRoot;
+  replaySetHash: Hex;
+  bonds: { bonded: bigint; forfeited: bigint };
+  /** Sum of the fees that nobody received. */
+  burned: bigint;
+  stateBytes: number;
+  congestion: number;
+  prices: Prices;
+}
+
+export const LEDGER_SUMMARY = defineRecord<LedgerSummary>({
+  height: U53,
+  ...LEDGER_TABLE_FIELDS,
+  collections: MERKLE_ROOT,
   replaySetHash: HASH,
-  bonds: defineRecord({ bonded: U64, forfeited: U64 }),
+  bonds: BOND_TOTALS,
+  burned: U64,
+  stateBytes: U53,
+  congestion: U32,
+  prices: defineRecord<Prices>({ spaceUnit: U64, stateByte: U64 }),
 });
 
 /** The preimage of a state root. */
 export interface StateSummary {
   ledger: LedgerSummary;
-  /** Head of the hash chain of key changes. */
-  groupKeysHash: Hex;
+  /** Root over one entry for each block. */
+  history: MerkleRoot;
+  /** Root over the keys of the groups that are active before or after the block. */
+  groupKeys: MerkleRoot;
   membershipHash: Hex;
 }
 
 export const STATE_SUMMARY = defineRecord<StateSummary>({
   ledger: LEDGER_SUMMARY,
-  groupKeysHash: HASH,
+  history: MERKLE_ROOT,
+  groupKeys: MERKLE_ROOT,
   membershipHash: HASH,
 });
 
@@ -92,8 +122,14 @@ export interface CertifiedState {
   summary: StateSummary;
 }
 
+export const STATE_CERTIFICATE = defineRecord({
+  statement: STATE_STATEMENT,
+  groupId: U32,
+  signature: BLS_SIGNATURE,
+});
+
 export const CERTIFIED_STATE = defineRecord<CertifiedState>({
-  certificate: defineRecord({ statement: STATE_STATEMENT, groupId: U32, signature: BLS_SIGNATURE }),
+  certificate: STATE_CERTIFICATE,
   summary: STATE_SUMMARY,
 });
 
@@ -103,117 +139,8 @@ export interface GroupKey {
   publicKey: Hex;
 }
 
-export const GROUP_KEYS = defineList(
-  defineRecord<GroupKey>({ groupId: U32, publicKey: BLS_PUBLIC_KEY }),
-  MAX_KEY_COUNT,
-);
-
-/** Protocol constants of one chain. Lengths, lifetimes and delays without a unit are in heights. */
-export interface ChainParameters {
-  roundIntervalMs: number;
-  networkDelayMs: number;
-  maxBlockBytes: number;
-  transactionFee: bigint;
-  groupSize: number;
-  groupCount: number;
-  epochLength: number;
-  groupLifetime: number;
-  activationDelay: number;
-  dkgPhaseLength: number;
-  maxKeySetupBytes: number;
-  bond: bigint;
-  evidencePeriod: number;
-  ejectionTimeout: number;
-  ejectionPenalty: bigint;
-}
-
-/** The root of trust of a chain, and the preimage of its chain ID. */
-export interface Genesis {
-  version: number;
-  parameters: ChainParameters;
-  timestampMs: number;
-  genesisDealerCount: number;
-  groupKeys: GroupKey[];
-  state: StateSummary;
-}
-
-export const GENESIS = defineRecord<Genesis>({
-  version: U32,
-  parameters: defineRecord<ChainParameters>({
-    roundIntervalMs: U53,
-    networkDelayMs: U53,
-    maxBlockBytes: U32,
-    transactionFee: U64,
-    groupSize: U32,
-    groupCount: U32,
-    epochLength: U53,
-    groupLifetime: U53,
-    activationDelay: U53,
-    dkgPhaseLength: U53,
-    maxKeySetupBytes: U32,
-    bond: U64,
-    evidencePeriod: U53,
-    ejectionTimeout: U53,
-    ejectionPenalty: U64,
-  }),
-  timestampMs: U53,
-  genesisDealerCount: U32,
-  groupKeys: GROUP_KEYS,
-  state: STATE_SUMMARY,
-});
-
-/** The difference between the active keys after the block of `height` and before it. */
-export interface KeyChange {
-  height: number;
-  previousHeight: number;
-  previousHash: Hex;
-  added: GroupKey[];
-  removed: GroupKey[];
-}
-
-export const KEY_CHANGE = defineRecord<KeyChange>({
-  height: U53,
-  previousHeight: U53,
-  previousHash: HASH,
-  added: GROUP_KEYS,
-  removed: GROUP_KEYS,
-});
-
-/** Consecutive changes, with a state that commits to the last of them. */
-export interface KeyUpdate {
-  state: CertifiedState;
-  changes: KeyChange[];
-}
-
-export const KEY_UPDATE = defineRecord<KeyUpdate>({
-  state: CERTIFIED_STATE,
-  changes: defineList(KEY_CHANGE, MAX_KEY_COUNT),
-});
-
-/**
- * The active keys at a recent height: a root of trust that replaces the genesis keys. Nothing
- * authenticates a checkpoint. Like a chain ID, it must come from a trusted source.
- */
-export interface Checkpoint {
-  version: number;
-  chainId: Hex;
-  height: number;
-  timestampMs: number;
-  /** Height of the newest key change up to `height`, or 0. */
-  changeHeight: number;
-  groupKeysHash: Hex;
-  groupKeys: GroupKey[];
-}
-
-export const CHECKPOINT = defineRecord<Checkpoint>({
-  version: U32,
-  chainId: HASH,
-  height: U53,
-  timestampMs: U53,
-  changeHeight: U53,
-  groupKeysHash: HASH,
-  groupKeys: GROUP_KEYS,
-});
+export const GROUP_KEY = defineRecord<GroupKey>({ groupId: U32, publicKey: BLS_PUBLIC_KEY });
+export const GROUP_KEYS = defineList(GROUP_KEY, MAX_KEY_COUNT);
 
 /** The random beacon of one height. */
 export interface Beacon {
@@ -255,8 +182,44 @@ export interface Certificate {
   signature: Hex;
 }
 
+/** The hash and the size of a batch of transactions. */
+export interface BatchReference {
+  id: Hex;
+  sizeBytes: number;
+}
+
+export const BATCH_REFERENCE = defineRecord<BatchReference>({ id: HASH, sizeBytes: U32 });
+
+/** The period in which one validator produces the batches of one lane. */
+export interface TermId {
+  lane: number;
+  /** An offender chooses the one in evidence, so it can exceed 2^53. */
+  startHeight: bigint;
+}
+
+export const TERM_ID = defineRecord<TermId>({ lane: U8, startHeight: U64 });
+
+/** The consecutive batches of one term that a block includes. */
+export interface LaneSegment {
+  term: TermId;
+  firstSequence: number;
+  batchCount: number;
+  sizeBytes: number;
+  tipId: Hex;
+}
+
+const LANE_SEGMENT = defineRecord<LaneSegment>({
+  term: TERM_ID,
+  firstSequence: U32,
+  batchCount: U32,
+  sizeBytes: U32,
+  tipId: HASH,
+});
+
 /** A block header, the preimage of the block's ID. */
 export interface Header {
+  /** The protocol version whose rules apply to the block. */
+  version: number;
   height: number;
   parentId: Hex;
   timestampMs: number;
@@ -267,10 +230,13 @@ export interface Header {
   parentStateRoot: Hex;
   parentStateSignature: Hex | null;
   parentReceiptRoot: MerkleRoot;
-  batches: { id: Hex; sizeBytes: number }[];
+  /** The proposer's own batches. */
+  batches: BatchReference[];
+  lanes: LaneSegment[];
 }
 
 export const HEADER = defineRecord<Header>({
+  version: U32,
   height: U53,
   parentId: HASH,
   timestampMs: U53,
@@ -286,5 +252,6 @@ export const HEADER = defineRecord<Header>({
   parentStateRoot: HASH,
   parentStateSignature: defineOptional(BLS_SIGNATURE),
   parentReceiptRoot: MERKLE_ROOT,
-  batches: defineList(defineRecord({ id: HASH, sizeBytes: U32 }), MAX_BATCH_COUNT),
+  batches: defineList(BATCH_REFERENCE, MAX_BATCH_COUNT),
+  lanes: defineList(LANE_SEGMENT, MAX_LANE_COUNT),
 });

@@ -4,6 +4,7 @@
  * JSON field names are in snake case, and the fields of parsed values in camel case.
  */
 
+import { equalBytes } from '@noble/curves/utils.js';
 import { hexToBytes, utf8ToBytes } from '@noble/hashes/utils.js';
 import { FormatError } from '../errors.js';
 
@@ -25,13 +26,18 @@ export interface Codec<T> extends Parser<T> {
 /** The codec of each field of `T`, in the order of the binary encoding. */
 export type FieldCodecs<T> = { [Key in keyof T]-?: Codec<T[Key]> };
 
-const MAX_U64 = 2n ** 64n - 1n;
+export const MAX_U64 = 2n ** 64n - 1n;
 
 /** Returns the postcard encoding of `value`. */
 export function encodeValue<T>(codec: Codec<T>, value: T): Uint8Array {
   const output: number[] = [];
   codec.write(value, output);
   return Uint8Array.from(output);
+}
+
+/** Returns whether `left` and `right` have the same encoding. */
+export function areValuesEqual<T>(codec: Codec<T>, left: NoInfer<T>, right: NoInfer<T>): boolean {
+  return equalBytes(encodeValue(codec, left), encodeValue(codec, right));
 }
 
 /** Parses and validates JSON `text`, which may start with a byte order mark. */
@@ -110,6 +116,12 @@ export function defineInteger(minimum: number, maximum: number): Codec<number> {
   );
 }
 
+const BYTE_RANGE = defineInteger(0, 255);
+/** Unlike wider integers, a u8 is not a varint. */
+export const U8: Codec<number> = {
+  ...BYTE_RANGE,
+  write: (value, output) => output.push(BYTE_RANGE.parse(value)),
+};
 export const U32 = defineInteger(0, 2 ** 32 - 1);
 /** A u64 that the chain keeps below 2^53, such as a height or a block's timestamp. */
 export const U53 = defineInteger(0, Number.MAX_SAFE_INTEGER);
@@ -264,6 +276,20 @@ export function mergeRecords<A, B>(first: Codec<A>, second: Codec<B>): Codec<A &
     write(value, output) {
       first.write(value, output);
       second.write(value, output);
+    },
+  };
+}
+
+/**
+ * Defines a `record` that ends with `fieldCount` optional fields or lists that the protocol reserves.
+ * They are always absent or empty, and the value omits them.
+ */
+export function appendReservedFields<T>(record: Codec<T>, fieldCount: number): Codec<T> {
+  return {
+    parse: (json) => record.parse(json),
+    write(value, output) {
+      record.write(value, output);
+      writeBytes(new Uint8Array(fieldCount), output);
     },
   };
 }

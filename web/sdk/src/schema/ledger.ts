@@ -1,6 +1,7 @@
 /** The records of the ledger, and the outcomes of transactions. */
 
 import {
+  appendReservedFields,
   defineEnum,
   defineInteger,
   defineList,
@@ -35,10 +36,14 @@ export interface Account {
   balance: bigint;
 }
 
-export const ACCOUNT = defineRecord<Account>({ publicKey: ED25519_PUBLIC_KEY, balance: U64 });
+export const ACCOUNT = appendReservedFields(
+  defineRecord<Account>({ publicKey: ED25519_PUBLIC_KEY, balance: U64 }),
+  1,
+);
 
-/** The holder of an item: an account, or a draw that holds it in escrow as a prize. */
-export type Owner = { type: 'account'; id: number } | { type: 'draw'; id: number };
+/** The holder of an item: an account, a draw that holds it in escrow as a prize, or nobody. */
+export type Owner =
+  { type: 'account'; id: number } | { type: 'draw'; id: number } | { type: 'burned' };
 
 /** A game item. */
 export interface Item {
@@ -49,16 +54,30 @@ export interface Item {
   price: bigint | null;
   /** Display name, which any user can choose. */
   name: string;
+  /** A listing or a cancellation with a lower sequence number fails. */
+  listingSequence: number;
 }
 
 const ID = defineWrapper('id', U32);
 
-export const ITEM = defineRecord<Item>({
-  owner: defineVariant<Owner>({ account: ID, draw: ID }),
-  issuer: U32,
-  price: defineOptional(U64),
-  name: NAME,
-});
+export const ITEM = appendReservedFields(
+  defineRecord<Item>({
+    owner: defineVariant<Owner>({ account: ID, draw: ID, burned: null }),
+    issuer: U32,
+    price: defineOptional(U64),
+    name: NAME,
+    listingSequence: U53,
+  }),
+  1,
+);
+
+export const BURNED_ITEM: Item = {
+  owner: { type: 'burned' },
+  issuer: 0,
+  price: null,
+  name: '',
+  listingSequence: 0,
+};
 
 /** One prize of a draw. */
 export type Prize = { type: 'coins'; amount: bigint } | { type: 'item'; id: number };
@@ -72,7 +91,7 @@ export interface DrawTerms {
   ticketPrice: bigint;
   /** Sales end with the purchase that reaches this number of tickets. */
   ticketCap: number;
-  /** Sales end after the first block with at least this timestamp. It can exceed 2^53. */
+  /** Sales end at this time. It can exceed 2^53. */
   closeTimeMs: bigint;
   /** Prizes in the order in which they are drawn. A ticket wins at most one. */
   prizes: Prize[];
@@ -112,6 +131,9 @@ export type DrawStatus =
   | { type: 'settled'; closingHeight: number; winners: Winner[] }
   | { type: 'cancelled' };
 
+/** A Merkle tree, or a hash chain if the draw finished under protocol version 1. */
+export type TicketListFormat = 'chain' | 'tree';
+
 /** A draw as the state commits to it. */
 export interface Draw {
   /** Account that escrowed the prizes, and that receives the ticket revenue. */
@@ -121,24 +143,38 @@ export interface Draw {
   ticketCount: number;
   /** Number of entries in the ticket list. */
   purchaseCount: number;
-  /** Head of the hash chain over the ticket list. */
+  /** Commitment to the ticket list. */
   ticketListHash: Hex;
   status: DrawStatus;
+  ticketListFormat: TicketListFormat;
+  /** Height of the block that set `status`, or that took the draw over from protocol version 1. */
+  statusHeight: number;
+  /** Timestamp of the block that created the draw, or 0 if that has protocol version 1. */
+  openTimeMs: number;
+  /** Coins that reserve the ticket list. The creator gets them back when the draw finishes. */
+  deposit: bigint;
 }
 
-export const DRAW = defineRecord<Draw>({
-  creator: U32,
-  terms: DRAW_TERMS,
-  ticketCount: U32,
-  purchaseCount: U32,
-  ticketListHash: HASH,
-  status: defineVariant<DrawStatus>({
-    open: null,
-    closed: defineRecord({ closingHeight: U53 }),
-    settled: defineRecord({ closingHeight: U53, winners: WINNERS }),
-    cancelled: null,
+export const DRAW = appendReservedFields(
+  defineRecord<Draw>({
+    creator: U32,
+    terms: DRAW_TERMS,
+    ticketCount: U32,
+    purchaseCount: U32,
+    ticketListHash: HASH,
+    status: defineVariant<DrawStatus>({
+      open: null,
+      closed: defineRecord({ closingHeight: U53 }),
+      settled: defineRecord({ closingHeight: U53, winners: WINNERS }),
+      cancelled: null,
+    }),
+    ticketListFormat: defineEnum(['chain', 'tree']),
+    statusHeight: U53,
+    openTimeMs: U53,
+    deposit: U64,
   }),
-});
+  1,
+);
 
 const FAILURES = [
   'insufficient_fee',
@@ -167,6 +203,10 @@ const FAILURES = [
   'evidence_expired',
   'invalid_evidence',
   'verification_limit_exceeded',
+  'fee_below_price',
+  'stale_listing',
+  'state_full',
+  'block_limit_exceeded',
 ] as const;
 
 /** Reason that an included transaction had no effect beyond its fee. */

@@ -3,6 +3,7 @@
 import {
   type Codec,
   defineEnum,
+  defineOptional,
   defineRecord,
   HASH,
   type Hex,
@@ -10,9 +11,10 @@ import {
   type Parser,
   U32,
   U53,
+  U64,
 } from './codec.js';
 import { OUTCOME, type Outcome, PRIZE, type Prize } from './ledger.js';
-import { OPERATION, type Operation } from './operation.js';
+import { TRANSACTION_BODY, type TransactionBody } from './operation.js';
 
 /** A record with its index. */
 export type WithId<R> = { id: number } & R;
@@ -39,25 +41,18 @@ export const TICKET_ENTRY = defineRecord<TicketEntry>({
 });
 
 /** An included transaction. */
-export interface TransactionEntry {
+export interface TransactionEntry extends TransactionBody {
   id: Hex;
   height: number;
-  sender: number;
-  expiry: number;
-  salt: number;
-  operation: Operation;
   outcome: Outcome;
+  /** `null` in a block of protocol version 1. */
+  fee: bigint | null;
 }
 
-export const TRANSACTION_ENTRY = defineRecord<TransactionEntry>({
-  id: HASH,
-  height: U53,
-  sender: U32,
-  expiry: U53,
-  salt: U32,
-  operation: OPERATION,
-  outcome: OUTCOME,
-});
+export const TRANSACTION_ENTRY: Parser<TransactionEntry> = mergeRecords(
+  defineRecord({ id: HASH, height: U53, outcome: OUTCOME, fee: defineOptional(U64) }),
+  TRANSACTION_BODY,
+);
 
 /** A transaction that concerns an account, or a prize that it won. */
 export type HistoryEntry =

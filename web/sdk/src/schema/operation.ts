@@ -1,10 +1,20 @@
 /** The operations that an account can sign. */
 
-import { VOTE_KIND, type VoteKind } from './chain.js';
+import {
+  BATCH_REFERENCE,
+  type BatchReference,
+  TERM_ID,
+  type TermId,
+  VOTE_KIND,
+  type VoteKind,
+} from './chain.js';
 import {
   BLS_PUBLIC_KEY,
   BLS_SIGNATURE,
+  type Codec,
   defineByteArray,
+  defineList,
+  defineOptional,
   definePair,
   defineRecord,
   defineString,
@@ -45,10 +55,21 @@ export const BOND_REQUEST = defineRecord<BondRequest>({
   signature: ED25519_SIGNATURE,
 });
 
+/** What a producer signs for one batch of its lane. */
+export interface LaneBatchHeader {
+  term: TermId;
+  sequence: number;
+  previousId: Hex;
+  /** An offender chooses it, so it can exceed 2^53. */
+  checkHeight: bigint;
+  payload: BatchReference;
+}
+
 /** Two conflicting messages, each with its signature. A proposal is named by its block ID. */
 export type Conflict =
   | { type: 'proposals'; messages: [[Hex, Hex], [Hex, Hex]] }
-  | { type: 'votes'; messages: [[VoteKind, Hex], [VoteKind, Hex]] };
+  | { type: 'votes'; messages: [[VoteKind, Hex], [VoteKind, Hex]] }
+  | { type: 'batches'; messages: [[LaneBatchHeader, Hex], [LaneBatchHeader, Hex]] };
 
 /** A slashable offence in one view. */
 export interface Evidence {
@@ -62,6 +83,16 @@ export interface Evidence {
 
 const SIGNED_PROPOSAL = definePair(HASH, ED25519_SIGNATURE);
 const SIGNED_VOTE = definePair(VOTE_KIND, BLS_SIGNATURE);
+const SIGNED_BATCH = definePair(
+  defineRecord<LaneBatchHeader>({
+    term: TERM_ID,
+    sequence: U32,
+    previousId: HASH,
+    checkHeight: U64,
+    payload: BATCH_REFERENCE,
+  }),
+  ED25519_SIGNATURE,
+);
 
 export const EVIDENCE = defineRecord<Evidence>({
   offender: U32,
@@ -70,6 +101,7 @@ export const EVIDENCE = defineRecord<Evidence>({
   conflict: defineVariant<Conflict>({
     proposals: defineWrapper('messages', definePair(SIGNED_PROPOSAL, SIGNED_PROPOSAL)),
     votes: defineWrapper('messages', definePair(SIGNED_VOTE, SIGNED_VOTE)),
+    batches: defineWrapper('messages', definePair(SIGNED_BATCH, SIGNED_BATCH)),
   }),
 });
 
@@ -88,7 +120,8 @@ export type Operation =
   | ({ type: 'bond' } & BondRequest)
   | { type: 'exit'; validator: number }
   | { type: 'withdraw'; validator: number }
-  | ({ type: 'submit_evidence' } & Evidence);
+  | ({ type: 'submit_evidence' } & Evidence)
+  | { type: 'burn_item'; item: number };
 
 export const OPERATION = defineVariant<Operation>({
   create_account: defineRecord({ publicKey: ED25519_PUBLIC_KEY, amount: U64 }),
@@ -105,6 +138,19 @@ export const OPERATION = defineVariant<Operation>({
   exit: defineRecord({ validator: U32 }),
   withdraw: defineRecord({ validator: U32 }),
   submit_evidence: EVIDENCE,
+  burn_item: defineRecord({ item: U32 }),
+});
+
+/** Maximum length of a memo, in UTF-8 bytes. */
+export const MAX_MEMO_BYTES = 256;
+
+/** An optional part of a transaction. A body has each at most once, in this order. */
+export type TransactionExtension =
+  { type: 'listing_sequence'; sequence: number } | { type: 'memo'; text: string };
+
+const EXTENSION = defineVariant<TransactionExtension>({
+  listing_sequence: defineWrapper('sequence', U53),
+  memo: defineWrapper('text', defineString(MAX_MEMO_BYTES)),
 });
 
 /** The part of a transaction that its ID and signature cover. */
@@ -115,12 +161,29 @@ export interface TransactionBody {
   expiry: number;
   /** Distinguishes transactions that are otherwise equal. */
   salt: number;
+  /** The most that the sender pays. Format 1 has none, and accepts only the uncongested price. */
+  maxFee?: bigint;
   operation: Operation;
+  /** Present if `maxFee` is. */
+  extensions?: TransactionExtension[];
 }
 
-export const TRANSACTION_BODY = defineRecord<TransactionBody>({
+const FORMAT_1_BODY = defineRecord({ sender: U32, expiry: U53, salt: U32, operation: OPERATION });
+const FORMAT_2_BODY = defineRecord({
   sender: U32,
   expiry: U53,
-  salt: U32,
+  salt: U53,
+  maxFee: U64,
   operation: OPERATION,
+  extensions: defineList(EXTENSION, 2),
 });
+const MAX_FEE_FIELD = defineRecord({ maxFee: defineOptional(U64) });
+
+function selectCodec(maxFee: bigint | undefined): Codec<TransactionBody> {
+  return maxFee === undefined ? FORMAT_1_BODY : FORMAT_2_BODY;
+}
+
+export const TRANSACTION_BODY: Codec<TransactionBody> = {
+  parse: (json) => selectCodec(MAX_FEE_FIELD.parse(json).maxFee ?? undefined).parse(json),
+  write: (body, output) => selectCodec(body.maxFee).write(body, output),
+};

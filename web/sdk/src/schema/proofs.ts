@@ -1,16 +1,8 @@
-/** Proofs that tie a record or a receipt to a certified state. */
+/** Proofs that tie a record to a certified state. */
 
-import { type LedgerSummary, MERKLE_ROOT, type MerkleRoot } from './chain.js';
-import {
-  type Codec,
-  defineList,
-  defineOptional,
-  defineRecord,
-  HASH,
-  type Hex,
-  U53,
-} from './codec.js';
-import { ACCOUNT, DRAW, ITEM, OUTCOME, type Outcome } from './ledger.js';
+import { type LedgerSummary, type MerkleRoot } from './chain.js';
+import { type Codec, defineList, defineRecord, HASH, type Hex, U53 } from './codec.js';
+import { ACCOUNT, BURNED_ITEM, DRAW, ITEM } from './ledger.js';
 
 const MAX_TREE_DEPTH = 64;
 
@@ -40,6 +32,8 @@ export interface Table<R> {
   kind: 'account' | 'item' | 'draw';
   recordsPerLeaf: number;
   leaf: Codec<R[]>;
+  /** The value of each record of an empty leaf. Without one, those records have left the state. */
+  removedRecord?: R | undefined;
   getRoot(ledger: LedgerSummary): MerkleRoot;
   getCount(ledger: LedgerSummary): number;
 }
@@ -48,10 +42,12 @@ function defineTable<R>(
   kind: Table<R>['kind'],
   record: Codec<R>,
   recordsPerLeaf: number,
+  removedRecord?: R,
 ): Table<R> {
   return {
     kind,
     recordsPerLeaf,
+    removedRecord,
     leaf: defineList(record, recordsPerLeaf),
     getRoot: (ledger) => ledger[`${kind}s`],
     getCount: (ledger) => ledger[`${kind}Count`],
@@ -59,43 +55,5 @@ function defineTable<R>(
 }
 
 export const ACCOUNT_TABLE = defineTable('account', ACCOUNT, 8);
-export const ITEM_TABLE = defineTable('item', ITEM, 16);
+export const ITEM_TABLE = defineTable('item', ITEM, 16, BURNED_ITEM);
 export const DRAW_TABLE = defineTable('draw', DRAW, 1);
-
-/** The leaf of the state's history tree. Height `h` has index `h - 1`. */
-export interface BlockRoots {
-  receiptRoot: MerkleRoot;
-  retiredRoot: MerkleRoot;
-}
-
-export const BLOCK_ROOTS = defineRecord<BlockRoots>({
-  receiptRoot: MERKLE_ROOT,
-  retiredRoot: MERKLE_ROOT,
-});
-export const RECEIPT = defineRecord({ transactionId: HASH, outcome: OUTCOME });
-
-/** Proof that a transaction has a receipt in a final block. */
-export interface ReceiptProof {
-  receipt: LeafProof<{ transactionId: Hex; outcome: Outcome }>;
-  history: LeafProof<BlockRoots>;
-}
-
-export const RECEIPT_PROOF = defineRecord<ReceiptProof>({
-  receipt: defineLeafProof(RECEIPT),
-  history: defineLeafProof(BLOCK_ROOTS),
-});
-
-/** Proof that a transaction was never included and no longer can be. */
-export interface ExpiryProof {
-  /** The greatest retired ID below the transaction's, if there is one. */
-  predecessor: LeafProof<Hex> | null;
-  /** The least retired ID above the transaction's, if there is one. */
-  successor: LeafProof<Hex> | null;
-  history: LeafProof<BlockRoots>;
-}
-
-export const EXPIRY_PROOF = defineRecord<ExpiryProof>({
-  predecessor: defineOptional(defineLeafProof(HASH)),
-  successor: defineOptional(defineLeafProof(HASH)),
-  history: defineLeafProof(BLOCK_ROOTS),
-});

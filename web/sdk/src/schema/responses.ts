@@ -1,7 +1,8 @@
 /** The responses that verified reads and sends use. */
 
-import { CERTIFIED_STATE, KEY_UPDATE } from './chain.js';
+import { CERTIFIED_STATE, type CertifiedState } from './chain.js';
 import {
+  type Codec,
   defineEnum,
   defineList,
   defineOptional,
@@ -10,13 +11,13 @@ import {
   TEXT,
   U53,
 } from './codec.js';
+import { EXPIRY_PROOF, RECEIPT_PROOF } from './history.js';
 import { PURCHASE } from './ledger.js';
-import { defineLeafProof, EXPIRY_PROOF, RECEIPT_PROOF, type Table } from './proofs.js';
+import { defineLeafProof, type Table } from './proofs.js';
 
 /** Maximum number of purchases in one page of a ticket list. */
 export const TICKET_PAGE_SIZE = 10_000;
 const MAX_RESULT_COUNT = 1000;
-const MAX_UPDATE_COUNT = 1024;
 
 /** Body of an error response. */
 export interface ApiError {
@@ -38,15 +39,17 @@ export const STATE_RESPONSE = defineRecord({ state: CERTIFIED_STATE });
 /** Defines a record's proof with its state. The unproven copy of the record is ignored. */
 export function defineRecordResponse<R>(table: Table<R>) {
   return defineRecord({
-    proof: defineRecord({ state: CERTIFIED_STATE, record: defineLeafProof(table.leaf) }),
+    // A draw that has left the state has none.
+    proof: defineOptional(
+      defineRecord({ state: CERTIFIED_STATE, record: defineLeafProof(table.leaf) }),
+    ),
   });
 }
 
-export const KEY_UPDATE_PAGE = defineRecord({
-  prunedHeight: U53,
-  updates: defineList(KEY_UPDATE, MAX_UPDATE_COUNT),
-  nextAfter: defineOptional(U53),
-});
+/** Defines a proof under the history root of its state. */
+export function defineHistoryResponse<Proof>(proof: Codec<Proof>) {
+  return defineRecord<{ state: CertifiedState; proof: Proof }>({ state: CERTIFIED_STATE, proof });
+}
 
 export const TICKET_PAGE = defineRecord({ purchases: defineList(PURCHASE, TICKET_PAGE_SIZE) });
 

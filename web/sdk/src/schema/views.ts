@@ -12,6 +12,7 @@ import {
   ED25519_PUBLIC_KEY,
   HASH,
   type Hex,
+  TEXT,
   U32,
   U53,
   U64,
@@ -19,6 +20,26 @@ import {
 import { ADDRESS } from './operation.js';
 
 const MAX_GROUP_SIZE = 2 ** 16;
+
+/** The protocol version of the chain and of a node, and the progress of the next upgrade. */
+export interface ProtocolStatus {
+  version: number;
+  supportedVersion: number;
+  softwareVersion: string;
+  signalCount: number;
+  requiredSignalCount: number;
+  /** First height of the next version, once enough validators have signalled it. */
+  activationHeight: number | null;
+}
+
+const PROTOCOL_STATUS = defineRecord<ProtocolStatus>({
+  version: U32,
+  supportedVersion: U32,
+  softwareVersion: TEXT,
+  signalCount: U32,
+  requiredSignalCount: U32,
+  activationHeight: defineOptional(U53),
+});
 
 /** What one node says about itself. */
 export interface NodeStatus {
@@ -38,6 +59,7 @@ export interface NodeStatus {
   genesisDealerCount: number;
   /** Lowest height whose block the node retains. */
   oldestHeight: number;
+  protocol: ProtocolStatus;
 }
 
 export const NODE_STATUS = defineRecord<NodeStatus>({
@@ -53,6 +75,7 @@ export const NODE_STATUS = defineRecord<NodeStatus>({
   activeGroupCount: U32,
   genesisDealerCount: U32,
   oldestHeight: U53,
+  protocol: PROTOCOL_STATUS,
 });
 
 /** A final block without its body. */

@@ -19,8 +19,8 @@ import { verifyExpiry, verifyReceipt } from '../verify/proofs.js';
  * - `unknown`: it may still execute. Send the same transaction again, and do not sign again.
  */
 export type SendOutcome =
-  | { status: 'applied'; height: number; created: Created }
-  | { status: 'failed'; height: number; failure: Failure }
+  | { status: 'applied'; height: number; created: Created; fee: bigint | null }
+  | { status: 'failed'; height: number; failure: Failure; fee: bigint | null }
   | { status: 'expired' }
   | { status: 'refused'; error: ApiError }
   | { status: 'unknown' };
@@ -76,18 +76,18 @@ export class Entry {
 
   /** Records the outcome that `result` proves under the verified `state`, if it claims one. */
   recordResult(state: CertifiedState | null, result: ReceiptResult): void {
-    const getLedger = () => requireField(state, 'state').summary.ledger;
+    const getHistoryRoot = () => requireField(state, 'state').summary.history;
     if (result.status === 'expired') {
       const proof = requireField(result.expiryProof, 'expiry_proof');
-      verifyExpiry(getLedger(), this.id, this.expiry, proof);
+      verifyExpiry(getHistoryRoot(), this.id, this.expiry, proof);
       this.outcome = { status: 'expired' };
     } else if (result.status === 'applied' || result.status === 'failed') {
       const proof = requireField(result.receiptProof, 'receipt_proof');
-      const { height, value } = verifyReceipt(getLedger(), this.id, proof);
+      const { height, value, fee } = verifyReceipt(getHistoryRoot(), this.id, proof);
       this.outcome =
         value.type === 'applied'
-          ? { status: 'applied', height, created: value.created }
-          : { status: 'failed', height, failure: value.failure };
+          ? { status: 'applied', height, created: value.created, fee }
+          : { status: 'failed', height, failure: value.failure, fee };
     }
   }
 }

@@ -1,12 +1,17 @@
-/** Verification of a beacon and of the selection of its group. */
+/**
+ * Verification of a beacon. A BLS signature is unique for its key and message. The history fixes
+ * both, so a beacon stays verifiable however long ago its group retired.
+ */
 
 import { isSignatureValid } from '../crypto/bls.js';
 import { encodeBigEndian, hashBytes, hashParts } from '../crypto/hash.js';
 import { Sampler } from '../crypto/sampler.js';
-import { VerificationError } from '../errors.js';
-import type { Beacon, GroupKey } from '../schema/chain.js';
+import { requireField, VerificationError } from '../errors.js';
+import type { Beacon, GroupKey, Header, MerkleRoot } from '../schema/chain.js';
 import type { Hex } from '../schema/codec.js';
-import { createUntrustedGroupError } from './key-history.js';
+import type { BeaconProof, BlockRecord } from '../schema/history.js';
+import { verifyHeader } from './header.js';
+import { checkHeight, verifyHistory } from './proofs.js';
 
 /** How the previous beacon selects the group that signs a beacon. */
 export interface GroupSelection {
@@ -22,46 +27,85 @@ export interface GroupSelection {
 
 /** A beacon that the selected group signed, with the intermediate values of the check. */
 export interface VerifiedBeacon extends Beacon {
-  selection: GroupSelection;
+  /** `null` at a height of protocol version 1, where `groupId` is not verified either. */
+  selection: GroupSelection | null;
   /** The signed message: SHA-256 of the chain ID, the height and the previous beacon. */
   message: Hex;
 }
 
-/** Returns the height after whose block the signer of the beacon of `height` is selected. */
-export function getBeaconKeyHeight(height: number): number {
-  return Math.max(height - 2, 0);
+/** The previous beacon, and the group that it selects. */
+type BeaconInputs = Pick<BlockRecord, 'beacon' | 'group' | 'activeGroupCount'>;
+
+/** Returns the inputs of the beacon of height 1. */
+export function getFirstBeaconInputs(chainId: Hex, genesisKeys: GroupKey[]): BeaconInputs {
+  const activeGroupCount = genesisKeys.length;
+  const group = genesisKeys[selectGroup(chainId, activeGroupCount).groupIndex];
+  return { beacon: chainId, group: requireField(group, 'group_keys'), activeGroupCount };
+}
+
+/** Checks `beacon` against the proven record of the previous height. */
+export function verifyBeacon(chainId: Hex, previous: BeaconInputs, beacon: Beacon): VerifiedBeacon {
+  const { group } = previous;
+  checkField(beacon, 'previous_signature', beacon.previousSignature === previous.beacon);
+  if (beacon.groupId !== group.groupId) {
+    const message = `the beacon names group ${beacon.groupId}, but the previous beacon selects group ${group.groupId}`;
+    throw new VerificationError('wrong_group', message);
+  }
+  checkField(beacon, 'group_public_key', beacon.groupPublicKey === group.publicKey);
+  const selection = selectGroup(previous.beacon, previous.activeGroupCount);
+  return { ...beacon, selection, message: verifySignature(chainId, beacon) };
 }
 
 /**
- * Checks that the group that the previous beacon selects signed `beacon`. `groups` are the keys of
- * {@link getBeaconKeyHeight}. The message covers the previous beacon, which needs no check itself.
+ * Checks a `beacon` of protocol version 1 against the proven `header` of its height. Nobody can find
+ * a second key or message under which the true signature verifies.
  */
-export function verifyBeacon(chainId: Hex, groups: GroupKey[], beacon: Beacon): VerifiedBeacon {
-  const { height, signature, previousSignature, groupId } = beacon;
-  const checkField = (field: string, isValid: boolean) => {
-    if (isValid) return;
-    const message = `the beacon at height ${height} has an invalid ${field}`;
-    throw new VerificationError('invalid_beacon', message);
-  };
-  checkField('height', height > 0);
-  checkField(
-    'previous_signature',
-    height === 1 ? previousSignature === chainId : previousSignature.length === signature.length,
-  );
+export function verifyBeaconByHeader(chainId: Hex, header: Header, beacon: Beacon): VerifiedBeacon {
+  checkHeight(beacon.height, header.height);
+  checkField(beacon, 'signature', beacon.signature === header.beacon);
+  return { ...beacon, selection: null, message: verifySignature(chainId, beacon) };
+}
 
-  const previousRandomness = hashBytes(previousSignature);
-  const seed = hashParts('dervanta/group-selection', previousRandomness);
-  const groupIndex = Number(new Sampler(seed).sampleBelow(BigInt(groups.length || 1)).value);
-  const group = groups[groupIndex];
-  if (!group) throw createUntrustedGroupError(groupId, height);
-  if (groupId !== group.groupId) {
-    const message = `the beacon names group ${groupId}, but the previous beacon selects group ${group.groupId}`;
-    throw new VerificationError('wrong_group', message);
+/** Checks `beacon` against a `proof` under the trusted `historyRoot`. */
+export function verifyBeaconProof(
+  chainId: Hex,
+  historyRoot: MerkleRoot,
+  { history, headers }: BeaconProof,
+  beacon: Beacon,
+): VerifiedBeacon {
+  const entryHeight = verifyHistory(historyRoot, history);
+  const { block } = history.leaf;
+  const record = requireField(block.type === 'recorded' ? block : null, 'recorded block');
+  const [firstHeader] = headers;
+  if (!firstHeader) {
+    checkHeight(beacon.height, entryHeight + 1);
+    return verifyBeacon(chainId, record, beacon);
   }
-  checkField('group_public_key', beacon.groupPublicKey === group.publicKey);
-  checkField('randomness', beacon.randomness === hashBytes(signature));
-  const message = hashBytes(chainId, encodeBigEndian(height), previousSignature);
-  checkField('signature', isSignatureValid(group.publicKey, message, signature));
-  const selection = { previousRandomness, seed, activeGroupCount: groups.length, groupIndex };
-  return { ...beacon, selection, message };
+  headers.reduceRight((blockId, header) => verifyHeader(blockId, header).parentId, record.blockId);
+  return verifyBeaconByHeader(chainId, firstHeader, beacon);
+}
+
+function selectGroup(previousBeacon: Hex, activeGroupCount: number): GroupSelection {
+  const previousRandomness = hashBytes(previousBeacon);
+  const seed = hashParts('dervanta/group-selection', previousRandomness);
+  const groupIndex = Number(new Sampler(seed).sampleBelow(BigInt(activeGroupCount || 1)).value);
+  return { previousRandomness, seed, activeGroupCount, groupIndex };
+}
+
+/** Checks that the fields of `beacon` are consistent, and returns the signed message. */
+function verifySignature(chainId: Hex, beacon: Beacon): Hex {
+  checkField(beacon, 'randomness', beacon.randomness === hashBytes(beacon.signature));
+  const message = hashBytes(chainId, encodeBigEndian(beacon.height), beacon.previousSignature);
+  checkField(
+    beacon,
+    'signature',
+    isSignatureValid(beacon.groupPublicKey, message, beacon.signature),
+  );
+  return message;
+}
+
+function checkField({ height }: Beacon, field: string, isValid: boolean): void {
+  if (isValid) return;
+  const message = `the beacon at height ${height} has an invalid ${field}`;
+  throw new VerificationError('invalid_beacon', message);
 }

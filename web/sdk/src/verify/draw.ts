@@ -30,10 +30,10 @@ export interface VerifiedWinner extends Winner {
 /** A closed or settled draw, with each step from the certified state to its winners. */
 export interface VerifiedDraw {
   drawId: number;
-  /** Height of `state`. */
+  /** Height of the state or the history root that proves `draw`. */
   height: number;
-  /** The verified state that holds `draw`. */
-  state: CertifiedState;
+  /** That state; `null` if a checkpoint commits to the history root of a proof file. */
+  state: CertifiedState | null;
   draw: Draw;
   /** The complete ticket list. Its `hash` equals `draw.ticketListHash`. */
   tickets: TicketList;
@@ -73,7 +73,7 @@ export async function verifyTickets(
   { signal, onProgress }: DrawOptions,
 ): Promise<TicketList> {
   const { purchaseCount } = draw;
-  const tickets = new TicketList();
+  const tickets = new TicketList(draw.ticketListFormat);
   onProgress?.({ stage: 'tickets', hashedCount: 0, purchaseCount });
   for await (const page of pages) {
     for (let index = 0; index < page.length; index += TASK_PURCHASE_COUNT) {
@@ -110,17 +110,17 @@ export function selectWinners(
 }
 
 /** Recomputes the winners from verified `inputs`, and compares them with any settled ones. */
-export function verifyWinners(
-  inputs: Omit<VerifiedDraw, 'height' | 'seed' | 'winners'>,
-): VerifiedDraw {
-  const { drawId, state, draw, tickets, beacon } = inputs;
+export function verifyWinners<Inputs extends Omit<VerifiedDraw, 'seed' | 'winners'>>(
+  inputs: Inputs,
+): Inputs & VerifiedDraw {
+  const { drawId, draw, tickets, beacon } = inputs;
   checkHeight(getBeaconHeight(drawId, draw), beacon.height);
   const result = selectWinners(beacon.randomness, drawId, tickets, draw.terms.prizes.length);
   if (draw.status.type === 'settled' && !areWinnersEqual(draw.status.winners, result.winners)) {
     const message = `the settled winners of draw ${drawId} differ from the recomputed winners`;
     throw new VerificationError('winners_mismatch', message);
   }
-  return { ...inputs, height: state.certificate.statement.height, ...result };
+  return { ...inputs, ...result };
 }
 
 export function areWinnersEqual(left: Winner[], right: Winner[]): boolean {

@@ -1,13 +1,9 @@
-/** Verification of a block's header by the state certificate that the next header carries. */
+/** Verification of a block's header by its ID. */
 
-import { isSignatureValid } from '../crypto/bls.js';
 import { hashParts } from '../crypto/hash.js';
-import { NodeError, VerificationError } from '../errors.js';
+import { VerificationError } from '../errors.js';
 import { HEADER, type Header } from '../schema/chain.js';
 import { encodeValue, type Hex } from '../schema/codec.js';
-import type { VerifiedBeacon } from './beacon.js';
-import { hashStateStatement } from './key-history.js';
-import { checkHeight } from './proofs.js';
 
 /** The header of a final block, with the block's ID. */
 export interface VerifiedHeader extends Header {
@@ -16,33 +12,16 @@ export interface VerifiedHeader extends Header {
 
 /** Returns the ID of the block with `header`. */
 export function computeBlockId(header: Header): Hex {
-  return hashParts('dervanta/block', encodeValue(HEADER, header));
+  const encoding = encodeValue(HEADER, header);
+  // Version 1 had neither the first field nor the last, each of which takes one byte here.
+  return header.version === 1 && header.lanes.length === 0
+    ? hashParts('dervanta/block', encoding.subarray(1, -1))
+    : hashParts('dervanta/header', encoding);
 }
 
-/** Checks that a group certified `header`. The same group signs `nextBeacon`, which names its key. */
-export function verifyHeader(
-  chainId: Hex,
-  header: Header,
-  nextHeader: Header,
-  nextBeacon: VerifiedBeacon,
-): VerifiedHeader {
-  const { height, timestampMs } = header;
-  checkHeight(height + 1, nextBeacon.height);
-  const { parentStateRoot: stateRoot, parentStateSignature: signature } = nextHeader;
-  if (signature === null) {
-    throw new NodeError('no_certificate', `block ${height + 1} omits its parent's state signature`);
-  }
-  const blockId = computeBlockId(header);
-  const message = hashStateStatement(chainId, { height, blockId, timestampMs, stateRoot });
-  if (!isSignatureValid(nextBeacon.groupPublicKey, message, signature)) {
-    throw createWrongBlockError(height);
-  }
-  return { ...header, blockId };
-}
-
-export function createWrongBlockError(height: number): VerificationError {
-  return new VerificationError(
-    'wrong_block',
-    `the header of block ${height} is not the certified one`,
-  );
+/** Checks that `header` has the proven `blockId`. */
+export function verifyHeader(blockId: Hex, header: Header): VerifiedHeader {
+  if (computeBlockId(header) === blockId) return { ...header, blockId };
+  const message = `the header of block ${header.height} is not the certified one`;
+  throw new VerificationError('wrong_block', message);
 }

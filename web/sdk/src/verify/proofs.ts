@@ -1,19 +1,20 @@
-/** Checks of records, receipts and expiries against the ledger summary of a verified state. */
+/** Checks of records, receipts and expiries against the roots of a verified state. */
 
 import { isPathValid } from '../crypto/merkle.js';
 import { VerificationError } from '../errors.js';
 import type { LedgerSummary, MerkleRoot } from '../schema/chain.js';
 import { type Codec, encodeValue, HASH, type Hex } from '../schema/codec.js';
-import type { Outcome } from '../schema/ledger.js';
 import {
-  BLOCK_ROOTS,
-  type BlockRoots,
+  DRAW_RECORD,
   type ExpiryProof,
-  type LeafProof,
+  type FinishedDrawProof,
+  HISTORY_LEAF,
+  type HistoryLeaf,
   RECEIPT,
   type ReceiptProof,
-  type Table,
-} from '../schema/proofs.js';
+} from '../schema/history.js';
+import type { Draw, Outcome } from '../schema/ledger.js';
+import type { LeafProof, Table } from '../schema/proofs.js';
 
 /** A proven value. */
 export interface Verified<T> {
@@ -22,37 +23,62 @@ export interface Verified<T> {
   value: T;
 }
 
-/** Returns the record at `recordIndex` in `table`. */
+/** The outcome of an included transaction, with the height of its block. */
+export interface VerifiedReceipt extends Verified<Outcome> {
+  /** The fee that was paid; `null` in a block of protocol version 1. */
+  fee: bigint | null;
+}
+
+/** Returns the record at `recordIndex` in `table`, or `undefined` if it has left the state. */
 export function verifyRecord<R>(
   ledger: LedgerSummary,
   table: Table<R>,
   recordIndex: number,
   proof: LeafProof<R[]>,
-): R {
+): R | undefined {
   verifyLeaf(table.kind, table.leaf, proof, table.getRoot(ledger));
   const record = proof.leaf[recordIndex % table.recordsPerLeaf];
   const { leafIndex } = proof.path;
-  if (record === undefined || leafIndex !== Math.floor(recordIndex / table.recordsPerLeaf)) {
+  const isRemoved = proof.leaf.length === 0 && recordIndex < table.getCount(ledger);
+  if (
+    (record === undefined && !isRemoved) ||
+    leafIndex !== Math.floor(recordIndex / table.recordsPerLeaf)
+  ) {
     const message = `the proof's leaf ${leafIndex} does not hold ${table.kind} ${recordIndex}`;
     throw new VerificationError('wrong_leaf', message);
   }
-  return record;
+  return record ?? structuredClone(table.removedRecord);
+}
+
+/** Returns the final record of the draw `drawId`. */
+export function verifyFinishedDraw(
+  historyRoot: MerkleRoot,
+  drawId: number,
+  { record, history }: FinishedDrawProof,
+): Draw {
+  verifyHistory(historyRoot, history);
+  verifyLeaf('finished draw', DRAW_RECORD, record, history.leaf.drawRoot);
+  if (record.leaf.drawId === drawId) return record.leaf.draw;
+  throw new VerificationError(
+    'wrong_leaf',
+    `the proof holds draw ${record.leaf.drawId}; expected ${drawId}`,
+  );
 }
 
 /** Returns the outcome of the transaction `id`, with the height of the block that included it. */
 export function verifyReceipt(
-  ledger: LedgerSummary,
+  historyRoot: MerkleRoot,
   id: Hex,
   proof: ReceiptProof,
-): Verified<Outcome> {
-  const { transactionId, outcome } = proof.receipt.leaf;
+): VerifiedReceipt {
+  const { transactionId, outcome, fee } = proof.receipt.leaf;
   if (transactionId !== id) {
     const message = `the receipt belongs to transaction ${transactionId}; expected ${id}`;
     throw new VerificationError('wrong_transaction', message);
   }
-  const height = verifyHistory(ledger, proof.history);
+  const height = verifyHistory(historyRoot, proof.history);
   verifyLeaf('receipt', RECEIPT, proof.receipt, proof.history.leaf.receiptRoot);
-  return { height, value: outcome };
+  return { height, value: outcome, fee };
 }
 
 /**
@@ -60,12 +86,12 @@ export function verifyReceipt(
  * from the transaction's body: every other height also excludes the ID.
  */
 export function verifyExpiry(
-  ledger: LedgerSummary,
+  historyRoot: MerkleRoot,
   id: Hex,
   expiry: number,
   { predecessor, successor, history }: ExpiryProof,
 ): void {
-  checkHeight(expiry, verifyHistory(ledger, history));
+  checkHeight(expiry, verifyHistory(historyRoot, history));
   const root = history.leaf.retiredRoot;
   for (const neighbor of [predecessor, successor]) {
     if (neighbor) verifyLeaf('retired ID', HASH, neighbor, root);
@@ -97,9 +123,9 @@ export function checkEntryCount(expected: number, actual: number): void {
   }
 }
 
-/** Returns the height whose roots `proof` holds. */
-function verifyHistory(ledger: LedgerSummary, proof: LeafProof<BlockRoots>): number {
-  verifyLeaf('history entry', BLOCK_ROOTS, proof, ledger.history);
+/** Returns the height whose entry `proof` holds. */
+export function verifyHistory(historyRoot: MerkleRoot, proof: LeafProof<HistoryLeaf>): number {
+  verifyLeaf('history entry', HISTORY_LEAF, proof, historyRoot);
   return proof.path.leafIndex + 1;
 }
 

@@ -1,14 +1,8 @@
-/** A draw's ticket list: its hash chain, and the holder of each ticket. */
+/** A draw's ticket list: its commitment, and the holder of each ticket. */
 
-import { sha256 } from '@noble/hashes/sha2.js';
-import { bytesToHex } from '@noble/hashes/utils.js';
-import { encodeDomain } from '../crypto/hash.js';
 import type { Hex } from '../schema/codec.js';
-import type { Purchase } from '../schema/ledger.js';
-
-const DOMAIN = encodeDomain('dervanta/ticket-list');
-const PURCHASE_OFFSET = DOMAIN.length + sha256.outputLen;
-const MAX_PURCHASE_BYTES = 10;
+import type { Purchase, TicketListFormat } from '../schema/ledger.js';
+import { ChainHasher, type TicketHasher, TreeHasher } from './ticket-hash.js';
 
 /** A purchase with its position in the ticket list. */
 export interface NumberedPurchase extends Purchase {
@@ -21,11 +15,10 @@ export class TicketList implements Iterable<NumberedPurchase> {
   readonly #buyers: number[] = [];
   /** For each purchase, the number of tickets up to and including it. */
   readonly #endTickets: number[] = [];
-  /** The next link of the chain: the domain, the current hash, and space for a purchase. */
-  readonly #preimage = new Uint8Array(PURCHASE_OFFSET + MAX_PURCHASE_BYTES);
+  readonly #hasher: TicketHasher;
 
-  constructor() {
-    this.#preimage.set(DOMAIN);
+  constructor(format: TicketListFormat) {
+    this.#hasher = format === 'chain' ? new ChainHasher() : new TreeHasher();
   }
 
   get purchaseCount(): number {
@@ -36,24 +29,18 @@ export class TicketList implements Iterable<NumberedPurchase> {
     return this.#endTickets.at(-1) ?? 0;
   }
 
-  /** Head of the hash chain over the purchases. */
+  /** The commitment to the purchases. */
   get hash(): Hex {
-    return bytesToHex(this.#preimage.subarray(DOMAIN.length, PURCHASE_OFFSET));
+    return this.#hasher.computeHash();
   }
 
-  /** Appends `purchases`, and extends the hash chain. */
+  /** Appends `purchases`, and extends the commitment. */
   appendPurchases(purchases: readonly Purchase[]): void {
-    const preimage = this.#preimage;
     let endTicket = this.ticketCount;
-    for (const { buyer, ticketCount } of purchases) {
-      const length = writeVarint(
-        preimage,
-        writeVarint(preimage, PURCHASE_OFFSET, buyer),
-        ticketCount,
-      );
-      preimage.set(sha256(preimage.subarray(0, length)), DOMAIN.length);
-      this.#buyers.push(buyer);
-      this.#endTickets.push((endTicket += ticketCount));
+    for (const purchase of purchases) {
+      this.#hasher.appendPurchase(purchase, endTicket);
+      this.#buyers.push(purchase.buyer);
+      this.#endTickets.push((endTicket += purchase.ticketCount));
     }
   }
 
@@ -83,11 +70,4 @@ export class TicketList implements Iterable<NumberedPurchase> {
   *[Symbol.iterator](): Iterator<NumberedPurchase> {
     for (let index = 0; index < this.purchaseCount; index++) yield this.getPurchase(index);
   }
-}
-
-/** Writes the u32 `value` at `offset` without allocating, and returns the next offset. */
-function writeVarint(buffer: Uint8Array, offset: number, value: number): number {
-  for (; value >= 0x80; value >>>= 7) buffer[offset++] = value | 0x80;
-  buffer[offset] = value;
-  return offset + 1;
 }

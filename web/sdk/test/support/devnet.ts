@@ -1,6 +1,6 @@
 /** Starts a devnet for the tests of every package in the workspace. */
 
-import { type ChildProcess, spawn } from 'node:child_process';
+import { type ChildProcess, execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { existsSync } from 'node:fs';
 import { mkdtemp, readFile, rm } from 'node:fs/promises';
@@ -8,11 +8,14 @@ import { tmpdir } from 'node:os';
 import { join, resolve } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
-import { TestRunner } from 'vitest';
+import { TestRunner, vi } from 'vitest';
 import { formatReport, hasFailure, parseExitStatuses } from './devnet-report.js';
 import { reservePorts } from './ports.js';
 
 const WORKSPACE_DIRECTORY = fileURLToPath(new URL('../../..', import.meta.url));
+/** The files that the release of protocol version 1 wrote. */
+export const FIXTURE_DIRECTORY = resolve(WORKSPACE_DIRECTORY, '../fixtures/version-1');
+const FIXTURE_FIRST_PORT = 12_999;
 const NODE_COUNT = 4;
 /** Three ports for each node, and one below them for the explorer. */
 const PORT_COUNT = 3 * NODE_COUNT + 1;
@@ -27,11 +30,12 @@ export const BINARY_PATH = resolve(
 /** The fields of `devnet.json` that tests use. */
 export interface DevnetManifest {
   chain_id: string;
+  checkpoint_url: string;
   explorer_url?: string;
   nodes: { api_url: string; pid: number }[];
 }
 
-/** A running devnet of four nodes. Nodes 0 and 1 are indexed. */
+/** A running devnet, by default of four nodes. Nodes 0 and 1 are indexed. */
 export interface Devnet {
   directory: string;
   manifest: DevnetManifest;
@@ -45,26 +49,56 @@ export interface Devnet {
   stop: () => Promise<void>;
 }
 
+type Flags = Record<string, string | number>;
+type PortReservation = Awaited<ReturnType<typeof reservePorts>>;
+
+/** Groups retire within 8 s, and keys expire after 15 s. */
+export const SHORT_PERIOD_FLAGS = {
+  'round-interval': '300ms',
+  'group-count': 2,
+  'epoch-length': 4,
+  'group-lifetime': 24,
+  'activation-delay': 2,
+  'dkg-phase-length': 4,
+  'evidence-period': 50,
+};
+
 /**
  * Starts a devnet on free ports. `flags` extend or replace the defaults, without their `--`. If
  * anything in the calling file fails, the devnet prints the exit status and log tail of each node.
  */
-export async function startDevnet(flags: Record<string, string | number> = {}): Promise<Devnet> {
+export async function startDevnet(flags: Flags = {}): Promise<Devnet> {
+  const defaults = { nodes: NODE_COUNT, 'round-interval': '500ms', accounts: 100, items: 200 };
+  return runDevnet(await createDirectory(), await reservePorts(PORT_COUNT), {
+    ...defaults,
+    ...flags,
+  });
+}
+
+/** Resumes the chain that the release of protocol version 1 stored. Its genesis fixes its ports. */
+export async function startVersion1Devnet(flags: Flags = {}): Promise<Devnet> {
+  const directory = await createDirectory();
+  const archivePath = join(FIXTURE_DIRECTORY, 'devnet.tar.gz');
+  execFileSync('tar', ['-xzf', archivePath, '--strip-components=1', '-C', directory]);
+  const portRange = `${FIXTURE_FIRST_PORT}-${FIXTURE_FIRST_PORT + PORT_COUNT}`;
+  const ports = await vi.waitFor(() => reservePorts(PORT_COUNT, portRange), 120_000);
+  return runDevnet(directory, ports, flags);
+}
+
+function createDirectory(): Promise<string> {
+  return mkdtemp(join(tmpdir(), 'dervanta-web-'));
+}
+
+async function runDevnet(
+  directory: string,
+  { firstPort, releasePorts }: PortReservation,
+  flags: Flags,
+): Promise<Devnet> {
   if (!existsSync(BINARY_PATH)) {
     throw new Error(`${BINARY_PATH} does not exist; run cargo build, or set DERVANTA_BINARY`);
   }
   const testFile = TestRunner.getCurrentSuite().file;
-  const directory = await mkdtemp(join(tmpdir(), 'dervanta-web-'));
-  const { firstPort, releasePorts } = await reservePorts(PORT_COUNT);
-  const allFlags = {
-    directory,
-    nodes: NODE_COUNT,
-    'base-port': firstPort + 1,
-    'round-interval': '500ms',
-    accounts: 100,
-    items: 200,
-    ...flags,
-  };
+  const allFlags = { directory, 'base-port': firstPort + 1, ...flags };
   const commandArguments = Object.entries(allFlags).map(([name, value]) => `--${name}=${value}`);
   const supervisor = spawn(BINARY_PATH, ['devnet', ...commandArguments], {
     stdio: ['ignore', 'ignore', 'pipe'],

@@ -11,7 +11,7 @@ import {
   type Signer,
   Wallet,
 } from '../../src/index.js';
-import { BINARY_PATH, startDevnet } from './devnet.js';
+import { BINARY_PATH, type Devnet, startDevnet } from './devnet.js';
 
 export const TRANSFER = { type: 'transfer', recipient: 2, amount: 5n } satisfies Operation;
 
@@ -29,12 +29,22 @@ export function describeDraw(ticketCap: number) {
 
 /** Starts a devnet that stops after the tests of the calling file. */
 export async function startFixture(flags?: Parameters<typeof startDevnet>[0]) {
-  const devnet = await startDevnet(flags);
+  return createFixture(await startDevnet(flags));
+}
+
+/** Connects to `devnet`, which stops after the tests of the calling file. */
+export async function createFixture(devnet: Devnet) {
   afterAll(devnet.stop);
   const { chainId, endpoints } = devnet;
   const [nodeUrl = ''] = endpoints;
   const connectClient = (options: Partial<ClientOptions> = {}) =>
-    Client.connect({ chainId, endpoints, ...options });
+    Client.connect({
+      chainId,
+      endpoints,
+      checkpointUrl: devnet.manifest.checkpoint_url,
+      checkpointStore: null,
+      ...options,
+    });
   const loadSigner = async (account: number) =>
     (await Wallet.importFile(await readFile(devnet.getWalletPath(account), 'utf8'))).createSigner();
   const client = await connectClient();
@@ -69,7 +79,10 @@ export async function startFixture(flags?: Parameters<typeof startDevnet>[0]) {
 
   /** Runs the CLI in the devnet's directory, and returns its output. */
   async function runCli(...commandArguments: string[]) {
-    const options = { cwd: devnet.directory, env: { DERVANTA_DEVNET: 'devnet.json' } };
+    const options = {
+      cwd: devnet.directory,
+      env: { DERVANTA_DEVNET: 'devnet.json', XDG_STATE_HOME: devnet.directory },
+    };
     return (await promisify(execFile)(BINARY_PATH, commandArguments, options)).stdout;
   }
 

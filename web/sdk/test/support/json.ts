@@ -19,3 +19,9 @@ export function mutateScalar(value: unknown): unknown {
   const text = value as string;
   return text.slice(0, -1) + (text.endsWith('0') ? '1' : '0');
 }
+
+/** Returns the value at the JSON `pointer`. */
+export function readJsonField(json: unknown, pointer: string): unknown {
+  const keys = pointer.split('/').slice(1);
+  return keys.reduce((value, key) => (value as Record<string, unknown>)[key], json);
+}

@@ -10,8 +10,8 @@ const PORT_RANGE = process.env.DERVANTA_TEST_BASE_PORTS ?? '10000-16384';
 const BLOCKED_PORT = 10_080;
 
 /** Reserves `portCount` consecutive ports until `releasePorts` is called or this process exits. */
-export async function reservePorts(portCount: number) {
-  const [startPort = 0, endPort = 0] = PORT_RANGE.split('-').map(Number);
+export async function reservePorts(portCount: number, portRange = PORT_RANGE) {
+  const [startPort = 0, endPort = 0] = portRange.split('-').map(Number);
   for (let firstPort = startPort; firstPort + portCount <= endPort; firstPort += portCount) {
     if (firstPort <= BLOCKED_PORT && BLOCKED_PORT < firstPort + portCount) continue;
     // As in the Rust tests, a UDP socket with the number of each TCP port is its lock.
@@ -29,7 +29,7 @@ export async function reservePorts(portCount: number) {
       releasePorts();
     }
   }
-  throw new Error(`cannot reserve ${portCount} consecutive ports in ${PORT_RANGE}`);
+  throw new Error(`cannot reserve ${portCount} consecutive ports in ${portRange}`);
 }
 
 /** Fails unless a listener can bind `port`. */

@@ -66,8 +66,8 @@ export function changeField(pointer: string, modify = mutateScalar): ProxyHandle
 }
 
 /** Returns a handler that answers every request with the API error `code`. */
-export function answerWithError(status: number, code: string): ProxyHandler {
-  return () => Response.json({ code, message: 'set by the test', height: 1 }, { status });
+export function answerWithError(status: number, code: string, height = 1): ProxyHandler {
+  return () => Response.json({ code, message: 'set by the test', height }, { status });
 }
 
 /** Returns a handler that replaces each server-sent event by the text that `modify` returns. */

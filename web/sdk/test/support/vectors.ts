@@ -21,6 +21,7 @@ interface Vectors {
     purchases: unknown[];
     prize_count: number;
     ticket_list_hash: string;
+    ticket_list_root: string;
     winners: object[];
   }[];
   bls_signatures: {
@@ -40,6 +41,13 @@ interface Vectors {
   outcomes: { outcome: unknown; encoding: string }[];
   proofs: Record<'account' | 'item' | 'receipt' | 'expiry' | 'draw', ProofCase> & {
     ledger: unknown;
+    history_root: unknown;
+  };
+  trust: {
+    genesis: unknown;
+    genesis_checkpoint: string;
+    key_path: ProofCase;
+    version1_beacon: ProofCase & { history_root: unknown };
   };
 }
 

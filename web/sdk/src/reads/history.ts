@@ -1,0 +1,135 @@
+/** Reads of blocks, beacons and finished draws of any age, under the history root of a current state. */
+
+import { requireField } from '../errors.js';
+import { BEACON, type Beacon } from '../schema/chain.js';
+import type { Codec, Hex } from '../schema/codec.js';
+import { FINISHED_DRAW_PROOF, HISTORY_PROOF, type HistoryLeaf } from '../schema/history.js';
+import { defineHistoryResponse } from '../schema/responses.js';
+import { BLOCK } from '../schema/views.js';
+import {
+  getFirstBeaconInputs,
+  type VerifiedBeacon,
+  verifyBeacon,
+  verifyBeaconByHeader,
+} from '../verify/beacon.js';
+import { type VerifiedHeader, verifyHeader } from '../verify/header.js';
+import { checkHeight, verifyFinishedDraw, verifyHistory } from '../verify/proofs.js';
+import type { BlockReference } from './ancestor-ids.js';
+import { type Attempt, CONCURRENT_REQUEST_COUNT } from './attempt.js';
+
+/** Returns an unverified proof with its verified state. History never changes, so any state does. */
+async function fetchHistoryProof<Proof>(
+  { view, node, signal }: Attempt,
+  codec: Codec<Proof>,
+  path: string,
+) {
+  const response = await node.fetchJson(defineHistoryResponse(codec), { path }, signal);
+  await view.acceptState(node, response.state, signal);
+  return response;
+}
+
+async function fetchHistoryBlock(attempt: Attempt, height: number): Promise<HistoryLeaf['block']> {
+  const { state, proof } = await fetchHistoryProof(
+    attempt,
+    HISTORY_PROOF,
+    `history/blocks/${height}`,
+  );
+  checkHeight(height, verifyHistory(state.summary.history, proof));
+  return proof.leaf.block;
+}
+
+/** Returns the final record of the settled or cancelled draw `drawId`, and the state that proves it. */
+export async function fetchFinishedDraw(attempt: Attempt, drawId: number) {
+  const { state, proof } = await fetchHistoryProof(
+    attempt,
+    FINISHED_DRAW_PROOF,
+    `history/draws/${drawId}`,
+  );
+  return { state, record: verifyFinishedDraw(state.summary.history, drawId, proof) };
+}
+
+/** Returns the verified beacon of `height`. */
+export async function fetchBeacon(attempt: Attempt, height: number): Promise<VerifiedBeacon> {
+  const beacon = await attempt.node.fetchJson(
+    BEACON,
+    { path: `beacons/${height}` },
+    attempt.signal,
+  );
+  checkHeight(height, beacon.height);
+  return acceptBeacon(attempt, beacon);
+}
+
+/** Verifies `beacon` with a proof from the node of `attempt`. */
+export async function acceptBeacon(attempt: Attempt, beacon: Beacon): Promise<VerifiedBeacon> {
+  const { chainId, genesis } = attempt.view.keys;
+  if (beacon.height <= 1) {
+    // A retired genesis group can sign a beacon of height 0, which the chain does not have.
+    checkHeight(1, beacon.height);
+    return verifyBeacon(chainId, getFirstBeaconInputs(chainId, genesis.groupKeys), beacon);
+  }
+  const previous = await fetchHistoryBlock(attempt, beacon.height - 1);
+  if (previous.type === 'recorded') return verifyBeacon(chainId, previous, beacon);
+  const header = await fetchAncestorHeader(attempt, beacon.height, previous.height);
+  return verifyBeaconByHeader(chainId, header, beacon);
+}
+
+/** Returns the verified header of `height`. */
+export async function fetchHeader(attempt: Attempt, height: number): Promise<VerifiedHeader> {
+  const block = await fetchHistoryBlock(attempt, height);
+  if (block.type === 'ancestor_of') return fetchAncestorHeader(attempt, height, block.height);
+  return verifyHeader(block.blockId, await fetchUnverifiedHeader(attempt, height));
+}
+
+/** Searches the newest `blockCount` blocks for `blockId`, by parent IDs from the current state. */
+export async function findRecentBlock(
+  attempt: Attempt,
+  blockId: Hex,
+  blockCount: number,
+): Promise<number | undefined> {
+  const { statement } = (await attempt.view.fetchState(attempt.node, attempt.signal)).certificate;
+  if (statement.blockId === blockId) return statement.height;
+  const minHeight = Math.max(statement.height - blockCount + 2, 1);
+  for await (const header of walkHeaders(attempt, statement, minHeight)) {
+    if (header.parentId === blockId) return header.height - 1;
+  }
+  return undefined;
+}
+
+/** Returns the header of `height`, by parent IDs from `lastHeight`, the last of protocol version 1. */
+async function fetchAncestorHeader(
+  attempt: Attempt,
+  height: number,
+  lastHeight: number,
+): Promise<VerifiedHeader> {
+  const { ancestorIds } = attempt.view;
+  const block = await fetchHistoryBlock(attempt, lastHeight);
+  const { blockId } = requireField(block.type === 'recorded' ? block : null, 'recorded block');
+  const start = ancestorIds.findLowestBlock(height, { height: lastHeight, blockId });
+  let header: VerifiedHeader | undefined;
+  for await (header of walkHeaders(attempt, start, height)) ancestorIds.addBlock(header);
+  return requireField(header, 'header');
+}
+
+/** Yields the verified headers from the proven block `start` down to `minHeight`. */
+async function* walkHeaders(
+  attempt: Attempt,
+  start: BlockReference,
+  minHeight: number,
+): AsyncGenerator<VerifiedHeader> {
+  let { blockId } = start;
+  for (let height = start.height; height >= minHeight; height -= CONCURRENT_REQUEST_COUNT) {
+    const length = Math.min(CONCURRENT_REQUEST_COUNT, height - minHeight + 1);
+    const requests = Array.from({ length }, (_, index) =>
+      fetchUnverifiedHeader(attempt, height - index),
+    );
+    for (const header of await Promise.all(requests)) {
+      yield verifyHeader(blockId, header);
+      blockId = header.parentId;
+    }
+  }
+}
+
+async function fetchUnverifiedHeader({ node, signal }: Attempt, height: number) {
+  const { header } = await node.fetchJson(BLOCK, { path: `blocks/${height}` }, signal);
+  return requireField(header, 'header');
+}

@@ -1,0 +1,46 @@
+/** Reads of included transactions. */
+
+import { NodeError, requireField, VerificationError } from '../errors.js';
+import type { Hex } from '../schema/codec.js';
+import { TRANSACTION_BODY, type TransactionBody } from '../schema/operation.js';
+import { RECEIPTS_RESPONSE } from '../schema/responses.js';
+import { computeTransactionId } from '../transaction.js';
+import { type VerifiedReceipt, verifyReceipt } from '../verify/proofs.js';
+import type { Attempt } from './attempt.js';
+
+/** Time for which a read of a receipt waits for a state certificate. */
+const CERTIFICATE_WAIT_MS = 1000;
+
+/** Returns the body that hashes to the transaction ID `id`. */
+export async function fetchTransactionBody(
+  { view, node, signal }: Attempt,
+  id: Hex,
+): Promise<TransactionBody> {
+  const request = { path: `transactions/${id}`, query: view.getReadQuery() };
+  const body = await node.fetchJson(TRANSACTION_BODY, request, signal);
+  if (computeTransactionId(view.keys.chainId, body) !== id) {
+    throw new VerificationError('wrong_transaction', `the body does not hash to transaction ${id}`);
+  }
+  return body;
+}
+
+/** Returns the proven outcome of the included transaction `id`. */
+export async function fetchReceipt(
+  { view, node, signal }: Attempt,
+  id: Hex,
+  expiry: number | undefined,
+): Promise<VerifiedReceipt> {
+  const fetchResponse = (waitMs: number) => {
+    const body = { queries: [{ id, expiry }], wait_ms: waitMs };
+    return node.fetchJson(RECEIPTS_RESPONSE, { path: 'receipts', body, waitMs }, signal);
+  };
+  let response = await fetchResponse(0);
+  // A receipt of the newest block is `pending` until that block's state certificate arrives.
+  if (response.results[0]?.status === 'pending')
+    response = await fetchResponse(CERTIFICATE_WAIT_MS);
+  const proof = response.results[0]?.receiptProof;
+  if (!proof) throw new NodeError('no_receipt', `the node has no receipt for transaction ${id}`);
+  const state = requireField(response.state, 'state');
+  await view.acceptState(node, state, signal);
+  return verifyReceipt(state.summary.history, id, proof);
+}

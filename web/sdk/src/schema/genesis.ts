@@ -1,0 +1,116 @@
+/** The genesis header, in the format of each protocol version. */
+
+import {
+  BOND_TOTALS,
+  GROUP_KEYS,
+  type GroupKey,
+  LEDGER_TABLE_FIELDS,
+  type LedgerTables,
+  MERKLE_ROOT,
+  STATE_SUMMARY,
+} from './chain.js';
+import { type Codec, defineInteger, defineRecord, HASH, type Hex, U32, U53, U64 } from './codec.js';
+
+/** The newest protocol version that this SDK supports. */
+export const PROTOCOL_VERSION = 2;
+
+/** Protocol constants of one chain. Lengths, lifetimes and delays without a unit are in heights. */
+export interface ChainParameters {
+  roundIntervalMs: number;
+  networkDelayMs: number;
+  maxBlockBytes: number;
+  transactionFee: bigint;
+  groupSize: number;
+  groupCount: number;
+  epochLength: number;
+  groupLifetime: number;
+  activationDelay: number;
+  dkgPhaseLength: number;
+  maxKeySetupBytes: number;
+  bond: bigint;
+  evidencePeriod: number;
+  ejectionTimeout: number;
+  ejectionPenalty: bigint;
+  /** This and the later fields are absent from a genesis of version 1. */
+  stateBytePrice?: bigint;
+  maxStateBytes?: bigint;
+  recentDrawBytes?: number;
+  upgradeNoticePeriod?: number;
+}
+
+/** The preimage of a chain ID. */
+export interface Genesis {
+  /** The protocol version with which the chain started. */
+  version: number;
+  parameters: ChainParameters;
+  timestampMs: number;
+  genesisDealerCount: number;
+  groupKeys: GroupKey[];
+  /** The state summary, which has further fields that depend on `version`. */
+  state: { ledger: LedgerTables; membershipHash: Hex };
+}
+
+const VERSION_1_PARAMETER_FIELDS = {
+  roundIntervalMs: U53,
+  networkDelayMs: U53,
+  maxBlockBytes: U32,
+  transactionFee: U64,
+  groupSize: U32,
+  groupCount: U32,
+  epochLength: U53,
+  groupLifetime: U53,
+  activationDelay: U53,
+  dkgPhaseLength: U53,
+  maxKeySetupBytes: U32,
+  bond: U64,
+  evidencePeriod: U53,
+  ejectionTimeout: U53,
+  ejectionPenalty: U64,
+};
+
+const VERSION_1_SUMMARY = defineRecord({
+  ledger: defineRecord({
+    ...LEDGER_TABLE_FIELDS,
+    history: MERKLE_ROOT,
+    replaySetHash: HASH,
+    bonds: BOND_TOTALS,
+  }),
+  groupKeysHash: HASH,
+  membershipHash: HASH,
+});
+
+function defineGenesis(parameters: Codec<ChainParameters>, state: Codec<Genesis['state']>) {
+  return defineRecord<Genesis>({
+    version: U32,
+    parameters,
+    timestampMs: U53,
+    genesisDealerCount: U32,
+    groupKeys: GROUP_KEYS,
+    state,
+  });
+}
+
+const VERSION_1_GENESIS = defineGenesis(
+  defineRecord(VERSION_1_PARAMETER_FIELDS),
+  VERSION_1_SUMMARY,
+);
+const VERSION_2_GENESIS = defineGenesis(
+  defineRecord({
+    ...VERSION_1_PARAMETER_FIELDS,
+    stateBytePrice: U64,
+    maxStateBytes: U64,
+    recentDrawBytes: U32,
+    upgradeNoticePeriod: U53,
+  }),
+  STATE_SUMMARY,
+);
+const VERSION_FIELD = defineRecord({ version: defineInteger(1, PROTOCOL_VERSION) });
+
+function selectCodec(genesis: unknown): Codec<Genesis> {
+  return VERSION_FIELD.parse(genesis).version === 1 ? VERSION_1_GENESIS : VERSION_2_GENESIS;
+}
+
+export const GENESIS: Codec<Genesis> = {
+  parse: (json) => selectCodec(json).parse(json),
+  write: (value, output) => selectCodec(value).write(value, output),
+};

@@ -1,0 +1,77 @@
+/** Construction of a transaction's body: its expiry, salt, sequence number and maximum fee. */
+
+import { randomBytes } from '@noble/hashes/utils.js';
+import { FormatError } from './errors.js';
+import {
+  FORMAT_1_EXPIRY_DISTANCE,
+  getDefaultExpiryDistance,
+  type PriceContext,
+  quoteBody,
+} from './fees.js';
+import type { Operation, TransactionBody, TransactionExtension } from './schema/operation.js';
+
+const SALT_MODULUS = 2 ** 53;
+const SEQUENCES_PER_HEIGHT = 2 ** 20;
+
+/**
+ * Equal bodies are one transaction. All signers therefore share one counter, which cannot repeat;
+ * its random start separates processes that share an account.
+ */
+let nextSalt = Number(new DataView(randomBytes(8).buffer).getBigUint64(0) % BigInt(SALT_MODULUS));
+let lastListingSequence = 0;
+
+/** Settings of a new transaction. */
+export interface BodyOptions {
+  /** The most that the sender pays. Default: the fee at 4 times the price of space and twice that of state. */
+  maxFee?: bigint;
+  /** Last height at which it may execute, at most a day ahead. Default: about a minute ahead. */
+  expiry?: number;
+  /** Transactions that are equal in this and in every other field execute once. Default: unique. */
+  salt?: number;
+  /** Public text of at most 256 UTF-8 bytes. */
+  memo?: string;
+}
+
+/** `timestampMs` is that of the block. Without it, a listing is ordered by its expiry. */
+export type BodyContext = PriceContext & { timestampMs?: number };
+
+/** Returns the body with which `sender` requests `operation` after the block of `context`. */
+export function createBody(
+  sender: number,
+  operation: Operation,
+  context: BodyContext,
+  options: BodyOptions,
+): TransactionBody {
+  const { height, timestampMs, roundIntervalMs } = context;
+  const extensions: TransactionExtension[] = [];
+  if (timestampMs !== undefined && ['list_item', 'cancel_listing'].includes(operation.type)) {
+    extensions.push({
+      type: 'listing_sequence',
+      sequence: generateListingSequence(height, timestampMs),
+    });
+  }
+  if (options.memo !== undefined) extensions.push({ type: 'memo', text: options.memo });
+  const expiry = options.expiry ?? height + getDefaultExpiryDistance(roundIntervalMs);
+  const body = { sender, expiry, salt: options.salt ?? generateSalt(), operation, extensions };
+  // The quote encodes the body, which validates each field.
+  const { maxFee } = quoteBody(body, context);
+  if (operation.type === 'create_draw' && operation.prizes.length > operation.ticketCap) {
+    const reason = `expected at most ticketCap (${operation.ticketCap}) prizes, since a ticket wins at most one`;
+    throw new FormatError(reason, ['operation', 'prizes']);
+  }
+  return { ...body, maxFee: options.maxFee ?? maxFee };
+}
+
+function generateSalt(): number {
+  return (nextSalt = (nextSalt + 1) % SALT_MODULUS);
+}
+
+/** Returns a number above those of this process's earlier listings, and of all final ones. */
+function generateListingSequence(height: number, timestampMs: number): number {
+  const firstSequence = (height + 1 + FORMAT_1_EXPIRY_DISTANCE) * SEQUENCES_PER_HEIGHT;
+  const elapsedMs = Math.min(Date.now() - timestampMs, SEQUENCES_PER_HEIGHT / 2);
+  const nextOffset = lastListingSequence + 1 - firstSequence;
+  // A larger offset belongs to a later height or to another chain.
+  const minOffset = nextOffset < SEQUENCES_PER_HEIGHT ? nextOffset : 0;
+  return (lastListingSequence = firstSequence + Math.max(elapsedMs, minOffset, 0));
+}

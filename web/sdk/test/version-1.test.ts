@@ -1,0 +1,106 @@
+/** The chain and the files that the release of protocol version 1 wrote. */
+
+import { readFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { expect, test } from 'vitest';
+import { NotAnchoredError, parseCheckpoint, verifyDrawProof, Wallet } from '../src/index.js';
+import { NodeClient } from '../src/network/node-client.js';
+import { convertCheckpointOption } from '../src/trust/checkpoint.js';
+import { verifyKeyPath } from '../src/trust/key-path.js';
+import { KEY_PATH } from '../src/schema/key-path.js';
+import { FIXTURE_DIRECTORY, startVersion1Devnet } from './support/devnet.js';
+import { collectElements, createFixture, TRANSFER } from './support/fixture.js';
+
+const LAST_VERSION_1_HEIGHT = 55;
+
+const { client, nodeUrl, seller, buyer, applyOperation } = await createFixture(
+  await startVersion1Devnet(),
+);
+
+function readFixture(name: string): string {
+  return readFileSync(join(FIXTURE_DIRECTORY, name), 'utf8');
+}
+
+test('anchors the draw proof with a node, and refuses a changed one', async () => {
+  const text = readFixture('draw-proof.json');
+  const { winners } = JSON.parse(text) as { winners: object[] };
+  await expect(verifyDrawProof(text, { chainId: client.chainId })).rejects.toThrow(
+    NotAnchoredError,
+  );
+  expect(await client.verifyDrawProof(text)).toMatchObject({
+    winners,
+    beacon: { selection: null },
+  });
+  expect(await client.verifyDraw(0)).toMatchObject({
+    winners,
+    draw: { ticketListFormat: 'chain' },
+  });
+  await expect(
+    client.verifyDrawProof(text.replace('"Settled"', '"Changed"')),
+  ).rejects.toMatchObject({
+    code: 'false_draw_record',
+  });
+});
+
+test('proves each receipt and body', async () => {
+  for (const line of readFixture('receipts.jsonl').trim().split('\n')) {
+    const { id, expiry, height, status } = JSON.parse(line) as {
+      id: string;
+      expiry: number;
+      height: number;
+      status: string;
+    };
+    expect(await client.getReceipt(id, { expiry })).toMatchObject({
+      height,
+      fee: null,
+      value: { type: status },
+    });
+    expect(await client.getTransactionBody(id)).toMatchObject({ expiry });
+  }
+});
+
+test('verifies beacons and headers across the upgrade', async () => {
+  const events = await collectElements(
+    client.streamEvents({ topics: ['beacon'], after: 0 }),
+    LAST_VERSION_1_HEIGHT + 3,
+  );
+  for (const height of [1, 2, LAST_VERSION_1_HEIGHT, LAST_VERSION_1_HEIGHT + 1]) {
+    expect(await client.getHeader(height)).toMatchObject({
+      version: height <= LAST_VERSION_1_HEIGHT ? 1 : 2,
+      beacon: events[height - 1]?.beacon.signature,
+    });
+  }
+});
+
+test('settles the open draw, and executes a stored transaction of format 1', async () => {
+  await applyOperation(buyer, { type: 'buy_tickets', draw: 1, ticketCount: 2 });
+  const body = { sender: 0, expiry: client.highestHeight + 50, salt: 1, operation: TRANSFER };
+  expect(await client.sendTransaction(seller.signBody(client.chainId, body))).toMatchObject({
+    status: 'applied',
+    fee: 1n,
+  });
+  expect((await client.verifyDraw(1)).tickets.purchaseCount).toBe(2);
+});
+
+test('follows the keys from the checkpoint, as a file or as a stored object', async () => {
+  const text = readFixture('checkpoint.json');
+  const checkpoint = parseCheckpoint(text);
+  const object: unknown = JSON.parse(
+    text.replace(/_(\w)/g, (_, letter: string) => letter.toUpperCase()),
+  );
+  expect(convertCheckpointOption(object as typeof checkpoint)).toEqual(checkpoint);
+
+  // The fixture is older than its evidence period, so this omits only the check of its age.
+  const { groupId } = (await client.getState()).value.certificate;
+  const request = { path: 'key-path', query: { from: checkpoint.height, group: groupId } };
+  const path = await new NodeClient(nodeUrl, 30_000).fetchJson(KEY_PATH, request);
+  await verifyKeyPath(client.chainId, checkpoint, path);
+  expect(path.groupKeys.map((key) => key.groupId)).toContain(groupId);
+});
+
+test('opens the encrypted wallet', async () => {
+  const text = readFixture('encrypted-wallet.json');
+  expect(text).toContain(
+    (await Wallet.importFile(text, readFixture('password.txt').trim())).publicKey,
+  );
+});
