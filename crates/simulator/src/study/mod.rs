@@ -13,7 +13,7 @@ use dervanta_types::{FinalBlock, Height, MAX_EXPIRY_DISTANCE, TransactionId, Vie
 use rand::seq::IndexedRandom;
 
 pub use self::backlog::{BacklogCause, BacklogReport, measure_backlog};
-pub use self::latency::{LatencyReport, Minority, measure_latency};
+pub use self::latency::{LatencyReport, LatencyStudy, Minority};
 pub use self::races::{FinalityReport, Scenario, measure_finality};
 pub(super) use self::recorder::Recorder;
 pub use self::shares::{ShareReport, measure_shares};
@@ -74,9 +74,11 @@ struct Testbed {
 
 impl Testbed {
     fn new(seed: u64, validator_count: usize) -> Self {
-        let mut config = SimulationConfig::new(seed, validator_count);
-        config.parameters.max_block_bytes = 20 << 20;
-        let mut simulation = Simulation::new(&config);
+        Self::from_config(&SimulationConfig::new(seed, validator_count))
+    }
+
+    fn from_config(config: &SimulationConfig) -> Self {
+        let mut simulation = Simulation::new(config);
         simulation.link_model.has_regions = true;
         simulation.link_model.has_uplink_limit = true;
         simulation

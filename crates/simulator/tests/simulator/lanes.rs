@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_simulator::study::{Minority, measure_latency};
+use dervanta_simulator::study::Minority;
 use dervanta_simulator::{Fault, MessageClass, SimulationConfig};
 use dervanta_types::{Height, View};
 
@@ -65,7 +65,8 @@ fn receipts_arrive_in_time_whatever_30_percent_do_in_the_lanes() -> TestResult {
         ("batches-to-group,borderline-proposal", 12),
         ("equivocate-batches,invalid-lane-batch", 12),
     ] {
-        let report = measure_latency(0, 20, 6, 1, &Minority::Adversary(behaviours.parse()?))?;
+        let report = create_latency_study(20, 6)
+            .measure_latency(&Minority::Adversary(behaviours.parse()?))?;
         assert!(
             report.receipt_time.p99 < Duration::from_secs(max_p99_s),
             "{behaviours}: {report:?}"

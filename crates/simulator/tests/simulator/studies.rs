@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
-use dervanta_simulator::study::{
-    BacklogCause, Minority, measure_backlog, measure_latency, measure_shares,
-};
+use dervanta_simulator::study::{BacklogCause, Minority, measure_backlog, measure_shares};
 
 use crate::support::*;
 
 #[test]
 fn node_receives_a_body_about_once() -> TestResult {
-    let report = measure_latency(0, 30, 2, 1, &Minority::Adversary(Default::default()))?;
+    let report =
+        create_latency_study(30, 2).measure_latency(&Minority::Adversary(Default::default()))?;
     assert!((1_000_000..1_200_000).contains(&report.block_bytes), "{report:?}");
     assert!(report.received_bytes < report.block_bytes * 3 / 2, "{report:?}");
     Ok(())

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use dervanta_consensus::SafetyRecord;
+use dervanta_simulator::study::LatencyStudy;
 use dervanta_simulator::{Envelope, Fault, MessageClass, NodeIndex, Simulation, SimulationConfig};
 use dervanta_types::{Height, Vote, VoteKind};
 
@@ -22,6 +23,11 @@ pub fn start_network(config: &SimulationConfig) -> TestResult<(Simulation, Heigh
     simulation.run_for(Duration::from_millis(2 * config.parameters.network_delay_ms))?;
     let height = simulation.get_final_height().get_next();
     Ok((simulation, height))
+}
+
+pub fn create_latency_study(validator_count: usize, height_count: u64) -> LatencyStudy {
+    let round_interval = Duration::from_secs(5);
+    LatencyStudy { seed: 0, validator_count, height_count, round_interval, padding_bytes: 2000 }
 }
 
 pub fn run_to_height(simulation: &mut Simulation, height: Height) -> TestResult<Duration> {

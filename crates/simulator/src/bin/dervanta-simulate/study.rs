@@ -1,9 +1,11 @@
 //! The `study` command, which prints each study as a Markdown table.
 
+use std::time::Duration;
+
 use clap::{Args, ValueEnum, value_parser};
 use dervanta_simulator::Violation;
 use dervanta_simulator::study::{
-    BacklogCause, Minority, Scenario, measure_backlog, measure_finality, measure_latency,
+    BacklogCause, LatencyStudy, Minority, Scenario, measure_backlog, measure_finality,
     measure_shares,
 };
 use rayon::prelude::*;
@@ -31,9 +33,12 @@ pub struct Study {
     /// backlogs.
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u64).range(1..=100_000))]
     heights: u64,
-    /// Load of `latency`, in megabytes for each round.
-    #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=20))]
-    megabytes: u8,
+    /// Padding of each of the 100 transactions a second in `latency`.
+    #[arg(long, default_value_t = 2000, value_parser = value_parser!(u16).range(200..=30_000))]
+    padding_bytes: u16,
+    /// Round interval of `latency`.
+    #[arg(long, default_value_t = 5000, value_parser = value_parser!(u64).range(100..=10_000))]
+    round_interval_ms: u64,
     /// What 30% of the nodes do in one row of `latency`: `crashed`, or comma-separated behaviours.
     #[arg(long, value_parser = parse_minority, default_values = ["none", "crashed", "censor", "withhold-batches"])]
     minority: Vec<(String, Minority)>,
@@ -89,13 +94,14 @@ impl Study {
                 ],
                 &Vec::from_iter(&self.minority),
                 |(name, minority)| {
-                    let report = measure_latency(
+                    let study = LatencyStudy {
                         seed,
                         validator_count,
                         height_count,
-                        self.megabytes,
-                        minority,
-                    )?;
+                        round_interval: Duration::from_millis(self.round_interval_ms),
+                        padding_bytes: self.padding_bytes.into(),
+                    };
+                    let report = study.measure_latency(minority)?;
                     Ok(format_row(&[
                         name,
                         &report.receipt_time,
