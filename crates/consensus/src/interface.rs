@@ -7,7 +7,8 @@ use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_lanes::{LaneEvent, LaneRequest};
 use dervanta_transfer::BlockRequest;
 use dervanta_types::{
-    Batch, BatchReference, ChainId, Evidence, FinalBlock, Height, StateCertificate, ValidatorId,
+    Batch, BatchReference, Block, ChainId, Evidence, FinalBlock, Height, StateCertificate,
+    ValidatorId,
 };
 
 use crate::{
@@ -112,6 +113,9 @@ pub enum Action {
     Lane(LaneRequest),
     /// Runs [`CombineJob::combine_shares`], which takes milliseconds to a second.
     CombineShares(CombineJob),
+    /// Executes a notarized block on a private copy of the state, so that [`Action::Execute`] only
+    /// has to store it. The host may ignore it, and must reveal nothing of the result.
+    PrepareExecution(Block),
     /// Stores a final block durably and executes it.
     Execute(FinalBlock),
     /// Submits verified evidence against a validator.

@@ -8,13 +8,14 @@ use anyhow::Result;
 use bytes::Bytes;
 use dervanta_consensus::{Action, Input, Message, Replica, SafetyRecord};
 use dervanta_network::Priority;
-use dervanta_types::{FinalBlock, ValidatorId};
+use dervanta_types::ValidatorId;
 use rayon::ThreadPool;
 use tracing::{info, warn};
 
 use crate::chain::Chain;
 use crate::diagnosis::Monitor;
 use crate::duties::ValidatorDuties;
+use crate::executor::ExecutorJob;
 use crate::key_setup::KeySetup;
 use crate::lanes::LaneMailbox;
 use crate::mailbox::{Event, Mailbox};
@@ -38,7 +39,7 @@ pub(crate) struct Driver {
     pub key_setup: Arc<KeySetup>,
     pub chain: Arc<Chain>,
     pub monitor: Monitor,
-    pub executor: Sender<FinalBlock>,
+    pub executor: Sender<ExecutorJob>,
     /// Runs only work that a vote may wait for. Clients have their own pool.
     pub workers: ThreadPool,
 }
@@ -167,9 +168,10 @@ impl Driver {
             Action::CombineShares(job) => {
                 self.spawn_job(|_| Input::SharesCombined(job.combine_shares()));
             }
+            Action::PrepareExecution(block) => _ = self.executor.send(ExecutorJob::Prepare(block)),
             Action::Execute(block) => {
                 // A failed executor posts its own error, which names the cause.
-                _ = self.executor.send(block);
+                _ = self.executor.send(ExecutorJob::Execute(block));
             }
             Action::ReportEvidence(evidence) => self.duties.hold_evidence(evidence),
             Action::PublishBeacon(height, beacon) => self.chain.publish_beacon(height, beacon),

@@ -5,7 +5,7 @@ use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
 use dervanta_consensus::Input;
-use dervanta_types::{FinalBlock, TransactionId};
+use dervanta_types::{Block, FinalBlock, TransactionId};
 use parking_lot::Mutex;
 use tracing::info;
 
@@ -15,11 +15,18 @@ use crate::duties::ValidatorDuties;
 use crate::key_setup::KeySetup;
 use crate::lanes::{LaneMailbox, TipBuilder};
 use crate::mailbox::Mailbox;
+use crate::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use crate::registry::RegistryFollower;
 use crate::sync::{PinnedBlock, check_history, check_timestamp};
 
 /// Older blocks appear only as sync progress, so that a long catch-up does not flood the log.
 const MAX_LOGGED_AGE_MS: u64 = 15 * 60 * 1000;
+
+/// What the replica hands to the executor.
+pub(crate) enum ExecutorJob {
+    Prepare(Block),
+    Execute(FinalBlock),
+}
 
 pub(crate) struct Executor {
     pub chain: Arc<Chain>,
@@ -36,10 +43,16 @@ pub(crate) struct Executor {
 }
 
 impl Executor {
-    /// Executes `blocks` until the sender is dropped or a write fails. The replica hands over one
+    /// Runs `jobs` until the sender is dropped or a write fails. The replica hands over one
     /// block at a time. Between blocks, the synchronization thread may take the lock.
-    pub fn execute_blocks(executor: &Mutex<Self>, blocks: &Receiver<FinalBlock>) -> Result<()> {
-        blocks.iter().try_for_each(|block| executor.lock().execute_block(&block))
+    pub fn execute_blocks(executor: &Mutex<Self>, jobs: &Receiver<ExecutorJob>) -> Result<()> {
+        for job in jobs {
+            match job {
+                ExecutorJob::Prepare(block) => executor.lock().prepare_block(&block),
+                ExecutorJob::Execute(block) => executor.lock().execute_block(&block)?,
+            }
+        }
+        Ok(())
     }
 
     /// Moves the chain and the replica to `snapshot`, unless blocks have overtaken it.
@@ -49,6 +62,16 @@ impl Executor {
             info!(height = self.chain.get_height().0, "installed a snapshot");
         }
         Ok(())
+    }
+
+    /// Uses a new thread of lower priority, so that the block's own votes do not wait for it.
+    fn prepare_block(&mut self, block: &Block) {
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                lower_thread_priority(CLIENT_NICE_INCREMENT);
+                self.writer.prepare_block(block);
+            });
+        });
     }
 
     fn execute_block(&mut self, block: &FinalBlock) -> Result<()> {

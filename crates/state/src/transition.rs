@@ -49,26 +49,22 @@ impl State {
     }
 
     /// Executes a block that has passed [`Self::check_header`].
-    pub fn execute_block(&mut self, block: &FinalBlock) -> BlockOutput {
-        self.execute_block_with(&Rules::default(), block)
+    pub fn execute_block(&mut self, FinalBlock { block, certificate }: &FinalBlock) -> BlockOutput {
+        let output = self.execute_block_with(&Rules::default(), block);
+        self.tip.certificate = Some(certificate.clone());
+        output
     }
 
-    /// Performs [`Self::execute_block`] with `rules`.
+    /// Performs [`Self::execute_block`] with `rules`, and leaves the tip without a certificate.
     ///
     /// # Panics
     ///
     /// Panics if [`Rules::check_next_block`] fails.
-    pub fn execute_block_with(
-        &mut self,
-        rules: &Rules,
-        FinalBlock { block, certificate }: &FinalBlock,
-    ) -> BlockOutput {
-        let output = match block.header.version {
+    pub fn execute_block_with(&mut self, rules: &Rules, block: &Block) -> BlockOutput {
+        match block.header.version {
             1 => self.execute_version1_block(block),
             _ => self.apply_rules(rules, block),
-        };
-        self.tip.certificate = Some(certificate.clone());
-        output
+        }
     }
 
     fn apply_rules(&mut self, rules: &Rules, block: &Block) -> BlockOutput {

@@ -175,6 +175,19 @@ impl Replica {
         }
     }
 
+    /// Has the host execute the likely block while the validators vote on it.
+    pub(super) fn prepare_execution(&mut self) {
+        let notarization = self.round.get_slots().and_then(|slots| slots.notarizations.first());
+        if let Some(block_id) = notarization.map(|held| held.block_id)
+            && self.round.speculative_block_id != Some(block_id)
+            && !self.is_decided()
+            && let Some(block) = self.assemble_block(&block_id).cloned()
+        {
+            self.round.speculative_block_id = Some(block_id);
+            self.env.actions.push(Action::PrepareExecution(block));
+        }
+    }
+
     /// Executes the decided block once its body is present.
     pub(super) fn execute_final_block(&mut self) {
         if self.round.final_block.is_none()

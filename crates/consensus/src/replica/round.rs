@@ -72,6 +72,8 @@ pub(super) struct Round {
     pub has_heartbeat: bool,
     /// Whether the local restart fence was final at an earlier height.
     pub is_fence_final: bool,
+    /// The block of the newest [`Action::PrepareExecution`].
+    pub speculative_block_id: Option<BlockId>,
     /// The block that the host is executing.
     pub final_block: Option<Block>,
     pub is_final_block_fetched: bool,
@@ -121,6 +123,7 @@ impl Round {
             vote_retries: BTreeMap::new(),
             has_heartbeat: false,
             is_fence_final: false,
+            speculative_block_id: None,
             final_block: None,
             is_final_block_fetched: false,
         }

@@ -115,7 +115,8 @@ fn replay_blocks(rules: &Rules, store: &Store, state: &mut ChainState) -> Result
     while let Some(block) = next_block {
         let (parent_height, parent_history) = (state.tip.height, state.history.clone());
         rules.check_next_block(state)?;
-        let applied_block = state.execute_block(rules, &block);
+        let applied_block = state.execute_block(rules, &block.block);
+        state.replicated.tip.certificate = Some(block.certificate);
         // The next header confirms the execution before its results can replace the stored ones.
         next_block = read_next_block(store, state)?;
         if store.has_results(&applied_block) {

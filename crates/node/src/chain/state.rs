@@ -48,10 +48,10 @@ impl Deref for ChainState {
 
 impl ChainState {
     /// Executes a block that has passed [`State::check_header`].
-    pub(super) fn execute_block(&mut self, rules: &Rules, block: &FinalBlock) -> AppliedBlock {
-        let block_response = self.describe_block(&block.block);
-        let beacon_response = self.describe_next_beacon(block.block.header.beacon);
-        let parent_signature = block.block.header.parent_state_signature;
+    pub(super) fn execute_block(&mut self, rules: &Rules, block: &Block) -> AppliedBlock {
+        let block_response = self.describe_block(block);
+        let beacon_response = self.describe_next_beacon(block.header.beacon);
+        let parent_signature = block.header.parent_state_signature;
         let certified_parent =
             parent_signature.and_then(|signature| self.attach_signature(signature));
         self.certified_ancestor = certified_parent.or(self.certified_ancestor);

@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 
 use dervanta_state::check_field;
 use dervanta_types::encoding::encode_versioned;
-use dervanta_types::{FinalBlock, Height};
+use dervanta_types::{Block, FinalBlock, Height};
 
 use super::{AppliedBlock, Chain, ChainError, ChainState, VerifiedSnapshot};
 use crate::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
@@ -22,6 +22,8 @@ pub struct ChainWriter {
     chain: Arc<Chain>,
     /// The tip's results, until they are in the results log. Readers have them in memory.
     unwritten_results: Option<AppliedBlock>,
+    /// The result of a block that is not final yet. Nothing else refers to it.
+    speculation: Option<(ChainState, AppliedBlock)>,
     /// The tip's parent, which is freed after the tip is published.
     parent_state: Option<Arc<ChainState>>,
     snapshot_thread: Option<JoinHandle<Result<(), ChainError>>>,
@@ -29,7 +31,25 @@ pub struct ChainWriter {
 
 impl ChainWriter {
     pub(super) fn new(chain: Arc<Chain>) -> Self {
-        Self { chain, unwritten_results: None, parent_state: None, snapshot_thread: None }
+        Self {
+            chain,
+            unwritten_results: None,
+            speculation: None,
+            parent_state: None,
+            snapshot_thread: None,
+        }
+    }
+
+    /// Executes a verified candidate for the next block, whose result [`Self::apply_block`] reuses.
+    /// It changes nothing that a reader or a restart can see.
+    pub fn prepare_block(&mut self, block: &Block) {
+        let (mut state, rules) =
+            (ChainState::clone(&self.chain.read_state()), &self.chain.options.rules);
+        self.speculation = None;
+        if rules.check_next_block(&state).is_ok() && state.check_header(&block.header).is_ok() {
+            let applied_block = state.execute_block(rules, block);
+            self.speculation = Some((state, applied_block));
+        }
     }
 
     /// Makes the next block durable, executes it and publishes the new state.
@@ -42,15 +62,24 @@ impl ChainWriter {
         let mut state = ChainState::clone(&chain.read_state());
         chain.options.rules.check_next_block(&state)?;
         state.check_header(header)?;
+        let speculation =
+            self.speculation.take().filter(|(next, _)| next.tip.block_id == header.compute_id());
         // Nobody sees the clone before the block is durable, so the two steps overlap.
         let applied_block = thread::scope(|scope| {
             let write = scope.spawn(|| {
                 chain.store.blocks.append(header.height.0, &encode_versioned(block))?;
                 chain.store.blocks.sync()
             });
-            let applied_block = state.execute_block(&chain.options.rules, block);
+            let applied_block = match speculation {
+                Some((next_state, applied_block)) => {
+                    state = next_state;
+                    applied_block
+                }
+                None => state.execute_block(&chain.options.rules, &block.block),
+            };
             write.join().unwrap_or_else(|panic| resume_unwind(panic)).map(|()| applied_block)
         })?;
+        state.replicated.tip.certificate = Some(block.certificate.clone());
         let results = &applied_block.results;
         self.parent_state =
             Some(chain.publish_state(Arc::new(state), |pending| pending.remove_decided(results)));
@@ -89,7 +118,7 @@ impl ChainWriter {
             return Ok(false);
         }
         self.wait_for_snapshot()?;
-        (self.unwritten_results, self.parent_state) = (None, None);
+        (self.unwritten_results, self.speculation, self.parent_state) = (None, None, None);
         self.chain.replace_state(snapshot)?;
         Ok(true)
     }

@@ -104,6 +104,7 @@ impl Simulation {
             // Sends dial on demand, and the replica itself ignores a banned peer.
             Action::PrepareLinks(_)
             | Action::PrepareShareChecks(_)
+            | Action::PrepareExecution(_)
             | Action::BanPeer { .. }
             | Action::PublishBeacon(..)
             | Action::PublishStateCertificate(_)

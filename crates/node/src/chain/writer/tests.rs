@@ -25,13 +25,28 @@ fn write_genesis(directory: &std::path::Path) -> Genesis {
     Genesis::write(directory, &ceremony, &ledger.build(&Parameters::default()).unwrap(), 1).unwrap()
 }
 
-fn apply_empty_block(writer: &mut ChainWriter) {
-    let tip = &writer.chain.read_state().tip;
+fn open_test_chain(directory: &std::path::Path) -> (Arc<Chain>, ChainWriter) {
+    let options = ChainOptions {
+        rules: Default::default(),
+        data_directory: directory.join("data"),
+        is_archive: false,
+        snapshot_interval: 1,
+        retained_block_count: 1,
+        verification_pool: Arc::new(
+            rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap(),
+        ),
+    };
+    let genesis = Arc::new(write_genesis(directory));
+    open_chain(genesis, options, Box::new(drop)).unwrap()
+}
+
+fn create_empty_block(chain: &Chain, interval_ms: u64) -> FinalBlock {
+    let tip = &chain.read_state().tip;
     let header = Arc::new(Header {
         version: tip.version,
         height: tip.height.get_next(),
         parent_id: tip.block_id,
-        timestamp_ms: tip.timestamp_ms + 5000,
+        timestamp_ms: tip.timestamp_ms + interval_ms,
         proposer: ValidatorId(0),
         beacon: BlsSignature([0; 48]),
         parent_certificate: None,
@@ -45,25 +60,18 @@ fn apply_empty_block(writer: &mut ChainWriter) {
     let vote = Vote { height: header.height, view: View(0), kind };
     let certificate = Certificate { vote, signers: Bitmap::default(), signature: header.beacon };
     let block = Block { header, batches: Vec::new(), lane_batches: Vec::new() };
-    writer.apply_block(&FinalBlock { block, certificate }).unwrap();
+    FinalBlock { block, certificate }
+}
+
+fn apply_empty_block(writer: &mut ChainWriter) {
+    writer.apply_block(&create_empty_block(&writer.chain, 5000)).unwrap();
     writer.run_maintenance().unwrap();
 }
 
 #[test]
 fn applies_blocks_while_the_snapshot_thread_is_stalled() {
     let directory = tempfile::tempdir().unwrap();
-    let options = ChainOptions {
-        rules: Default::default(),
-        data_directory: directory.path().join("data"),
-        is_archive: false,
-        snapshot_interval: 1,
-        retained_block_count: 1,
-        verification_pool: Arc::new(
-            rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap(),
-        ),
-    };
-    let genesis = Arc::new(write_genesis(directory.path()));
-    let (chain, mut writer) = open_chain(genesis, options, Box::new(drop)).unwrap();
+    let (chain, mut writer) = open_test_chain(directory.path());
     apply_empty_block(&mut writer);
     writer.wait_for_snapshot().unwrap();
 
@@ -74,4 +82,22 @@ fn applies_blocks_while_the_snapshot_thread_is_stalled() {
     writer.wait_for_snapshot().unwrap();
     assert_eq!(chain.get_height(), Height(9));
     assert_eq!(chain.list_snapshot_heights(), [Height(1), Height(2)]);
+}
+
+#[test]
+fn prepared_block_is_invisible_and_counts_only_if_it_becomes_final() {
+    let directory = tempfile::tempdir().unwrap();
+    let (chain, mut writer) = open_test_chain(directory.path());
+    for prepared_interval_ms in [5000, 6000] {
+        let (parent, final_block) = (chain.read_state(), create_empty_block(&chain, 5000));
+        writer.prepare_block(&create_empty_block(&chain, prepared_interval_ms).block);
+        assert!(writer.speculation.is_some());
+        assert_eq!(chain.read_state().get_statement(), parent.get_statement());
+
+        writer.apply_block(&final_block).unwrap();
+        let mut expected = parent.replicated.clone();
+        expected.execute_block(&final_block);
+        assert_eq!(chain.read_state().get_statement(), expected.get_statement());
+        assert_eq!(chain.read_state().tip.certificate, Some(final_block.certificate));
+    }
 }
