@@ -149,9 +149,9 @@ impl ShareCollector {
         shares.into_iter().flat_map(BTreeMap::keys).map(|&member| member.into()).collect()
     }
 
-    /// Drops the notarization shares of the view that has ended.
-    pub fn end_view(&mut self) {
-        self.sessions.retain(|subject, _| !matches!(subject, Subject::Notarization(..)));
+    /// Drops the shares whose subject fails `is_needed`, when a view or a height ends.
+    pub fn retain_subjects(&mut self, is_needed: impl Fn(&Subject) -> bool) {
+        self.sessions.retain(|subject, _| is_needed(subject));
         self.notarization_counts.clear();
     }
 }

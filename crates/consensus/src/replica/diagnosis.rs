@@ -122,7 +122,8 @@ impl Replica {
         let (shares, votes) = (&self.round.share_collector, &self.round.collector);
         let view = self.get_view();
         HeldSignatures {
-            beacon: shares.find_most_signers(|subject| matches!(subject, Subject::Beacon(_))),
+            beacon: shares
+                .find_most_signers(|subject| *subject == Subject::Beacon(self.round.height)),
             notarization: shares
                 .find_most_signers(|subject| matches!(subject, Subject::Notarization(..))),
             prepare: votes.find_most_signers(|vote| {

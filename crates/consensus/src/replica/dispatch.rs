@@ -22,6 +22,8 @@ pub(super) enum Verdict {
 enum Stage {
     /// Any time; the handler checks what it needs.
     Unbound,
+    /// The beacon of a height. Its group is known from the previous beacon on.
+    Beacon(Height),
     /// A height, even before its beacon is known.
     Height(Height),
     /// A height whose beacon is known, from this view on.
@@ -31,8 +33,8 @@ enum Stage {
 fn get_stage(message: &Message) -> Stage {
     match message {
         Message::Artifact(_, Artifact::Beacon(height, _))
-        | Message::Share(Subject::Beacon(height), _)
-        | Message::BatchAnnouncement(height, _) => Stage::Height(*height),
+        | Message::Share(Subject::Beacon(height), _) => Stage::Beacon(*height),
+        Message::BatchAnnouncement(height, _) => Stage::Height(*height),
         Message::Artifact(_, Artifact::State(height, _))
         | Message::Share(Subject::State(height), _) => Stage::Height(height.get_next()),
         Message::Artifact(_, Artifact::Certificate(held)) => Stage::Height(held.vote.height),
@@ -60,9 +62,12 @@ impl Replica {
         if !self.is_allowed(peer, &message) {
             return;
         }
+        let is_next_beacon =
+            |height| height == self.round.height.get_next() && self.round.selection.is_some();
         let (height, view) = match get_stage(&message) {
+            Stage::Beacon(height) if is_next_beacon(height) => (self.round.height, None),
             Stage::Unbound => return self.dispatch_message(peer, message),
-            Stage::Height(height) => (height, None),
+            Stage::Beacon(height) | Stage::Height(height) => (height, None),
             Stage::View(height, view) => (height, Some(view)),
         };
         let current_view = self.round.get_slots().map(|slots| slots.view);
@@ -138,6 +143,9 @@ impl Replica {
     fn is_primary_collector(&self, artifact: &Artifact) -> bool {
         let selection = self.round.selection.as_ref();
         let collectors = match artifact {
+            Artifact::Beacon(height, _) if *height > self.round.height => {
+                selection.map(|held| &held.group_roles.collectors)
+            }
             Artifact::Beacon(..) | Artifact::State(..) => Some(&self.round.parent_roles.collectors),
             Artifact::Notarization(_) => selection.map(|held| &held.group_roles.collectors),
             Artifact::Certificate(_) => selection.map(|held| &held.vote_roles.collectors),

@@ -203,10 +203,18 @@ impl Replica {
         }
         self.env.set_parameters(&context.parameters);
         self.fence.record_progress(context.parent.statement.height, self.env.clock.get_time());
-        self.round = Round::new(&mut self.env, context, &self.safety, Some(&self.round));
+        let round = Round::new(&mut self.env, context, &self.safety, Some(&self.round));
+        let previous_round = std::mem::replace(&mut self.round, round);
+        self.round.share_collector = previous_round.share_collector;
+        self.round.share_collector.retain_subjects(|&subject| subject == Subject::Beacon(height));
         self.round.is_fence_final = self.fence.is_final();
         self.catch_up.start_height(height);
         self.apply_context();
+        if let Some(beacon) = previous_round.next_beacon
+            && previous_round.height.get_next() == height
+        {
+            self.accept_group_signature(Subject::Beacon(height), beacon);
+        }
         self.replay_deferred_messages();
     }
 

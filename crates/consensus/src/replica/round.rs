@@ -20,7 +20,7 @@ use crate::roles::{EARLY_RANK_COUNT, GroupRoles, VoteRoles, rank_proposers};
 use crate::shares::ShareCollector;
 use crate::slots::Slots;
 use crate::timing::{ViewDelay, ViewSchedule};
-use crate::{Action, Finality, HeightContext, SafetyState};
+use crate::{Action, Finality, HeightContext, SafetyState, Subject};
 
 /// A valid header, and the state of its body.
 pub(super) struct PendingBlock {
@@ -60,6 +60,8 @@ pub(super) struct Round {
     pub parent_header: Option<Arc<Header>>,
     pub state_signature: Option<BlsSignature>,
     pub selection: Option<Selection>,
+    /// The next height's beacon, which can be known while the host still executes this block.
+    pub next_beacon: Option<BlsSignature>,
     pub blocks: BTreeMap<BlockId, PendingBlock>,
     pub header_retries: BTreeMap<BlockId, Retry>,
     pub proposer_batches: ProposerBatches,
@@ -113,6 +115,7 @@ impl Round {
             context,
             state_signature: None,
             selection: None,
+            next_beacon: None,
             blocks,
             header_retries: BTreeMap::new(),
             proposer_batches,
@@ -188,7 +191,8 @@ impl Round {
         });
         let batches = self.blocks.values().flat_map(|pending| &pending.header.batches);
         self.proposer_batches.retain_batches(&batches.copied().collect());
-        self.share_collector.end_view();
+        self.share_collector
+            .retain_subjects(|subject| !matches!(subject, Subject::Notarization(..)));
     }
 
     fn create_slots(&self, env: &mut Environment, randomness: &Hash, finality: &Finality) -> Slots {

@@ -31,7 +31,7 @@ impl Round {
             }
             (Subject::Beacon(height), Some(selection)) if height == self.height.get_next() => {
                 let message = compute_beacon_message(chain_id, height, Some(&selection.beacon));
-                Some((&selection.group_roles, message))
+                self.next_beacon.is_none().then_some((&selection.group_roles, message))
             }
             (Subject::State(height), _) if height == parent.statement.height => {
                 let is_open = self.state_signature.is_none() && height > Height(0);
@@ -157,8 +157,16 @@ impl Replica {
     }
 
     /// Stores the verified signature of an open subject, and returns it as an artifact.
-    fn accept_group_signature(&mut self, subject: Subject, signature: BlsSignature) -> Artifact {
+    pub(super) fn accept_group_signature(
+        &mut self,
+        subject: Subject,
+        signature: BlsSignature,
+    ) -> Artifact {
         match subject {
+            Subject::Beacon(height) if height > self.round.height => {
+                self.round.next_beacon = Some(signature);
+                Artifact::Beacon(height, signature)
+            }
             Subject::Beacon(height) => {
                 let finality = &self.safety.get_height(height).finality;
                 self.round.select_roles(&mut self.env, signature, finality);

@@ -2,6 +2,7 @@
 
 mod aggregator;
 mod batches;
+mod beacon;
 mod catch_up;
 mod collector;
 mod notary;

@@ -167,12 +167,18 @@ impl Host {
 
     /// Moves the replica to the next height, with the same beacon, and returns that height.
     pub fn start_next_height(&mut self) -> Height {
+        let height = self.finish_execution();
+        self.deliver_artifact(Artifact::Beacon(height, BEACON));
+        height
+    }
+
+    /// Like [`Self::start_next_height`], without the beacon.
+    pub fn finish_execution(&mut self) -> Height {
         self.context.parent.statement.height = self.context.get_height();
         let (vote, signers) = (create_vote(VoteKind::Skip), Bitmap::default());
         self.context.parent.certificate = Some(Certificate { vote, signers, signature: BEACON });
         let (height, context) = (self.context.get_height(), Box::new(self.context.clone()));
         self.replica.handle_input(self.now, Input::Executed(context));
-        self.deliver_artifact(Artifact::Beacon(height, BEACON));
         height
     }
 
