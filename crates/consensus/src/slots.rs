@@ -86,9 +86,14 @@ impl Slots {
 
     pub fn add_notarization(&mut self, notarization: Notarization, now: Duration) {
         self.notarizations.push(notarization);
-        if self.notarizations.len() > 1 {
+        if self.is_split() {
             self.schedule.shorten_timer(now);
         }
+    }
+
+    /// Returns whether the prepare votes may be split between two notarized blocks.
+    pub fn is_split(&self) -> bool {
+        self.notarizations.len() > 1
     }
 
     pub fn count_proposals(&self) -> [u8; RANK_COUNT] {

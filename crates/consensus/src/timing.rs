@@ -129,7 +129,7 @@ impl ViewSchedule {
 
     /// Shortens the view timer, because two notarizations may have split the prepare votes.
     pub fn shorten_timer(&mut self, now: Duration) {
-        self.skip_deadline = self.skip_deadline.min(now + 4 * self.rank_delay);
+        self.skip_deadline = self.skip_deadline.min(now + self.rank_delay);
     }
 }
 

@@ -173,7 +173,7 @@ impl Round {
         if vote_roles.aggregators.is_primary(env.local_id) {
             env.prepare_links(vote_roles.collectors.get_primary_ids());
         }
-        let slots = self.create_slots(env, &randomness, finality);
+        let slots = self.create_slots(env, &randomness, finality, false);
         self.selection = Some(Selection { beacon, group_roles, vote_roles, slots, randomness });
     }
 
@@ -181,7 +181,9 @@ impl Round {
     pub fn start_view(&mut self, env: &mut Environment, safety: &SafetyState) {
         let safety = safety.get_height(self.height);
         let Some(mut selection) = self.selection.take() else { return };
-        selection.slots = self.create_slots(env, &selection.randomness, &safety.finality);
+        let was_split = selection.slots.is_split();
+        selection.slots =
+            self.create_slots(env, &selection.randomness, &safety.finality, was_split);
         self.selection = Some(selection);
         let previous_view = safety.finality.get_view().get_previous();
         let prepared_id = previous_view.and_then(|view| safety.finality.get_prepared_block(view));
@@ -195,18 +197,25 @@ impl Round {
             .retain_subjects(|subject| !matches!(subject, Subject::Notarization(..)));
     }
 
-    fn create_slots(&self, env: &mut Environment, randomness: &Hash, finality: &Finality) -> Slots {
+    fn create_slots(
+        &self,
+        env: &mut Environment,
+        randomness: &Hash,
+        finality: &Finality,
+        was_split: bool,
+    ) -> Slots {
         let view = finality.get_view();
         let now = env.clock.get_time();
         // A wall clock that is far behind must not postpone the view timer.
         let max_wait = env.timing.round_interval + env.timing.clock_tolerance;
         let round_end =
             now + env.clock.get_time_until(self.get_min_timestamp_ms(env)).min(max_wait);
-        // A node that voted skip has seen a timeout, which others are likely to have seen too.
-        let awaits_commit = view.get_previous().is_some_and(|ended| {
-            !finality.is_skipped(ended)
-                && !finality.iter_own_votes().any(|vote| vote == (ended, VoteKind::Skip))
-        });
+        // After a local timeout or a split, others are likely to have voted skip instead of commit.
+        let awaits_commit = !was_split
+            && view.get_previous().is_some_and(|ended| {
+                !finality.is_skipped(ended)
+                    && !finality.iter_own_votes().any(|vote| vote == (ended, VoteKind::Skip))
+            });
         let delay = match (awaits_commit, self.is_fence_final) {
             (true, _) => ViewDelay::Commit,
             (false, false) => ViewDelay::Fences,

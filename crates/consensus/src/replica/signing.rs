@@ -9,9 +9,9 @@ use dervanta_types::{
 use super::Replica;
 use super::dispatch::Verdict;
 use super::ranking::Ranking;
-use super::round::Round;
+use super::round::{Round, Selection};
 use crate::environment::Environment;
-use crate::roles::GroupRoles;
+use crate::roles::{GroupRoles, VoteRoles};
 use crate::slots::Slots;
 use crate::{Action, Artifact, CombineResult, Message, Notarization, Route, Subject};
 
@@ -188,7 +188,32 @@ impl Replica {
                 if let Some(selection) = &mut self.round.selection {
                     selection.slots.add_notarization(notarization, self.env.clock.get_time());
                 }
+                self.report_split();
                 Artifact::Notarization(notarization)
+            }
+        }
+    }
+
+    /// Sends the first two notarizations of a view one step along the path of the votes, whose
+    /// collectors broadcast them. A faulty collector may have shown each to only some validators.
+    fn report_split(&mut self) {
+        let (env, Some(Selection { slots, vote_roles, .. })) =
+            (&mut self.env, &self.round.selection)
+        else {
+            return;
+        };
+        let [first, second] = slots.notarizations[..] else { return };
+        let VoteRoles { aggregators, collectors, .. } = vote_roles;
+        for artifact in [first, second].map(Artifact::Notarization) {
+            if collectors.is_primary(env.local_id) {
+                env.relay_artifact(Route::Row, &artifact);
+            } else {
+                let recipients =
+                    if aggregators.is_primary(env.local_id) { collectors } else { aggregators };
+                env.send_message(
+                    recipients.get_primary_ids(),
+                    Message::Artifact(Route::Leaf, artifact),
+                );
             }
         }
     }

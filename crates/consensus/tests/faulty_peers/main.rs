@@ -8,5 +8,6 @@ mod collector;
 mod notary;
 mod proposer;
 mod retries;
+mod split_view;
 mod stall;
 mod support;
