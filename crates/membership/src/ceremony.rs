@@ -21,8 +21,9 @@ use std::sync::Arc;
 
 use dervanta_crypto::dkg::DkgError;
 use dervanta_crypto::{BlsPublicKey, Hash, Sampler};
+use dervanta_overlay::sort_rows_by_region;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{Amount, GroupId, Parameters, ValidatorId};
+use dervanta_types::{Amount, GroupId, Parameters, Region, ValidatorId};
 
 pub use self::plan::{AcceptedDealing, GroupPlan};
 pub(crate) use self::tally::{Tally, find_offender};
@@ -66,6 +67,7 @@ pub struct Ceremony {
     dealer_count: u16,
     validators: Vec<Validator>,
     registrations_hash: Hash,
+    regions: Vec<Region>,
 }
 
 /// Everything that the ceremony contributes to genesis.
@@ -102,6 +104,7 @@ impl Ceremony {
             parameters,
             dealer_count: dealer_count.min(member_count),
             registrations_hash: hash_value("dervanta/registrations", &registrations),
+            regions: Vec::new(),
             validators: registrations.into_iter().map(|entry| entry.validator).collect(),
         })
     }
@@ -112,6 +115,12 @@ impl Ceremony {
     pub fn with_public_seed(self, public_seed: &str) -> Self {
         let inputs = (self.registrations_hash, public_seed);
         Self { registrations_hash: hash_value("dervanta/seeded-registrations", &inputs), ..self }
+    }
+
+    /// Sets the initial regions, by validator ID. Any further validator is in region 0.
+    #[must_use]
+    pub fn with_regions(self, regions: Vec<Region>) -> Self {
+        Self { regions, ..self }
     }
 
     /// Returns the sum of the validators' bonds, which the genesis ledger must hold.
@@ -143,16 +152,23 @@ impl Ceremony {
         // Positions determine the overlay grid. Unshuffled, one operator's consecutive
         // registrations would fill whole rows.
         let validator_count = self.validators.len();
-        let validator_set =
-            Sampler::new(hash_value("dervanta/positions", &self.registrations_hash))
-                .sample_distinct(validator_count as u64, validator_count)
-                .into_iter()
-                .map(|index| ValidatorId(index as u32))
-                .collect();
+        let mut sampler = Sampler::new(hash_value("dervanta/positions", &self.registrations_hash));
+        let indices = sampler.sample_distinct(validator_count as u64, validator_count);
+        let mut validator_set: Vec<_> =
+            indices.into_iter().map(|index| ValidatorId(index as u32)).collect();
+        let get_region =
+            |id: ValidatorId| self.regions.get(id.to_index()).copied().unwrap_or_default();
+        sort_rows_by_region(&mut validator_set, get_region, &mut sampler);
+        let regions = validator_set.iter().copied().map(get_region).collect();
         let (groups, polynomials) =
             groups.into_iter().map(|entry| (Arc::new(entry.group), entry.polynomial)).unzip();
-        let state =
-            State::create_initial(self.parameters.clone(), self.validators, validator_set, groups);
+        let state = State::create_initial(
+            self.parameters.clone(),
+            self.validators,
+            validator_set,
+            regions,
+            groups,
+        );
         Ok(CeremonyOutput {
             parameters: self.parameters,
             dealer_count: self.dealer_count,

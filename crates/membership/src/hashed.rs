@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::dkg::{Complaint, Dealing};
-use dervanta_types::ValidatorId;
 use dervanta_types::encoding::hash_value;
+use dervanta_types::{Region, ValidatorId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Group;
@@ -20,6 +20,7 @@ pub(crate) trait Digest: Serialize {
 }
 
 impl Digest for [ValidatorId] {}
+impl Digest for [Region] {}
 impl Digest for [Complaint] {}
 impl Digest for Group {}
 impl Digest for GroupPlan {}

@@ -145,10 +145,10 @@ impl Membership {
         &self.state.lanes
     }
 
-    /// Returns the region that `validator` has declared, or region 0.
-    pub fn get_region(&self, validator: ValidatorId) -> Region {
-        let tenure = self.state.registry.find_tenure(validator);
-        tenure.map(|tenure| tenure.region).unwrap_or_default()
+    /// Returns the validators of the next height in position order, each with the region that it had
+    /// declared before the beacon that assigned its position.
+    pub fn iter_set_regions(&self) -> impl Iterator<Item = (ValidatorId, Region)> {
+        self.state.validator_sets[1].iter().copied().zip(self.state.set_regions[1].iter().copied())
     }
 
     /// Returns the highest `signed_height` among the executed heartbeats of `validator`.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use dervanta_crypto::Hash;
 use dervanta_crypto::bls::VoteScheme;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{GroupId, Height, LaneSchedule, Parameters, ValidatorId};
+use dervanta_types::{GroupId, Height, LaneSchedule, Parameters, Region, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 use crate::groups::Groups;
@@ -54,6 +54,8 @@ pub(crate) struct State {
     /// The sets of the previous, the current and the next epoch, each in position order. The current
     /// epoch is that of the next height.
     pub validator_sets: [Hashed<[ValidatorId]>; 3],
+    /// For each of those sets, the regions that its validators had declared when it was fixed.
+    pub set_regions: [Hashed<[Region]>; 3],
     pub churn: Churn,
     pub groups: Groups,
     /// Ascending by group ID.
@@ -87,16 +89,20 @@ pub(crate) struct Schedule {
 }
 
 impl State {
-    /// Returns the state at height 0. `groups` have the IDs from 0.
+    /// Returns the state at height 0. `groups` have the IDs from 0, and `regions` are by position.
     pub fn create_initial(
         parameters: Parameters,
         validators: Vec<Validator>,
         validator_set: Vec<ValidatorId>,
+        regions: Vec<Region>,
         groups: Vec<Arc<Group>>,
     ) -> Self {
         let group_size = validators.len().min(parameters.group_size.into());
         let mut registry = Registry::create_initial(validators, parameters.bond);
         groups.iter().for_each(|group| registry.lock_bonds(&group.members));
+        for (&id, &region) in validator_set.iter().zip(&regions) {
+            registry.edit_tenure(id).region = region;
+        }
         registry.commit_changes();
 
         // Lifetimes end at even intervals, from when the first replacement can be active.
@@ -116,6 +122,7 @@ impl State {
             version_2_height: Height(0),
             registry,
             validator_sets: std::array::from_fn(|_| validator_set.clone()),
+            set_regions: std::array::from_fn(|_| Hashed::new(regions.clone())),
             churn: Churn::default(),
             groups: Groups::create_initial(entries),
             key_setups: Vec::new(),
@@ -170,6 +177,7 @@ impl State {
             bond_lock,
             registry,
             validator_sets,
+            set_regions,
             churn,
             groups,
             key_setups,
@@ -180,6 +188,7 @@ impl State {
         let part_hashes = (
             registry.compute_hash(),
             validator_sets.each_ref().map(Hashed::get_hash),
+            set_regions.each_ref().map(Hashed::get_hash),
             groups.compute_hash(),
             key_setups.iter().map(KeySetup::compute_hash).collect::<Vec<_>>(),
         );
@@ -215,10 +224,10 @@ impl State {
         if !registry.is_consistent() {
             return Err(StateError::InconsistentRegistry);
         }
-        for validator_set in validator_sets {
+        for (validator_set, regions) in validator_sets.iter().zip(&self.set_regions) {
             let mut sorted_set = validator_set.to_vec();
             sorted_set.sort_unstable();
-            if !registry.is_valid_member_list(&sorted_set) {
+            if !registry.is_valid_member_list(&sorted_set) || regions.len() != sorted_set.len() {
                 return Err(StateError::InvalidValidatorSet);
             }
         }

@@ -4,9 +4,11 @@
 mod clock;
 mod grid;
 mod guests;
+mod regions;
 mod request_budget;
 
 pub use clock::{Clock, Now, Retry};
 pub use grid::Grid;
 pub use guests::{FIRST_GUEST_ID, UNREGISTERED_ID, is_guest};
+pub use regions::sort_rows_by_region;
 pub use request_budget::RequestBudget;

@@ -4,8 +4,9 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use dervanta_consensus::{Group, HeightContext, Overlay, ValidatorSet, rank_proposers};
-use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_crypto::{BlsSignature, Hash, Sampler};
 use dervanta_lanes::{ChainTip, Topology};
+use dervanta_overlay::sort_rows_by_region;
 use dervanta_state::State;
 use dervanta_types::{
     ChainId, GroupId, Height, Parameters, Region, ValidatorId, View, compute_beacon_message,
@@ -17,8 +18,10 @@ use crate::block_store::BlockStore;
 use crate::keys::{GroupSecret, IdentityKeys, MemberKeys, Secret, SetKeys};
 use crate::{Random, SimulationConfig};
 
-/// Validator `i` is in region `i % REGION_COUNT`, as in the link model.
-const REGION_COUNT: u32 = 8;
+/// Returns the region that the link model gives `id`.
+fn get_region(id: ValidatorId) -> Region {
+    Region((id.0 % 8) as u8)
+}
 
 /// The validators and groups of a simulation. It holds every key, so it can tell a scenario the
 /// roles of a height in advance.
@@ -46,8 +49,9 @@ impl Membership {
         let validator_sets: [_; 2] = std::array::from_fn(|parity| {
             ids.shuffle(random);
             let member_count = ids.len() - parity * config.observer_count;
-            let ids: Vec<_> =
+            let mut ids: Vec<_> =
                 ids.iter().copied().filter(|id| id.to_index() < member_count).collect();
+            sort_rows_by_region(&mut ids, get_region, &mut Sampler::new(Hash(chain_id.0)));
             let keys = SetKeys(ids.iter().map(|id| secrets[id.to_index()]).collect());
             Arc::new(ValidatorSet::new(ids.into(), Box::new(keys)))
         });
@@ -62,7 +66,7 @@ impl Membership {
             }
         }
         let topologies = validator_sets.each_ref().map(|set| {
-            let members = set.get_ids().iter().map(|&id| (id, Region((id.0 % REGION_COUNT) as u8)));
+            let members = set.get_ids().iter().map(|&id| (id, get_region(id)));
             Arc::new(Topology::new(members.collect()))
         });
         let parameters = config.parameters.clone();

@@ -1,8 +1,9 @@
 //! The end of epoch `e`, which fixes the validator set of epoch `e + 2`.
 //!
-//! Joins sample positions, so all of it reads the state before the last block of the epoch.
+//! Joins and regions sample positions, so all of it reads the state before the last block of the epoch.
 
 use dervanta_crypto::Sampler;
+use dervanta_overlay::sort_rows_by_region;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{Height, ValidatorId};
 
@@ -28,6 +29,7 @@ struct Draft {
 impl BlockExecution<'_> {
     pub(super) fn finish_epoch(&mut self) {
         self.state.validator_sets.rotate_left(1);
+        self.state.set_regions.rotate_left(1);
         self.apply_fixed_changes();
 
         let validator_set = self.state.validator_sets[1].to_vec();
@@ -43,8 +45,14 @@ impl BlockExecution<'_> {
         self.admit_exits(&mut draft);
         if self.may_sample() {
             self.admit_joins(&mut draft, churn_limit);
+            let mut sampler = Sampler::new(hash_value("dervanta/regional-rows", &self.randomness));
+            let get_region = |id| self.state.registry.get_tenure(id).region;
+            sort_rows_by_region(&mut draft.validator_set, get_region, &mut sampler);
         }
 
+        let regions =
+            draft.validator_set.iter().map(|&id| self.state.registry.get_tenure(id).region);
+        self.state.set_regions[2] = Hashed::new(Vec::from_iter(regions));
         let [_, current_set, next_set] = &mut self.state.validator_sets;
         *next_set = if draft.validator_set[..] == current_set[..] {
             current_set.clone()

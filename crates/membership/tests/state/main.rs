@@ -7,6 +7,7 @@ mod fixture;
 mod key_log;
 mod key_setup;
 mod quotas;
+mod regions;
 mod rotation;
 mod sampling;
 mod slashing;

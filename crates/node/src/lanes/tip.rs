@@ -47,8 +47,7 @@ impl TipBuilder {
 
     pub fn build_tip(&mut self, state: &State) -> ChainTip {
         let State { tip, membership, .. } = state;
-        let validators = membership.get_validator_set(tip.height.get_next()).iter();
-        let members: Vec<_> = validators.map(|&id| (id, membership.get_region(id))).collect();
+        let members: Vec<_> = membership.iter_set_regions().collect();
         if members != self.topology.get_members() {
             self.topology = Arc::new(Topology::new(members));
         }

@@ -43,6 +43,8 @@ pub(super) fn migrate_membership(source: &version1::Membership, timestamp_ms: u6
     let period = parameters.evidence_period;
     let bond_lock = (period, period * parameters.round_interval_ms);
     let key_log = super::history::migrate_key_log(source);
+    let set_regions =
+        source.validator_sets.each_ref().map(|set| vec![Region::default(); set.len()]);
     reencode(&(
         (
             migrate_parameters(parameters.into()),
@@ -53,7 +55,7 @@ pub(super) fn migrate_membership(source: &version1::Membership, timestamp_ms: u6
         ),
         (Vec::from_iter(0..next_id), &registry.validators, tenures),
         (&registry.last_seen_heights, next_id),
-        (&source.validator_sets, &source.churn),
+        (&source.validator_sets, set_regions, &source.churn),
         (active, qualified, &groups.tip_group, &groups.terms),
         (key_log, groups.logged_height),
         (&source.key_setups, &source.schedule, LaneSchedule::default(), Upgrade::from_version(2)),
