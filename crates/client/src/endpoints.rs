@@ -38,6 +38,8 @@ struct Health {
 pub(crate) struct Endpoints {
     nodes: Vec<NodeClient>,
     health: Mutex<Vec<Health>>,
+    /// The node that answered the last read, to which a connection is probably open.
+    connected_index: Mutex<Option<usize>>,
     read_timeout: Duration,
 }
 
@@ -57,7 +59,12 @@ impl Endpoints {
         let health =
             Health { failure_count: 0, avoided_until: now, retry_time: now, lacks_index: false };
         let health = Mutex::new(vec![health; nodes.len()]);
-        Ok(Self { nodes, health, read_timeout: config.read_timeout })
+        Ok(Self {
+            nodes,
+            health,
+            connected_index: Mutex::default(),
+            read_timeout: config.read_timeout,
+        })
     }
 
     pub fn count_nodes(&self) -> usize {
@@ -97,6 +104,12 @@ impl Endpoints {
                 now + compute_backoff(MIN_AVOIDANCE_TIME, MAX_AVOIDANCE_TIME, health.failure_count);
             health.failure_count = health.failure_count.saturating_add(1);
         }
+    }
+
+    /// Returns the node that answered the last read, at which a send saves the TCP and TLS
+    /// handshakes. Only one send gets it, so that a large load stays spread.
+    pub fn take_connected_index(&self) -> Option<usize> {
+        self.connected_index.lock().take()
     }
 
     /// Starts the sequence of attempts of one operation.
@@ -153,7 +166,10 @@ impl Endpoints {
                 wait_until(start_time).await;
                 request_count += 1;
                 let error = match read(&self.nodes[endpoint_index]).await {
-                    Ok(value) => return Some(value),
+                    Ok(value) => {
+                        *self.connected_index.lock() = Some(endpoint_index);
+                        return Some(value);
+                    }
                     Err(error) => error,
                 };
                 if error.get_code() == Some(ErrorCode::NotIndexed) {

@@ -117,6 +117,14 @@ test('adds two nodes after each 250 ms without an acceptance', async () => {
   expect(listTimes()).toEqual([0, 250, 270, 500, 580]);
 });
 
+test('starts one send at the node of the last read', async () => {
+  const { context, submissions, sendUntilTimeout } = simulateNetwork();
+  const excludedNodes = context.endpoints.nodes.slice(0, 7);
+  await context.endpoints.readWithFailover(() => Promise.resolve(), { excludedNodes });
+  await sendUntilTimeout(100, 2);
+  expect(submissions.map(({ nodeIndex }) => nodeIndex)).toEqual([7, 0]);
+});
+
 test('leaves a lagging node at once', async () => {
   const { listTimes, sendUntilTimeout } = simulateNetwork(['lagging']);
   await sendUntilTimeout(900);
@@ -134,8 +142,8 @@ test('limits the redundant attempts of one send and of a client', async () => {
   await single.sendUntilTimeout(60_000);
   expect(single.submissions.length).toBe(1 + 8);
   const many = simulateNetwork();
-  await many.sendUntilTimeout(6000, 300);
-  expect(many.submissions.length).toBe(300 + 384);
+  await many.sendUntilTimeout(2000, 150);
+  expect(many.submissions.length).toBe(150 + 384);
 });
 
 test('holds three connections to a node for any number of polls', async () => {

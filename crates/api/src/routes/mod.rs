@@ -30,6 +30,7 @@ use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 
 use self::parameters::{KnownParameters, reject_unknown_parameters};
+use crate::compression::compress_responses;
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
 use crate::quota::Resource;
@@ -58,7 +59,7 @@ pub(crate) fn build_described_router(context: &Arc<Context>) -> ApiRouter {
     blocks::build_block_router()
         .route_layer(middleware::map_response(allow_caching))
         .merge(state::build_state_router())
-        .merge(transactions::build_transaction_router())
+        .merge(compress_responses(transactions::build_transaction_router(), context))
         .merge(history::build_history_router())
         .merge(keys::build_key_router())
         .merge(views::build_view_router())

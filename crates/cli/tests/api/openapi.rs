@@ -77,6 +77,16 @@ impl Scenario {
         let response = self.post_json("/v1/receipts", body, 200).await;
         let statuses = [0, 1, 2].map(|index| &response["results"][index]["status"]);
         assert_eq!(statuses, ["applied", "expired", "unknown"]);
+
+        // The first TCP window holds 10 packets.
+        let url = format!("{}/v1/receipts", self.get_endpoint(ARCHIVE_NODE));
+        let body = json!({ "queries": vec![&queries[0]; 30] });
+        let http_client = dervanta_client::create_http_client_builder().no_gzip().build().unwrap();
+        for (encoding, fits_first_window) in [("identity", false), ("gzip", true)] {
+            let request = http_client.post(&url).header("accept-encoding", encoding).json(&body);
+            let bytes = request.send().await.unwrap().bytes().await.unwrap();
+            assert_eq!(bytes.len() < 14_000, fits_first_window, "{encoding}");
+        }
     }
 
     async fn check_events(&self) {

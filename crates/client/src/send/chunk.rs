@@ -55,11 +55,13 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
         on_outcome: &'a Mutex<F>,
     ) {
         let start_time = Instant::now();
+        let first_index =
+            options.first_endpoint_index.or_else(|| client.endpoints.take_connected_index());
         let mut chunk = Self {
             client,
             entries,
             on_outcome,
-            rotation: client.endpoints.start_rotation(options.first_endpoint_index),
+            rotation: client.endpoints.start_rotation(first_index),
             attempts: Vec::new(),
             start_time,
             redundancy_budget: INITIAL_REDUNDANCY_BUDGET.min(client.endpoints.count_nodes()),

@@ -133,6 +133,17 @@ async fn hedges_unanswered_submission() {
 }
 
 #[tokio::test]
+async fn starts_at_the_node_of_the_last_read() {
+    let fixture = Fixture::start_with_timing(&[Honest; 12], HOUR, HOUR).await;
+    for _ in 0..5 {
+        fixture.client.get_state().await.unwrap();
+        let read_endpoint = fixture.exchanges.lock().last().unwrap().endpoint.clone();
+        let endpoint_indices = fixture.complete_send(fixture.start_send(None), 1).await;
+        assert_eq!(fixture.endpoints[endpoint_indices[0]], *read_endpoint);
+    }
+}
+
+#[tokio::test]
 async fn leaves_lagging_node_at_once() {
     let fixture = Fixture::start_with_timing(&[Lagging, Honest], HOUR, HOUR).await;
     assert_eq!(fixture.complete_send(fixture.start_send(Some(0)), 2).await, [0, 1]);

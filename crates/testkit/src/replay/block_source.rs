@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use dervanta_client::NodeClient;
+use dervanta_client::{NodeClient, NodeError};
 use dervanta_crypto::bls::{KeySet, VoteScheme};
 use dervanta_crypto::{BlsPublicKey, CryptoError};
 use dervanta_membership::Membership;
@@ -11,13 +11,16 @@ use dervanta_types::api::ErrorCode;
 use dervanta_types::*;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{sleep, timeout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::BlockInput;
 use crate::devnet::ARCHIVE_NODE_COUNT;
 
 /// Time between requests for a block that no node has returned yet.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Time after which a further node is asked for a body that is still downloading.
+const DOWNLOAD_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// Time after which a request for a block body is abandoned.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -141,6 +144,7 @@ impl BlockSource {
         height: Height,
         mut on_invalid: impl FnMut(usize, BlockError),
     ) -> (FinalBlock, BlockInput) {
+        let next_download_time = &Mutex::new(Instant::now());
         let mut requests = FuturesUnordered::new();
         let mut pending_indices = BTreeSet::new();
         let (mut attempt, mut is_pruned) = (0, false);
@@ -151,8 +155,11 @@ impl BlockSource {
                 _ => rand::random_range(0..self.nodes.len()),
             };
             attempt += 1;
-            if pending_indices.insert(index) {
-                let request = timeout(FETCH_TIMEOUT, self.nodes[index].get_block_body(height));
+            if *next_download_time.lock() <= Instant::now() && pending_indices.insert(index) {
+                let request = timeout(
+                    FETCH_TIMEOUT,
+                    download_block(&self.nodes[index], height, next_download_time),
+                );
                 requests.push(async move { (index, request.await) });
             }
 
@@ -164,12 +171,12 @@ impl BlockSource {
                 };
                 pending_indices.remove(&index);
                 let final_block = match response {
-                    Ok(Ok(final_block)) => final_block,
+                    Ok(Ok(Some(final_block))) => final_block,
                     Ok(Err(error)) => {
                         is_pruned |= error.get_code() == Some(ErrorCode::Pruned);
                         continue;
                     }
-                    Err(_) => continue,
+                    Ok(Ok(None)) | Err(_) => continue,
                 };
                 match self.verifier.verify_block(height, &final_block) {
                     Ok(input) => {
@@ -181,4 +188,21 @@ impl BlockSource {
             }
         }
     }
+}
+
+/// Returns `None` if `node` has the block, but another download has started too recently. Asking
+/// each polled node for the body would take a large part of the measured nodes' uplinks.
+async fn download_block(
+    node: &NodeClient,
+    height: Height,
+    next_download_time: &Mutex<Instant>,
+) -> Result<Option<FinalBlock>, NodeError> {
+    node.get_block(height).await?;
+    if *next_download_time.lock() > Instant::now() {
+        return Ok(None);
+    }
+    *next_download_time.lock() = Instant::now() + DOWNLOAD_HEDGE_DELAY;
+    let result = node.get_block_body(height).await;
+    *next_download_time.lock() = Instant::now();
+    result.map(Some)
 }

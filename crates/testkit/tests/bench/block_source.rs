@@ -29,7 +29,7 @@ async fn count_archive_requests(status: StatusCode, code: ErrorCode) -> [usize; 
     };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    let router = Router::new().route("/{index}/v1/blocks/1/body", get(handle_request));
+    let router = Router::new().route("/{index}/v1/blocks/1", get(handle_request));
     tokio::spawn(async { axum::serve(listener, router).await });
 
     let urls: Vec<_> = (0..NODE_COUNT).map(|index| format!("http://{address}/{index}")).collect();

@@ -77,6 +77,7 @@ export class Endpoints {
   readonly requestTimeoutMs: number;
   readonly readTimeoutMs: number;
   readonly #onEndpointError: EndpointOptions['onEndpointError'];
+  #connectedNode: Endpoint | undefined;
 
   constructor(options: EndpointOptions) {
     this.requestTimeoutMs = checkDuration('requestTimeoutMs', options.requestTimeoutMs ?? 5000);
@@ -96,6 +97,16 @@ export class Endpoints {
       MAX_CONFIRMATION_COUNT,
     );
     return Math.min(count, this.nodes.length);
+  }
+
+  /**
+   * Returns the node that answered the last read, at which a send saves the TCP and TLS handshakes.
+   * Only one send gets it, so that a large load stays spread.
+   */
+  takeConnectedNode(): Endpoint | undefined {
+    const node = this.#connectedNode;
+    this.#connectedNode = undefined;
+    return node;
   }
 
   /** Avoids `node` for a time. */
@@ -140,7 +151,9 @@ export class Endpoints {
         const node = await rotation.selectNode(deadline.signal);
         try {
           if (needsIndex) await node.checkIndex(deadline.signal);
-          return await read(node, deadline.signal);
+          const result = await read(node, deadline.signal);
+          this.#connectedNode = node;
+          return result;
         } catch (thrown) {
           deadline.signal.throwIfAborted();
           const error = requireNodeFault(thrown);
@@ -202,7 +215,11 @@ export class Rotation {
   #untriedNodes: readonly Endpoint[] = [];
   #nextAttemptTimeMs = 0;
 
-  constructor(nodes: readonly Endpoint[]) {
+  /** The first attempt goes to `firstNode`, unless that has failed recently. */
+  constructor(
+    nodes: readonly Endpoint[],
+    private readonly firstNode?: Endpoint,
+  ) {
     this.#nodes = nodes;
   }
 
@@ -247,6 +264,9 @@ export class Rotation {
 
   #sampleNode(untriedNodes: readonly Endpoint[]): Endpoint {
     const isHealthy = (node: Endpoint) => node.avoidedUntilMs <= performance.now();
+    if (this.attemptCount === 0 && this.firstNode && isHealthy(this.firstNode)) {
+      return this.firstNode;
+    }
     // A node that keeps failing is probed by first attempts only. After an outage all are
     // avoided, and the failure count alone separates the faulty ones.
     const minFailureCount = Math.min(...untriedNodes.map((node) => node.failureCount));

@@ -41,7 +41,7 @@ export class Chunk implements AttemptOwner {
   ) {
     const { endpoints, pacing } = context;
     this.timeoutTimeMs = this.startTimeMs + pacing.getPendingTimeoutMs(0);
-    this.#rotation = new Rotation(endpoints.nodes);
+    this.#rotation = new Rotation(endpoints.nodes, endpoints.takeConnectedNode());
     this.#redundancyBudget = Math.min(INITIAL_REDUNDANCY_BUDGET, endpoints.nodes.length);
   }
 
