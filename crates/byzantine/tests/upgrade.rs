@@ -119,6 +119,9 @@ async fn activates_version_3_while_nodes_are_replaced_one_by_one() {
         (get_status(&devnet, 0).await.height.0 > activation_height.0 + 4).then_some(())
     })
     .await;
+    devnet.restart_node(LATE_INDEX).unwrap();
+    let error = devnet.wait_until_ready([LATE_INDEX], WAIT_TIMEOUT).await.unwrap_err();
+    assert!(error.to_string().trim_end().ends_with("restart the node"), "{error}");
     replace_node(&mut devnet, LATE_INDEX, false).await;
     assert_eq!(get_status(&devnet, LATE_INDEX).await.protocol.version, 3);
 

@@ -20,7 +20,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The indexes of one chain. Queries go through [`dervanta_api::IndexBackend`].
 ///
-/// Locks are taken in the order `history`, the ledger, `records`.
+/// Locks are taken in the order `history`, `records`.
 pub struct Index {
     pub(crate) chain: Arc<dyn ChainSource>,
     /// `None` until the first scan of the ledger ends.

@@ -2,7 +2,8 @@
 //!
 //! [`State`] joins the ledger, the membership and the history under one state root.
 //! [`State::check_header`] and [`State::execute_block`] advance it by one final block, whose
-//! certificate and body the caller has verified.
+//! certificate and body the caller has verified. [`Rules`] lists the protocol versions that a program
+//! can execute, and [`migration`] continues a chain that started with version 1.
 
 mod history;
 pub mod migration;

@@ -6,6 +6,8 @@ use std::process::Command;
 use std::sync::Arc;
 
 use dervanta_crypto::BlsSignature;
+use dervanta_crypto::bls::VoteScheme;
+use dervanta_membership::Identity;
 use dervanta_state::migration::{decode_results, read_genesis_state};
 use dervanta_state::{HeaderError, State};
 use dervanta_storage::{HeightLog, SnapshotStore};
@@ -105,6 +107,11 @@ fn keeps_the_chain_id_and_the_json_of_the_genesis() {
     let checkpoint: Value = serde_json::from_slice(&checkpoint).unwrap();
     assert_eq!(header.compute_chain_id().to_string(), checkpoint["chain_id"]);
     assert_eq!(serde_json::to_vec_pretty(&header).unwrap(), bytes);
+
+    // The chain ID does not cover a parameter of version 2, so a node must not be able to set one.
+    let mut altered_json: Value = serde_json::from_slice(&bytes).unwrap();
+    altered_json["parameters"]["upgrade_notice_period"] = 1.into();
+    assert_eq!(serde_json::from_value::<GenesisHeader>(altered_json).unwrap(), header);
 }
 
 #[test]
@@ -209,4 +216,39 @@ fn leads_from_the_genesis_and_the_checkpoint_file_of_version_1_to_every_later_gr
         }
     }
     assert!(step_count > 0);
+}
+
+#[test]
+fn verifies_evidence_with_the_vote_scheme_of_its_parent_version() {
+    let chain = StoredChain::unpack_fixture();
+    let mut state = chain.replay_blocks(chain.load_snapshot(48));
+    (0..3).for_each(|_| execute_empty_block(&mut state));
+    let key_file: Value =
+        serde_json::from_slice(&chain.read_file("nodes/0/keys/identity.key")).unwrap();
+    let seed: dervanta_crypto::Hash = key_file["seed"].as_str().unwrap().parse().unwrap();
+    let (identity, chain_id) = (Identity::from_seed(&seed.0), &state.chain_id);
+    let is_accepted = |height, scheme| {
+        let (offender, view) = (ValidatorId(0), View(0));
+        let conflict =
+            Conflict::Votes([VoteKind::Skip, VoteKind::Commit(state.tip.block_id)].map(|kind| {
+                let message = Vote { height, view, kind }.compute_message(chain_id);
+                (kind, identity.vote_key.sign_vote(scheme, &message.0))
+            }));
+        let body = ValidatorTransactionBody {
+            validator: offender,
+            signed_height: state.tip.height,
+            operation: ValidatorOperation::SubmitEvidence(Box::new(Evidence {
+                offender,
+                height,
+                view,
+                conflict,
+            })),
+        };
+        let entry = Entry::Validator(Box::new(identity.sign_transaction(chain_id, body)));
+        state.membership.verify_entry(chain_id, &entry).is_ok()
+    };
+    for (height, has_old_parent) in (TIP_HEIGHT..).map(Height).zip([true, true, false]) {
+        assert_eq!(is_accepted(height, VoteScheme::Basic), has_old_parent, "{height}");
+        assert_eq!(is_accepted(height, VoteScheme::ProofOfPossession), !has_old_parent, "{height}");
+    }
 }

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, io};
 
-use dervanta_client::NodeClient;
+use dervanta_client::{NodeClient, WalletFile};
 use dervanta_testkit::devnet::{Devnet, DevnetOptions};
 use dervanta_types::Height;
 use serde_json::Value;
@@ -128,6 +128,13 @@ async fn continues_from_different_tips_with_the_stored_history() {
         serde_json::from_str(read_file("receipts.jsonl").lines().last().unwrap()).unwrap();
     let history = chain.run_command("account history 3").to_string();
     assert!(history.contains(last_receipt["id"].as_str().unwrap()), "{history}");
+
+    let wallet_file = WalletFile::read(&chain.workspace.get_path("encrypted-wallet.json")).unwrap();
+    let wallet = wallet_file.unlock(Some(read_file("password.txt").trim_end())).unwrap();
+    assert_eq!(wallet.get_public_key(), wallet_file.get_public_key());
+    // The release of version 1 refuses a directory with this marker, instead of deleting its blocks.
+    let marker = fs::read(chain.workspace.get_path("devnet/nodes/0/data/chain-id")).unwrap();
+    assert_eq!(marker[0], 2);
 }
 
 #[tokio::test]
