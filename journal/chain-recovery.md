@@ -10,7 +10,17 @@ the tests in `crates/node/tests/chain/recovery.rs` reproduce the resulting disk 
 
 The block is fsynced, executed and published. Its results are appended afterwards, because starting a segment
 fsyncs the previous one. The results log is fsynced before a snapshot is published, and pruning follows that.
-Recovery discards the results above its snapshot and recomputes them, so it never has to judge an unsynced one.
+Recovery recomputes the results above its snapshot, and replaces the stored ones from the first that differs.
+
+## Intact but unusable records
+
+The first release treated a block or snapshot that did not decode, or gave another root, like one with a bad checksum:
+it deleted the record and asked its peers. But such a record points to the program, which all peers share. One
+migration bug would have erased final blocks everywhere.
+
+Recovery now stops there. It defers every removal, and the directory's marker, until the replay has ended. It used to
+truncate the results first; holding all recomputed ones in memory instead could take gigabytes. So it compares each
+with the stored record, and only after the next header has confirmed the execution.
 
 ## The state to start from
 
@@ -35,7 +45,7 @@ another chain or format version is refused, and a damaged one is rewritten.
 
 ## Handing transactions to consensus
 
-The pending set changes under the state lock, so it never holds a final transaction. The callback runs after the
+The pending set stays locked while a state is published, so it never holds a final transaction. The callback runs after the
 lock is released. Calling it under the lock would deadlock if it blocked on the thread that applies blocks, and
 would not order a message that consensus reads later. Consensus can therefore receive a transaction that has just
 become final; proposers filter it out, and it is dropped at its expiry.
