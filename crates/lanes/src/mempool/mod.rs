@@ -3,11 +3,13 @@
 //! The `router` of an entry node chooses the producers, `forwarding` carries an entry there, the
 //! producer queues it among its `candidates`, and `coverage` tells all of them when to stop.
 
+mod attempts;
 mod candidates;
 mod coverage;
 mod fair_queue;
 mod forwarding;
 mod producer;
+mod retry_budget;
 mod router;
 
 use std::sync::Arc;
@@ -61,7 +63,7 @@ impl Mempool {
     pub fn submit_entries(&mut self, env: &Environment, entries: Vec<(TransactionId, Entry)>) {
         for (id, entry) in entries {
             if entry.get_expiry() > env.tip.height {
-                self.router.hold_entry(id, entry);
+                self.router.hold_entry(env.get_time(), id, entry);
             }
         }
     }
@@ -108,15 +110,15 @@ impl Mempool {
     }
 
     pub fn follow_tip(&mut self, env: &mut Environment, included_ids: &[TransactionId]) {
-        let is_overloaded =
-            self.coverage.is_saturated(env) && self.router.is_backlogged(env, &self.coverage);
-        if std::mem::replace(&mut self.is_overloaded, is_overloaded) != is_overloaded {
-            env.actions.push(Action::SetOverloaded(is_overloaded));
-        }
+        let was_saturated = self.coverage.is_saturated(env);
         self.router.remove_entries(included_ids);
         self.router.remove_expired_entries(env);
         self.candidates.follow_tip(env, included_ids);
         self.coverage.follow_tip(env);
+        let is_overloaded = was_saturated && self.router.is_backlogged(env, &self.coverage);
+        if std::mem::replace(&mut self.is_overloaded, is_overloaded) != is_overloaded {
+            env.actions.push(Action::SetOverloaded(is_overloaded));
+        }
     }
 
     /// Takes entries from `peer`, which may forward at the rate of two lanes.

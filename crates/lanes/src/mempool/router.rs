@@ -3,18 +3,16 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use dervanta_types::encoding::{get_encoded_size, hash_value};
-use dervanta_types::{Entry, MAX_TRANSACTION_BYTES, Term, TermId, TransactionId, ValidatorId};
+use dervanta_types::encoding::get_encoded_size;
+use dervanta_types::{Entry, MAX_TRANSACTION_BYTES, TermId, TransactionId, ValidatorId};
 
+use super::attempts::{Attempts, Destinations};
 use super::coverage::Coverage;
 use super::fair_queue::FairQueue;
-use super::forwarding::{MAX_RELAY_COUNT, Route};
+use super::forwarding::Route;
+use super::retry_budget::RetryBudget;
 use crate::environment::Environment;
 
-/// Number of lanes in each of the first attempts. Retries reach each lane over two paths.
-const ATTEMPT_LANE_COUNTS: [usize; 3] = [1, 2, 4];
-/// Number of proposers that get an entry which no lane takes.
-const PROPOSER_COUNT: usize = 3;
 /// The node sends at up to the rate of this many lanes, which is the budget that peers give it.
 const RATE_FACTOR: u32 = 2;
 /// Upper bound on the usual time from sending an entry to seeing it, in network delays.
@@ -30,12 +28,11 @@ fn get_sender_index(entry: &Entry) -> u32 {
 
 struct HeldEntry {
     entry: Entry,
-    attempt_count: usize,
-    /// Number of lanes that earlier attempts went to.
-    lane_count: usize,
-    /// The lane and time of the first attempt.
-    first_attempt: Option<(TermId, Duration)>,
-    /// Its key in [`Router::timers`], or `None` while it is in [`Router::ready_ids`].
+    hold_time: Duration,
+    attempts: Attempts,
+    /// Whether a verified batch has held it.
+    is_seen: bool,
+    /// Its key in [`Router::timers`], or `None` while it is in a queue.
     deadline: Option<Duration>,
 }
 
@@ -43,22 +40,25 @@ struct HeldEntry {
 pub(super) struct Router {
     entries: HashMap<TransactionId, HeldEntry>,
     timers: BTreeSet<(Duration, TransactionId)>,
-    /// Entries to send as soon as the rate allows. Senders take turns.
-    ready_ids: FairQueue<u32, TransactionId>,
+    /// Entries that wait for their first attempt, and for a retry. Senders take turns.
+    new_ids: FairQueue<u32, TransactionId>,
+    retry_ids: FairQueue<u32, TransactionId>,
+    budget: RetryBudget,
+    is_retry_turn: bool,
     next_send_time: Duration,
     /// Smoothed time from a first attempt to the verified batch of the same lane.
     latency: Duration,
 }
 
 impl Router {
-    pub fn hold_entry(&mut self, id: TransactionId, entry: Entry) {
+    pub fn hold_entry(&mut self, hold_time: Duration, id: TransactionId, entry: Entry) {
         self.entries.entry(id).or_insert_with(|| {
-            self.ready_ids.push_value(get_sender_index(&entry), 0, get_encoded_size(&entry), id);
+            self.new_ids.push_value(get_sender_index(&entry), 0, get_encoded_size(&entry), id);
             HeldEntry {
                 entry,
-                attempt_count: 0,
-                lane_count: 0,
-                first_attempt: None,
+                hold_time,
+                attempts: Attempts::default(),
+                is_seen: false,
                 deadline: None,
             }
         });
@@ -78,25 +78,35 @@ impl Router {
         self.remove_entries(&expired.map(|(&id, _)| id).collect::<Vec<_>>());
     }
 
-    /// Returns whether over a quarter of the senders have an entry that two attempts got into no lane.
+    /// Returns whether over a quarter of the light senders have waited a round for a lane.
+    ///
+    /// Producers serve those first, so accounts that flood the lanes do not get others refused.
     pub fn is_backlogged(&self, env: &Environment, coverage: &Coverage) -> bool {
-        // Senders count, not entries, so one account's flood refuses nobody else.
-        let mut senders = HashMap::<_, bool>::new();
+        let mut senders = HashMap::<_, (usize, bool)>::new();
         for (id, held) in &self.entries {
-            *senders.entry(get_sender_index(&held.entry)).or_default() |=
-                held.attempt_count > 1 && !coverage.covers_entry(env, id);
+            let (size_bytes, is_late) = senders.entry(get_sender_index(&held.entry)).or_default();
+            *size_bytes += get_encoded_size(&held.entry);
+            *is_late |= env.get_time() - held.hold_time > env.limits.round_interval
+                && !coverage.covers_entry(env, id);
         }
-        let late_count = senders.values().filter(|&&is_late| is_late).count();
+        senders.retain(|_, (size_bytes, _)| *size_bytes <= MAX_TRANSACTION_BYTES);
+        let late_count = senders.values().filter(|(_, is_late)| *is_late).count();
         late_count > 1 && 4 * late_count > senders.len()
     }
 
-    /// Measures the latency. Retries go to other lanes, so a sample is never one of theirs.
+    /// Credits the successes in a verified batch, and measures their latency.
     pub fn record_batch(&mut self, env: &Environment, term: TermId, ids: &[TransactionId]) {
-        let attempts = ids.iter().filter_map(|id| self.entries.get(id)?.first_attempt);
-        let send_time = attempts.filter(|attempt| attempt.0 == term).map(|attempt| attempt.1).max();
-        if let Some(send_time) = send_time {
+        let mut latency = None;
+        for id in ids {
+            let Some(held) = self.entries.get_mut(id) else { continue };
+            if !std::mem::replace(&mut held.is_seen, true) {
+                self.budget.credit_success(env, get_encoded_size(&held.entry));
+            }
+            latency = latency.into_iter().chain(held.attempts.measure_latency(env, term)).min();
+        }
+        if let Some(latency) = latency {
             // The limit on one sample keeps a few slow producers from stretching every timeout.
-            let sample = (env.get_time() - send_time).min(2 * self.get_latency(env));
+            let sample = latency.min(2 * self.get_latency(env));
             self.latency = (7 * self.get_latency(env) + sample) / 8;
         }
     }
@@ -104,7 +114,7 @@ impl Router {
     /// Makes every entry due, because a new destination exists.
     pub fn restart_attempts(&mut self) {
         for (_, id) in std::mem::take(&mut self.timers) {
-            self.make_ready(id).attempt_count = 0;
+            self.queue_retry(id).attempts.restart_backoff();
         }
     }
 
@@ -115,119 +125,73 @@ impl Router {
         coverage: &Coverage,
         proposers: &[ValidatorId],
     ) -> Vec<(Route, TransactionId, Entry)> {
-        let mut attempts = Vec::new();
-        let has_ready_entry = self.ready_ids.get_size_bytes() > 0;
-        let due_time = self.timers.first().map(|&(deadline, _)| deadline);
-        let Some(due_time) = has_ready_entry.then_some(Duration::ZERO).or(due_time) else {
-            return attempts;
-        };
-        if !env.clock.has_reached(due_time.max(self.next_send_time)) {
-            return attempts;
+        let mut sends = Vec::new();
+        let due_times = [
+            (self.new_ids.get_size_bytes() > 0).then_some(Duration::ZERO),
+            (self.retry_ids.get_size_bytes() > 0).then(|| self.budget.get_ready_time()),
+            self.timers.first().map(|&(deadline, _)| deadline),
+        ];
+        let due_time = due_times.into_iter().flatten().min();
+        if !due_time.is_some_and(|time| env.clock.has_reached(time.max(self.next_send_time))) {
+            return sends;
         }
         let (now, interval) = (env.get_time(), env.limits.delay / 25);
         while let Some(&timer) = self.timers.first().filter(|&&(deadline, _)| deadline <= now) {
             self.timers.remove(&timer);
-            self.make_ready(timer.1);
+            self.queue_retry(timer.1);
         }
-        let plan = Plan::new(env, coverage, proposers, self.get_latency(env));
+        let destinations = Destinations::new(env, coverage, proposers);
         let (mut sent_bytes, max_bytes) =
             (0, env.limits.compute_lane_bytes(RATE_FACTOR * interval));
         while sent_bytes <= max_bytes
-            && let Some((size_bytes, id)) = self.ready_ids.pop_value()
+            && let Some((size_bytes, id)) = self.pop_due_entry(now)
         {
+            let mut timeout = 2 * self.get_latency(env);
             let Some(held) = self.entries.get_mut(&id).filter(|held| held.deadline.is_none())
             else {
                 continue;
             };
-            let mut timeout = plan.timeout;
             if !coverage.covers_entry(env, &id) {
-                for route in plan.choose_routes(held, size_bytes, now) {
-                    sent_bytes += size_bytes;
-                    attempts.push((route, id, held.entry.clone()));
+                let (is_retry, sender_index) =
+                    (held.attempts.has_started(), get_sender_index(&held.entry));
+                let is_cheap = destinations.are_copies_cheap(size_bytes);
+                let may_widen = is_cheap && self.budget.has_reserve(env);
+                let routes =
+                    held.attempts.start_attempt(env, &destinations, sender_index, may_widen);
+                let attempt_bytes =
+                    size_bytes * routes.iter().map(|route| route.path_count).sum::<usize>();
+                if is_retry {
+                    self.budget.charge_retry(env, attempt_bytes);
                 }
-                timeout = plan.compute_timeout(env, held, size_bytes);
+                sent_bytes += attempt_bytes;
+                sends.extend(routes.into_iter().map(|route| (route, id, held.entry.clone())));
+                timeout *= held.attempts.get_backoff_factor();
+                timeout = if is_cheap { timeout } else { timeout.max(env.limits.round_interval) };
             }
             held.deadline = Some(now + timeout);
             self.timers.insert((now + timeout, id));
         }
         let pause = interval.max(env.limits.compute_lane_time(sent_bytes) / RATE_FACTOR);
         self.next_send_time = env.clock.schedule_after(pause);
-        attempts
+        sends
     }
 
-    fn make_ready(&mut self, id: TransactionId) -> &mut HeldEntry {
+    /// Alternates between new entries and the retries that the budget allows.
+    fn pop_due_entry(&mut self, now: Duration) -> Option<(usize, TransactionId)> {
+        self.is_retry_turn = !self.is_retry_turn || self.new_ids.get_size_bytes() == 0;
+        let may_retry = self.is_retry_turn && self.budget.get_ready_time() <= now;
+        may_retry.then(|| self.retry_ids.pop_value()).flatten().or_else(|| self.new_ids.pop_value())
+    }
+
+    fn queue_retry(&mut self, id: TransactionId) -> &mut HeldEntry {
         let held = self.entries.get_mut(&id).expect("a timer belongs to a held entry");
         held.deadline = None;
-        self.ready_ids.push_value(
-            get_sender_index(&held.entry),
-            0,
-            get_encoded_size(&held.entry),
-            id,
-        );
+        let size_bytes = get_encoded_size(&held.entry);
+        self.retry_ids.push_value(get_sender_index(&held.entry), 0, size_bytes, id);
         held
     }
 
     fn get_latency(&self, env: &Environment) -> Duration {
         self.latency.clamp(env.limits.delay, MAX_LATENCY_DELAY_COUNT * env.limits.delay)
-    }
-}
-
-/// The destinations and the timeout of one poll's attempts.
-struct Plan<'a> {
-    terms: Vec<Term>,
-    proposers: &'a [ValidatorId],
-    is_saturated: bool,
-    timeout: Duration,
-}
-
-impl<'a> Plan<'a> {
-    fn new(
-        env: &Environment,
-        coverage: &Coverage,
-        proposers: &'a [ValidatorId],
-        latency: Duration,
-    ) -> Self {
-        let (terms, is_saturated) = (coverage.list_live_terms(env), coverage.is_saturated(env));
-        Self { terms, proposers, is_saturated, timeout: 2 * latency }
-    }
-
-    /// Returns the routes of the next attempt, and counts it.
-    fn choose_routes(&self, held: &mut HeldEntry, size_bytes: usize, now: Duration) -> Vec<Route> {
-        // Every entry node derives the same order, so copies of an entry meet at one producer.
-        let (mut terms, sender_index) = (self.terms.clone(), get_sender_index(&held.entry));
-        terms
-            .sort_by_cached_key(|term| hash_value("dervanta/lane-order", &(sender_index, term.id)));
-        let is_narrow = held.attempt_count == 0 || self.is_costly(size_bytes);
-        let lane_count = ATTEMPT_LANE_COUNTS.get(held.attempt_count).filter(|_| !is_narrow);
-        let lane_count = lane_count.map_or(1, |&count| count).min(terms.len());
-        let chosen_terms =
-            terms.iter().cycle().skip(held.lane_count % terms.len().max(1)).take(lane_count);
-        let mut targets: BTreeSet<_> = chosen_terms.map(|term| term.producer).collect();
-
-        let have_lanes_failed =
-            held.attempt_count >= ATTEMPT_LANE_COUNTS.len() && !self.is_saturated;
-        if terms.is_empty() || have_lanes_failed {
-            targets.extend(self.proposers.iter().take(PROPOSER_COUNT + held.attempt_count.min(2)));
-        }
-        if held.lane_count == 0 {
-            held.first_attempt = terms.first().map(|term| (term.id, now));
-        }
-        held.attempt_count += 1;
-        held.lane_count += lane_count;
-        let (relay_count, path_count) = (MAX_RELAY_COUNT, if is_narrow { 1 } else { 2 });
-        targets.into_iter().map(|target| Route { target, relay_count, path_count }).collect()
-    }
-
-    /// Returns the time until the next attempt. It doubles once every lane has had one.
-    fn compute_timeout(&self, env: &Environment, held: &HeldEntry, size_bytes: usize) -> Duration {
-        let doubling_count = held.attempt_count.saturating_sub(ATTEMPT_LANE_COUNTS.len()).min(3);
-        let min_timeout =
-            if self.is_costly(size_bytes) { env.limits.round_interval } else { Duration::ZERO };
-        (self.timeout * (1 << doubling_count)).max(min_timeout)
-    }
-
-    /// Returns whether copies of an entry would displace other entries.
-    fn is_costly(&self, size_bytes: usize) -> bool {
-        self.is_saturated || size_bytes > MAX_TRANSACTION_BYTES
     }
 }

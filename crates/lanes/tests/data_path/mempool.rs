@@ -53,12 +53,12 @@ fn carries_the_whole_load_of_one_entry_node() {
 }
 
 #[test]
-fn serves_players_while_one_account_fills_every_lane() {
+fn serves_players_while_a_few_accounts_fill_every_lane() {
     let mut network = Network::start(20);
     let mut ids = Vec::new();
     for _ in 0..15 {
         for index in 0..2000 {
-            network.submit_entry(ValidatorId(index % 20), 999_999, 3000);
+            network.submit_entry(ValidatorId(index % 20), 900_000 + index % 41, 3000);
         }
         ids.extend(network.offer_load(50, 80, SECOND));
         assert!(network.nodes.values().all(|node| !node.is_overloaded));
@@ -72,6 +72,7 @@ fn serves_players_while_one_account_fills_every_lane() {
 #[test]
 fn keeps_goodput_and_pushes_back_at_twice_the_capacity() {
     let mut network = Network::start(20);
+    network.hedge_count = 4;
     network.offer_load(2800, 3000, 15 * SECOND);
     let (start_count, id) = (
         network.latencies.len(),
@@ -80,6 +81,7 @@ fn keeps_goodput_and_pushes_back_at_twice_the_capacity() {
     network.offer_load(2800, 3000, 2 * ROUND_INTERVAL);
 
     let goodput_bytes = (network.latencies.len() - start_count) * 3000 / 2;
+    println!("goodput_bytes {goodput_bytes}");
     assert!(goodput_bytes > BLOCK_BYTES * 3 / 4, "goodput_bytes {goodput_bytes}");
     assert!(network.nodes.values().all(|node| node.is_overloaded));
     assert!(network.latencies[&id] < ROUND_INTERVAL, "another class does not wait for the backlog");
@@ -183,4 +185,27 @@ fn sends_entries_to_proposers_while_no_producer_may_publish() {
         let entries = &network.nodes[&proposer].proposer_batch.as_ref().unwrap().entries;
         assert!(entries.iter().map(|entry| entry.compute_id(&CHAIN_ID)).eq([id]));
     }
+}
+
+/// The uplinks carry less than the load, so every entry node times out on every entry.
+#[test]
+fn recovers_from_slow_uplinks_under_load() {
+    let mut network = Network::start(32);
+    (network.hedge_count, network.uplink_mbit_per_second) = (4, 2);
+    let backlog_ids = network.offer_load(240, 1000, 60 * SECOND);
+    (network.forwarded_bytes, network.uplink_mbit_per_second) = (0, 100);
+    network.offer_load(240, 1000, 25 * SECOND);
+    let ids = network.offer_load(240, 1000, 5 * SECOND);
+    let late_count = backlog_ids.iter().filter(|id| !network.latencies.contains_key(id)).count();
+    network.run_for(2 * ROUND_INTERVAL);
+
+    let forward_ratio = network.forwarded_bytes / (1000 * network.latencies.len());
+    let copy_ratio = network.final_entry_count as f64 / network.latencies.len() as f64;
+    let latency = network.compute_p99_latency(&ids);
+    println!(
+        "late_count {late_count}, forward_ratio {forward_ratio}, copy_ratio {copy_ratio:.2}, latency {latency:?}"
+    );
+    assert!(late_count == 0 && latency < ROUND_INTERVAL + SECOND / 2);
+    // Producers that cannot see each other publish copies, but fewer than one for each entry node.
+    assert!(forward_ratio <= 3 && copy_ratio < 2.5);
 }

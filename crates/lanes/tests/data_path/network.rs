@@ -17,7 +17,8 @@ pub const ROUND_INTERVAL: Duration = Duration::from_secs(5);
 pub const BLOCK_BYTES: usize = 20 << 20;
 /// The time of a verdict on a late complaint.
 const VERIFICATION_TIME: Duration = Duration::from_millis(13);
-const UPLINK_TIME_PER_BYTE: Duration = Duration::from_nanos(80);
+/// A message that would wait for longer at its sender is dropped.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 
 enum Event {
     Input(ValidatorId, Input),
@@ -32,6 +33,11 @@ pub struct Network {
     pub topology: Arc<Topology>,
     pub time: Duration,
     pub height: Height,
+    pub uplink_mbit_per_second: u32,
+    /// Total size of the messages that forward entries.
+    pub forwarded_bytes: usize,
+    /// Number of further nodes that get each entry after a second, as from an SDK.
+    pub hedge_count: usize,
     /// Whether no block becomes final.
     pub is_paused: bool,
     /// Added to the delay of each pushed batch.
@@ -58,6 +64,9 @@ impl Network {
             topology: Arc::new(Topology::new(members.collect())),
             time: Duration::ZERO,
             height: Height(0),
+            uplink_mbit_per_second: 100,
+            forwarded_bytes: 0,
+            hedge_count: 0,
             is_paused: false,
             push_delay: Duration::ZERO,
             final_bytes: 0,
@@ -153,7 +162,12 @@ impl Network {
         let entry = create_entry(sender, self.submit_times.len(), size_bytes);
         let id = entry.compute_id(&CHAIN_ID);
         self.submit_times.insert(id, self.time);
-        self.send_request(node, LaneRequest::Submit(vec![(id, entry)]));
+        let request = LaneRequest::Submit(vec![(id, entry)]);
+        for _ in 0..self.hedge_count {
+            let event = Event::Input(self.sample_correct_node(), Input::Request(request.clone()));
+            self.schedule_event(self.time + SECOND, event);
+        }
+        self.send_request(node, request);
         id
     }
 
@@ -310,14 +324,20 @@ impl Network {
     fn send_message(&mut self, sender: ValidatorId, recipient: ValidatorId, message: &Message) {
         let size_bytes = get_encoded_size(message);
         let uplink = &mut self.nodes.get_mut(&sender).unwrap().uplink_free_time;
-        *uplink = self.time.max(*uplink) + UPLINK_TIME_PER_BYTE * size_bytes as u32;
+        if *uplink > self.time + MAX_QUEUE_TIME {
+            return;
+        }
+        *uplink = self.time.max(*uplink)
+            + Duration::from_micros(8 * size_bytes as u64) / self.uplink_mbit_per_second;
         // The regions lie on a circle: 10 ms within one, and up to 138 ms between two.
         let distance = (sender.0 % 8).abs_diff(recipient.0 % 8);
         let mut arrival_time = *uplink + SECOND / 1000 * (10 + 32 * distance.min(8 - distance));
         if matches!(message.content, Content::Push(_)) {
             arrival_time += self.push_delay;
         }
-        if !matches!(message.content, Content::Forward { .. }) {
+        if matches!(message.content, Content::Forward { .. }) {
+            self.forwarded_bytes += size_bytes;
+        } else {
             self.nodes.get_mut(&recipient).unwrap().received_bytes += size_bytes;
         }
         self.schedule_event(

@@ -1,0 +1,43 @@
+//! Limits an entry node's retries to a multiple of its successes, so that congestion, which makes
+//! every attempt time out, cannot sustain itself.
+
+use std::time::Duration;
+
+use crate::environment::Environment;
+
+/// An entry that reaches a lane pays for this many copies. With 30% censoring, 2.6 are needed.
+const COPIES_PER_SUCCESS: u32 = 4;
+/// Without successes, retries get the rate of a lane divided by this.
+const RATE_DIVISOR: u32 = 128;
+/// The budget saves up for this long: 64 KiB with the defaults.
+const MAX_CREDIT: Duration = Duration::from_secs(16);
+
+/// A token bucket, stored as the time at which it is full again.
+#[derive(Default)]
+pub(super) struct RetryBudget {
+    full_time: Duration,
+}
+
+impl RetryBudget {
+    /// Returns the time from which the next retry is allowed.
+    pub fn get_ready_time(&self) -> Duration {
+        self.full_time.saturating_sub(MAX_CREDIT)
+    }
+
+    /// Returns whether over half of the budget is left, so that a retry may take several paths.
+    pub fn has_reserve(&self, env: &Environment) -> bool {
+        self.full_time < env.get_time() + MAX_CREDIT / 2
+    }
+
+    pub fn charge_retry(&mut self, env: &Environment, size_bytes: usize) {
+        let cost = RATE_DIVISOR * env.limits.compute_lane_time(size_bytes);
+        // The limit keeps one large entry from blocking the retries of all others for long.
+        self.full_time =
+            self.full_time.max(env.get_time()) + cost.min(env.limits.round_interval / 2);
+    }
+
+    pub fn credit_success(&mut self, env: &Environment, size_bytes: usize) {
+        let credit = COPIES_PER_SUCCESS * RATE_DIVISOR * env.limits.compute_lane_time(size_bytes);
+        self.full_time = self.full_time.saturating_sub(credit.min(env.limits.round_interval));
+    }
+}
