@@ -11,13 +11,9 @@ use crate::support::FaultyDevnet;
 
 const NODE_COUNT: u32 = 4;
 
-/// The behaviours of each phase act at every height, whichever validator proposes. The last
-/// phase comes last because its bans outlast the test.
-const PHASES: [&str; 2] =
-    ["sign-everything,share-flood,drop-relay,false-api,false-sync", "invalid-votes"];
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn finalizes_every_transaction_and_bans_only_the_faulty_validator() {
+/// Runs load against one validator with `behaviours`, which act at every height, and returns
+/// whether it was banned. Each list needs its own devnet, since a slashed validator is a guest.
+async fn run_with_faulty_validator(behaviours: &str) -> bool {
     let executable = Path::new(env!("CARGO_BIN_EXE_dervanta-byzantine"));
     let chain = ChainFlags {
         nodes: Some(NODE_COUNT),
@@ -30,18 +26,30 @@ async fn finalizes_every_transaction_and_bans_only_the_faulty_validator() {
     let mut network = FaultyDevnet::start(chain, executable, executable).await.unwrap();
     assert!(network.read_action_counts().unwrap().is_empty());
 
-    for behaviours in PHASES {
-        network.set_behaviours(behaviours).unwrap();
-        let report = network.run_load(30, Duration::from_secs(4)).await.unwrap();
-        assert_eq!(report.violations, 0, "{behaviours}: {report}");
-        assert_eq!(report.counts.unknown, 0, "{behaviours}: {report}");
-        assert!(report.counts.applied > 0, "{behaviours}: {report}");
-        let counts = network.read_action_counts().unwrap();
-        assert!(behaviours.split(',').all(|name| counts.contains_key(name)), "{counts:?}");
-    }
+    network.set_behaviours(behaviours).unwrap();
+    let report = network.run_load(30, Duration::from_secs(4)).await.unwrap();
+    assert_eq!(report.violations, 0, "{behaviours}: {report}");
+    assert_eq!(report.counts.unknown, 0, "{behaviours}: {report}");
+    assert!(report.counts.applied > 0, "{behaviours}: {report}");
+    let counts = network.read_action_counts().unwrap();
+    assert!(behaviours.split(',').all(|name| counts.contains_key(name)), "{counts:?}");
 
-    let mut banned_indices = network.list_banned_indices().unwrap();
-    banned_indices.dedup();
-    assert_eq!(banned_indices, Vec::from_iter(network.faulty_indices.clone()));
+    let banned_indices = network.list_banned_indices().unwrap();
+    assert!(
+        banned_indices.iter().all(|index| !network.honest_indices.contains(index)),
+        "{banned_indices:?}"
+    );
     assert_eq!(network.devnet.reap_nodes(), []);
+    banned_indices.iter().any(|index| network.faulty_indices.contains(index))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finalizes_every_transaction_and_bans_only_the_faulty_validator() {
+    run_with_faulty_validator("sign-everything,share-flood,drop-relay,false-api,false-sync").await;
+    assert!(run_with_faulty_validator("invalid-votes").await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finalizes_every_transaction_beside_a_censor() {
+    run_with_faulty_validator("censor,subscribe-all").await;
 }

@@ -4,7 +4,6 @@ use std::path::{self, Path, PathBuf};
 use std::{env, thread};
 
 use anyhow::Result;
-use dervanta_network::LinkConditions;
 
 use super::configuration::Configuration;
 use super::layout::Layout;
@@ -48,10 +47,7 @@ impl CommandBuilder<'_> {
             ("--api-listen", format_address(Service::Api)),
             ("--metrics-listen", format_address(Service::Metrics)),
             ("--threads", Some(self.thread_count.to_string())),
-            (
-                "--region",
-                configuration.is_wan.then(|| (index % LinkConditions::REGION_COUNT).to_string()),
-            ),
+            ("--region", configuration.get_region(index).map(|region| region.to_string())),
             ("--snapshot-interval", self.snapshot_interval.map(|value| value.to_string())),
             ("--retained-blocks", self.retained_blocks.map(|value| value.to_string())),
             ("--partition-file", self.has_partition_files.then_some(partition_path)),

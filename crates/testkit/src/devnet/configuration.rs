@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use dervanta_crypto::Hash;
 use dervanta_membership::{MAX_DEALER_COUNT, validate_parameters};
+use dervanta_network::LinkConditions;
 use dervanta_types::{Amount, Parameters};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,9 @@ pub(crate) struct Configuration {
     pub account_seed: Hash,
     pub dealer_count: u16,
     pub is_wan: bool,
+    /// The region of each of this many equal, consecutive ranges of nodes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub regions: Vec<u8>,
     pub parameters: Parameters,
 }
 
@@ -71,6 +75,7 @@ impl Configuration {
             account_seed: Hash(rand::random()),
             dealer_count: flags.genesis_dealers.unwrap_or(MAX_DEALER_COUNT),
             is_wan: flags.wan,
+            regions: flags.regions.clone(),
             parameters: Parameters {
                 round_interval_ms,
                 network_delay_ms: (flags.network_delay)
@@ -125,6 +130,10 @@ impl Configuration {
             let (minimum, maximum) = (range.start(), range.end());
             ensure!(range.contains(&value), "{flag} is {value}; expected {minimum} to {maximum}");
         }
+        ensure!(
+            self.regions.is_empty() || !self.is_wan,
+            "--regions conflicts with --wan, under which a node's index determines its region"
+        );
         Ok(validate_parameters(&self.parameters)?)
     }
 
@@ -160,11 +169,23 @@ impl Configuration {
             parameters.upgrade_notice_period,
         )?;
         check_flag("--ejection-timeout", flags.ejection_timeout, parameters.ejection_timeout)?;
+        check_flag(
+            "--regions",
+            Some(&flags.regions).filter(|regions| !regions.is_empty()),
+            &self.regions,
+        )?;
         check_flag("--wan", flags.wan.then_some(true), self.is_wan)
     }
 
     pub fn get_node_count(&self) -> usize {
         self.node_count as usize
+    }
+
+    /// Returns the region of node `index`, if the configuration has regions.
+    pub fn get_region(&self, index: usize) -> Option<u8> {
+        let range_length = self.get_node_count().div_ceil(self.regions.len().max(1));
+        let wan_region = self.is_wan.then_some((index % LinkConditions::REGION_COUNT) as u8);
+        wan_region.or(self.regions.get(index / range_length).copied())
     }
 
     pub fn get_nodes_per_host(&self) -> usize {

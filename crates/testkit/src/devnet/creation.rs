@@ -15,7 +15,7 @@ use dervanta_membership::local_ceremony::{Progress, run_local_ceremony};
 use dervanta_node::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{Account, AccountId, Amount, Item};
+use dervanta_types::{Account, AccountId, Amount, Item, Region};
 use rayon::prelude::*;
 
 use super::configuration::Configuration;
@@ -93,7 +93,9 @@ fn run_ceremony(
             Ok((identity.clone(), identity.create_registration(address, owner)))
         })
         .collect::<Result<_>>()?;
-    let ceremony = Ceremony::new(parameters.clone(), registrations, *dealer_count)?;
+    let regions = (0..identities.len()).map_while(|index| configuration.get_region(index));
+    let ceremony = Ceremony::new(parameters.clone(), registrations, *dealer_count)?
+        .with_regions(regions.map(Region).collect());
     let output = run_local_ceremony(ceremony, &identities, print_progress)?;
     eprintln!("Genesis ceremony: done in {:.1?}", start_time.elapsed());
     Ok(output)

@@ -164,6 +164,10 @@ pub struct ChainFlags {
     #[arg(long, value_name = "N")]
     pub upgrade_notice_period: Option<u64>,
 
+    /// Regions in genesis: one for each of that many equal, consecutive ranges of nodes
+    #[arg(long, value_name = "LIST", value_delimiter = ',', value_parser = clap::value_parser!(u8).range(..dervanta_types::REGION_COUNT as i64))]
+    pub regions: Vec<u8>,
+
     /// Injects the delays and bandwidth limits of a network over eight regions
     #[arg(long)]
     pub wan: bool,

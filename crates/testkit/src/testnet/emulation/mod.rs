@@ -50,7 +50,7 @@ pub async fn run_emulation(options: &EmulateOptions) -> Result<TestnetReport> {
     let topology = Topology { node_count, load_count: options.load_count as usize };
     let (namespaces, devices): (Vec<_>, _) =
         (0..topology.count_machines()).map(Namespace::create_machine).collect::<Result<_>>()?;
-    let chain_id = prepare_directory(options, node_count)?.chain_id;
+    let chain_id = prepare_directory(options, topology)?.chain_id;
 
     let start_time = (get_unix_time_ms() + start_delay.as_millis() as u64).div_ceil(1000);
     let periods = list_periods(options, &plan, node_count, Timeline { start_time });
@@ -115,7 +115,9 @@ fn resolve_start_delay(options: &EmulateOptions) -> Result<Duration> {
     Ok(delay)
 }
 
-fn prepare_directory(options: &EmulateOptions, node_count: usize) -> Result<DevnetManifest> {
+fn prepare_directory(options: &EmulateOptions, topology: Topology) -> Result<DevnetManifest> {
+    let node_count = topology.node_count;
+    let regions = (0..node_count).map(|index| topology.get_region(index) as u8).collect();
     let wide_area_delay = Duration::from_millis(Parameters::default().network_delay_ms);
     let network_delay = options.chain.network_delay.or(Some(wide_area_delay));
     let manifest = prepare_testnet(&PrepareOptions {
@@ -126,7 +128,7 @@ fn prepare_directory(options: &EmulateOptions, node_count: usize) -> Result<Devn
         seed: rand::random::<u64>().to_string(),
         directory: options.get_network_directory(),
         include_ledger: true,
-        chain: ChainFlags { network_delay, ..options.chain.clone() },
+        chain: ChainFlags { network_delay, regions, ..options.chain.clone() },
     })?;
     let directory = options.get_record_directory();
     fs::create_dir(&directory).with_context(|| format!("cannot create {}", directory.display()))?;

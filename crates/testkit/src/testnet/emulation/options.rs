@@ -99,7 +99,6 @@ impl EmulateOptions {
         let stop_delay = self.drain_timeout.saturating_add(CHECK_TIMEOUT);
         let flags = [
             ("--host-index", Some(index.to_string())),
-            ("--region", Some(topology.get_region(index).to_string())),
             ("--state-directory", Some(format_path(&self.get_state_directory())?)),
             ("--threads", Some(thread_count.to_string())),
             ("--stop-delay", Some(humantime::format_duration(stop_delay).to_string())),

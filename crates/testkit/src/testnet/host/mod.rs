@@ -139,8 +139,8 @@ impl Host {
         let mut configuration = Configuration::read(&shared_layout.get_configuration_path())?;
         configuration.is_wan |= options.wan;
         ensure!(
-            !configuration.is_wan || options.region.is_none(),
-            "--region conflicts with --wan, under which a node's index determines its region"
+            configuration.get_region(0).is_none() || options.region.is_none(),
+            "--region conflicts with --wan and --regions, which give each node its region"
         );
         let (host_index, host_count) = (options.host_index, configuration.hosts.len());
         ensure!(
