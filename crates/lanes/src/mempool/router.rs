@@ -26,6 +26,12 @@ fn get_sender_index(entry: &Entry) -> u32 {
     }
 }
 
+/// The node's own heartbeats and key setup go before its clients' transactions.
+fn queue_entry(queue: &mut FairQueue<u32, TransactionId>, id: TransactionId, entry: &Entry) {
+    let priority = u64::from(matches!(entry, Entry::Account(_)));
+    queue.push_value(get_sender_index(entry), priority, get_encoded_size(entry), id);
+}
+
 struct HeldEntry {
     entry: Entry,
     hold_time: Duration,
@@ -53,7 +59,7 @@ pub(super) struct Router {
 impl Router {
     pub fn hold_entry(&mut self, hold_time: Duration, id: TransactionId, entry: Entry) {
         self.entries.entry(id).or_insert_with(|| {
-            self.new_ids.push_value(get_sender_index(&entry), 0, get_encoded_size(&entry), id);
+            queue_entry(&mut self.new_ids, id, &entry);
             HeldEntry {
                 entry,
                 hold_time,
@@ -186,8 +192,7 @@ impl Router {
     fn queue_retry(&mut self, id: TransactionId) -> &mut HeldEntry {
         let held = self.entries.get_mut(&id).expect("a timer belongs to a held entry");
         held.deadline = None;
-        let size_bytes = get_encoded_size(&held.entry);
-        self.retry_ids.push_value(get_sender_index(&held.entry), 0, size_bytes, id);
+        queue_entry(&mut self.retry_ids, id, &held.entry);
         held
     }
 

@@ -8,7 +8,7 @@ use dervanta_overlay::FIRST_GUEST_ID;
 use dervanta_types::*;
 
 use crate::network::{Network, ROUND_INTERVAL, SECOND, compute_p99};
-use crate::node::{FORGED_SIGNATURE, create_entry, sign_batch};
+use crate::node::{create_entry, create_forged_entry, sign_batch};
 
 /// Offers `kilobyte_rate` for 10 s. Returns the p99 time from a batch's publication until 96% of
 /// the correct nodes hold it, and the bytes that those receive for each final byte.
@@ -152,10 +152,8 @@ fn proves_an_equivocation_and_fetches_either_branch() {
 fn ends_a_lane_at_an_invalid_batch_without_banning_relays() {
     let mut network = Network::create_unfenced(20);
     let term = network.schedule.get_terms()[0];
-    let Entry::Validator(mut transaction) = create_entry(1, 0, 80) else { unreachable!() };
-    transaction.signature = FORGED_SIGNATURE;
     let mut previous_id = LaneBatchId::ZERO;
-    for (sequence, entries) in (0..).zip([vec![], vec![Entry::Validator(transaction)], vec![]]) {
+    for (sequence, entries) in (0..).zip([vec![], vec![create_forged_entry()], vec![]]) {
         let batch = sign_batch(&term, sequence, previous_id, entries);
         previous_id = batch.header.compute_id();
         network.inject_message(

@@ -5,8 +5,8 @@ use dervanta_types::*;
 
 use crate::network::{BLOCK_BYTES, Network, ROUND_INTERVAL, SECOND};
 use crate::node::{
-    CHAIN_ID, FIRST_COSTLY_SENDER, FIRST_VALIDATOR_SENDER, FORGED_SIGNATURE, POOR_SENDER,
-    create_entry,
+    CHAIN_ID, FIRST_COSTLY_SENDER, FIRST_VALIDATOR_SENDER, POOR_SENDER, create_entry,
+    create_forged_entry,
 };
 
 /// Delivers `entries` to the first lane's producer. Returns the sender and the producer.
@@ -158,9 +158,7 @@ fn limits_the_bytes_that_one_peer_forwards() {
 #[test]
 fn bans_a_peer_that_forwards_a_forgery() {
     let mut network = Network::start(20);
-    let Entry::Validator(mut transaction) = create_entry(1, 0, 80) else { unreachable!() };
-    transaction.signature = FORGED_SIGNATURE;
-    let (sender, producer) = forward_to_producer(&mut network, vec![Entry::Validator(transaction)]);
+    let (sender, producer) = forward_to_producer(&mut network, vec![create_forged_entry()]);
     network.run_for(ROUND_INTERVAL);
     assert_eq!(network.nodes[&producer].banned_peers, [sender].into());
     assert_eq!(network.final_entry_count, 0);

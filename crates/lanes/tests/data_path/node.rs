@@ -9,7 +9,7 @@ use dervanta_lanes::{Admission, ChainTip, DataPath, EntryVerdict, LaneKeys, Paye
 use dervanta_types::*;
 
 pub const CHAIN_ID: ChainId = ChainId([7; 32]);
-pub const FORGED_SIGNATURE: Ed25519Signature = Ed25519Signature([1; 64]);
+const FORGED_SIGNATURE: Ed25519Signature = Ed25519Signature([1; 64]);
 
 /// A signature is the payload followed by the signer's ID.
 pub struct PlainKeys(pub ValidatorId);
@@ -35,14 +35,30 @@ impl LaneKeys for PlainKeys {
 
 /// Returns an entry of about `size_bytes`. The data path does not look at its operation.
 pub fn create_entry(sender: u32, salt: usize, size_bytes: usize) -> Entry {
-    let address = format!("{salt:0width$}", width = size_bytes - 70);
-    let operation = ValidatorOperation::SetAddress { address };
+    let padding = format!("{salt:0width$}", width = size_bytes - 70);
+    if sender < FIRST_VALIDATOR_SENDER {
+        let operation = Operation::MintItem { name: padding };
+        let body = TransactionBody::new(
+            AccountId(sender),
+            Height(60),
+            Default::default(),
+            Amount(1),
+            operation,
+        );
+        return Entry::Account(Transaction::new(body, Ed25519Signature([0; 64])));
+    }
+    let operation = ValidatorOperation::SetAddress { address: padding };
     let body = ValidatorTransactionBody {
         validator: ValidatorId(sender),
         signed_height: Height(1),
         operation,
     };
     Entry::Validator(Box::new(ValidatorTransaction { body, signature: Ed25519Signature([0; 64]) }))
+}
+
+pub fn create_forged_entry() -> Entry {
+    let Entry::Account(transaction) = create_entry(1, 0, 80) else { unreachable!() };
+    Entry::Account(Transaction::new(transaction.body, FORGED_SIGNATURE))
 }
 
 /// This sender can pay for one entry.
@@ -55,11 +71,13 @@ pub const FIRST_VALIDATOR_SENDER: u32 = 2_000_000;
 pub const FIRST_COSTLY_SENDER: u32 = 4_000_000;
 
 pub fn check_entry(entry: &Entry) -> EntryVerdict {
-    let Entry::Validator(transaction) = entry else { return EntryVerdict::Unusable };
-    if transaction.signature == FORGED_SIGNATURE {
-        return EntryVerdict::Forged;
-    }
-    let index = transaction.body.validator.0;
+    let index = match entry {
+        Entry::Account(transaction) if transaction.signature == FORGED_SIGNATURE => {
+            return EntryVerdict::Forged;
+        }
+        Entry::Account(transaction) => transaction.body.sender.0,
+        Entry::Validator(transaction) => transaction.body.validator.0,
+    };
     let class = (index / 1_000_000).saturating_sub(1) as u8;
     let payer = Payer { class, index, group_id: None };
     let allowance = if index >= POOR_SENDER { 1 } else { u64::MAX };
