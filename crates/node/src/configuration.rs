@@ -204,8 +204,13 @@ fn translate_value(
     directory: &Path,
 ) -> Result<OsString, String> {
     let value_type = argument.get_value_parser().type_id();
-    let integer_types =
-        [TypeId::of::<u64>(), TypeId::of::<NonZeroU64>(), TypeId::of::<NonZeroUsize>()];
+    let integer_types = [
+        TypeId::of::<u8>(),
+        TypeId::of::<u32>(),
+        TypeId::of::<u64>(),
+        TypeId::of::<NonZeroU64>(),
+        TypeId::of::<NonZeroUsize>(),
+    ];
     let expected_type = match value_type {
         _ if value_type == TypeId::of::<bool>() => "boolean",
         _ if integer_types.iter().any(|&integer_type| value_type == integer_type) => "integer",
