@@ -71,7 +71,7 @@ impl FaultyBackend {
     /// Changes the record, and in half of the responses also the leaf of its proof.
     fn falsify_record<R: Clone + Send + 'static>(
         &self,
-        index: u32,
+        index: u64,
         access: Access,
         read: impl FnOnce() -> ReadResult<RecordResponse<R>>,
         falsify: impl Fn(&mut R),
@@ -80,7 +80,7 @@ impl FaultyBackend {
         if access == Access::NonBlocking {
             return Err(ReadError::WouldBlock);
         }
-        self.falsify_result(index.into(), read(), |response| {
+        self.falsify_result(index, read(), |response| {
             falsify(&mut response.record);
             if let Some(proof) = response.proof.as_mut().filter(|_| self.sample_event(50)) {
                 proof.record.leaf.iter_mut().for_each(&falsify);
@@ -191,7 +191,7 @@ impl Backend for FaultyBackend {
         access: Access,
     ) -> ReadResult<RecordResponse<Account>> {
         self.falsify_record(
-            id.0,
+            id.0.into(),
             access,
             || self.backend.read_account(id, with_proof, access),
             |account| {
@@ -243,13 +243,13 @@ impl Backend for FaultyBackend {
         access: Access,
     ) -> ReadResult<TicketPage> {
         let result = self.backend.read_tickets(id, cursor, limit, access);
-        self.falsify_result(id.0.into(), result, |page| {
+        self.falsify_result(id.0, result, |page| {
             page.purchases.iter_mut().for_each(|purchase| purchase.buyer.0 ^= 1);
         })
     }
 
     fn read_winners(&self, id: DrawId, access: Access) -> ReadResult<WinnersResponse> {
-        self.falsify_result(id.0.into(), self.backend.read_winners(id, access), |response| {
+        self.falsify_result(id.0, self.backend.read_winners(id, access), |response| {
             response.winners.iter_mut().for_each(|winner| winner.account.0 ^= 1);
         })
     }

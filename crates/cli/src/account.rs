@@ -52,7 +52,11 @@ impl AccountCommand {
                     Some(account) => account,
                     None => resolve_account(options, &client).await?,
                 };
-                options.print_record("account", account.0, &client.get_account(account).await?)
+                options.print_record(
+                    "account",
+                    account.0.into(),
+                    &client.get_account(account).await?,
+                )
             }
         }
     }

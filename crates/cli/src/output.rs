@@ -39,7 +39,7 @@ impl GlobalOptions {
     pub fn print_record<R: Serialize>(
         &self,
         kind: &str,
-        index: u32,
+        index: u64,
         record: &Verified<R>,
     ) -> Result<()> {
         let key = json!({ kind: index, "height": record.height });

@@ -22,7 +22,7 @@ impl Client {
         let start_index = min_index - min_index % Account::RECORDS_PER_LEAF as u32;
         let first_indices = (start_index..end_index).step_by(Account::RECORDS_PER_LEAF);
         let searches = stream::iter(first_indices).map(|first_index| async move {
-            let accounts = self.get_leaf::<Account>(first_index).await?.record.leaf;
+            let accounts = self.get_leaf::<Account>(first_index.into()).await?.record.leaf;
             let matches = (first_index..).zip(accounts).filter_map(|(index, account)| {
                 (account.public_key == *public_key).then_some(AccountId(index))
             });
@@ -40,7 +40,12 @@ impl Client {
         let options = ListOptions { cursor: None, limit: 2 };
         let page = self.get_unverified_list(&List::for_public_key(public_key), options).await?;
         let mut accounts = Vec::new();
-        for id in page.entries.iter().take(options.limit).map(|entry| AccountId(entry.id)) {
+        for id in page
+            .entries
+            .iter()
+            .take(options.limit)
+            .filter_map(|entry| entry.id.try_into().ok().map(AccountId))
+        {
             if self.get_account(id).await?.value.public_key == *public_key {
                 accounts.push(id);
             }

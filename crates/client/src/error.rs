@@ -35,7 +35,7 @@ pub enum VerificationError {
     #[error("the Merkle path of the {0} does not lead to the certified root")]
     InvalidPath(&'static str),
     #[error("the proof's leaf {leaf_index} does not hold record {record_index}")]
-    WrongLeaf { record_index: u32, leaf_index: u64 },
+    WrongLeaf { record_index: u64, leaf_index: u64 },
     #[error("the receipt belongs to transaction {actual}; expected {expected}")]
     WrongTransaction { expected: TransactionId, actual: TransactionId },
     #[error("the expiry proof does not exclude transaction {0} from the retired IDs")]
@@ -147,7 +147,7 @@ pub enum ClientError {
     Timeout(Duration),
     /// A certified record count proves the absence.
     #[error("{kind} {index} does not exist at height {height}")]
-    NotFound { kind: &'static str, index: u32, height: Height },
+    NotFound { kind: &'static str, index: u64, height: Height },
     #[error("draw {0} is open or cancelled, so it has no winners")]
     DrawNotClosed(DrawId),
     /// Anybody can create an account for any key, so only its owner can choose among them.

@@ -196,7 +196,7 @@ impl NodeClient {
         account: AccountId,
         options: ReadOptions,
     ) -> Result<RecordResponse<Account>, NodeError> {
-        self.get_record(account.0, options).await
+        self.get_record(account.0.into(), options).await
     }
 
     /// `GET /v1/items/{index}`
@@ -274,7 +274,7 @@ impl NodeClient {
 
     pub(crate) async fn get_record<R: RemoteRecord>(
         &self,
-        index: u32,
+        index: u64,
         options: ReadOptions,
     ) -> Result<RecordResponse<R>, NodeError> {
         let path = format!("/v1/{}s/{index}?{}", R::KIND, format_query(options));

@@ -23,7 +23,7 @@ impl Client {
 
     /// Returns the current value of `account`.
     pub async fn get_account(&self, account: AccountId) -> Result<Verified<Account>, ClientError> {
-        self.get_record(account.0).await
+        self.get_record(account.0.into()).await
     }
 
     /// Returns the current value of `item`.
@@ -114,14 +114,14 @@ impl Client {
             .await
     }
 
-    async fn get_record<R: RemoteRecord>(&self, index: u32) -> Result<Verified<R>, ClientError> {
+    async fn get_record<R: RemoteRecord>(&self, index: u64) -> Result<Verified<R>, ClientError> {
         Ok(extract_record(self.get_leaf(index).await?, index))
     }
 
     /// Returns a verified leaf, whose records include the one at `index`.
     pub(crate) async fn get_leaf<R: RemoteRecord>(
         &self,
-        index: u32,
+        index: u64,
     ) -> Result<ProvenRecord<R>, ClientError> {
         self.look_up_record::<R, _, _>(index, |node| async move {
             Ok(self.fetch_leaf(node, index).await?.ok_or(MissingField("proof"))?)
@@ -132,7 +132,7 @@ impl Client {
     /// Returns the result of `fetch`, unless a certified count excludes the record `R` at `index`.
     async fn look_up_record<'a, R: RemoteRecord, T, F: Future<Output = Result<T, NodeError>>>(
         &'a self,
-        index: u32,
+        index: u64,
         fetch: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
         let fetch = &fetch;
@@ -160,7 +160,7 @@ impl Client {
     async fn fetch_leaf<R: RemoteRecord>(
         &self,
         node: &NodeClient,
-        index: u32,
+        index: u64,
     ) -> Result<Option<ProvenRecord<R>>, NodeError> {
         let options = self.get_read_options();
         let Some(proof) = node.get_record::<R>(index, options).await?.proof else {
@@ -193,7 +193,7 @@ impl Client {
 }
 
 /// Returns the record at `index` of the verified `proof`.
-fn extract_record<R: Record>(proof: ProvenRecord<R>, index: u32) -> Verified<R> {
+fn extract_record<R: Record>(proof: ProvenRecord<R>, index: u64) -> Verified<R> {
     let value = proof.record.leaf.into_iter().nth(index as usize % R::RECORDS_PER_LEAF);
     let value = value.or(R::REMOVED).expect("verify_record has found the record");
     Verified { height: proof.state.get_height(), value }

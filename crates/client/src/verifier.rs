@@ -173,9 +173,10 @@ impl Verifier {
     pub fn verify_record<R: Record + Clone>(
         &self,
         state: &VerifiedState,
-        record_index: u32,
+        record_index: impl Into<u64>,
         proof: &RecordProof<R>,
     ) -> Result<R, Error> {
+        let record_index = record_index.into();
         verify_leaf("record", proof, R::get_table_root(state.get_ledger()))?;
         let (index, leaf_index) = (record_index as usize, proof.path.leaf_index);
         (proof.leaf.get(index % R::RECORDS_PER_LEAF).cloned())

@@ -27,8 +27,11 @@ impl IndexBackend for Index {
         page: PageRequest,
     ) -> RecordPageResult<Account> {
         self.read_records(page, |records, ledger, start| {
-            let get_account =
-                |id| ledger.get_account(AccountId(id)).filter(|account| account.public_key == *key);
+            let get_account = |id| {
+                ledger
+                    .get_account(AccountId(id as u32))
+                    .filter(|account| account.public_key == *key)
+            };
             collect_records(records.iter_accounts(key, start.unwrap_or(0)), page, get_account)
         })
     }
@@ -50,7 +53,7 @@ impl IndexBackend for Index {
 
     fn read_draws(&self, stage: Option<DrawStage>, page: PageRequest) -> RecordPageResult<Draw> {
         self.read_records(page, |records, ledger, start| {
-            let (start, get_draw) = (start.unwrap_or(u32::MAX), |id| ledger.get_draw(DrawId(id)));
+            let (start, get_draw) = (start.unwrap_or(u64::MAX), |id| ledger.get_draw(DrawId(id)));
             collect_records(records.iter_draws(stage, start), page, get_draw)
         })
     }
@@ -109,12 +112,12 @@ impl IndexBackend for Index {
 }
 
 /// Entries, and the ID of the one after them.
-type RecordPage<R> = (Vec<RecordEntry<R>>, Option<u32>);
+type RecordPage<R> = (Vec<RecordEntry<R>>, Option<u64>);
 
 fn collect_records<R>(
-    ids: impl Iterator<Item = u32>,
+    ids: impl Iterator<Item = u64>,
     page: PageRequest,
-    get_record: impl Fn(u32) -> Option<R>,
+    get_record: impl Fn(u64) -> Option<R>,
 ) -> RecordPage<R> {
     let mut entries = ids.filter_map(|id| Some(RecordEntry { id, record: get_record(id)? }));
     (entries.by_ref().take(page.list.limit).collect(), entries.next().map(|entry| entry.id))
@@ -125,7 +128,7 @@ impl Index {
     fn read_records<R>(
         &self,
         page: PageRequest,
-        read: impl FnOnce(&RecordIndex, &Ledger, Option<u32>) -> RecordPage<R>,
+        read: impl FnOnce(&RecordIndex, &Ledger, Option<u64>) -> RecordPage<R>,
     ) -> RecordPageResult<R> {
         let start = self.parse_cursor(page, |Cursor(value)| value.try_into().ok())?;
         // In this order, the ledger is at least as new as the records.
@@ -217,14 +220,18 @@ impl Index {
         // A transaction stops being pending when its ledger is published. In this order of reads,
         // `ledger_height` therefore covers the block that removed it; `get_height` might not.
         let is_pending = self.chain.is_pending(&id);
-        let ledger_height = self.chain.read_ledger().get_height();
-        let first_valid_height =
-            expiry.map(|expiry| Height(expiry.0.saturating_sub(MAX_EXPIRY_DISTANCE).max(1)));
+        let ledger = self.chain.read_ledger();
+        let ledger_height = ledger.get_height();
+        let may_precede_index = expiry.is_some_and(|expiry| {
+            let first_valid_height = expiry.0.saturating_sub(self.chain.get_max_expiry_distance());
+            first_valid_height.max(1) < first_height.0
+                && (expiry <= ledger_height || ledger.is_included(&id, expiry))
+        });
         let (code, cause) = if is_pending {
             (ErrorCode::NotFinal, "; it is pending")
         } else if height < ledger_height {
             return self.create_lag_error(Some(height), ledger_height);
-        } else if first_valid_height.is_some_and(|start| start < first_height) {
+        } else if may_precede_index {
             (ErrorCode::Pruned, "; an earlier block may hold it")
         } else if expiry.is_some_and(|expiry| expiry > height) {
             (ErrorCode::NotFinal, "; it has not expired")

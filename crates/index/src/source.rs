@@ -22,6 +22,9 @@ pub trait ChainSource: Send + Sync + 'static {
     /// Returns the newest final height.
     fn get_height(&self) -> Height;
 
+    /// Returns the greatest distance from a block to the expiry of a transaction in it.
+    fn get_max_expiry_distance(&self) -> u64;
+
     /// Returns whether the node holds the transaction `id` and awaits its inclusion. Once a
     /// block has made this false, [`Self::read_ledger`] includes that block.
     fn is_pending(&self, id: &TransactionId) -> bool;

@@ -30,6 +30,7 @@ impl Layout for AccountLayout {
     type Record = Account;
     type Row = Amount;
     type Leaves = [Balances; FANOUT];
+    const MAX_ROW_COUNT: u64 = u32::MAX as u64;
 
     fn create_row(&mut self, index: u64, account: Account) -> Amount {
         let (chunk_index, offset) =
@@ -70,7 +71,9 @@ impl AccountTable {
     }
 
     pub fn check_existence(&self, account: AccountId) -> Result<(), Failure> {
-        (account.0 < self.get_record_count()).then_some(()).ok_or(Failure::UnknownAccount)
+        (u64::from(account.0) < self.get_record_count())
+            .then_some(())
+            .ok_or(Failure::UnknownAccount)
     }
 
     /// Subtracts `amount` from an `account` that exists, or changes no balance and fails.

@@ -12,7 +12,7 @@ use crate::table::{Layout, Table};
 use crate::{Ledger, StateError};
 
 /// Number of records that are added between two commits, which bounds the write set.
-const COMMIT_INTERVAL: u32 = 4096;
+const COMMIT_INTERVAL: u64 = 4096;
 
 /// Collects the records of an initial state. IDs count from 0 in order of addition.
 pub struct LedgerBuilder {
@@ -99,7 +99,7 @@ fn append_record<L: Layout<Record: CheckedRecord>>(
     table: &mut Table<L>,
     record: L::Record,
     first_error: &mut Option<StateError>,
-) -> Option<u32> {
+) -> Option<u64> {
     if table.get_record_count().is_multiple_of(COMMIT_INTERVAL) {
         table.commit_changes();
     }

@@ -173,7 +173,7 @@ impl Draws {
                 }
             }
             // No earlier step of the block changes an active draw, so the queues match the tree.
-            let previous_draw = self.table.get_tree().get_leaf(id.0.into()).cloned().flatten();
+            let previous_draw = self.table.get_tree().get_leaf(id.0).cloned().flatten();
             edit_draw(&mut self.table, id, |draw| {
                 draw.tickets.append_purchases(purchases);
                 draw.record.ticket_list_hash = draw.tickets.get_root().hash;

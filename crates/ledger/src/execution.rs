@@ -229,7 +229,7 @@ mod tests {
     /// Creates an account with a key and a balance of `value`, and gives it a new item.
     fn write_records(ledger: &mut Ledger, value: u8) -> Result<(), Failure> {
         let account = Account::new(Ed25519PublicKey([value; 32]), Amount(0));
-        let account = AccountId(ledger.accounts.push_record(account)?);
+        let account = AccountId(ledger.accounts.push_record(account)? as u32);
         ledger.accounts.transfer_coins(AccountId(0), account, Amount(value.into()))?;
         let item = ItemId(ledger.items.push_record(Item::new(AccountId(0), value.to_string()))?);
         ledger.items.edit_owned_item(item, AccountId(0), |row| row.set_owner(account, AccountId(0)))

@@ -7,13 +7,12 @@ use dervanta_types::*;
 use crate::Ledger;
 use crate::draws::StoredDraw;
 use crate::items::ItemRow;
-use crate::table::MAX_RECORD_COUNT;
 
 /// Reason that a genesis allocation or a snapshot is not a valid state.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error message documents each variant")]
 pub enum StateError {
-    #[error("a table has more than {MAX_RECORD_COUNT} records")]
+    #[error("a table has more records than IDs")]
     TooManyRecords,
     #[error("total supply {total_coins} exceeds the maximum {}", u64::MAX)]
     SupplyOverflow { total_coins: u128 },

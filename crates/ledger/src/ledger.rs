@@ -5,7 +5,7 @@ use std::fmt;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
     Account, AccountId, Amount, BondTotals, Draw, DrawId, Height, Item, ItemId, LedgerSummary,
-    Prices, Purchase, REPLAY_STATE_BYTES, RecordProof, TransactionId,
+    Owner, Prices, Purchase, REPLAY_STATE_BYTES, RecordProof, TransactionId,
 };
 
 use crate::accounts::AccountTable;
@@ -40,7 +40,7 @@ impl Ledger {
     pub fn get_summary(&self) -> LedgerSummary {
         LedgerSummary {
             height: self.height,
-            account_count: self.accounts.get_record_count(),
+            account_count: self.accounts.get_record_count() as u32,
             item_count: self.items.get_record_count(),
             draw_count: self.draws.get_table().get_record_count(),
             accounts: self.accounts.get_root(),
@@ -69,6 +69,12 @@ impl Ledger {
     /// Returns the item `id`, if it was ever minted. A burned one equals [`Item::BURNED`].
     pub fn get_item(&self, id: ItemId) -> Option<Item> {
         self.items.get_item(id)
+    }
+
+    /// Returns the ID and the owner of each item that is not burned, and whether it is listed.
+    pub fn iter_item_holdings(&self) -> impl Iterator<Item = (ItemId, Owner, bool)> {
+        let rows = self.items.iter_rows().filter(|(_, row)| row.owner != Owner::Burned);
+        rows.map(|(index, row)| (ItemId(index), row.owner, row.price.is_some()))
     }
 
     /// Returns the draw `id`, if it is unfinished or finished recently.

@@ -78,7 +78,7 @@ impl Ledger {
             return Err(Failure::WeakPublicKey);
         }
         self.accounts.debit_coins(sender, amount)?;
-        Ok(AccountId(index))
+        Ok(AccountId(index.try_into().expect("the index is below MAX_ROW_COUNT")))
     }
 
     fn set_listing(

@@ -9,15 +9,15 @@ use crate::replay_set::MAX_BUCKET_LENGTH;
 const MIN_TRANSACTION_BYTES: u64 = 70;
 /// An ID, and an inclusion distance below 2^28.
 const MAX_RETIRED_ID_BYTES: u64 = 36;
-/// A receipt (50 bytes), and the change to `Open` or `Cancelled` that its transaction causes (6).
-const MAX_BYTES_PER_TRANSACTION: u64 = 56;
+/// A receipt (52 bytes), and the change to `Open` or `Cancelled` that its transaction causes (8).
+const MAX_BYTES_PER_TRANSACTION: u64 = 60;
 /// A purchase is two `u32`. A draw's record and winners are within the cost of it and its prizes.
 const MAX_BYTES_PER_COST_UNIT: u64 = 10;
 /// The ticket counts of one draw sum to less than 2^32, so in the longest list they take under 3
 /// bytes on average. A shorter list is smaller.
 const MAX_TICKET_LIST_BYTES: u64 = 8 * MAX_PURCHASE_COUNT as u64;
 /// A change to `Closed`: a draw ID, a tag and a height.
-const MAX_CLOSING_BYTES: u64 = 16;
+const MAX_CLOSING_BYTES: u64 = 18;
 /// The format version, the height and the lengths of the six lists.
 const MAX_FIXED_BYTES: u64 = 41;
 
@@ -50,7 +50,8 @@ mod tests {
 
     #[test]
     fn constants_cover_the_largest_encodings() {
-        let (draw, account, height) = (DrawId(u32::MAX), AccountId(u32::MAX), Height(u64::MAX));
+        let (draw, account, height) =
+            (DrawId((1 << 48) - 1), AccountId(u32::MAX), Height(u64::MAX));
         let (amount, transaction_id) = (Amount(u64::MAX), TransactionId([0xff; 32]));
         let get_change_size = |status| get_size(&DrawChange { draw, status });
         let outcome = Outcome::Applied(Created::Draw(draw));

@@ -7,11 +7,8 @@ use dervanta_types::{Failure, LeafProof, Record, RecordProof};
 use serde::de::DeserializeOwned;
 
 use crate::leaf_array::LeafArray;
-use crate::tree::{EMPTY_LEAF, LeafUpdate, Tree};
+use crate::tree::{EMPTY_LEAF, LeafUpdate, MAX_LEAF_COUNT, Tree};
 use crate::write_set::{Extent, WriteSet};
-
-/// Maximum number of records in a table, so that both an ID and the count fit `u32`.
-pub(crate) const MAX_RECORD_COUNT: u64 = u32::MAX as u64;
 
 type Leaf<L> = <<L as Layout>::Leaves as LeafArray>::Leaf;
 
@@ -23,6 +20,8 @@ pub(crate) trait Layout: Clone + Default {
     type Row: Clone + Default;
     /// The form in which leaves are stored.
     type Leaves: LeafArray;
+    /// Maximum number of IDs that the table assigns.
+    const MAX_ROW_COUNT: u64 = MAX_LEAF_COUNT;
 
     /// Converts the record at `index`. Records at higher indices do not exist yet.
     fn create_row(&mut self, index: u64, record: Self::Record) -> Self::Row;
@@ -69,8 +68,8 @@ impl<L: Layout> Table<L> {
         self.tree.get_root()
     }
 
-    pub fn get_record_count(&self) -> u32 {
-        u32::try_from(self.extent.row_count).expect("row_count is at most MAX_RECORD_COUNT")
+    pub fn get_record_count(&self) -> u64 {
+        self.extent.row_count
     }
 
     pub fn get_state_bytes(&self) -> u64 {
@@ -89,9 +88,9 @@ impl<L: Layout> Table<L> {
     }
 
     /// Returns the rows with their indices, except for most removed ones.
-    pub fn iter_rows(&self) -> impl Iterator<Item = (u32, L::Row)> {
+    pub fn iter_rows(&self) -> impl Iterator<Item = (u64, L::Row)> {
         self.tree.iter_leaves(0).flat_map(|(leaf_index, leaf)| {
-            let start = (leaf_index * Self::ROWS_PER_LEAF) as u32;
+            let start = leaf_index * Self::ROWS_PER_LEAF;
             (start..self.get_record_count()).zip(L::unpack_leaf(leaf))
         })
     }
@@ -108,16 +107,16 @@ impl<L: Layout> Table<L> {
     }
 
     /// Returns the index that the next record will have, unless the table is full.
-    pub fn get_next_index(&self) -> Result<u32, Failure> {
-        let has_capacity = self.extent.row_count < MAX_RECORD_COUNT;
+    pub fn get_next_index(&self) -> Result<u64, Failure> {
+        let has_capacity = self.extent.row_count < L::MAX_ROW_COUNT;
         has_capacity.then(|| self.get_record_count()).ok_or(Failure::CapacityExceeded)
     }
 
     /// Appends `record` and returns its index, unless the table is full.
-    pub fn push_record(&mut self, record: L::Record) -> Result<u32, Failure> {
+    pub fn push_record(&mut self, record: L::Record) -> Result<u64, Failure> {
         let index = self.get_next_index()?;
-        let row = self.add_record(index.into(), record);
-        self.write_set.set_row(index.into(), row);
+        let row = self.add_record(index, record);
+        self.write_set.set_row(index, row);
         self.extent.row_count += 1;
         Ok(index)
     }

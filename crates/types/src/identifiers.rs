@@ -68,11 +68,11 @@ define_index!(
 );
 define_index!(
     /// Index of an item, in order of minting.
-    ItemId, u32
+    ItemId, u64
 );
 define_index!(
     /// Index of a draw, in order of creation.
-    DrawId, u32
+    DrawId, u64
 );
 define_index!(
     /// Index of a validator, in order of registration. It never changes, unlike the validator's

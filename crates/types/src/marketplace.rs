@@ -89,7 +89,7 @@ pub struct ListPage<T> {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecordEntry<R> {
     /// Index of the record.
-    pub id: u32,
+    pub id: u64,
     /// The record, whose fields appear at the top level.
     #[serde(flatten)]
     pub record: R,

@@ -27,7 +27,7 @@ pub trait Record: Serialize + Sized {
     fn get_table_root(summary: &LedgerSummary) -> &MerkleRoot;
 
     /// Returns the number of IDs that this record's table has assigned.
-    fn get_record_count(summary: &LedgerSummary) -> u32;
+    fn get_record_count(summary: &LedgerSummary) -> u64;
 }
 
 /// An account.
@@ -67,6 +67,13 @@ pub enum Owner {
     Draw(DrawId),
     /// Nobody: the last owner destroyed the item.
     Burned,
+}
+
+impl Owner {
+    /// Returns the holder, if it is an account.
+    pub fn get_account(self) -> Option<AccountId> {
+        if let Self::Account(account) = self { Some(account) } else { None }
+    }
 }
 
 /// A game item.
@@ -117,8 +124,8 @@ impl Record for Account {
         &summary.accounts
     }
 
-    fn get_record_count(summary: &LedgerSummary) -> u32 {
-        summary.account_count
+    fn get_record_count(summary: &LedgerSummary) -> u64 {
+        summary.account_count.into()
     }
 }
 
@@ -130,7 +137,7 @@ impl Record for Item {
         &summary.items
     }
 
-    fn get_record_count(summary: &LedgerSummary) -> u32 {
+    fn get_record_count(summary: &LedgerSummary) -> u64 {
         summary.item_count
     }
 }
@@ -142,7 +149,7 @@ impl Record for crate::Draw {
         &summary.draws
     }
 
-    fn get_record_count(summary: &LedgerSummary) -> u32 {
+    fn get_record_count(summary: &LedgerSummary) -> u64 {
         summary.draw_count
     }
 }
@@ -155,9 +162,9 @@ pub struct LedgerSummary {
     /// Number of accounts.
     pub account_count: u32,
     /// Number of items ever minted.
-    pub item_count: u32,
+    pub item_count: u64,
     /// Number of draws ever created.
-    pub draw_count: u32,
+    pub draw_count: u64,
     /// Root of the account table.
     pub accounts: MerkleRoot,
     /// Root of the item table.

@@ -58,7 +58,7 @@ async fn proves_absence_from_certified_count() {
     let client = connect_client(&create_chain(5000), &[Honest]).await;
     let index = ACCOUNT_COUNT.into();
     let expected_error = ClientError::NotFound { kind: "account", index, height: Height(1) };
-    assert_eq!(client.get_account(AccountId(index)).await, Err(expected_error));
+    assert_eq!(client.get_account(AccountId(index as u32)).await, Err(expected_error));
 }
 
 #[tokio::test]

@@ -74,7 +74,9 @@ pub(super) const HEADER_KEY: [u8; 1] = [Tag::Header as u8];
 
 /// Returns the key of the account that last listed `item`.
 pub(super) fn encode_seller_key(item: ItemId) -> Vec<u8> {
-    [&[Tag::Seller as u8][..], &item.0.to_be_bytes()].concat()
+    // Stores that protocol version 1 wrote have keys of 32 bits.
+    let start = if item.0 <= u32::MAX.into() { size_of::<u32>() } else { 0 };
+    [&[Tag::Seller as u8][..], &item.0.to_be_bytes()[start..]].concat()
 }
 
 /// An ordered set of positions. Only the keys of [`List::Events`] have values.

@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use dervanta_ledger::Ledger;
 use dervanta_types::encoding::{Versioned, decode_versioned, encode, encode_versioned};
-use dervanta_types::{ChainId, Height, Item, ItemId, Owner};
+use dervanta_types::{ChainId, Height};
 use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::Mutex;
@@ -81,10 +81,8 @@ impl HistoryStore {
             height: Mutex::new(base_height),
             ..Self::open_database(directory)?
         };
-        for id in (0..base.get_summary().item_count).map(ItemId) {
-            if let Some(Item { owner: Owner::Account(seller), price: Some(_), .. }) =
-                base.get_item(id)
-            {
+        for (id, owner, is_listed) in base.iter_item_holdings() {
+            if let Some(seller) = owner.get_account().filter(|_| is_listed) {
                 store.keyspace.insert(encode_seller_key(id), encode(&seller))?;
             }
         }

@@ -2,10 +2,9 @@
 
 use std::time::Instant;
 
-use dervanta_ledger::Ledger;
 use dervanta_types::*;
 
-use super::RecordIndex;
+use super::{OwnerIndex, RecordIndex};
 use crate::block::BlockActivity;
 use crate::{ChainSource, Index};
 
@@ -29,20 +28,10 @@ pub(crate) fn advance_records(index: &Index) -> bool {
     true
 }
 
-fn visit_ledger<Id>(
-    chain: &dyn ChainSource,
-    ids: impl IntoIterator<Item = Id>,
-    mut visit: impl FnMut(&Ledger, Id),
-) {
-    let ledger = chain.read_ledger();
-    ids.into_iter().for_each(|id| visit(&ledger, id));
-}
-
-/// Builds the two large sets from lists, which is faster than insertion and fills their nodes.
 fn scan_ledger(chain: &dyn ChainSource) -> RecordIndex {
     let start_time = Instant::now();
-    let ledger = chain.read_ledger().clone();
-    let LedgerSummary { height, account_count, item_count, .. } = ledger.get_summary();
+    let ledger = chain.read_ledger();
+    let LedgerSummary { height, account_count, .. } = ledger.get_summary();
     let mut records = RecordIndex { height, ..RecordIndex::default() };
     let hash_account = |id| {
         let account = ledger.get_account(id).expect("accounts are never removed");
@@ -50,8 +39,10 @@ fn scan_ledger(chain: &dyn ChainSource) -> RecordIndex {
     };
     records.accounts_by_key_hash = (0..account_count).map(AccountId).map(hash_account).collect();
     records.owners =
-        (0..item_count).map(|id| records.refresh_listing(&ledger, ItemId(id))).collect();
-    records.items_by_owner = records.owners.iter().copied().zip((0..).map(ItemId)).collect();
+        OwnerIndex::new(ledger.iter_item_holdings().filter_map(|(id, owner, is_listed)| {
+            records.listed_items.extend(is_listed.then_some(id));
+            Some((id, owner.get_account()?))
+        }));
     ledger.iter_draw_ids().for_each(|id| records.refresh_draw(&ledger, id));
     tracing::info!(%height, duration = ?start_time.elapsed(), "built the record index");
     records
@@ -87,21 +78,17 @@ fn apply_block(index: &Index, block: &BlockActivity) {
     }));
     draws.extend(block.finished_draws.iter().map(|finished| finished.draw_id));
     // If the ledger is past this block, a later block lists the draws that closed here as settled.
-    draws.extend(chain.read_ledger().iter_closed_draws());
+    let ledger = chain.read_ledger();
+    draws.extend(ledger.iter_closed_draws());
 
     let edit_records = |edit: &dyn Fn(&mut RecordIndex)| {
         edit(index.records.write().as_mut().expect("only this thread removes the records"));
     };
-    visit_ledger(chain, accounts, |ledger, id| {
-        edit_records(&|records| records.refresh_account(ledger, id));
-    });
-    visit_ledger(chain, items, |ledger, id| {
-        edit_records(&|records| records.refresh_item(ledger, id));
-    });
-    visit_ledger(chain, draws, |ledger, id| {
-        edit_records(&|records| records.refresh_draw(ledger, id));
-    });
-    let ledger = chain.read_ledger().clone();
+    accounts
+        .into_iter()
+        .for_each(|id| edit_records(&|records| records.refresh_account(&ledger, id)));
+    items.into_iter().for_each(|id| edit_records(&|records| records.refresh_item(&ledger, id)));
+    draws.into_iter().for_each(|id| edit_records(&|records| records.refresh_draw(&ledger, id)));
     edit_records(&|records| records.remove_absent_draws(&ledger));
     edit_records(&|records| records.height = block.height);
 }

@@ -71,6 +71,10 @@ impl ChainSource for TestChain {
         Height(self.states.read_recursive().len() as u64 - 1)
     }
 
+    fn get_max_expiry_distance(&self) -> u64 {
+        MAX_EXPIRY_DISTANCE
+    }
+
     fn is_pending(&self, id: &TransactionId) -> bool {
         self.availability.lock().pending_id == Some(*id)
     }

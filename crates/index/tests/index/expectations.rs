@@ -12,7 +12,7 @@ use crate::support::Node;
 /// An event and the accounts that it concerns.
 type Event = (Vec<AccountId>, AccountHistoryEntry);
 
-fn scan_table<R>(get_record: impl Fn(u32) -> Option<R>) -> Vec<RecordEntry<R>> {
+fn scan_table<R>(get_record: impl Fn(u64) -> Option<R>) -> Vec<RecordEntry<R>> {
     (0..).map_while(|id| Some(RecordEntry { id, record: get_record(id)? })).collect()
 }
 
@@ -100,7 +100,7 @@ fn get_purchase(entry: &AccountHistoryEntry) -> Option<TicketEntry> {
 impl Node {
     pub fn check_records(&self) {
         let ledger = self.chain.read_ledger().clone();
-        let accounts = scan_table(|id| ledger.get_account(AccountId(id)));
+        let accounts = scan_table(|id| ledger.get_account(AccountId(id as u32)));
         let key = accounts[0].record.public_key;
         let expected = filter_records(&accounts, |account| account.public_key == key);
         assert_eq!(self.read_list(None, |index, page| index.read_accounts(&key, page)), expected);
@@ -108,7 +108,7 @@ impl Node {
         let items = scan_table(|id| ledger.get_item(ItemId(id)));
         let expected = filter_records(&items, |item| item.price.is_some());
         assert_eq!(self.read_list(None, |index, page| index.read_listings(page)), expected);
-        for owner in accounts.iter().map(|account| AccountId(account.id)) {
+        for owner in accounts.iter().map(|account| AccountId(account.id as u32)) {
             let expected = filter_records(&items, |item| item.owner == Owner::Account(owner));
             assert_eq!(self.read_list(None, |index, page| index.read_items(owner, page)), expected);
         }

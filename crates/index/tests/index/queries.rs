@@ -138,7 +138,7 @@ fn rejects_cursors_outside_a_list() {
     node.check_history(Height(6));
     let (index, account) = (&node.index, AccountId(0));
     let request = |value| node.create_request(Some(Cursor(value)));
-    assert_eq!(get_error_code(index.read_listings(request(1 << 32))), InvalidRequest);
+    assert_eq!(get_error_code(index.read_listings(request(1 << 64))), InvalidRequest);
     assert_eq!(get_error_code(index.read_history(account, request(u128::MAX))), InvalidRequest);
     assert_eq!(get_error_code(index.read_history(account, request(5 << 32))), Pruned);
     assert_eq!(get_error_code(index.read_tickets(account, request(13 << 32))), HeightNotReached);

@@ -67,13 +67,14 @@ fn measure_cancellations(ledger: &mut Ledger) {
     let item_count = DRAW_COUNT as usize * MAX_PRIZE_COUNT;
     let items: Vec<_> = (0..ITEM_COUNT).step_by(17).take(item_count).map(ItemId).collect();
     let transfers = items.iter().map(|&item| {
-        (item.0 % ACCOUNT_COUNT, Operation::TransferItem { item, recipient: AccountId(0) })
+        (item.0 as u32 % ACCOUNT_COUNT, Operation::TransferItem { item, recipient: AccountId(0) })
     });
     execute_operations(ledger, 1, transfers);
     let prizes: Vec<_> = items.into_iter().map(Prize::Item).collect();
     let creations = prizes.chunks(MAX_PRIZE_COUNT).map(|prizes| build_draw(1_000, 1_000, prizes));
     execute_operations(ledger, 2, creations);
-    let cancellations = (0..DRAW_COUNT).map(|id| (0, Operation::CancelDraw { draw: DrawId(id) }));
+    let cancellations =
+        (0..DRAW_COUNT).map(|id| (0, Operation::CancelDraw { draw: DrawId(id.into()) }));
     measure_block(ledger, "the budget of cancellations", &build_transactions(3, cancellations));
 }
 
@@ -92,7 +93,7 @@ fn build_draw(ticket_cap: u32, close_height: u64, prizes: &[Prize]) -> (u32, Ope
 }
 
 fn build_purchase(draw: u32) -> Operation {
-    Operation::BuyTickets { draw: DrawId(draw), ticket_count: 1 }
+    Operation::BuyTickets { draw: DrawId(draw.into()), ticket_count: 1 }
 }
 
 fn execute_operations(

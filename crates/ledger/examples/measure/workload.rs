@@ -11,9 +11,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const ACCOUNT_COUNT: u32 = 2_000_000;
-pub const ITEM_COUNT: u32 = 5_000_000;
+pub const ITEM_COUNT: u64 = 5_000_000;
 pub const ROUND_INTERVAL_MS: u64 = 5_000;
-const NEW_DRAWS_PER_BLOCK: u32 = 10;
+const NEW_DRAWS_PER_BLOCK: u64 = 10;
 /// Number of blocks for which a draw sells tickets.
 const DRAW_DURATION: u64 = 12;
 
@@ -28,7 +28,7 @@ pub fn build_genesis() -> Ledger {
     (0..ACCOUNT_COUNT).for_each(|_| builder.add_account(account));
     for index in 0..ITEM_COUNT {
         builder.add_item(Item::new(
-            AccountId(index % ACCOUNT_COUNT),
+            AccountId(index as u32 % ACCOUNT_COUNT),
             format!("Item {}", index % 1000),
         ));
     }
@@ -59,7 +59,7 @@ impl Workload {
         let mut block = self.generate_draws(height, NEW_DRAWS_PER_BLOCK, DRAW_DURATION);
         self.block_count += 1;
         let draw_count = ledger.get_summary().draw_count + NEW_DRAWS_PER_BLOCK;
-        let open_count = NEW_DRAWS_PER_BLOCK * self.block_count.min(DRAW_DURATION) as u32;
+        let open_count = NEW_DRAWS_PER_BLOCK * self.block_count.min(DRAW_DURATION);
         while block.len() < self.block_length {
             let draw = DrawId(draw_count - self.rng.random_range(1..=open_count));
             let (sender, operation) = self.generate_operation(ledger, draw);
@@ -72,7 +72,7 @@ impl Workload {
     fn generate_draws(
         &mut self,
         height: Height,
-        draw_count: u32,
+        draw_count: u64,
         duration: u64,
     ) -> Vec<Transaction> {
         let operation = Operation::CreateDraw(Box::new(DrawTerms {

@@ -51,13 +51,16 @@ fn require_match(is_match: bool) -> Result<(), SnapshotError> {
 
 /// Returns an upper bound on the size of the snapshot of the state with `summary`.
 pub fn compute_max_snapshot_bytes(summary: &LedgerSummary) -> u64 {
-    /// A burned item in a leaf that is not empty, or an empty leaf in a frame that is not.
+    /// A removed record takes at most this, as a burned item in a leaf that is not empty.
     const REMOVED_RECORD_BYTES: u64 = 7;
+    /// An item of 32 bytes that is alone in its frame and its 10 ancestors takes under 6 KiB.
+    const MAX_SPARSE_RATIO: u64 = 192;
     /// The frames of a replay set that spans a day of the shortest rounds.
     const FIXED_BYTES: u64 = 32 << 20;
-    let id_count = u64::from(summary.item_count) + u64::from(summary.draw_count);
-    let live_bytes = summary.state_bytes.saturating_mul(2);
-    live_bytes.saturating_add(REMOVED_RECORD_BYTES * id_count + FIXED_BYTES)
+    let LedgerSummary { item_count, draw_count, state_bytes, .. } = *summary;
+    let removed_bytes = item_count.saturating_add(draw_count).saturating_mul(REMOVED_RECORD_BYTES);
+    let overhead_bytes = removed_bytes.min(state_bytes.saturating_mul(MAX_SPARSE_RATIO));
+    state_bytes.saturating_mul(2).saturating_add(overhead_bytes).saturating_add(FIXED_BYTES)
 }
 
 impl Ledger {
@@ -96,11 +99,11 @@ impl Ledger {
 
     fn read_trees(reader: &mut dyn Read, summary: &LedgerSummary) -> Result<Self, SnapshotError> {
         let LedgerSummary { height, bonds, burned, congestion, prices, .. } = *summary;
-        let accounts = read_table(reader, summary, summary.account_count)?;
+        let accounts = read_table(reader, summary)?;
         // Accounts are never removed.
         let account_bytes = ACCOUNT_STATE_BYTES * u64::from(summary.account_count);
         require_match(accounts.get_state_bytes() == account_bytes)?;
-        let items = read_table(reader, summary, summary.item_count)?;
+        let items = read_table(reader, summary)?;
         let draws = read_draws(reader, summary)?;
         let replay_set = read_replay_set(reader, summary.replay_set_hash)?;
         let ledger =
@@ -119,9 +122,10 @@ fn write_table<L: Layout>(writer: &mut dyn Write, table: &Table<L>) -> io::Resul
 fn read_table<L: Layout<Record: CheckedRecord>>(
     reader: &mut dyn Read,
     summary: &LedgerSummary,
-    record_count: u32,
 ) -> Result<Table<L>, SnapshotError> {
-    let mut table = Table::<L>::with_row_count(record_count.into());
+    let row_count = L::Record::get_record_count(summary);
+    require_match(row_count <= L::MAX_ROW_COUNT)?;
+    let mut table = Table::<L>::with_row_count(row_count);
     let root = L::Record::get_table_root(summary);
     require_match(table.get_root().leaf_count == root.leaf_count)?;
     read_tree(reader, root, &mut |leaves: Leaves<Vec<L::Record>>| {
@@ -136,7 +140,7 @@ fn read_table<L: Layout<Record: CheckedRecord>>(
 }
 
 fn read_draws(reader: &mut dyn Read, summary: &LedgerSummary) -> Result<Draws, SnapshotError> {
-    let mut table: Table<DrawLayout> = read_table(reader, summary, summary.draw_count)?;
+    let mut table: Table<DrawLayout> = read_table(reader, summary)?;
     let has_list = |draw: &Draw| !draw.is_finished() && draw.purchase_count > 0;
     let roots: Vec<_> = (table.iter_rows())
         .filter_map(|(index, row)| {

@@ -5,7 +5,7 @@ use dervanta_types::*;
 use crate::fixture::*;
 
 /// Number of draws with `MAX_PRIZE_COUNT` prizes and at most one purchase that exhaust a budget.
-const DRAWS_PER_BUDGET: u32 = 1_020;
+const DRAWS_PER_BUDGET: u64 = 1_020;
 const LARGE_PRIZES: [Prize; MAX_PRIZE_COUNT] = [Prize::Coins(Amount(1)); MAX_PRIZE_COUNT];
 const SMALL_PRIZES: [Prize; 1] = [Prize::Coins(Amount(100))];
 const LARGE_CAP: u32 = MAX_PRIZE_COUNT as u32;
@@ -16,17 +16,17 @@ fn create_funded_fixture() -> Fixture {
 }
 
 /// Returns the creation of `draw_count` large draws that sell no ticket.
-fn build_timed_draws(draw_count: u32, close_height: u64) -> Vec<(u32, Operation)> {
+fn build_timed_draws(draw_count: u64, close_height: u64) -> Vec<(u32, Operation)> {
     vec![(0, build_draw(1, LARGE_CAP, close_height, &LARGE_PRIZES)); draw_count as usize]
 }
 
 /// Returns the creation of the large draws `ids`, each followed by one purchase of all tickets.
-fn build_sold_out_draws(ids: std::ops::Range<u32>) -> Vec<(u32, Operation)> {
+fn build_sold_out_draws(ids: std::ops::Range<u64>) -> Vec<(u32, Operation)> {
     let creation = (0, build_draw(1, LARGE_CAP, DISTANT_HEIGHT, &LARGE_PRIZES));
     ids.flat_map(|id| [creation.clone(), (1, build_ticket_purchase(id, LARGE_CAP))]).collect()
 }
 
-fn list_closed_draws(fixture: &Fixture) -> Vec<u32> {
+fn list_closed_draws(fixture: &Fixture) -> Vec<u64> {
     fixture.ledger.iter_closed_draws().map(|id| id.0).collect()
 }
 
@@ -34,8 +34,8 @@ fn list_closed_draws(fixture: &Fixture) -> Vec<u32> {
 fn closes_10_000_small_draws_of_each_kind_in_one_block() {
     let mut fixture = create_funded_fixture();
     let prizes = [Prize::Coins(Amount(1)); 10];
-    let build_sale = |id| {
-        let ticket_cap = 12 + id % 2;
+    let build_sale = |id: u64| {
+        let ticket_cap = 12 + id as u32 % 2;
         let purchases = (1..=3).map(move |buyer| (buyer, build_ticket_purchase(id, 4)));
         ((0, build_draw(1, ticket_cap, 2, &prizes)), purchases)
     };

@@ -151,8 +151,8 @@ fn ticket_list_hash_is_the_root_of_its_leaves_however_blocks_divide_it() {
 /// Tests all 20 ordered pairs of 5 tickets, which also detects dependence between prizes.
 #[test]
 fn winners_are_uniform_and_without_replacement() {
-    const DRAWS_PER_BLOCK: u32 = 100;
-    const BLOCK_COUNT: u32 = 60;
+    const DRAWS_PER_BLOCK: u64 = 100;
+    const BLOCK_COUNT: u64 = 60;
     /// The 0.999 quantile of the chi-square distribution with 19 degrees of freedom.
     const CRITICAL_VALUE: f64 = 43.82;
     let ticket_holders = [1, 2, 2, 2, 3].map(AccountId);
@@ -183,7 +183,7 @@ fn winners_are_uniform_and_without_replacement() {
         }
     }
 
-    let expected_count = f64::from(DRAWS_PER_BLOCK * BLOCK_COUNT) / 20.0;
+    let expected_count = (DRAWS_PER_BLOCK * BLOCK_COUNT) as f64 / 20.0;
     let statistic: f64 = (0..5)
         .flat_map(|first| (0..5).map(move |second| (first, second)))
         .filter(|(first, second)| first != second)

@@ -12,7 +12,7 @@ pub const INITIAL_BALANCE: u64 = 1_000;
 pub const LARGE_BALANCE: u64 = 1 << 50;
 pub const ACCOUNT_COUNT: u32 = 20;
 /// Item `i` belongs to account `i % ACCOUNT_COUNT`.
-pub const ITEM_COUNT: u32 = 40;
+pub const ITEM_COUNT: u64 = 40;
 pub const FEE_RECIPIENT: u32 = ACCOUNT_COUNT - 1;
 pub const APPLIED: Outcome = Outcome::Applied(Created::Nothing);
 
@@ -40,7 +40,7 @@ pub fn build_allocation() -> LedgerBuilder {
     let mut builder = LedgerBuilder::new();
     let account = Account::new(get_public_key(), Amount(INITIAL_BALANCE));
     (0..ACCOUNT_COUNT).for_each(|_| builder.add_account(account));
-    (0..ITEM_COUNT).for_each(|index| builder.add_item(build_item(index % ACCOUNT_COUNT)));
+    (0..ITEM_COUNT).for_each(|index| builder.add_item(build_item(index as u32 % ACCOUNT_COUNT)));
     builder
 }
 
@@ -75,7 +75,7 @@ pub fn build_transfer(recipient: u32, amount: u64) -> Operation {
     Operation::Transfer { recipient: AccountId(recipient), amount: Amount(amount) }
 }
 
-pub fn build_listing(item: u32, price: u64) -> Operation {
+pub fn build_listing(item: u64, price: u64) -> Operation {
     Operation::ListItem { item: ItemId(item), price: Amount(price) }
 }
 
@@ -90,7 +90,7 @@ pub fn build_draw(price: u64, ticket_cap: u32, close_height: u64, prizes: &[Priz
     }))
 }
 
-pub fn build_ticket_purchase(draw: u32, ticket_count: u32) -> Operation {
+pub fn build_ticket_purchase(draw: u64, ticket_count: u32) -> Operation {
     Operation::BuyTickets { draw: DrawId(draw), ticket_count }
 }
 
@@ -116,7 +116,8 @@ impl Fixture {
         let mut builder = LedgerBuilder::new();
         let account = Account::new(get_public_key(), Amount(LARGE_BALANCE));
         (0..ACCOUNT_COUNT).for_each(|_| builder.add_account(account));
-        (0..ITEM_COUNT).for_each(|index| builder.add_item(build_item(index % ACCOUNT_COUNT)));
+        (0..ITEM_COUNT)
+            .for_each(|index| builder.add_item(build_item(index as u32 % ACCOUNT_COUNT)));
         Self::from_builder(builder, parameters)
     }
 
@@ -170,11 +171,11 @@ impl Fixture {
         self.ledger.get_account(AccountId(account)).unwrap().balance.0
     }
 
-    pub fn get_item(&self, item: u32) -> Item {
+    pub fn get_item(&self, item: u64) -> Item {
         self.ledger.get_item(ItemId(item)).unwrap()
     }
 
-    pub fn get_status(&self, draw: u32) -> DrawStatus {
+    pub fn get_status(&self, draw: u64) -> DrawStatus {
         self.ledger.get_draw(DrawId(draw)).unwrap().status
     }
 }

@@ -94,7 +94,7 @@ fn largest_trade_takes_one_unit_and_largest_draw_fits_the_limit() {
         body
     };
     assert!(
-        build_body(build_listing(u32::MAX, u64::MAX)).get_signed_size() as u64 <= SPACE_UNIT_BYTES
+        build_body(build_listing(1 << 47, u64::MAX)).get_signed_size() as u64 <= SPACE_UNIT_BYTES
     );
 
     let prizes = [Prize::Coins(Amount(u64::MAX)); MAX_PRIZE_COUNT];

@@ -21,7 +21,7 @@ fn draws_with_free_prizes_burn_a_bond_for_each_gibibyte_and_are_limited_in_each_
     assert_eq!(outcomes.last(), Some(&Outcome::Failed(Failure::BlockLimitExceeded)));
 
     let LedgerSummary { draw_count, burned, .. } = fixture.ledger.get_summary();
-    let reserved_bytes = u64::from(draw_count) * 256 * PURCHASE_STATE_BYTES;
+    let reserved_bytes = draw_count * 256 * PURCHASE_STATE_BYTES;
     let created_bytes = get_state_bytes(&fixture) - initial_bytes - reserved_bytes;
     assert!((max_block_bytes - 7_000..=max_block_bytes).contains(&created_bytes));
     assert!(burned.0 << 30 >= bond.0 * created_bytes, "{burned} for {created_bytes} bytes");

@@ -5,11 +5,11 @@ use dervanta_types::*;
 
 use crate::fixture::*;
 
-fn build_item_transfer(item: u32, recipient: u32) -> Operation {
+fn build_item_transfer(item: u64, recipient: u32) -> Operation {
     Operation::TransferItem { item: ItemId(item), recipient: AccountId(recipient) }
 }
 
-fn build_item_purchase(item: u32, price: u64) -> Operation {
+fn build_item_purchase(item: u64, price: u64) -> Operation {
     Operation::BuyItem { item: ItemId(item), price: Amount(price) }
 }
 
@@ -17,7 +17,7 @@ fn build_item_purchase(item: u32, price: u64) -> Operation {
 #[test]
 fn failed_operation_reports_first_failed_check_and_only_pays_fee() {
     use Failure::*;
-    const UNKNOWN: u32 = u32::MAX;
+    const UNKNOWN: u64 = u64::MAX;
     let [own_item, other_item, unknown_item] = [0, 1, UNKNOWN].map(|id| Prize::Item(ItemId(id)));
     let [one_coin, max_coins] = [1, u64::MAX].map(|amount| Prize::Coins(Amount(amount)));
     let create_account =
@@ -44,12 +44,12 @@ fn failed_operation_reports_first_failed_check_and_only_pays_fee() {
     for (operation, expected_failure) in [
         (create_account(Ed25519PublicKey([0; 32])), WeakPublicKey),
         (create_account(get_public_key()), InsufficientBalance),
-        (build_transfer(UNKNOWN, u64::MAX), UnknownAccount),
+        (build_transfer(u32::MAX, u64::MAX), UnknownAccount),
         (build_transfer(0, initial.get_balance(0) - FEE + 1), InsufficientBalance),
-        (build_item_transfer(UNKNOWN, UNKNOWN), UnknownItem),
-        (build_item_transfer(1, UNKNOWN), NotItemOwner),
+        (build_item_transfer(UNKNOWN, u32::MAX), UnknownItem),
+        (build_item_transfer(1, u32::MAX), NotItemOwner),
         (build_item_transfer(20, 1), NotItemOwner),
-        (build_item_transfer(0, UNKNOWN), UnknownAccount),
+        (build_item_transfer(0, u32::MAX), UnknownAccount),
         (build_listing(UNKNOWN, 1), UnknownItem),
         (build_listing(20, 1), NotItemOwner),
         (cancel_listing(UNKNOWN), UnknownItem),

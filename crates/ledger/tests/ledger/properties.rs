@@ -98,12 +98,12 @@ fn receipts_and_retired_ids_match_replay_model() {
 
 fn verify_table<R: Record + PartialEq + Debug>(
     summary: &LedgerSummary,
-    record_count: u32,
-    read_record: impl Fn(u32) -> (Option<R>, Option<RecordProof<R>>),
+    read_record: impl Fn(u64) -> (Option<R>, Option<RecordProof<R>>),
 ) {
+    let record_count = R::get_record_count(summary);
     assert_eq!(read_record(record_count), (None, None));
     for index in 0..record_count as usize {
-        let (record, proof) = read_record(index as u32);
+        let (record, proof) = read_record(index as u64);
         let proof = proof.unwrap();
         assert_eq!(proof.path.leaf_index as usize, index / R::RECORDS_PER_LEAF);
         assert_eq!(
@@ -118,15 +118,11 @@ fn verify_table<R: Record + PartialEq + Debug>(
 fn proofs_verify_against_summary() {
     run_workload(9, |ledger, _, executed_block| {
         let summary = ledger.get_summary();
-        verify_table(&summary, summary.account_count, |id| {
-            (ledger.get_account(AccountId(id)), ledger.prove_account(AccountId(id)))
+        verify_table(&summary, |id| {
+            (ledger.get_account(AccountId(id as u32)), ledger.prove_account(AccountId(id as u32)))
         });
-        verify_table(&summary, summary.item_count, |id| {
-            (ledger.get_item(ItemId(id)), ledger.prove_item(ItemId(id)))
-        });
-        verify_table(&summary, summary.draw_count, |id| {
-            (ledger.get_draw(DrawId(id)), ledger.prove_draw(DrawId(id)))
-        });
+        verify_table(&summary, |id| (ledger.get_item(ItemId(id)), ledger.prove_item(ItemId(id))));
+        verify_table(&summary, |id| (ledger.get_draw(DrawId(id)), ledger.prove_draw(DrawId(id))));
 
         assert_eq!(executed_block.receipt_tree, executed_block.results.build_receipt_tree());
         assert_eq!(executed_block.retired_tree, executed_block.results.build_retired_tree());

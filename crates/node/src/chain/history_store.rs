@@ -83,5 +83,5 @@ impl HistoryStore {
 }
 
 fn get_slot_offset(id: DrawId) -> u64 {
-    u64::from(id.0) * DRAW_SLOT_BYTES
+    id.0.saturating_mul(DRAW_SLOT_BYTES)
 }

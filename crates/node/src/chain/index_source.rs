@@ -21,6 +21,10 @@ impl ChainSource for Chain {
         Chain::get_height(self)
     }
 
+    fn get_max_expiry_distance(&self) -> u64 {
+        self.read_state().get_parameters().get_max_expiry_distance()
+    }
+
     fn is_pending(&self, id: &TransactionId) -> bool {
         self.pending.lock().contains_id(id)
     }

@@ -70,7 +70,7 @@ async fn rejects_invalid_parameters() {
         "listings?limit=0",
         "listings?limit=201",
         "listings?cursor=next",
-        "listings?allow_stale=true&cursor=100000000",
+        "listings?allow_stale=true&cursor=10000000000000000",
         "draws?status=won",
         "accounts",
         "accounts?public_key=00",

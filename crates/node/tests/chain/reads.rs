@@ -194,7 +194,9 @@ async fn serves_alternating_pages_of_two_settled_draws_from_the_disk() {
         let buy_tickets =
             |ticket_count| Operation::BuyTickets { draw: DrawId(index), ticket_count };
         let operations = [Operation::CreateDraw(terms.into()), buy_tickets(1), buy_tickets(2)];
-        node.commit_transactions(&operations.map(|entry| fixture.sign_operation(index, 9, entry)));
+        node.commit_transactions(
+            &operations.map(|entry| fixture.sign_operation(index as u32, 9, entry)),
+        );
     }
     node.commit_empty_blocks(140);
     for (index, cursor) in [(0, 0), (0, 1), (1, 0), (0, 1), (1, 1), (1, 0)] {

@@ -332,7 +332,10 @@ async fn settles_4_200_draws_in_bounded_records_across_a_restart() {
         node.commit_transactions(creations);
     }
     let buy_tickets = |index| {
-        create_transaction(index, Operation::BuyTickets { draw: DrawId(index), ticket_count: 256 })
+        create_transaction(
+            index,
+            Operation::BuyTickets { draw: DrawId(index.into()), ticket_count: 256 },
+        )
     };
     node.commit_transactions(&Vec::from_iter((0..DRAW_COUNT).map(buy_tickets)));
     node.commit_empty_blocks(1);
@@ -351,5 +354,5 @@ async fn settles_4_200_draws_in_bounded_records_across_a_restart() {
         let results: BlockResults = decode_versioned(&record).unwrap();
         settled_ids.extend(results.settled_draws.iter().map(|settled| settled.draw.0));
     }
-    assert!(settled_ids.into_iter().eq(0..DRAW_COUNT));
+    assert!(settled_ids.into_iter().eq(0..DRAW_COUNT.into()));
 }

@@ -82,8 +82,8 @@ impl History {
         let model = self.read_model();
         let accounts =
             sample_changed_ids(&model.accounts, count).map(|id| Read::Account(AccountId(id)));
-        let items = sample_changed_ids(&model.items, count).map(|id| Read::Item(ItemId(id)));
-        let draws = sample_changed_ids(&model.draws, count).map(|id| Read::Draw(DrawId(id)));
+        let items = sample_changed_ids(&model.items, count).map(|id| Read::Item(ItemId(id.into())));
+        let draws = sample_changed_ids(&model.draws, count).map(|id| Read::Draw(DrawId(id.into())));
         accounts.chain(items).chain(draws).collect()
     }
 

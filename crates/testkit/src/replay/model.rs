@@ -173,7 +173,7 @@ impl Model {
     /// Hashes the whole ticket list of each draw that the block has changed.
     fn hash_ticket_lists(&mut self) {
         for index in self.draws.iter_last_changes().collect::<Vec<_>>() {
-            let Some(purchases) = self.ticket_lists.get(&DrawId(index as u32)) else { continue };
+            let Some(purchases) = self.ticket_lists.get(&DrawId(index as u64)) else { continue };
             let mut first_ticket = 0;
             let leaf_hashes = purchases.chunks(PURCHASES_PER_LEAF).map(|leaf| {
                 let hash = hash_leaf_value(&(first_ticket, leaf));

@@ -24,7 +24,7 @@ impl Model {
                 require(!is_weak_key(&public_key), WeakPublicKey)?;
                 self.debit_account(sender, amount.0.into())?;
                 let index = self.accounts.push_record(Account::new(public_key, amount));
-                return Ok(Created::Account(AccountId(index)));
+                return Ok(Created::Account(AccountId(index as u32)));
             }
             Operation::Transfer { recipient, amount } => {
                 self.accounts.get_record(recipient.to_index()).ok_or(UnknownAccount)?;

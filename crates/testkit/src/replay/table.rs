@@ -92,11 +92,11 @@ impl<R: Record + Clone> Table<R> {
     }
 
     /// Appends `record` and returns its index.
-    pub(super) fn push_record(&mut self, record: R) -> u32 {
+    pub(super) fn push_record(&mut self, record: R) -> u64 {
         self.records.push(record);
         let index = self.records.len() - 1;
         self.edit_record(index);
-        index as u32
+        index as u64
     }
 
     /// Returns the existing record at `index` for modification in the current block.

@@ -30,8 +30,12 @@ fn rejects_each_defect_of_final_block() {
     let certify_block = |kind, signer_count: usize| {
         let vote = Vote { height: Height(1), view: View(0), kind };
         let message = vote.compute_message(&chain_id);
-        let signatures: Vec<_> =
-            keys[..signer_count].iter().map(|key| key.sign(&message.0)).collect();
+        let signatures: Vec<_> = keys[..signer_count]
+            .iter()
+            .map(|key| {
+                key.sign_vote(dervanta_crypto::bls::VoteScheme::ProofOfPossession, &message.0)
+            })
+            .collect();
         let signature = aggregate_signatures(&signatures).unwrap();
         let certificate = Certificate { vote, signers: (0..signer_count).collect(), signature };
         FinalBlock { block: block.clone(), certificate }

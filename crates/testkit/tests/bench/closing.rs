@@ -37,7 +37,7 @@ fn agrees_with_ledger_while_draws_wait_for_both_budgets() {
     let (mut has_waiting_sold_out_draw, mut has_overdue_draw) = (false, false);
     for height in 1..=12 {
         let now_ms = GENESIS_TIME_MS + height;
-        let mut draw_count = chain.model.draws.get_records().len() as u32;
+        let mut draw_count = chain.model.draws.get_records().len() as u64;
         let mut operations = Vec::new();
         for _ in 0..if height <= 2 { 3_500 } else { 50 } {
             let close_time_ms = now_ms + rng.random_range(1..3);

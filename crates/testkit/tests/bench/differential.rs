@@ -17,9 +17,9 @@ fn sample_amount(rng: &mut ChaCha8Rng) -> Amount {
 
 fn sample_operation(rng: &mut ChaCha8Rng, model: &Model, now_ms: u64) -> Operation {
     let recipient = AccountId(rng.random_range(0..=model.accounts.get_records().len() as u32));
-    let item = ItemId(rng.random_range(0..=model.items.get_records().len() as u32));
+    let item = ItemId(rng.random_range(0..=model.items.get_records().len() as u64));
     let draw =
-        DrawId((model.draws.get_records().len() as u32).saturating_sub(rng.random_range(0..4)));
+        DrawId((model.draws.get_records().len() as u64).saturating_sub(rng.random_range(0..4)));
     let amount = sample_amount(rng);
     match rng.random_range(0..40) {
         0 => {
@@ -111,8 +111,8 @@ fn selects_same_winners_as_protocol() {
         let (randomness, prize_count) =
             (hash_bytes(&[&case.to_be_bytes()]), rng.random_range(1..30));
         assert_eq!(
-            compute_winners(&randomness, DrawId(case), &purchases, prize_count),
-            select_winners(&randomness, DrawId(case), &purchases, prize_count)
+            compute_winners(&randomness, DrawId(case.into()), &purchases, prize_count),
+            select_winners(&randomness, DrawId(case.into()), &purchases, prize_count)
         );
     }
 }

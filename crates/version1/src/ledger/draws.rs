@@ -88,7 +88,7 @@ impl Draws {
 
     /// Appends an open draw. The table must not be full.
     pub(crate) fn open_draw(&mut self, creator: AccountId, terms: DrawTerms) {
-        let id = DrawId(self.table.get_record_count());
+        let id = DrawId(self.table.get_record_count().into());
         self.ticket_lists.insert(id, Vec::new());
         self.close_time_queue.insert_draw(terms.close_time_ms, id);
         self.status_changes.push(DrawChange { draw: id, status: DrawStatus::Open });

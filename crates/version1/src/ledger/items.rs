@@ -33,7 +33,7 @@ impl ItemFields {
     fn from_row([owner_index, issuer_index, name_index, flags]: Row) -> Self {
         let owner = match flags & Self::IS_ESCROWED {
             0 => Owner::Account(AccountId(owner_index)),
-            _ => Owner::Draw(DrawId(owner_index)),
+            _ => Owner::Draw(DrawId(owner_index.into())),
         };
         let is_listed = flags & Self::IS_LISTED != 0;
         Self { owner, issuer: AccountId(issuer_index), name_index, is_listed }
@@ -42,7 +42,7 @@ impl ItemFields {
     fn to_row(self) -> Row {
         let (owner_index, owner_flag) = match self.owner {
             Owner::Account(account) => (account.0, 0),
-            Owner::Draw(draw) => (draw.0, Self::IS_ESCROWED),
+            Owner::Draw(draw) => (draw.0 as u32, Self::IS_ESCROWED),
         };
         let listing_flag = if self.is_listed { Self::IS_LISTED } else { 0 };
         [owner_index, self.issuer.0, self.name_index, owner_flag | listing_flag]

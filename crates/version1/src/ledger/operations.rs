@@ -88,7 +88,7 @@ impl Ledger {
     }
 
     fn mint_item(&mut self, issuer: AccountId, name: &str) -> Result<Created, Failure> {
-        let id = ItemId(self.items.get_next_index()?);
+        let id = ItemId(self.items.get_next_index()?.into());
         let owner = Owner::Account(issuer);
         self.items.push_record(Item { owner, issuer, price: None, name: name.to_owned() });
         Ok(Created::Item(id))
@@ -115,7 +115,7 @@ impl Ledger {
         terms: &DrawTerms,
         timestamp_ms: u64,
     ) -> Result<Created, Failure> {
-        let id = DrawId(self.draws.get_table().get_next_index()?);
+        let id = DrawId(self.draws.get_table().get_next_index()?.into());
         if terms.close_time_ms <= timestamp_ms {
             return Err(Failure::CloseTimePassed);
         }

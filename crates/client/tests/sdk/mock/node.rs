@@ -348,7 +348,7 @@ async fn list_accounts(
     let key: Ed25519PublicKey = parameters["public_key"].parse().unwrap();
     let ledger = &node.chain.lock().ledger;
     let entries = (0..)
-        .map_while(|id| Some(RecordEntry { id, record: ledger.get_account(AccountId(id))? }))
+        .map_while(|id| Some(RecordEntry { id, record: ledger.get_account(AccountId(id as u32))? }))
         .filter(|entry| (entry.record.public_key == key) != (node.fault == Fault::FalseIndex))
         .collect();
     Json(ListPage { height: ledger.get_height(), first_height: None, entries, next_cursor: None })

@@ -37,12 +37,12 @@ pub fn list_samples() -> Value {
 }
 
 pub fn list_winners() -> Value {
-    let cases: [(u32, &[_], usize); 5] = [
+    let cases: [(u64, &[_], usize); 5] = [
         (2, &[(7, 2); 2 * PURCHASES_PER_LEAF + 1], 1),
         (0, &[], 2),
         (1, &[(4, 1), (5, 2)], 5),
         (300, &[(1, 3), (127, 1), (128, 2), (1, 2)], 8),
-        (u32::MAX, &[(u32::MAX, 1 << 31), (16_384, (1 << 31) - 1)], 4),
+        (1 << 47, &[(u32::MAX, 1 << 31), (16_384, (1 << 31) - 1)], 4),
     ];
     Value::from_iter(cases.map(|(draw_id, pairs, prize_count)| {
         let purchases: Vec<_> = (pairs.iter())

@@ -66,7 +66,7 @@ pub fn list_transactions() -> Value {
         ),
         describe_votes([json!({"prepare": first_id}), json!({"prepare": second_id})]),
         describe_votes([json!({"commit": first_id}), json!("skip")]),
-        json!({"burn_item": {"item": 5}}),
+        json!({"burn_item": {"item": 1_u64 << 47}}),
     ];
     let (chain_id, seed) = (ChainId([8; 32]), [9; 32]);
     let key = SigningKey::from_seed(&seed);

@@ -48,7 +48,7 @@ impl ItemPools {
 
     /// Adds the item at `index`, if `keyring` can sign for its owner.
     pub fn add_item(&mut self, keyring: &Keyring, model: &Model, index: usize) {
-        let Some(item) = read_item(model, ItemId(index as u32)) else { return };
+        let Some(item) = read_item(model, ItemId(index as u64)) else { return };
         if keyring.has_account(model, item.owner) && self.members.insert(item.id) {
             if item.price.is_some() { &mut self.listed } else { &mut self.unlisted }.push(item.id);
         }
