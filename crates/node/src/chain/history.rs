@@ -61,10 +61,11 @@ impl Chain {
             Some(group) => group,
             None => {
                 access.require_disk()?;
+                // The parent's beacon selects among the groups that were active before its block.
                 let keys = self.version1_keys.list_active_keys(
                     &reader,
                     &self.genesis.header.group_keys,
-                    parent_height,
+                    parent_height.get_previous().unwrap_or_default(),
                 )?;
                 let randomness =
                     compute_randomness(&self.genesis.chain_id, previous_beacon.as_ref());
