@@ -3,8 +3,6 @@
 //! Every change has a real key and a real certificate, and the node's own key log selects the path.
 //! The explorer's benchmark `measure-key-sync` reads the output, which expires in 30 minutes.
 
-use std::time::UNIX_EPOCH;
-
 use dervanta_crypto::Hash;
 use dervanta_crypto::bls::SecretKey;
 use dervanta_ledger::LedgerBuilder;
@@ -53,10 +51,9 @@ fn main() {
         |index: u32| Height(u64::from(index + 1) * group_lifetime / u64::from(group_count));
     let tip_height = get_change_height(CHANGE_COUNT);
     let mut keys: Vec<_> = (0..group_count).map(derive_group_key).collect();
-    let now_ms = UNIX_EPOCH.elapsed().expect("the clock is past 1970").as_millis() as u64;
     let genesis = GenesisHeader {
         version: PROTOCOL_VERSION,
-        timestamp_ms: now_ms + VALIDITY_MS - tip_height.0 * round_interval_ms,
+        timestamp_ms: clock::get_unix_time_ms() + VALIDITY_MS - tip_height.0 * round_interval_ms,
         genesis_dealer_count: 1,
         group_keys: keys.clone(),
         state: GenesisState::Version2(StateSummary {

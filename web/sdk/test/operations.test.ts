@@ -205,7 +205,7 @@ describe.concurrent('operations', () => {
       },
     };
     expect(await client.executeOperation(seller, evidence)).toMatchObject({
-      failure: 'invalid_evidence',
+      error: { message: expect.stringContaining('the offender did not sign both') as string },
     });
   });
 

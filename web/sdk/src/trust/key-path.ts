@@ -26,6 +26,7 @@ export async function verifyKeyPath(
   start: Checkpoint,
   path: KeyPath,
   signal?: AbortSignal,
+  checkSignature = checkCertificate,
 ): Promise<void> {
   if (!startsAtCheckpoint(chainId, start, path)) {
     const message = `the group keys do not match the checkpoint of height ${start.height} on this chain`;
@@ -44,7 +45,7 @@ export async function verifyKeyPath(
       throw createUntrustedGroupError(certificate);
     }
     [trustedHeight, keysRoot] = [height, openKeysRoot(step)];
-    checkCertificate(chainId, certificate, signer.leaf);
+    checkSignature(chainId, certificate, signer.leaf);
     await yieldToEventLoop(signal);
   }
   checkKeyList(path.groupKeys, keysRoot, trustedHeight);

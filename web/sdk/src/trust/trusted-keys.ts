@@ -83,7 +83,7 @@ export class TrustedKeys {
     this.checkAge(nowMs);
     const signer = this.findSigner(state, nowMs);
     if (!signer) throw createUntrustedGroupError(certificate);
-    this.#checkCertificate(state, signer);
+    this.#checkCertificate(this.chainId, certificate, signer);
     const lagMs = certificate.statement.timestampMs - nowMs;
     if (lagMs > MAX_CLOCK_LAG_MS) {
       const message = `the local clock is ${lagMs} ms behind the block at height ${certificate.statement.height}`;
@@ -100,7 +100,8 @@ export class TrustedKeys {
     signal?: AbortSignal,
   ): Promise<void> {
     if (isExpired(start, this.genesis, nowMs)) throw createExpiredError(start);
-    await verifyKeyPath(this.chainId, start, path, signal);
+    // Concurrent reads fetch the same path, and share its pairings through the cache.
+    await verifyKeyPath(this.chainId, start, path, signal, this.#checkCertificate);
     const lastStep = path.steps.at(-1);
     const block = lastStep?.certificate.statement ?? start;
     this.#insertKeys(path.groupKeys, block);
@@ -134,16 +135,16 @@ export class TrustedKeys {
     this.#checkpoint = createStateCheckpoint(this.chainId, state);
   }
 
-  #checkCertificate({ certificate }: CertifiedState, signer: GroupKey): void {
-    const message = hashStateStatement(this.chainId, certificate.statement);
+  readonly #checkCertificate: typeof checkCertificate = (chainId, certificate, signer) => {
+    const message = hashStateStatement(chainId, certificate.statement);
     const cacheKey = signer.publicKey + message + certificate.signature;
     if (this.#validCertificates.has(cacheKey)) return;
-    checkCertificate(this.chainId, certificate, signer);
+    checkCertificate(chainId, certificate, signer);
     const [oldestKey = cacheKey] = this.#validCertificates.add(cacheKey);
     if (this.#validCertificates.size > MAX_CACHED_CERTIFICATE_COUNT) {
       this.#validCertificates.delete(oldestKey);
     }
-  }
+  };
 }
 
 export function createExpiredError({ height }: Checkpoint): VerificationError {

@@ -5,13 +5,7 @@ import { hexToBytes } from '@noble/hashes/utils.js';
 import { assert } from 'vitest';
 import { hashBytes } from '../../src/crypto/hash.js';
 import { computeRootHash } from '../../src/crypto/merkle.js';
-import {
-  type Codec,
-  convertToSnakeCase,
-  encodeValue,
-  type Hex,
-  parseJson,
-} from '../../src/schema/codec.js';
+import { type Codec, convertToSnakeCase, encodeValue, type Hex } from '../../src/schema/codec.js';
 import { CERTIFIED_STATE, MERKLE_ROOT } from '../../src/schema/chain.js';
 import { DRAW_RECORD, HISTORY_LEAF, RECEIPT } from '../../src/schema/history.js';
 import { KEY_PATH } from '../../src/schema/key-path.js';
@@ -21,7 +15,7 @@ import { TicketList } from '../../src/verify/ticket-list.js';
 import { SHORT_PERIOD_FLAGS } from './devnet.js';
 import { collectElements, startFixture, TRANSFER } from './fixture.js';
 import { deriveGroupSecret } from './group-secret.js';
-import { modifyJson, readJsonField } from './json.js';
+import { modifyJson, parseAnyJson, readJsonField } from './json.js';
 import { startProxy } from './proxy.js';
 
 /** The first group after those of genesis. */
@@ -85,10 +79,6 @@ function changeWinner(json: unknown, pointer: string): void {
     account: FALSE_WINNER,
   });
   updateRoot(json, DRAW_RECORD, `${pointer}/record`, `${pointer}/history/leaf/draw_root`);
-}
-
-function parseAnyJson(text: string): unknown {
-  return parseJson({ parse: (json) => json }, text);
 }
 
 /** Starts the chain, with an early draw 0, `transfer` and `beacon`. */
@@ -167,6 +157,9 @@ export async function startOldChain(flags: Record<string, string> = {}) {
     const response = await fetch(`${nodeUrl}/v1/history/blocks/${entryHeight}`);
     const { state, proof } = (await response.json()) as { state: unknown; proof: unknown };
     // The draw and the beacon share one entry, so both paths lead to the changed root.
+    setFields(proof, '/leaf', {
+      drawRoot: readJsonField(json, '/anchor/draw/history/leaf/draw_root'),
+    });
     for (const name of ['draw', 'beacon']) modifyJson(json, `/anchor/${name}/history`, () => proof);
     setFields(json, '/anchor', { certification: { keyPath, state } });
     changeWinner(json, '/anchor/draw');

@@ -1,5 +1,12 @@
 /** Modification of JSON values at a pointer such as `/proof/leaf/0`. */
 
+import { parseJson } from '../../src/schema/codec.js';
+
+/** Parses `text`. Integers above 2^53 become strings, so they keep their value. */
+export function parseAnyJson(text: string): unknown {
+  return parseJson({ parse: (json) => json }, text);
+}
+
 /** Replaces the value at `pointer` in `json` by the result of `modify`. */
 export function modifyJson(
   json: unknown,

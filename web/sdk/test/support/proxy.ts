@@ -5,7 +5,7 @@ import { createServer, type IncomingMessage, type ServerResponse } from 'node:ht
 import type { AddressInfo } from 'node:net';
 import { text as readText } from 'node:stream/consumers';
 import { onTestFinished } from 'vitest';
-import { modifyJson, mutateScalar } from './json.js';
+import { modifyJson, mutateScalar, parseAnyJson } from './json.js';
 
 /** A request to the proxy. */
 export interface ProxyRequest {
@@ -55,7 +55,7 @@ export async function startProxy(
 export function changeField(pointer: string, modify = mutateScalar): ProxyHandler {
   return async ({ forward }) => {
     const response = await forward();
-    const json: unknown = await response.json();
+    const json = parseAnyJson(await response.text());
     try {
       modifyJson(json, pointer, modify);
     } catch {
