@@ -42,3 +42,8 @@ checksum, because the results of that height confirm the answer. It grows with t
 
 Under load, 2% of the reads of final receipts answered `pending`, because the node proved them only against its tip, which lacks a certificate
 for part of each round. The node now keeps the newest certified summary, from its own certificates or from headers, and proves against that root.
+
+## A fault that a sample missed
+
+The node derives the group of a version 1 beacon from the key changes, and first took the keys of one height too late. The test checked seven
+of the stored chain's beacons and passed. The port to TypeScript found beacon 14, which follows a key change. The test now checks every height.

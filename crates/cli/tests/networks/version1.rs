@@ -86,7 +86,7 @@ impl StoredDevnet {
             let result = self.run_command(&format!("receipt {id} --expiry {expiry}"));
             assert_eq!(result["height"], receipt["height"]);
         }
-        for height in [1, 2, 30, 50, 55, 56, 57] {
+        for height in 1..=LAST_VERSION1_HEIGHT.0 + 2 {
             assert_eq!(self.run_command(&format!("beacon verify {height}"))["verified"], true);
         }
         let result = self.run_command("draw anchor draw-proof.json --output anchored.json");
