@@ -40,7 +40,7 @@ In the first version a block's header and a transaction's operation were only re
 
 - The index omitted the salt, so a client could not recompute a transaction's ID. It now stores it.
 - The next header carries the state signature that names a block, and the next beacon names the signer's key. That
-  verifies a header of any age with two pairing checks.
+  verified a header with two pairing checks. A retired group could forge both, so protocol version 2 uses the history.
 
 Live queries reload when the certified roots of the three tables change. A block's transaction count would save one
 pairing check in each round, but a node could then freeze a page by reporting 0.
@@ -56,3 +56,37 @@ pairing check in each round, but a node could then freeze a page by reporting 0.
 
 On 8 nodes at 300 transactions a second, the home page followed the chain without a notice while six groups retired,
 and a draw from before the turnover still verified.
+
+## Payments that the visitor did not intend
+
+The first release signed each transaction once, and its notice said "you cannot pay twice". That was true of one
+signature, not of a person: after a closed tab or a double click, a second signature executed too. A buyer also signed
+whatever price the live page held when the mouse button came up, 30,000 coins instead of 100.
+
+| Problem | Option | Assessment, by reasoning |
+| --- | --- | --- |
+| A changed price | Disable the button for a second after a change | A slower visitor still pays. |
+| | Confirm every purchase | The confirmation has the same race, unless it fixes the price. |
+| | Keep the first price shown, until the visitor accepts another (chosen) | The page holds it, not the form: a cancellation and a new listing recreate the form. |
+| A repeat | Derive the salt from the form | A deliberate second payment would merge with the first, and a new expiry makes a new ID anyway. |
+| | Ask within a time window | It needs a correct clock, and a pause outlasts any window. |
+| | Ask if the operation equals a pending or the last applied one (chosen) | Submissions moved from `sessionStorage` to one `localStorage` key each. Web Locks would need HTTPS, which testnets lack. |
+| Two faucet accounts | A lock in the browser | A lost response still creates a second account. |
+| | The faucet joins equal requests (chosen) | It forgets them at a restart, so the wallet also never replaces a linked account. |
+
+## Negative answers
+
+A failed read reported the error that seemed most informative, and "pruned" outranked "cannot connect". With both
+archives down, the page said that a block was gone for good. Requiring every node to agree would make "Unknown"
+unreachable with one crashed endpoint. So the rule depends on what the answer is about: `pruned` and `not_indexed`
+describe one node, and count only if no node failed; `not_found` describes the chain, and needs as many nodes as a
+refusal. An empty list is a success and gets no failover, so the search by key merges several nodes and proves each account.
+
+## A slow stream
+
+Each beacon restarted the stream's timeout, so a node that sent one just within it kept the feed, which fell 33 blocks
+behind. Polling a second node would detect that, for one request and one pairing each time. Instead, a beacon now adds
+only one round interval to the remaining time, so delays add up. The cost is a needless reconnection when the chain
+itself is slow.
+
+All 15 browser tests first written for these faults failed on the code of the first release.

@@ -4,7 +4,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 
 import { expect, test } from 'vitest';
 
-import { changeEvents, startProxy } from '../../sdk/test/support/proxy.js';
+import { changeEvents, type ProxyHandler, startProxy } from '../../sdk/test/support/proxy.js';
 import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
 import { connectClient } from './support/ledger.js';
 import { createPlayer, executeForm, getActivity } from './support/player.js';
@@ -119,14 +119,13 @@ test('lists and searches load during a pause, and a lying node does not word its
   await expectText(visitor.page.getByLabel(NOTICE_TITLE), /^$/);
 });
 
-test('the feed leaves a node that streams slowly', async () => {
+test.each<[string, RegExp, ProxyHandler]>([
+  ['streams slowly', /events/, changeEvents((event) => sleep(1500, event))],
+  ['hangs', /events|state/, () => new Promise(() => undefined)],
+])('the feed leaves a node that %s', async (_, pattern, handler) => {
   const visitor = await Visitor.create(site);
   const [nodeUrl = '', otherUrl] = site.devnet.endpoints;
-  const slowUrl = await startProxy(
-    nodeUrl,
-    /events/,
-    changeEvents((event) => sleep(1500, event)),
-  );
+  const slowUrl = await startProxy(nodeUrl, pattern, handler);
   visitor.proxyUrls.push(slowUrl);
   await visitor.overrideConfig({ endpoints: [slowUrl, otherUrl] });
   // The first healthy endpoint is selected.

@@ -268,7 +268,7 @@ test('pagination visits each listing once, and the back button returns', async (
 
 test.each([
   ['/item/%E0', 'Page not found'],
-  ['/draw/99999999999', 'Invalid request'],
+  ['/address/99999999999', 'Invalid request'],
   ['/listings?cursor=zz', 'Invalid request'],
 ])('the malformed address %s gets a message', async (path, text) => {
   const visitor = await Visitor.create(site);

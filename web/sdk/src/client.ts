@@ -325,7 +325,7 @@ export class Client {
   }
 
   async #getRecord<R>(table: Table<R>, id: number, options: CallOptions) {
-    checkArgument('id', U32, id);
+    checkArgument('id', table.kind === 'account' ? U32 : U53, id);
     const { state, record } = await this.#read(
       (attempt) => fetchRecord(attempt, table, id),
       options,

@@ -26,7 +26,6 @@ import {
   defineRecord,
   parseJson,
   type Parser,
-  U32,
   U53,
 } from './schema/codec.js';
 import { type DrawStatus, type Winner, WINNERS } from './schema/ledger.js';
@@ -77,7 +76,7 @@ export interface StreamOptions<T extends Topic = Topic> {
 
 const DRAW_CHANGE = defineRecord<DrawChange>({
   height: U53,
-  draw: U32,
+  draw: U53,
   status: defineEnum(['open', 'closed', 'settled', 'cancelled']),
   winners: defineOptional(WINNERS),
 });

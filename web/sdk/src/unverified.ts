@@ -93,7 +93,7 @@ export class UnverifiedReader {
     draw: number,
     options: CallOptions = {},
   ): Promise<{ beaconHeight: number; winners: Winner[] }> {
-    const path = `draws/${checkArgument('draw', U32, draw)}/winners`;
+    const path = `draws/${checkArgument('draw', U53, draw)}/winners`;
     return this.#readCurrent(WINNERS_RESPONSE, { path }, options);
   }
 
@@ -104,7 +104,7 @@ export class UnverifiedReader {
     limit: number,
     options: CallOptions = {},
   ): Promise<Purchase[]> {
-    const path = `draws/${checkArgument('draw', U32, draw)}/tickets`;
+    const path = `draws/${checkArgument('draw', U53, draw)}/tickets`;
     const request = { path, query: { cursor: firstIndex, limit } };
     return (await this.#readCurrent(TICKET_PAGE, request, options)).purchases;
   }

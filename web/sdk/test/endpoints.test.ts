@@ -32,6 +32,7 @@ test.each([
   [['pruned', 'pruned', 'transport'], 'transport'],
   [['not_found', 'pruned', 'transport'], 'transport'],
   [['not_found', 'not_found', 'transport'], 'not_found'],
+  [['not_final', 'pruned', 'pruned'], 'pruned'],
   [['not_found', 'not_final', 'pruned'], 'not_final'],
 ])('reports the answers %j as %s', async (codes, code) => {
   const endpoints = new Endpoints({

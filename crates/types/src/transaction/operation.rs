@@ -4,13 +4,16 @@ use dervanta_crypto::Ed25519PublicKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::check_width;
 use crate::{
     AccountId, Amount, BondRequest, DrawId, DrawTerms, Evidence, ItemId, MAX_ADDRESS_BYTES,
-    MAX_MEMO_BYTES, ValidatorId,
+    MAX_MEMO_BYTES, Prize, ValidatorId,
 };
 
 /// Maximum length of an item or draw name, in UTF-8 bytes.
 pub const MAX_NAME_BYTES: usize = 128;
+/// Width of an item or draw ID in an operation, which JSON readers must not round.
+const ID_BIT_COUNT: u32 = 53;
 /// Maximum number of prizes in one draw.
 pub const MAX_PRIZE_COUNT: usize = 256;
 
@@ -143,6 +146,7 @@ impl Operation {
 
     /// Checks the limits that do not depend on state.
     pub fn check_form(&self) -> Result<(), FormError> {
+        self.check_ids()?;
         match self {
             Self::MintItem { name } => check_name(name),
             Self::CreateDraw(terms) if terms.ticket_cap == 0 => {
@@ -160,6 +164,24 @@ impl Operation {
             Self::Bond(request) if request.address.len() > MAX_ADDRESS_BYTES => {
                 Err(FormError::AddressTooLong(request.address.len()))
             }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_ids(&self) -> Result<(), FormError> {
+        match self {
+            Self::TransferItem { item, .. }
+            | Self::ListItem { item, .. }
+            | Self::CancelListing { item }
+            | Self::BuyItem { item, .. }
+            | Self::BurnItem { item } => check_width("item", item.0, ID_BIT_COUNT),
+            Self::BuyTickets { draw, .. } | Self::CancelDraw { draw } => {
+                check_width("draw", draw.0, ID_BIT_COUNT)
+            }
+            Self::CreateDraw(terms) => terms.prizes.iter().try_for_each(|prize| match prize {
+                Prize::Item(item) => check_width("item", item.0, ID_BIT_COUNT),
+                Prize::Coins(_) => Ok(()),
+            }),
             _ => Ok(()),
         }
     }

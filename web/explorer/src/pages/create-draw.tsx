@@ -5,16 +5,10 @@ import { Field, readInteger, readText } from '../components/form.js';
 import { Page } from '../components/layout.js';
 import { EmptyState } from '../components/status.js';
 import { useExplorer } from '../context.js';
-import {
-  ActionForm,
-  ActionSection,
-  MAX_U32,
-  readAmount,
-  readIndex,
-  readName,
-} from '../wallet/action-form.js';
+import { ActionForm, ActionSection, MAX_U32, readAmount, readName } from '../wallet/action-form.js';
 import { READ_ONLY_TEXT } from './wallet.js';
 
+const MAX_ITEM_ID = BigInt(Number.MAX_SAFE_INTEGER);
 const MINUTE_MS = 60_000n;
 const MAX_DURATION_MINUTES = 365n * 24n * 60n;
 
@@ -86,7 +80,7 @@ function readTerms(values: FormData, nowMs: bigint): Operation {
 function readPrizes(values: FormData): Prize[] {
   const prizes: Prize[] = [];
   if (readText(values, 'Item prize') !== '')
-    prizes.push({ type: 'item', id: readIndex(values, 'Item prize') });
+    prizes.push({ type: 'item', id: Number(readInteger(values, 'Item prize', 0n, MAX_ITEM_ID)) });
   const coinPrizeCount = readInteger(
     values,
     'Coin prizes',

@@ -18,7 +18,7 @@ export function readAmount(values: FormData, label: string): bigint {
   return readInteger(values, label, 0n, MAX_U64);
 }
 
-/** Returns the index of a record in the field with `label`. */
+/** Returns the index of an account in the field with `label`. */
 export function readIndex(values: FormData, label: string): number {
   return Number(readInteger(values, label, 0n, MAX_U32));
 }

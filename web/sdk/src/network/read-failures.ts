@@ -43,8 +43,9 @@ export class ReadFailures<Node> {
 }
 
 function rankError(error: DervantaError, isAbsenceConfirmed: boolean): number {
-  if (isNodeIncapable(error)) return error.code === 'pruned' ? -2 : -3;
-  if (isDataAbsent(error) && !isAbsenceConfirmed) return -1;
+  if (isNodeIncapable(error)) return error.code === 'pruned' ? -2 : -4;
+  // Nodes that have pruned a height contradict a single one that calls it not final.
+  if (isDataAbsent(error) && !isAbsenceConfirmed) return error.code === 'not_final' ? -3 : -1;
   // Only the nodes that hold a pending transaction know of it.
   if (isDataAbsent(error)) return error.code === 'not_final' ? 4 : 3;
   if (error instanceof VerificationError) return 2;

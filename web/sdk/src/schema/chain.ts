@@ -50,8 +50,8 @@ export interface LedgerTables {
 
 export const LEDGER_TABLE_FIELDS = {
   accountCount: U32,
-  itemCount: U32,
-  drawCount: U32,
+  itemCount: U53,
+  drawCount: U53,
   accounts: MERKLE_ROOT,
   items: MERKLE_ROOT,
   draws: MERKLE_ROOT,

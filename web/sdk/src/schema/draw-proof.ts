@@ -12,6 +12,7 @@ import {
   HASH,
   parseJson,
   U32,
+  U53,
 } from './codec.js';
 import { GENESIS } from './genesis.js';
 import { BEACON_PROOF, FINISHED_DRAW_PROOF } from './history.js';
@@ -41,7 +42,7 @@ export const VERSION_1_DRAW = defineRecord({ creator: U32, terms: DRAW_TERMS });
 const DRAW_PROOF = defineRecord({
   version: defineInteger(1, DRAW_PROOF_VERSION),
   chainId: HASH,
-  drawId: U32,
+  drawId: U53,
   winners: WINNERS,
   genesis: GENESIS,
   anchor: defineOptional(DRAW_ANCHOR),

@@ -115,7 +115,7 @@ export const EXPIRY_PROOF = defineRecord<ExpiryProof>({
   history: HISTORY_PROOF,
 });
 
-export const DRAW_RECORD = defineRecord({ drawId: U32, draw: DRAW });
+export const DRAW_RECORD = defineRecord({ drawId: U53, draw: DRAW });
 
 /** Proof that a draw was settled or cancelled in a final block. */
 export interface FinishedDrawProof {

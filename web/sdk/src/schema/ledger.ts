@@ -58,7 +58,7 @@ export interface Item {
   listingSequence: number;
 }
 
-const ID = defineWrapper('id', U32);
+const ID = defineWrapper('id', U53);
 
 export const ITEM = appendReservedFields(
   defineRecord<Item>({

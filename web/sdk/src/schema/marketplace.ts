@@ -20,7 +20,7 @@ import { TRANSACTION_BODY, type TransactionBody } from './operation.js';
 export type WithId<R> = { id: number } & R;
 
 export function defineWithId<R>(record: Codec<R>): Codec<WithId<R>> {
-  return mergeRecords(defineRecord({ id: U32 }), record);
+  return mergeRecords(defineRecord({ id: U53 }), record);
 }
 
 /** Consecutive tickets that one transaction bought. */
@@ -33,7 +33,7 @@ export interface TicketEntry {
 }
 
 export const TICKET_ENTRY = defineRecord<TicketEntry>({
-  draw: U32,
+  draw: U53,
   firstTicket: U32,
   ticketCount: U32,
   height: U53,
@@ -60,7 +60,7 @@ export type HistoryEntry =
   | { kind: 'prize'; height: number; draw: number; ticket: number; prize: Prize };
 
 const ENTRY_KIND = defineRecord({ kind: defineEnum(['transaction', 'prize']) });
-const PRIZE_ENTRY = defineRecord({ height: U53, draw: U32, ticket: U32, prize: PRIZE });
+const PRIZE_ENTRY = defineRecord({ height: U53, draw: U53, ticket: U32, prize: PRIZE });
 
 export const HISTORY_ENTRY: Parser<HistoryEntry> = {
   parse(json) {

@@ -4,7 +4,7 @@ import { hashParts } from '../crypto/hash.js';
 import { type Sample, Sampler } from '../crypto/sampler.js';
 import { VerificationError } from '../errors.js';
 import type { CertifiedState } from '../schema/chain.js';
-import { encodeValue, type Hex, U32 } from '../schema/codec.js';
+import { encodeValue, type Hex, U53 } from '../schema/codec.js';
 import type { Draw, Purchase, Winner } from '../schema/ledger.js';
 import { yieldToEventLoop } from '../timing.js';
 import type { VerifiedBeacon } from './beacon.js';
@@ -97,7 +97,7 @@ export function selectWinners(
   tickets: TicketList,
   prizeCount: number,
 ): Pick<VerifiedDraw, 'seed' | 'winners'> {
-  const seed = hashParts('dervanta/draw', randomness, encodeValue(U32, drawId));
+  const seed = hashParts('dervanta/draw', randomness, encodeValue(U53, drawId));
   const steps = new Sampler(seed).sampleDistinct(tickets.ticketCount, prizeCount);
   const winners = steps.map(
     ({ sample, position, element: ticket, movedByStep, displacedElement }) => {

@@ -124,6 +124,9 @@ pub fn list_malformed_operations() -> Value {
         json!({"transfer": {"recipient": -1, "amount": "1"}}),
         json!({"transfer": {"recipient": 0, "amount": "18446744073709551616"}}),
         json!({"create_account": {"public_key": repeat_byte(1, 31), "amount": "1"}}),
+        json!({"burn_item": {"item": 1u64 << 53}}),
+        json!({"cancel_draw": {"draw": 1u64 << 53}}),
+        describe_draw("Large item ID", 1, json!([{"item": 1u64 << 53}])),
         json!({"constructor": {}}),
     ];
     for operation in &operations {
