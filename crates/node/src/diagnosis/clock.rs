@@ -1,23 +1,49 @@
 //! Names a wrong clock.
 
+use std::time::Duration;
+
+use dervanta_types::Height;
 use dervanta_types::api::{DiagnosisResponse, NodeState};
 
 use crate::clock::ClockReading;
 
-/// A block of a running chain arrives within this time of its timestamp.
-const MAX_BLOCK_DELAY_MS: i64 = 5000;
+/// A node that follows the chain starts a height at most this long after its proposer.
+const MAX_LAG_MS: i64 = 5000;
+/// One late start is no evidence, since a slow download causes it too.
+const MIN_EARLY_BLOCK_COUNT: u32 = 3;
 
-pub(super) fn add_clock_faults(
-    diagnosis: &mut DiagnosisResponse,
-    clock: ClockReading,
-    is_synced: bool,
-) {
-    // Unless blocks arrive as they become final, an old one says nothing about the clock.
-    let is_ahead = diagnosis.state == NodeState::Running
-        && !is_synced
-        && clock.arrival_age_ms > MAX_BLOCK_DELAY_MS;
-    diagnosis.clock_error_ms = (is_ahead || clock.is_behind).then_some(clock.arrival_age_ms);
-    diagnosis.ignored_clock_step_ms = Some(clock.ignored_step_ms).filter(|&step_ms| step_ms != 0);
+/// Tells a clock that is ahead from slow finality. Both make a new block look old, but only the
+/// clock makes it older than its whole height has lasted.
+#[derive(Default)]
+pub(super) struct ClockCheck {
+    height: Height,
+    arrival_time: Duration,
+    /// Consecutive blocks whose timestamps were before the start of their heights.
+    early_block_count: u32,
+}
+
+impl ClockCheck {
+    pub fn add_faults(
+        &mut self,
+        now: Duration,
+        diagnosis: &mut DiagnosisResponse,
+        clock: ClockReading,
+        is_synced: bool,
+    ) {
+        if diagnosis.height != self.height {
+            let height_duration_ms = (now - self.arrival_time).as_millis() as i64;
+            let is_early = clock.arrival_age_ms > height_duration_ms + MAX_LAG_MS;
+            self.early_block_count = if is_early { self.early_block_count + 1 } else { 0 };
+            (self.height, self.arrival_time) = (diagnosis.height, now);
+        }
+        if diagnosis.state != NodeState::Running {
+            self.early_block_count = 0;
+        }
+        let is_ahead = !is_synced && self.early_block_count >= MIN_EARLY_BLOCK_COUNT;
+        diagnosis.clock_error_ms = (is_ahead || clock.is_behind).then_some(clock.arrival_age_ms);
+        diagnosis.ignored_clock_step_ms =
+            Some(clock.ignored_step_ms).filter(|&step_ms| step_ms != 0);
+    }
 }
 
 pub(super) fn describe_clock_error(error_ms: i64) -> String {

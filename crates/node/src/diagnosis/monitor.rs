@@ -8,7 +8,7 @@ use dervanta_consensus::{Replica, RoundProgress, StepRoles};
 use dervanta_types::api::*;
 use dervanta_types::{Height, Parameters, ValidatorId};
 
-use super::clock::add_clock_faults;
+use super::clock::ClockCheck;
 use super::event_log::EventLog;
 use super::message::{DiagnosisMessage, Report};
 use super::neighbours::Neighbours;
@@ -46,6 +46,7 @@ pub(crate) struct Monitor {
     stall: Option<Stall>,
     responder: Responder,
     event_log: EventLog,
+    clock_check: ClockCheck,
 }
 
 impl Monitor {
@@ -61,6 +62,7 @@ impl Monitor {
             stall: None,
             responder: Responder::default(),
             event_log: EventLog::default(),
+            clock_check: ClockCheck::default(),
         }
     }
 
@@ -96,7 +98,8 @@ impl Monitor {
         let snapshot = self.chain.get_shared_diagnosis().get_snapshot_progress();
         let is_synced = self.chain.is_synced();
         let mut diagnosis = self.neighbours.classify_progress(&progress, is_synced, snapshot);
-        add_clock_faults(&mut diagnosis, self.chain.get_clock().read_clock(), is_synced);
+        let clock = self.chain.get_clock().read_clock();
+        self.clock_check.add_faults(now, &mut diagnosis, clock, is_synced);
         let needs_query = if diagnosis.state == NodeState::Paused {
             self.investigate_stall(now, replica, &progress, &mut diagnosis)
         } else {

@@ -4,7 +4,7 @@ use dervanta_consensus::{FIRST_GUEST_ID, HeldSignatures, RoundProgress, StepRole
 use dervanta_types::api::*;
 use dervanta_types::{GroupId, Height, ValidatorId, View};
 
-use super::clock::add_clock_faults;
+use super::clock::ClockCheck;
 use super::explanation::add_explanation;
 use super::message::Report;
 use super::neighbours::Neighbours;
@@ -157,17 +157,26 @@ fn omits_the_age_of_genesis() {
 }
 
 #[test]
-fn names_a_wrong_clock_but_not_the_age_of_fetched_blocks() {
-    let diagnose = |state, arrival_age_ms| {
+fn names_a_wrong_clock_but_not_fetched_blocks_or_slow_finality() {
+    let diagnose = |state, arrival_age_ms, height_seconds: u64| {
         let mut diagnosis = DiagnosisResponse { state, ..DiagnosisResponse::default() };
-        let is_behind = arrival_age_ms < 0;
+        let (mut check, is_behind) = (ClockCheck::default(), arrival_age_ms < 0);
         let clock = ClockReading { arrival_age_ms, is_behind, ..ClockReading::default() };
-        add_clock_faults(&mut diagnosis, clock, false);
+        for height in 1..=5 {
+            diagnosis.height = Height(height);
+            check.add_faults(
+                Duration::from_secs(height * height_seconds),
+                &mut diagnosis,
+                clock,
+                false,
+            );
+        }
         add_explanation(diagnosis)
     };
-    assert!(diagnose(NodeState::Running, 30_000).message.contains("about 30 s ahead of the chain"));
-    let diagnosis = diagnose(NodeState::Syncing, -300_000);
+    assert!(diagnose(NodeState::Running, 30_000, 5).message.contains("about 30 s ahead of the"));
+    let diagnosis = diagnose(NodeState::Syncing, -300_000, 5);
     assert!(diagnosis.message.contains("about 300 s behind the chain"));
     assert!(diagnosis.advice.unwrap().starts_with("Correct the system clock"));
-    assert_eq!(diagnose(NodeState::Syncing, 30_000).clock_error_ms, None);
+    assert_eq!(diagnose(NodeState::Syncing, 30_000, 1).clock_error_ms, None);
+    assert_eq!(diagnose(NodeState::Running, 9500, 10).clock_error_ms, None);
 }
