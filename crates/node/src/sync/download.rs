@@ -44,11 +44,12 @@ pub(super) struct Download {
     progress_time: Duration,
     /// Whether the last survey corroborated the offer.
     is_corroborated: bool,
-    /// Consecutive surveys in which most of the sample made the offer.
+    /// Surveys in which most of the sample made the offer, since one did not corroborate it. It stays
+    /// at [`CONFIRMING_SURVEY_COUNT`] once it is there.
     majority_count: u32,
-    /// Peers stop offering an old snapshot, but go on serving it. No newer offer replaces the
-    /// download before this time, which bounds the delay that slow, faulty sources can cause.
-    confirmation_end: Duration,
+    /// Peers stop offering an old snapshot, but go on serving it. A confirmation ends at this time,
+    /// which is set when the offers stop and bounds the delay that slow, faulty sources can cause.
+    confirmation_end: Option<Duration>,
 }
 
 impl Download {
@@ -65,12 +66,13 @@ impl Download {
             progress_time: env.now,
             is_corroborated: false,
             majority_count: 0,
-            confirmation_end: Duration::ZERO,
+            confirmation_end: None,
         }
     }
 
     /// Adds the respondents that offer the snapshot, and records how many they are.
-    pub fn apply_survey(&mut self, now: Duration, survey: &Survey) {
+    pub fn apply_survey(&mut self, env: &Environment, survey: &Survey) {
+        let now = env.now;
         let candidate = survey.candidates.iter().find(|other| other.has_snapshot(&self.offer));
         for &peer in candidate.iter().flat_map(|candidate| &candidate.supporters) {
             self.supporters.insert(peer);
@@ -78,12 +80,24 @@ impl Download {
         }
         self.respondents.extend(&survey.respondents);
         self.is_corroborated = candidate.is_some_and(|offer| survey.is_corroborated(offer));
-        let has_majority = candidate.is_some_and(|offer| survey.has_majority(offer));
-        self.majority_count = if has_majority { self.majority_count + 1 } else { 0 };
-        if self.majority_count >= CONFIRMING_SURVEY_COUNT {
+        let supporting_validators = env.validators.iter().filter(|id| self.supporters.contains(id));
+        if 3 * supporting_validators.count() > env.validators.len() {
+            // One of them is correct.
+            self.majority_count = CONFIRMING_SURVEY_COUNT;
+        } else if self.majority_count < CONFIRMING_SURVEY_COUNT && survey.is_half_answered() {
+            let has_majority = candidate.is_some_and(|offer| survey.has_majority(offer));
+            match has_majority {
+                true => self.majority_count += 1,
+                false if !self.is_corroborated => self.majority_count = 0,
+                false => {}
+            }
+        }
+        if self.is_corroborated {
+            self.confirmation_end = None;
+        } else if self.confirmation_end.is_none() && survey.is_half_answered() {
             let chunk_count = self.offer.manifest.chunk_hashes.len() as f64;
             let factor = DURATION_MARGIN * chunk_count / self.count_received_chunks().max(1) as f64;
-            self.confirmation_end = self.start_time + (now - self.start_time).mul_f64(factor);
+            self.confirmation_end = Some(self.start_time + (now - self.start_time).mul_f64(factor));
         }
         if self.is_paused(now) {
             warn!(
@@ -94,7 +108,8 @@ impl Download {
     }
 
     pub fn is_confirmed(&self, now: Duration) -> bool {
-        now < self.confirmation_end
+        self.majority_count == CONFIRMING_SURVEY_COUNT
+            && self.confirmation_end.is_none_or(|end| now < end)
     }
 
     /// Returns whether the manifest is probably true.

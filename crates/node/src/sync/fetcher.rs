@@ -225,7 +225,7 @@ impl<V: FinalityVerifier> Fetcher<V> {
             self.height < candidate.offer.height && candidate.offer.height < max_height
         });
         if let Some(download) = &mut self.download {
-            download.apply_survey(now, &survey);
+            download.apply_survey(&self.env, &survey);
             if download.is_confirmed(now) {
                 self.next_survey_time = now + CONFIRMED_SURVEY_INTERVAL;
             }
@@ -245,7 +245,8 @@ impl<V: FinalityVerifier> Fetcher<V> {
             }
         };
         if is_due {
-            self.download = Some(Download::start(&mut self.env, best.clone()));
+            let download = self.download.insert(Download::start(&mut self.env, best.clone()));
+            download.apply_survey(&self.env, &survey);
         }
         Ok(())
     }

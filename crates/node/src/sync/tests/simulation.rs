@@ -270,11 +270,11 @@ impl Simulation {
                     _ => Duration::from_millis(50 + self.sampler.sample_below(800)),
                 };
                 let response = self.answer_request(self.get_behavior(peer), request);
-                let mut time = self.now + delay;
                 if matches!(response, SyncMessage::Chunk(_, Some(_))) {
                     self.downlink_time = self.downlink_time.max(self.now) + self.chunk_duration;
-                    time = self.downlink_time + delay;
                 }
+                // An offer also waits behind the chunks that are in transit.
+                let time = self.downlink_time.max(self.now) + delay;
                 self.queue_response(time, peer, Response::Sync(response));
             }
             Effect::RequestBlock(peer, request) => {

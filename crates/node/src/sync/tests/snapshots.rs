@@ -184,3 +184,14 @@ fn downloads_more_than_4_gib_only_if_most_peers_offer_it() {
     simulation.run_until(|state| state.height == Height(240));
     assert_eq!(simulation.download_heights, [Height(240)]);
 }
+
+#[test]
+fn small_network_confirms_a_download_with_its_first_survey() {
+    let mut simulation = Simulation::new(1, vec![Correct; 3]);
+    simulation.true_manifest = create_manifest(true, 100);
+    (simulation.chunk_duration, simulation.has_leases) = (Duration::from_secs(1), true);
+    simulation.run_for(2).unwrap();
+    simulation.snapshot_height = Height(480);
+    simulation.run_for(95).unwrap();
+    simulation.run_until(|state| state.height == Height(240));
+}
