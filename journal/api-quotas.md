@@ -33,5 +33,6 @@ One run: 4 nodes of a debug build on one machine, 1 s rounds, 35 MB resident at 
 | then 40 stalled uploads of 2 MB | 156 MB | 1 ms |
 | then 2,040 long polls of 1,000 queries | 225 MB | 3 ms |
 
-Slow readers of blocks were tested in-process only. A refused block has already been read from the disk; two reads run
+In a second run, 4,000 unread requests for a block of 1.1 MB raised a node from 115 to 256 MB, and the other client's
+read took 50 ms. A refused block has already been read from the disk; two reads run
 at once, and addresses take turns at them.

@@ -1,5 +1,7 @@
 # Block repair
 
+The protocol of this entry has been replaced by that of [block-download.md](block-download.md).
+
 ## Problem
 
 `client_and_empty_node_verify_from_genesis_after_complete_replacement` failed once in CI after 154 s. Its last step

@@ -42,6 +42,10 @@ One run: 7 nodes of a debug build on one machine, 1 s rounds, libfaketime on the
 | A node starts 30 s ahead; another 300 s behind | Neither was `synced`, and each diagnosis named its offset. |
 | Both are corrected | `synced` and `voting` within 0.6 s, with no restart |
 
+The first diagnosis blamed the clock whenever a running node was not synced and its newest block had arrived over 5 s
+old. On emulated 2 Mbit/s uplinks, nodes that shared one clock then logged it 43 times: finality was just slow. A block
+must now be 5 s older than its whole height has lasted, three times in a row. The run above was repeated with that rule.
+
 ## What remains
 
 A quorum that *starts* with clocks hours ahead still moves the chain's time, because nothing tells it from a long

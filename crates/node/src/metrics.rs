@@ -24,7 +24,7 @@ use crate::protocol_metrics::read_protocol_metrics;
 type CounterByKind = Family<[(&'static str, &'static str); 1], Counter>;
 type HistogramByStage = Family<[(&'static str, &'static str); 1], Histogram>;
 
-/// Further connections stay in the listen backlog.
+/// A further connection replaces the oldest of the address that has the most.
 const MAX_CONNECTION_COUNT: usize = 64;
 /// It also closes idle connections, so it differs from the usual scrape intervals.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(45);
