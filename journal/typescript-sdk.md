@@ -67,3 +67,30 @@ including the request.
 The Rust test changes each number and string of each proof in turn, and records its verifier's error. The
 TypeScript verifier must give the same error for each of these 210 changes, and for 27 forgeries and edge cases,
 such as a beacon that an unselected group signed.
+
+## Protocol version 2
+
+The port was written from the specification while the Rust side was still unmerged, and doubled as its review.
+
+| Found | Fix |
+| --- | --- |
+| Offline, a checkpoint's history hash was not bound to the chain ID. With a test chain's checkpoint, a draw made there verified as one of another chain. | The hash covers the chain ID. |
+| "Each key path must advance" let a faulty node answer with one true step of one height for as long as the read lasted. | A node gets one path, unless its steps are long. |
+| A 404 of the key path surfaced as "no such record". | It becomes `untrusted_group`. |
+| With 64-bit item IDs, one failing transaction with the ID 2^60 would make its block's list unreadable in JavaScript. | The form check requires IDs below 2^53. |
+| A node named the wrong group in a version 1 beacon directly after a key change. The Rust test sampled seven heights and passed; a stream of all 58 stopped at 14. | It selects among the keys of height h - 2. |
+| With a clock 300 s behind, an old height counted as recent for 300 s, so new transactions would expire at once (by reasoning). | The client's time is at least the newest timestamp plus the monotonic time since. |
+
+**Key sync.** The first release made one pairing for each key change: 112 s for 2,400. A path of 13 steps, under 121 kB,
+takes 1.0 to 1.2 s from navigation at a load average of 42, and 1.2 to 1.5 s at 77 to 120. Three round trips account for
+0.45 s of that. With the CPU throttled by 4 it takes 2.6 to 2.8 s, and 3.4 to 4.3 s at the higher load, which is above
+the goal of 3 s. Batching the pairings into one product would by reasoning halve their cost; it was not tried.
+
+**The stored checkpoint.** A test network that starts again from genesis keeps its chain ID, and lacks the stored
+height. Every unexpired root is safe, so a stored one that fails before its first state gives way to the next root.
+
+**Testing a forgery.** The first attempt copied a one-node devnet at its first blocks and resumed the copy two evidence
+periods later, as a real long-range fork. Its first 100 beacons equalled the true ones: dealings are deterministic, so
+the fork generated the same keys. The test now derives a retired group's secret from the node's identity, and signs
+changed answers with it. With the clock set back to genesis a client accepts each of them, which shows that only the age
+of the key refuses them.
