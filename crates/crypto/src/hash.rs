@@ -19,6 +19,15 @@ pub fn hash_bytes(parts: &[&[u8]]) -> Hash {
     finish_hash(Sha256::new(), parts)
 }
 
+/// Returns the SHA-256 digest of each of `messages`.
+///
+/// With AVX-512, 16 adjacent messages of one length are hashed together, in 40% of the time.
+pub(crate) fn hash_messages(messages: &[impl AsRef<[u8]> + Sync]) -> impl Iterator<Item = Hash> {
+    use commonware_cryptography::{Hasher, Sha256};
+    let digests = Sha256::hash_many(messages, &commonware_parallel::Sequential);
+    digests.into_iter().map(|digest| Hash(digest.0))
+}
+
 /// Returns `SHA-256(length of domain as u8 || domain || parts...)`.
 ///
 /// The parts are not delimited, so at most one of them may vary in length within a domain.

@@ -6,16 +6,65 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::hash::hash_messages;
 use crate::{Hash, hash_bytes};
+
+/// Number of messages that are hashed in one call. They stay in the processor's cache.
+const BATCH_LENGTH: usize = 512;
 
 /// Returns the hash of a leaf that holds `data`.
 pub fn hash_leaf(data: &[u8]) -> Hash {
     hash_bytes(&[&[0], data])
 }
 
+/// Returns [`hash_leaf`] of what `append_data` appends for each of `values`, in less time.
+pub fn hash_leaves<T>(
+    values: impl IntoIterator<Item = T>,
+    mut append_data: impl FnMut(T, &mut Vec<u8>),
+) -> Vec<Hash> {
+    let mut values = values.into_iter().peekable();
+    let mut hashes = Vec::with_capacity(values.size_hint().0);
+    let mut ranges = Vec::with_capacity(hashes.capacity().min(BATCH_LENGTH));
+    let mut bytes = Vec::with_capacity(ranges.capacity() * 512);
+    while values.peek().is_some() {
+        bytes.clear();
+        ranges.clear();
+        for value in values.by_ref().take(BATCH_LENGTH) {
+            let start = bytes.len();
+            bytes.push(0);
+            append_data(value, &mut bytes);
+            ranges.push((hashes.len(), start..bytes.len()));
+            hashes.push(Hash::ZERO);
+        }
+        ranges.sort_unstable_by_key(|(_, range)| range.len());
+        let messages: Vec<_> = ranges.iter().map(|(_, range)| &bytes[range.clone()]).collect();
+        for ((index, _), hash) in ranges.iter().zip(hash_messages(&messages)) {
+            hashes[*index] = hash;
+        }
+    }
+    hashes
+}
+
+fn encode_children([left, right]: &[Hash; 2]) -> [u8; 65] {
+    let mut bytes = [1; 65];
+    bytes[1..33].copy_from_slice(&left.0);
+    bytes[33..].copy_from_slice(&right.0);
+    bytes
+}
+
 /// Returns the hash of the inner node above `left` and `right`.
 pub fn hash_children(left: &Hash, right: &Hash) -> Hash {
-    hash_bytes(&[&[1], &left.0, &right.0])
+    hash_bytes(&[&encode_children(&[*left, *right])])
+}
+
+/// Returns [`hash_children`] of each of `pairs`, in less time.
+pub fn hash_pairs<'a>(pairs: impl IntoIterator<Item = &'a [Hash; 2]>) -> Vec<Hash> {
+    let mut messages = pairs.into_iter().map(encode_children).peekable();
+    let mut hashes = Vec::with_capacity(messages.size_hint().0 + 1);
+    while messages.peek().is_some() {
+        hashes.extend(hash_messages(&Vec::from_iter(messages.by_ref().take(BATCH_LENGTH))));
+    }
+    hashes
 }
 
 /// A commitment to a list of leaves. The count fixes the shape of the tree.
@@ -69,9 +118,14 @@ pub struct MerkleTree {
 impl MerkleTree {
     /// Builds the tree over `leaf_hashes`.
     pub fn from_leaves(leaf_hashes: impl IntoIterator<Item = Hash>) -> Self {
-        let mut tree = Self::default();
-        tree.update_leaves(leaf_hashes.into_iter().enumerate());
-        tree
+        let hash_level = |nodes: &Vec<Hash>| {
+            let (pairs, unpaired_node) = nodes.as_chunks();
+            let mut parents = hash_pairs(pairs);
+            parents.extend(unpaired_node);
+            (nodes.len() > 1).then_some(parents)
+        };
+        let leaves = Some(Vec::from_iter(leaf_hashes)).filter(|leaves| !leaves.is_empty());
+        Self { levels: std::iter::successors(leaves, hash_level).collect() }
     }
 
     fn get_leaves(&self) -> &[Hash] {

@@ -1,5 +1,6 @@
 //! The account table, and balance arithmetic on it.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use dervanta_crypto::Ed25519PublicKey;
@@ -21,8 +22,8 @@ pub(crate) struct AccountLayout {
 }
 
 impl AccountLayout {
-    fn build_account(&self, index: usize, balance: Amount) -> Account {
-        Account::new(self.key_chunks[index / KEYS_PER_CHUNK][index % KEYS_PER_CHUNK], balance)
+    pub fn get_key(&self, index: usize) -> Ed25519PublicKey {
+        self.key_chunks[index / KEYS_PER_CHUNK][index % KEYS_PER_CHUNK]
     }
 }
 
@@ -44,7 +45,7 @@ impl Layout for AccountLayout {
 
     fn encode_record(&self, index: u64, balance: &Amount, buffer: &mut Vec<u8>) {
         let Account { public_key, balance, key_change } =
-            self.build_account(index as usize, *balance);
+            Account::new(self.get_key(index as usize), *balance);
         // Serde would append the key one byte at a time.
         buffer.extend_from_slice(&public_key.0);
         append_encoding(&(balance, key_change), buffer);
@@ -61,13 +62,22 @@ impl Layout for AccountLayout {
     fn unpack_leaf(leaf: &Balances) -> impl Iterator<Item = Amount> {
         leaf.iter().copied()
     }
+
+    fn prefetch_leaf(&[first, .., last]: &Balances) {
+        black_box((first, last));
+    }
+
+    fn prefetch_encoding(&self, leaf_index: u64) {
+        let start = leaf_index as usize * Account::RECORDS_PER_LEAF;
+        black_box([0, 2, 4, 6, 7].map(|offset| self.get_key(start + offset).0[16]));
+    }
 }
 
 pub(crate) type AccountTable = Table<AccountLayout>;
 
 impl AccountTable {
     pub fn get_account(&self, account: AccountId) -> Option<Account> {
-        Some(self.get_layout().build_account(account.to_index(), self.get_row(account.0)?))
+        Some(Account::new(self.get_layout().get_key(account.to_index()), self.get_row(account.0)?))
     }
 
     pub fn check_existence(&self, account: AccountId) -> Result<(), Failure> {

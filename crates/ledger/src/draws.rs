@@ -134,10 +134,7 @@ impl Draws {
     /// Adds `purchase` to an active draw with enough tickets left.
     pub fn add_purchase(&mut self, id: DrawId, purchase: Purchase) {
         self.events.push((id, DrawEvent::Sale(purchase)));
-        edit_draw(&mut self.table, id, |StoredDraw { record, .. }| {
-            record.ticket_count += purchase.ticket_count;
-            record.purchase_count += 1;
-        });
+        self.change_counts(id, purchase, u32::strict_add);
     }
 
     /// Cancels an active draw that has sold no ticket.
@@ -152,10 +149,14 @@ impl Draws {
     }
 
     pub fn end_write_set(&mut self, is_kept: bool) {
-        self.table.end_write_set(is_kept);
         if let Some(event_count) = self.savepoints.pop().filter(|_| !is_kept) {
-            self.events.truncate(event_count);
+            for (id, event) in self.events.split_off(event_count) {
+                if let DrawEvent::Sale(purchase) = event {
+                    self.change_counts(id, purchase, u32::strict_sub);
+                }
+            }
         }
+        self.table.end_write_set(is_kept);
     }
 
     /// Brings the queues, the ticket lists and `results` up to date with the block's operations.
@@ -243,6 +244,15 @@ impl Draws {
 
     pub fn commit_changes(&mut self) {
         self.table.commit_changes();
+    }
+
+    /// Adds or subtracts `purchase`. A copy of the draw would cost more than the rest of a purchase.
+    fn change_counts(&mut self, id: DrawId, purchase: Purchase, combine: fn(u32, u32) -> u32) {
+        self.table.edit_row_in_place(id.0, |row| {
+            let record = &mut Arc::make_mut(row.as_mut().expect("the draw is active")).record;
+            record.ticket_count = combine(record.ticket_count, purchase.ticket_count);
+            record.purchase_count = combine(record.purchase_count, 1);
+        });
     }
 
     fn find_first_draw(&self, queue: Queue, max_key: u64) -> Option<(DrawId, Arc<StoredDraw>)> {

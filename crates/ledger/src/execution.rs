@@ -3,8 +3,9 @@
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
-    AccountId, Amount, BlockResults, ChainId, Created, Draw, DrawStatus, Failure, Height, Outcome,
-    Parameters, Prize, Receipt, Transaction, TransactionBody, ValidatorRegistry,
+    AccountId, Amount, BlockResults, ChainId, Created, Draw, DrawStatus, Failure, Height,
+    Operation, Outcome, Parameters, Prize, Receipt, Transaction, TransactionBody,
+    ValidatorRegistry,
 };
 
 use crate::admission::Offer;
@@ -12,6 +13,9 @@ use crate::closing::{ClosingBudget, Queue};
 use crate::draws::compute_proceeds;
 use crate::prices::{BlockFees, compute_prices};
 use crate::{Ledger, Refusal};
+
+/// Number of transactions whose records are loaded into the processor's cache together.
+const PREFETCH_LENGTH: usize = 128;
 
 /// Everything besides its transactions that determines a block's effect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -83,9 +87,16 @@ impl Ledger {
 
         let (cancellation_budget, created_bytes, fees) = Default::default();
         let mut scope = BlockScope { context, registry, cancellation_budget, created_bytes, fees };
-        results.receipts = transactions
-            .filter_map(|transaction| self.execute_transaction(&mut scope, &transaction.body))
-            .collect();
+        let transactions = Vec::from_iter(transactions);
+        self.accounts.reserve_rows(transactions.len() / 2);
+        self.items.reserve_rows(transactions.len() / 4);
+        results.receipts.reserve_exact(transactions.len());
+        for transactions in transactions.chunks(PREFETCH_LENGTH) {
+            self.prefetch_records(transactions);
+            for Transaction { body, .. } in transactions {
+                results.receipts.extend(self.execute_transaction(&mut scope, body));
+            }
+        }
 
         self.draws.apply_events(&mut results);
         self.draws.close_draws((Queue::SoldOut, 0), &mut sold_out_budget, &mut results);
@@ -132,6 +143,24 @@ impl Ledger {
         self.accounts.commit_changes();
         self.items.commit_changes();
         self.draws.commit_changes();
+    }
+
+    fn prefetch_records(&self, transactions: &[&Transaction]) {
+        let [mut accounts, mut items] =
+            [2, 1].map(|count| Vec::with_capacity(count * PREFETCH_LENGTH));
+        for Transaction { body, .. } in transactions {
+            accounts.push(body.sender.0.into());
+            match body.operation {
+                Operation::Transfer { recipient, .. } => accounts.push(recipient.0.into()),
+                Operation::TransferItem { item, .. }
+                | Operation::ListItem { item, .. }
+                | Operation::CancelListing { item }
+                | Operation::BuyItem { item, .. } => items.push(item.0),
+                _ => {}
+            }
+        }
+        self.accounts.prefetch_rows(&accounts);
+        self.items.prefetch_rows(&items);
     }
 
     /// Returns the receipt, or `None` for a no-op.
@@ -219,18 +248,39 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use dervanta_crypto::Ed25519PublicKey;
-    use dervanta_types::{Account, Item, ItemId};
+    use dervanta_types::{Account, DrawId, DrawTerms, Item, ItemId, Purchase};
 
     use super::*;
     use crate::LedgerBuilder;
 
     const FAILURE: Result<(), Failure> = Err(Failure::SoldOut);
 
-    /// Creates an account with a key and a balance of `value`, and gives it a new item.
+    /// Creates an account with a key and a balance of `value`, and gives it a new item and a
+    /// ticket of draw 0.
     fn write_records(ledger: &mut Ledger, value: u8) -> Result<(), Failure> {
         let account = Account::new(Ed25519PublicKey([value; 32]), Amount(0));
         let account = AccountId(ledger.accounts.push_record(account)? as u32);
         ledger.accounts.transfer_coins(AccountId(0), account, Amount(value.into()))?;
+        ledger.draws.open_draw(Draw {
+            creator: account,
+            terms: DrawTerms {
+                name: String::new(),
+                ticket_price: Amount(0),
+                ticket_cap: 9,
+                close_time_ms: 9,
+                prizes: vec![Prize::Coins(Amount(0))],
+            },
+            ticket_count: 0,
+            purchase_count: 0,
+            ticket_list_hash: Hash::ZERO,
+            status: DrawStatus::Open,
+            ticket_list_format: Default::default(),
+            status_height: Height(0),
+            open_time_ms: 0,
+            deposit: Amount(0),
+            rules: Vec::new(),
+        })?;
+        ledger.draws.add_purchase(DrawId(0), Purchase { buyer: account, ticket_count: 1 });
         let item = ItemId(ledger.items.push_record(Item::new(AccountId(0), value.to_string()))?);
         ledger.items.edit_owned_item(item, AccountId(0), |row| row.set_owner(account, AccountId(0)))
     }
@@ -253,8 +303,10 @@ mod tests {
             write_records(ledger, 4)
         });
         assert_eq!(result, Ok(()));
-        ledger.commit_changes();
-        expected.commit_changes();
+        for ledger in [&mut ledger, &mut expected] {
+            ledger.draws.apply_events(&mut BlockResults::default());
+            ledger.commit_changes();
+        }
         assert_eq!(ledger.get_summary(), expected.get_summary());
     }
 }

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use string_interner::backend::StringBackend;
 use string_interner::{DefaultSymbol, StringInterner, Symbol};
 
-use crate::leaf_array::ByteStrings;
 use crate::table::{Layout, Table};
+use crate::tree::ByteStrings;
 
 /// The dictionary never drops a name, so it is bounded. Further names are stored with their items.
 const MAX_INTERNED_NAME_COUNT: usize = 1 << 17;
@@ -171,6 +171,12 @@ impl Layout for ItemLayout {
             (row, bytes) = postcard::take_from_bytes(bytes).ok()?;
             Some(row.into())
         })
+    }
+
+    fn prefetch_leaf(leaf: &[u8]) {
+        std::hint::black_box(
+            [leaf.first(), leaf.get(leaf.len() / 2), leaf.last()].map(|byte| byte.copied()),
+        );
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use dervanta_crypto::Ed25519PublicKey;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
     Account, AccountId, Amount, BondTotals, Draw, DrawId, Height, Item, ItemId, LedgerSummary,
@@ -64,6 +65,12 @@ impl Ledger {
     /// Returns the account `id`, if it exists.
     pub fn get_account(&self, id: AccountId) -> Option<Account> {
         self.accounts.get_account(id)
+    }
+
+    /// Returns the key of the account `id`, in less time than [`Self::get_account`].
+    pub fn get_public_key(&self, id: AccountId) -> Option<Ed25519PublicKey> {
+        self.accounts.check_existence(id).ok()?;
+        Some(self.accounts.get_layout().get_key(id.to_index()))
     }
 
     /// Returns the item `id`, if it was ever minted. A burned one equals [`Item::BURNED`].

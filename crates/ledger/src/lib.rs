@@ -12,7 +12,6 @@ mod draws;
 mod execution;
 mod invariants;
 mod items;
-mod leaf_array;
 mod ledger;
 mod operations;
 mod prices;

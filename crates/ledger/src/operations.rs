@@ -160,8 +160,9 @@ impl Ledger {
         purchase: Purchase,
         context: &BlockContext,
     ) -> Result<Created, Failure> {
-        let draw = &self.draws.get_draw(id)?.record;
-        let remaining_count = draw.count_remaining_tickets();
+        let stored_draw = self.draws.get_draw(id)?;
+        let draw = &stored_draw.record;
+        let (first_ticket, remaining_count) = (draw.ticket_count, draw.count_remaining_tickets());
         if !is_on_sale(draw, context) && remaining_count > 0 {
             return Err(Failure::DrawNotOpen);
         }
@@ -169,8 +170,10 @@ impl Ledger {
             return Err(Failure::SoldOut);
         }
         self.debit_cost(purchase.buyer, compute_ticket_cost(&draw.terms, purchase.ticket_count))?;
+        // A second reference would make the write copy the draw.
+        drop(stored_draw);
         self.draws.add_purchase(id, purchase);
-        Ok(Created::Tickets { first_ticket: draw.ticket_count })
+        Ok(Created::Tickets { first_ticket })
     }
 
     fn cancel_draw(

@@ -4,13 +4,14 @@
 //! tree. A bucket is a list of immutable sorted runs. A block appends one run to each bucket that it
 //! changes, and so hashes only its own IDs.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dervanta_crypto::merkle::hash_leaf;
 use dervanta_crypto::{Hash, hash_parts};
 use dervanta_types::encoding::encode;
 use dervanta_types::{BlockResults, Height, TransactionId};
+use foldhash::HashSet;
 
 use crate::tree::{FANOUT, LeafUpdate, MAX_LEAF_COUNT, Tree};
 
@@ -197,13 +198,14 @@ impl ReplaySet {
 
     /// Applies `edit` to the bucket of each of the ascending `expiries`.
     pub fn edit_buckets(&mut self, expiries: &[u64], mut edit: impl FnMut(&mut Bucket)) {
-        self.buckets.update_leaves(expiries, |_, previous_bucket| {
-            let mut bucket = previous_bucket.clone();
+        let updates = Vec::from_iter(expiries.iter().map(|&expiry| {
+            let mut bucket = self.buckets.get_leaf(expiry).cloned().unwrap_or_default();
+            self.id_count -= bucket.count_ids() as u64;
             edit(&mut bucket);
             self.id_count += bucket.count_ids() as u64;
-            self.id_count -= previous_bucket.count_ids() as u64;
-            LeafUpdate { hash: hash_leaf(&bucket.encode_leaf()), value: bucket }
-        });
+            (expiry, LeafUpdate { hash: hash_leaf(&bucket.encode_leaf()), value: bucket })
+        }));
+        self.buckets.set_leaves(updates);
     }
 }
 

@@ -1,14 +1,19 @@
 //! A table of records: a write set over a copy-on-write Merkle tree.
 
+use std::sync::Arc;
+
 use dervanta_crypto::Hash;
-use dervanta_crypto::merkle::{MerkleRoot, hash_leaf};
+use dervanta_crypto::merkle::{MerkleRoot, hash_leaves};
 use dervanta_types::encoding::{append_encoding, decode};
 use dervanta_types::{Failure, LeafProof, Record, RecordProof};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use crate::leaf_array::LeafArray;
-use crate::tree::{EMPTY_LEAF, LeafUpdate, MAX_LEAF_COUNT, Tree};
+use crate::tree::{Children, EMPTY_LEAF, LeafArray, LeafUpdate, MAX_LEAF_COUNT, NodePool, Tree};
 use crate::write_set::{Extent, WriteSet};
+
+/// Number of leaves that are committed together. Their nodes stay in the processor's cache meanwhile.
+const COMMIT_BATCH_LENGTH: usize = 256;
 
 type Leaf<L> = <<L as Layout>::Leaves as LeafArray>::Leaf;
 
@@ -36,6 +41,12 @@ pub(crate) trait Layout: Clone + Default {
 
     /// Returns the rows of `leaf`. It may omit or add default rows at the end.
     fn unpack_leaf(leaf: &Leaf<Self>) -> impl Iterator<Item = Self::Row>;
+
+    /// Reads from each cache line of `leaf`.
+    fn prefetch_leaf(_leaf: &Leaf<Self>) {}
+
+    /// Reads from each further cache line that the encoding of the leaf at `leaf_index` needs.
+    fn prefetch_encoding(&self, _leaf_index: u64) {}
 }
 
 /// Rows and counts include the write set. Roots, proofs and iteration cover only the tree.
@@ -45,6 +56,8 @@ pub(crate) struct Table<L: Layout> {
     tree: Tree<L::Leaves>,
     write_set: WriteSet<L::Row>,
     extent: Extent,
+    /// Shared by all clones.
+    pool: Arc<Mutex<NodePool<Children<L::Leaves>>>>,
 }
 
 impl<L: Layout> Table<L> {
@@ -79,12 +92,15 @@ impl<L: Layout> Table<L> {
     /// Returns the row at `index`, if that ID has been assigned.
     pub fn get_row(&self, index: impl Into<u64>) -> Option<L::Row> {
         let index = index.into();
-        let find_committed_row = || {
-            let leaf = self.tree.get_leaf(index / Self::ROWS_PER_LEAF)?;
-            L::unpack_leaf(leaf).nth((index % Self::ROWS_PER_LEAF) as usize)
-        };
-        let find_row = || self.write_set.get_row(index).cloned().or_else(find_committed_row);
-        (index < self.extent.row_count).then(|| find_row().unwrap_or_default())
+        (index < self.extent.row_count).then(|| match self.write_set.get_row(index) {
+            Some(row) => row.clone(),
+            None => Self::load_row(&self.tree, index),
+        })
+    }
+
+    /// Loads the rows at `indices` into the processor's cache.
+    pub fn prefetch_rows(&self, indices: &[u64]) {
+        self.prefetch_leaves(indices.iter().map(|index| index / Self::ROWS_PER_LEAF));
     }
 
     /// Returns the rows with their indices, except for most removed ones.
@@ -97,13 +113,18 @@ impl<L: Layout> Table<L> {
 
     /// Applies `edit` to the row at the assigned `index`.
     pub fn edit_row<T>(&mut self, index: impl Into<u64>, edit: impl FnOnce(&mut L::Row) -> T) -> T {
-        let index = index.into();
-        let mut row = self.get_row(index).expect("index is below row_count");
-        self.extent.state_bytes -= self.layout.measure_row(&row);
-        let result = edit(&mut row);
-        self.extent.state_bytes += self.layout.measure_row(&row);
-        self.write_set.set_row(index, row);
-        result
+        self.write_row(index.into(), true, edit)
+    }
+
+    /// Performs [`Self::edit_row`] without copying the row. To discard the enclosing write set, the
+    /// caller first reverts the change.
+    pub fn edit_row_in_place(&mut self, index: u64, edit: impl FnOnce(&mut L::Row)) {
+        self.write_row(index, false, edit);
+    }
+
+    /// Prepares for writes to `row_count` rows.
+    pub fn reserve_rows(&mut self, row_count: usize) {
+        self.write_set.reserve_rows(row_count);
     }
 
     /// Returns the index that the next record will have, unless the table is full.
@@ -116,7 +137,7 @@ impl<L: Layout> Table<L> {
     pub fn push_record(&mut self, record: L::Record) -> Result<u64, Failure> {
         let index = self.get_next_index()?;
         let row = self.add_record(index, record);
-        self.write_set.set_row(index, row);
+        self.write_set.edit_row(index, true, || row);
         self.extent.row_count += 1;
         Ok(index)
     }
@@ -136,21 +157,29 @@ impl<L: Layout> Table<L> {
             writes.iter().map(|(index, _)| index / Self::ROWS_PER_LEAF).collect();
         leaf_indices.dedup();
         let mut writes = writes.into_iter().peekable();
-        let (mut rows, mut bytes) = (Vec::new(), Vec::new());
-        let mut tree = std::mem::take(&mut self.tree);
-        tree.update_leaves(&leaf_indices, |leaf_index, leaf| {
-            rows.clear();
-            rows.extend(self.iter_leaf_rows(leaf_index, leaf));
-            let is_in_leaf = |write: &(u64, _)| write.0 / Self::ROWS_PER_LEAF == leaf_index;
-            while let Some((index, row)) = writes.next_if(is_in_leaf) {
-                rows[(index % Self::ROWS_PER_LEAF) as usize] = row;
-            }
-            bytes.clear();
-            self.encode_rows(leaf_index, &rows, &mut bytes);
-            let value = if bytes == EMPTY_LEAF { Default::default() } else { L::pack_leaf(&rows) };
-            LeafUpdate { value, hash: hash_leaf(&bytes) }
-        });
-        self.tree = tree;
+        let (mut rows, mut values, mut pool) = (Vec::new(), Vec::new(), self.pool.lock());
+        for leaf_indices in leaf_indices.chunks(COMMIT_BATCH_LENGTH) {
+            let leaves = self.prefetch_leaves(leaf_indices.iter().copied());
+            leaf_indices.iter().for_each(|&index| self.layout.prefetch_encoding(index));
+            let hashes = hash_leaves(leaves, |(leaf_index, leaf), buffer| {
+                rows.clear();
+                rows.extend(leaf.into_iter().flat_map(L::unpack_leaf));
+                rows.resize_with(self.count_leaf_rows(leaf_index), L::Row::default);
+                let is_in_leaf = |write: &(u64, _)| write.0 / Self::ROWS_PER_LEAF == leaf_index;
+                while let Some((index, row)) = writes.next_if(is_in_leaf) {
+                    rows[(index % Self::ROWS_PER_LEAF) as usize] = row;
+                }
+                let start = buffer.len();
+                self.encode_rows(leaf_index, &rows, buffer);
+                let is_empty = &buffer[start..] == EMPTY_LEAF;
+                values.push(if is_empty { Default::default() } else { L::pack_leaf(&rows) });
+            });
+            let updates =
+                values.drain(..).zip(hashes).map(|(value, hash)| LeafUpdate { value, hash });
+            pool.prefetch_candidates(leaf_indices.len());
+            self.tree.set_leaves_with_pool(leaf_indices.iter().copied().zip(updates), &mut pool);
+        }
+        pool.finish_update();
     }
 
     /// Fills empty leaves, each given by its index, its hash and all of its records, ascending.
@@ -189,6 +218,32 @@ impl<L: Layout> Table<L> {
             leaf: records.unwrap_or_default(),
             path: self.tree.prove_leaf(leaf_index)?,
         })
+    }
+
+    fn prefetch_leaves(&self, indices: impl Iterator<Item = u64>) -> Vec<(u64, Option<&Leaf<L>>)> {
+        let leaves = self.tree.gather_leaves(indices);
+        leaves.iter().filter_map(|&(_, leaf)| leaf).for_each(L::prefetch_leaf);
+        leaves
+    }
+
+    fn load_row(tree: &Tree<L::Leaves>, index: u64) -> L::Row {
+        let offset = (index % Self::ROWS_PER_LEAF) as usize;
+        let leaf = tree.get_leaf(index / Self::ROWS_PER_LEAF);
+        leaf.and_then(|leaf| L::unpack_leaf(leaf).nth(offset)).unwrap_or_default()
+    }
+
+    fn write_row<T>(
+        &mut self,
+        index: u64,
+        is_logged: bool,
+        edit: impl FnOnce(&mut L::Row) -> T,
+    ) -> T {
+        assert!(index < self.extent.row_count, "index {index} has not been assigned");
+        let row = self.write_set.edit_row(index, is_logged, || Self::load_row(&self.tree, index));
+        self.extent.state_bytes -= self.layout.measure_row(row);
+        let result = edit(row);
+        self.extent.state_bytes += self.layout.measure_row(row);
+        result
     }
 
     fn add_record(&mut self, index: u64, record: L::Record) -> L::Row {

@@ -3,7 +3,9 @@
 //! A block has the outermost set. An inner set either merges into the enclosing one or is
 //! discarded. All sets share one map, so a read takes one lookup at any depth.
 
-use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
+use foldhash::HashMap;
 
 /// The size of a table.
 #[derive(Clone, Copy, Default)]
@@ -25,20 +27,37 @@ pub(crate) struct WriteSet<Row> {
 
 impl<Row> Default for WriteSet<Row> {
     fn default() -> Self {
-        Self { rows: HashMap::new(), undo_log: Vec::new(), savepoints: Vec::new() }
+        Self { rows: HashMap::default(), undo_log: Vec::new(), savepoints: Vec::new() }
     }
 }
 
-impl<Row> WriteSet<Row> {
+impl<Row: Clone> WriteSet<Row> {
+    pub fn reserve_rows(&mut self, row_count: usize) {
+        self.rows.reserve(row_count);
+    }
+
     pub fn get_row(&self, index: u64) -> Option<&Row> {
         self.rows.get(&index)
     }
 
-    pub fn set_row(&mut self, index: u64, row: Row) {
-        let previous_row = self.rows.insert(index, row);
-        if !self.savepoints.is_empty() {
+    /// Returns the row at `index` for modification. `load_row` supplies one that is not written yet.
+    ///
+    /// Unless `is_logged`, discarding an inner set does not undo the change, and the caller must.
+    pub fn edit_row(
+        &mut self,
+        index: u64,
+        is_logged: bool,
+        load_row: impl FnOnce() -> Row,
+    ) -> &mut Row {
+        let entry = self.rows.entry(index);
+        if is_logged && !self.savepoints.is_empty() {
+            let previous_row = match &entry {
+                Entry::Occupied(entry) => Some(entry.get().clone()),
+                Entry::Vacant(_) => None,
+            };
             self.undo_log.push((index, previous_row));
         }
+        entry.or_insert_with(load_row)
     }
 
     /// Starts an inner set of a table that has `extent`.

@@ -1,10 +1,11 @@
 //! The results of executing a block.
 
 use dervanta_crypto::Hash;
-use dervanta_crypto::merkle::MerkleTree;
+use dervanta_crypto::merkle::{MerkleTree, hash_leaf, hash_leaves};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::encoding::append_encoding;
 use crate::{
     AccountId, Amount, DrawId, DrawRecord, DrawStatus, Height, ItemId, Purchase, TransactionId,
     ValidatorId, hash_leaf_value,
@@ -122,11 +123,19 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// Returns the hash of the receipt's leaf. A leaf of version 1 ends with the outcome.
+    /// Returns the hash of the receipt's leaf.
     pub fn compute_leaf_hash(&self) -> Hash {
-        match self.fee {
-            Some(_) => hash_leaf_value(self),
-            None => hash_leaf_value(&(self.transaction_id, self.outcome)),
+        let mut bytes = Vec::with_capacity(64);
+        self.encode_leaf(&mut bytes);
+        hash_leaf(&bytes)
+    }
+
+    /// A leaf of version 1 ends with the outcome.
+    fn encode_leaf(&self, buffer: &mut Vec<u8>) {
+        buffer.extend_from_slice(&self.transaction_id.0);
+        append_encoding(&self.outcome, buffer);
+        if self.fee.is_some() {
+            append_encoding(&self.fee, buffer);
         }
     }
 }
@@ -180,7 +189,7 @@ impl BlockResults {
 
     /// Builds the tree over the receipts.
     pub fn build_receipt_tree(&self) -> MerkleTree {
-        MerkleTree::from_leaves(self.receipts.iter().map(Receipt::compute_leaf_hash))
+        MerkleTree::from_leaves(hash_leaves(&self.receipts, Receipt::encode_leaf))
     }
 
     /// Builds the tree over the finished draws.
@@ -190,6 +199,6 @@ impl BlockResults {
 
     /// Builds the tree over the retired IDs.
     pub fn build_retired_tree(&self) -> MerkleTree {
-        MerkleTree::from_leaves(self.retired_ids.iter().map(hash_leaf_value))
+        MerkleTree::from_leaves(hash_leaves(&self.retired_ids, |id, buffer| buffer.extend(id.0)))
     }
 }

@@ -3,8 +3,8 @@
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
 use dervanta_ledger::{Ledger, LedgerBuilder};
 use dervanta_types::{
-    Account, AccountId, Amount, DrawId, DrawTerms, Height, Item, ItemId, Operation, Owner,
-    Parameters, Prize, SALT_BIT_COUNT, Transaction, TransactionBody, TransactionExtension,
+    Account, AccountId, Amount, DrawId, DrawTerms, Height, Item, ItemId, Operation, Parameters,
+    Prize, SALT_BIT_COUNT, Transaction, TransactionBody, TransactionExtension,
     get_first_listing_sequence,
 };
 use rand::{RngExt, SeedableRng};
@@ -93,12 +93,13 @@ impl Workload {
         let account = self.sample_account();
         let item = ItemId(self.rng.random_range(0..ITEM_COUNT));
         let price = Amount(self.rng.random_range(1..10_000));
-        let Some(Owner::Account(owner)) = ledger.get_item(item).map(|item| item.owner) else {
-            unreachable!("no draw of this workload has an item prize");
+        let get_owner = || {
+            let owner = ledger.get_item(item).and_then(|item| item.owner.get_account());
+            owner.expect("no draw of this workload has an item prize")
         };
         match self.rng.random_range(0..10) {
             0 => (account, Operation::Transfer { recipient: self.sample_account(), amount: price }),
-            1 => (owner, Operation::TransferItem { item, recipient: account }),
+            1 => (get_owner(), Operation::TransferItem { item, recipient: account }),
             2 | 3 if self.listings.len() > 10_000 => {
                 let index = self.rng.random_range(0..self.listings.len());
                 let (item, price) = self.listings.swap_remove(index);
@@ -106,7 +107,7 @@ impl Workload {
             }
             2 | 3 => {
                 self.listings.push((item, price));
-                (owner, Operation::ListItem { item, price })
+                (get_owner(), Operation::ListItem { item, price })
             }
             _ => {
                 let ticket_count = self.rng.random_range(1..=5);

@@ -12,8 +12,7 @@ use dervanta_types::encoding::{DecodeError, append_encoding, decode};
 use serde::de::DeserializeOwned;
 
 use super::{SnapshotError, require_match};
-use crate::leaf_array::LeafArray;
-use crate::tree::{EMPTY_LEAF, Span, Tree, combine_hashes, get_empty_hash};
+use crate::tree::{EMPTY_LEAF, LeafArray, Span, Tree, combine_hashes, get_empty_hash};
 
 /// The level of a node with 256 leaves.
 const FRAME_LEVEL: usize = 2;

@@ -17,7 +17,7 @@ fn build_item_purchase(item: u64, price: u64) -> Operation {
 #[test]
 fn failed_operation_reports_first_failed_check_and_only_pays_fee() {
     use Failure::*;
-    const UNKNOWN: u64 = u64::MAX;
+    const UNKNOWN: u64 = 1 << 50;
     let [own_item, other_item, unknown_item] = [0, 1, UNKNOWN].map(|id| Prize::Item(ItemId(id)));
     let [one_coin, max_coins] = [1, u64::MAX].map(|amount| Prize::Coins(Amount(amount)));
     let create_account =

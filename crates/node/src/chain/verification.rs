@@ -129,7 +129,7 @@ fn get_signer_key(state: &ChainState, entry: &Entry) -> Option<Ed25519PublicKey>
     match entry {
         Entry::Account(Transaction { body, .. }) => {
             body.check_form().ok()?;
-            Some(state.ledger.get_account(body.sender)?.public_key)
+            state.ledger.get_public_key(body.sender)
         }
         Entry::Validator(transaction) => {
             Some(state.membership.get_validator(transaction.body.validator)?.identity_key)

@@ -1,0 +1,104 @@
+//! The hashes within the nodes of a tree.
+
+use std::sync::LazyLock;
+
+use dervanta_crypto::Hash;
+use dervanta_crypto::merkle::{hash_children, hash_leaf, hash_pairs};
+
+use super::span::{Changes, FANOUT, MAX_LEVEL, Span, split_changes};
+
+/// A node also stores the hash of each group of this many children, so one change takes six hashes.
+const GROUP_LENGTH: usize = 4;
+/// The encoding of an empty leaf: an empty list.
+pub(crate) const EMPTY_LEAF: &[u8] = &[0];
+
+/// Returns the hash of a full node of `level` whose leaves are all empty.
+pub(crate) fn get_empty_hash(level: usize) -> Hash {
+    static HASHES: LazyLock<Vec<Hash>> = LazyLock::new(|| {
+        let hash_parent = |hash: &Hash| Some(combine_hashes(&[*hash; FANOUT]));
+        std::iter::successors(Some(hash_leaf(EMPTY_LEAF)), hash_parent)
+            .take(MAX_LEVEL + 1)
+            .collect()
+    });
+    HASHES[level]
+}
+
+/// Returns the root of the binary tree over `hashes`, which is not empty.
+pub(crate) fn combine_hashes(hashes: &[Hash]) -> Hash {
+    if let [hash] = hashes {
+        return *hash;
+    }
+    let (left, right) = hashes.split_at(hashes.len().next_power_of_two() / 2);
+    hash_children(&combine_hashes(left), &combine_hashes(right))
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct ChildHashes {
+    pub(super) children: [Hash; FANOUT],
+    groups: [Hash; FANOUT / GROUP_LENGTH],
+}
+
+impl ChildHashes {
+    pub(super) fn create_empty(child_level: usize) -> Self {
+        let children = [get_empty_hash(child_level); FANOUT];
+        Self { children, groups: [combine_hashes(&children[..GROUP_LENGTH]); _] }
+    }
+
+    fn get_group(&self, span: Span, group_index: usize) -> &[Hash] {
+        let start = group_index * GROUP_LENGTH;
+        &self.children[start..span.count_children().min(start + GROUP_LENGTH)]
+    }
+
+    fn get_group_hashes(&self, span: Span) -> &[Hash] {
+        &self.groups[..span.count_children().div_ceil(GROUP_LENGTH)]
+    }
+
+    /// Appends the siblings of `leaf_index` within the node at `span`, from the top down.
+    pub(super) fn append_siblings(&self, span: Span, leaf_index: u64, siblings: &mut Vec<Hash>) {
+        let child = span.find_child(leaf_index);
+        for (hashes, index) in [
+            (self.get_group_hashes(span), child / GROUP_LENGTH),
+            (self.get_group(span, child / GROUP_LENGTH), child % GROUP_LENGTH),
+        ] {
+            siblings.extend(hashes.chunks(2).nth((index / 2) ^ 1).map(combine_hashes));
+            siblings.extend(hashes.get(index ^ 1));
+        }
+    }
+}
+
+/// Stores `child_hashes` for the changed children of `nodes`, and returns the new hash of each node.
+pub(super) fn hash_level(
+    child_hashes: Vec<Hash>,
+    mut nodes: Vec<(&mut ChildHashes, Changes)>,
+) -> Vec<Hash> {
+    let (mut child_hashes, mut groups) = (child_hashes.into_iter(), Vec::new());
+    for (node_index, (hashes, changes)) in nodes.iter_mut().enumerate() {
+        for ((child, _), hash) in split_changes(*changes).zip(&mut child_hashes) {
+            hashes.children[child] = hash;
+            groups.push((node_index, child / GROUP_LENGTH));
+        }
+    }
+    groups.dedup();
+    let group_hashes = combine_groups(groups.iter().map(|&(node_index, group_index)| {
+        let (hashes, (span, _)) = &nodes[node_index];
+        hashes.get_group(*span, group_index)
+    }));
+    for ((node_index, group_index), hash) in groups.into_iter().zip(group_hashes) {
+        nodes[node_index].0.groups[group_index] = hash;
+    }
+    combine_groups(nodes.iter().map(|(hashes, (span, _))| hashes.get_group_hashes(*span)))
+}
+
+/// Returns [`combine_hashes`] of each of `groups`, which have at most [`GROUP_LENGTH`] hashes.
+fn combine_groups<'a>(groups: impl Iterator<Item = &'a [Hash]> + Clone) -> Vec<Hash> {
+    let halves = combine_pairs(groups.clone().flat_map(|group| group.chunks(2)));
+    combine_pairs(
+        groups.scan(halves.as_slice(), |halves, group| halves.split_off(..group.len().div_ceil(2))),
+    )
+}
+
+/// Returns [`combine_hashes`] of each of `lists`, which have one or two hashes.
+fn combine_pairs<'a>(lists: impl Iterator<Item = &'a [Hash]> + Clone) -> Vec<Hash> {
+    let mut parents = hash_pairs(lists.clone().filter_map(<[Hash]>::as_array)).into_iter();
+    lists.filter_map(|list| if let [hash] = list { Some(*hash) } else { parents.next() }).collect()
+}

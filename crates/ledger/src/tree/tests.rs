@@ -1,0 +1,78 @@
+use std::collections::BTreeMap;
+
+use dervanta_crypto::merkle::{MerkleTree, hash_leaf};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::span::count_leaves;
+use super::*;
+
+/// The value 0 has the encoding of an empty leaf.
+fn set_values(tree: &mut Tree<[u8; FANOUT]>, values: impl IntoIterator<Item = (u64, u8)>) {
+    let build_update = |value| LeafUpdate { value, hash: hash_leaf(&[value]) };
+    tree.set_leaves(values.into_iter().map(|(index, value)| (index, build_update(value))));
+}
+
+fn assert_matches_plain_tree(tree: &Tree<[u8; FANOUT]>, values: &[u8]) {
+    let expected = MerkleTree::from_leaves(values.iter().map(|&value| hash_leaf(&[value])));
+    assert_eq!(tree.get_root(), expected.get_root());
+    for index in 0..=values.len() {
+        assert_eq!(tree.prove_leaf(index as u64), expected.prove_leaf(index));
+        assert_eq!(tree.get_leaf(index as u64).unwrap_or(&0), values.get(index).unwrap_or(&0));
+    }
+    let is_present = |leaf: &(u64, &u8)| *leaf.1 != 0;
+    assert!(tree.iter_leaves(0).filter(is_present).eq((0..).zip(values).filter(is_present)));
+}
+
+fn count_unshared_nodes(node: &Node<[u8; FANOUT]>) -> usize {
+    match node {
+        Node::Leaves(children) if Arc::strong_count(children) == 1 => 1,
+        Node::Branches(children) if Arc::strong_count(children) == 1 => {
+            1 + children.values.iter().map(count_unshared_nodes).sum::<usize>()
+        }
+        _ => 0,
+    }
+}
+
+#[test]
+fn every_version_matches_a_plain_tree() {
+    for seed in 0..8 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let (mut tree, mut values, mut versions) = (Tree::default(), Vec::new(), Vec::new());
+        for _ in 0..30 {
+            let length = values.len() as u64;
+            let start = rng.random_range(0..=length);
+            let mut changes = BTreeMap::from([(rng.random_range(0..=length), rng.random())]);
+            changes.extend((start..start + rng.random_range(0..70)).map(|index| (index, 0)));
+            changes.extend((length..length + seed).map(|index| (index, 1)));
+            for (&index, &value) in &changes {
+                values.resize(values.len().max(index as usize + 1), 0);
+                values[index as usize] = value;
+            }
+            set_values(&mut tree, changes);
+            versions.push((tree.clone(), values.clone()));
+        }
+        versions.iter().for_each(|(tree, values)| assert_matches_plain_tree(tree, values));
+    }
+}
+
+#[test]
+fn creates_any_number_of_empty_leaves() {
+    for leaf_count in 0..300 {
+        let tree = Tree::with_empty_leaves(leaf_count as u64);
+        assert_matches_plain_tree(&tree, &vec![0; leaf_count]);
+    }
+}
+
+#[test]
+fn copies_one_path_for_an_update_and_frees_empty_subtrees() {
+    let mut tree = Tree::default();
+    set_values(&mut tree, (0..count_leaves(4)).map(|index| (index, 1)));
+    let original = tree.clone();
+    set_values(&mut tree, [(77, 2)]);
+    assert_eq!(count_unshared_nodes(&tree.node), 4);
+
+    drop(original);
+    set_values(&mut tree, (1..count_leaves(4)).map(|index| (index, 0)));
+    assert_eq!(count_unshared_nodes(&tree.node), 4);
+}
