@@ -90,3 +90,51 @@ The `liars` schedule on 100 processes then had a p99 of 22.8 s, against 12.8 s b
   node that the client tries in its place.
 - The budget belongs to one client. Many independent clients are limited only by the widths and the doubling
   timeout: by reasoning, 5 submissions of a transaction in a 40 s pause, against 6 before.
+
+# Widening by time alone
+
+This replaced the due block, the preferred nodes and the token budget above.
+
+## Problem
+
+Those rules need history. A new player has no preferred node and no other receipt, and learned of a dropped transaction
+only a round and two seconds later. With short rounds that is several times the whole latency.
+
+Lanes changed the cost of the first rejected option: a node that has seen a transaction in a lane does not forward it.
+
+| Option | Assessment |
+| --- | --- |
+| Five nodes at once | Saves a second when the first node lies, but all five forward every transaction. Not built. |
+| **One node; five after 1 s, or three and then five at 250 ms steps while none accepts** | Chosen. It needs no prediction, clock or shared state. |
+| Ask other nodes whether they have seen the transaction | A liar says yes, and the question costs as much as the submission. |
+
+A node no longer delivers as the sole holder, so the preference had no evidence left, and was deleted.
+
+## Costs
+
+- A healthy send takes five submissions and five polls. To keep five nodes from each sending 128 proofs, a further node is
+  polled for 8 transactions until it is the first to prove one.
+- When lanes stall, all five nodes hold the transaction and retry it. After 40 s of 2 Mbit/s uplinks, forwarding was 70%
+  of the nodes' traffic. The nodes' retries therefore need a budget of their own.
+- A busy client has 384 permits for accepted transactions. At 100 chunks a second, most chunks get fewer than five nodes before
+  their first block. The effect on its p99 with liars was not measured, nor was the old SDK compared with the new on one data path.
+- In a browser each send would hold a connection to every endpoint, so all but two polls to a node share one request.
+
+## Wrong refusals
+
+A node one block behind refused a new account's first payment, and a single endpoint was believed. Comparing the refusal's
+height with the verified one fixes that for the client that created the account, but not for a second process. So a refusal
+must also be repeated a second after the start, which delays every true refusal by that much.
+
+A node answered a wholly refused batch with only the first error, so the client asked again for each transaction. Those 127
+requests outlasted the hedge delay, and a cancelled attempt rules out a refusal: the client reported `unknown`. The node now
+collapses a batch only if all codes are equal, which deleted that code. An entry with enough refusals stops widening, or overlapping
+attempts would postpone its refusal for ever.
+
+## Fewer round trips
+
+One request that submits and waits was considered and not built. The poll reaches the node at most 280 ms after the
+submission, and no receipt exists that early, so it is not on the critical path. The hedge also needs the early acceptance.
+
+Two other round trips are on it. A send now starts at the node of the last read, whose connection is open. Responses above
+8 KiB are compressed, so that more proofs fit a new connection's first window. Neither gain in latency was measured.

@@ -1,7 +1,7 @@
 //! Compression of large responses.
 //!
 //! The proofs of one block repeat its history entry and their upper siblings. Without compression,
-//! six of them exceed a new connection's first TCP window, which costs the client a round trip.
+//! a few of them exceed a new connection's first TCP window, which costs the client a round trip.
 
 use std::sync::Arc;
 
