@@ -15,9 +15,10 @@ import tempfile
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-# The two slowest scenarios take most of the time, and no mutation needs them.
+# The slowest scenarios take most of the time, and no mutation needs them.
 TEST_COMMAND = shlex.split(
     "cargo test -p dervanta-simulator --test simulator -- --skip long_pause --skip group_of_400"
+    " --skip studies --skip receipts_arrive"
 )
 
 # Name: (file in crates/consensus/src, original text, replacement).
