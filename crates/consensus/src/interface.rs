@@ -113,7 +113,7 @@ pub enum Action {
     Lane(LaneRequest),
     /// Runs [`CombineJob::combine_shares`], which takes milliseconds to a second.
     CombineShares(CombineJob),
-    /// Executes a notarized block on a private copy of the state, so that [`Action::Execute`] only
+    /// Executes the likely block on a private copy of the state, so that [`Action::Execute`] only
     /// has to store it. The host may ignore it, and must reveal nothing of the result.
     PrepareExecution(Block),
     /// Stores a final block durably and executes it.

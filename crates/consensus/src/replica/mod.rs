@@ -177,7 +177,7 @@ impl Replica {
         self.send_votes();
         self.send_aggregates();
         self.fetch_blocks(&ranking);
-        self.prepare_execution();
+        self.prepare_execution(&ranking);
         self.execute_final_block();
         // The restart fence is renewed until it is final.
         if self.overlay.needs_fence && !self.fence.is_final() && self.round.selection.is_some() {

@@ -56,6 +56,18 @@ fn member_that_signed_a_complete_proposal_never_signs_an_incomplete_one() {
 }
 
 #[test]
+fn complete_block_of_rank_0_is_executed_once_ahead_of_its_notarization() {
+    let (mut host, batches) = start_member();
+    let block_id = propose_batches(&mut host, 0, &batches);
+    let is_execution = |action: &Action| matches!(action, Action::PrepareExecution(_));
+    assert!(host.poll_after(Duration::ZERO).iter().any(is_execution));
+    let notarization =
+        Notarization { height: Height(1), view: View(0), block_id, signature: BEACON };
+    host.deliver_artifact(Artifact::Notarization(notarization));
+    assert!(!host.poll_after(Duration::ZERO).iter().any(is_execution));
+}
+
+#[test]
 fn incomplete_proposal_waits_three_delays() {
     let (mut host, _) = start_member();
     let block_id = propose_batches(&mut host, 0, &[]);

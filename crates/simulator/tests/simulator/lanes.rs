@@ -63,6 +63,7 @@ fn receipts_arrive_in_time_whatever_30_percent_do_in_the_lanes() -> TestResult {
         ("omit-lanes,withhold-batches,subscribe-all", 11),
         ("batches-to-proposer,delay-batches,unfinished-proposal", 12),
         ("batches-to-group,borderline-proposal", 12),
+        ("split-view", 12),
         ("equivocate-batches,invalid-lane-batch", 12),
     ] {
         let report = create_latency_study(20, 6)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dervanta_consensus::{Artifact, Message};
-use dervanta_simulator::{Behaviour, Fault, SimulationConfig};
+use dervanta_simulator::{Behaviour, Fault, MessageClass, SimulationConfig};
 use dervanta_types::View;
 
 use crate::support::*;
@@ -64,5 +64,26 @@ fn three_crashed_ranks_cost_one_network_delay() -> TestResult {
         let tolerance = Duration::from_millis(config.parameters.network_delay_ms * 3 / 2);
         assert!(duration < baseline + tolerance, "seed {seed}: {duration:?} against {baseline:?}");
     }
+    Ok(())
+}
+
+/// An old timestamp would let the block sell tickets of a draw that closed during the pause.
+#[test]
+fn best_ranks_cannot_backdate_the_first_block_after_a_pause() -> TestResult {
+    let (mut simulation, parent_height) = start_network(&SimulationConfig::new(0, 10))?;
+    let height = parent_height.get_next();
+    let ranking = simulation.get_membership().get_ranking(height, View(0));
+    drop_messages(&mut simulation, &[MessageClass::Beacon]);
+    run_to_height(&mut simulation, parent_height)?;
+    simulation.run_for(Duration::from_secs(90))?;
+    for id in &ranking[..3] {
+        simulation.corrupt_node(id.to_index(), [Behaviour::BackdatedProposal].into());
+    }
+    simulation.apply_fault(Fault::HealNetwork);
+    run_to_height(&mut simulation, height)?;
+    let [parent, header] = [parent_height, height]
+        .map(|height| &simulation.get_final_block(height).unwrap().block.header);
+    assert_eq!(header.proposer, ranking[3]);
+    assert!(header.timestamp_ms >= parent.timestamp_ms + 90_000);
     Ok(())
 }
