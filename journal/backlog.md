@@ -1,5 +1,7 @@
 # Draining a backlog
 
+Lanes replaced this design; see [lane-proposals.md](lane-proposals.md).
+
 ## Problem
 
 `dervanta faults --schedule partition-liars --seed 3912008121 --nodes 100 --rate 3000 --wan` requires a receipt for a new transaction within 30 s of the heal. It failed at `13a285c`, on a machine with 32 cores that other jobs overloaded.

@@ -1,5 +1,7 @@
 # Body dissemination
 
+Lanes replaced this design; see [lane-proposals.md](lane-proposals.md).
+
 ## Problem
 
 A proposer publishes a batch every 400 ms, about 80 kB at 3,000 tx/s. The last one is on the critical path: nobody signs the block until it has arrived and is verified. Every node pays for each byte and each message, and 30% of the relays may be faulty.

@@ -1,5 +1,7 @@
 # Streams and turn times
 
+Lanes replaced this design; see [lane-proposals.md](lane-proposals.md).
+
 ## Problem
 
 In threshold relay (Hanke, Movahedi and Williams, arXiv 1805.04548), proposers broadcast whole blocks, and members wait a fixed time before they sign the best. At 3,000 transactions a second, a 5 s block is about 1 MB. Sent after the round ends, it would put transfer and signature checks at every node on the path to finality, while the links were idle during the round. Competing proposers multiply the traffic.
