@@ -223,6 +223,12 @@ describe.concurrent('operations', () => {
     ]);
   });
 
+  test('reports the refusal of each of 1,000 transactions', async () => {
+    const signTransfer = () => seller.signOperation(devnet.chainId, 1_000_000, TRANSFER);
+    const results = await client.sendTransactions(Array.from({ length: 1000 }, signTransfer));
+    expect(results.filter(({ status }) => status === 'refused')).toHaveLength(1000);
+  });
+
   test('names the cause of each transaction in a batch that is refused as a whole', async () => {
     const results = await client.sendTransactions([
       await client.signOperation(Wallet.importSeed('01'.repeat(32), 0).createSigner(), TRANSFER),
