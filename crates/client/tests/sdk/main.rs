@@ -4,6 +4,7 @@ mod checkpoints;
 mod draw_proof;
 mod marketplace;
 mod mock;
+mod quote;
 mod read;
 mod resend;
 mod rotation;

@@ -6,6 +6,7 @@ mod fixture;
 mod formats;
 mod growth;
 mod listings;
+mod migration;
 mod operations;
 mod prices;
 mod properties;
