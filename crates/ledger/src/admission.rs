@@ -73,14 +73,45 @@ impl Ledger {
     ) -> Result<Charge, Refusal> {
         let offer = self.read_offer(parameters, id, &transaction.body)?;
         let fee = offer.check_prices(&self.prices)?;
-        if let Operation::BuyTickets { draw, .. } = transaction.body.operation
-            && let Ok(stored_draw) = self.draws.get_draw(draw)
-            && let close_time_ms = stored_draw.record.terms.close_time_ms
-            && close_time_ms < now_ms.saturating_sub(parameters.get_close_tolerance_ms())
+        // Once the draw has closed, a late purchase can only fail. Its receipt then spares the buyer
+        // the wait for the expiry.
+        if let Some((refusal, true)) =
+            self.find_late_purchase(parameters, &transaction.body, now_ms)
         {
-            return Err(Refusal::DrawClosed { draw, close_time_ms });
+            return Err(refusal);
         }
         Ok(Charge { payer: offer.payer, fee, balance: offer.balance })
+    }
+
+    /// Performs [`Self::check_transaction`] at the node that a client submits to. That node refuses
+    /// every late purchase, and leaves half of the close tolerance for forwarding.
+    pub fn check_submission(
+        &self,
+        parameters: &Parameters,
+        id: &TransactionId,
+        transaction: &Transaction,
+        now_ms: u64,
+    ) -> Result<Charge, Refusal> {
+        let arrival_ms = now_ms.saturating_add(parameters.get_close_tolerance_ms() / 2);
+        match self.find_late_purchase(parameters, &transaction.body, arrival_ms) {
+            Some((refusal, _)) => Err(refusal),
+            None => self.check_transaction(parameters, id, transaction, now_ms),
+        }
+    }
+
+    /// If `body` is a purchase that is late at `time_ms`, returns its refusal and whether a block
+    /// could still apply it.
+    fn find_late_purchase(
+        &self,
+        parameters: &Parameters,
+        body: &TransactionBody,
+        time_ms: u64,
+    ) -> Option<(Refusal, bool)> {
+        let Operation::BuyTickets { draw, .. } = body.operation else { return None };
+        let record = &self.draws.get_draw(draw).ok()?.record;
+        let close_time_ms = record.terms.close_time_ms;
+        (close_time_ms < time_ms.saturating_sub(parameters.get_close_tolerance_ms()))
+            .then(|| (Refusal::DrawClosed { draw, close_time_ms }, record.is_active(parameters, 0)))
     }
 
     /// Returns the offer of `body`, unless it is a no-op in the next block at any price.

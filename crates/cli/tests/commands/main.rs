@@ -103,11 +103,11 @@ fn reports_fees_and_proves_a_burned_item() {
     assert_eq!(fixture.run_json("item burn 0 --memo unused --max-fee 1", 0)["fee"], "1");
     assert_eq!(fixture.run_json("item show 0", 0)["owner"], "burned");
     fixture.run_command("item show 1", 8);
-    for (option, expected_text) in [
-        ("--valid-for 25h".to_owned(), "--valid-for is 450000 rounds"),
-        (format!("--memo {}", "x".repeat(257)), "memo has 257 bytes"),
+    for (option, exit_code, expected_text) in [
+        ("--valid-for 25h".to_owned(), 1, "--valid-for is 450000 rounds"),
+        (format!("--memo {}", "x".repeat(257)), 6, "memo has 257 bytes"),
     ] {
-        let message = fixture.run_command(&format!("transfer 2 1 {option}"), 1).stderr;
+        let message = fixture.run_command(&format!("transfer 2 1 {option}"), exit_code).stderr;
         let message = String::from_utf8(message).unwrap();
         assert!(message.contains(expected_text), "{message}");
     }

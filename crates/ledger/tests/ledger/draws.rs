@@ -117,6 +117,21 @@ fn producer_refuses_and_draw_closes_after_the_tolerance() {
 }
 
 #[test]
+fn purchase_that_missed_the_close_gets_a_failure_receipt_but_is_not_accepted_again() {
+    let mut fixture = create_timed_draw();
+    let purchase = build_transaction(1, 9, 0, build_ticket_purchase(0, 1));
+    let id = purchase.body.compute_id(&CHAIN_ID);
+    let is_accepted = |Fixture { ledger, parameters, .. }: &Fixture, now_ms| {
+        ledger.check_submission(parameters, &id, &purchase, now_ms).is_ok()
+    };
+    assert!(is_accepted(&fixture, 11_500) && !is_accepted(&fixture, 11_501));
+    fixture.execute_block_at(13_000, &[]);
+    assert!(!is_accepted(&fixture, 14_000));
+    assert!(fixture.check_transaction(&purchase, 14_000).is_ok());
+    assert_eq!(fixture.execute_transactions(&[purchase]), [Outcome::Failed(Failure::DrawNotOpen)]);
+}
+
+#[test]
 fn refuses_a_draw_with_more_prizes_than_tickets() {
     let mut fixture = Fixture::new();
     let prizes = [1, 1, 1, 900].map(|amount| Prize::Coins(Amount(amount)));

@@ -156,10 +156,8 @@ impl Chain {
         if pending.contains_id(&id) {
             return Ok(Admission::AlreadyPending);
         }
-        // Half of the close tolerance remains for forwarding a purchase to a producer.
-        let arrival_ms =
-            self.get_clock().get_unix_time_ms() + parameters.get_close_tolerance_ms() / 2;
-        let charge = (state.ledger.check_transaction(parameters, &id, transaction, arrival_ms))
+        let now_ms = self.get_clock().get_unix_time_ms();
+        let charge = (state.ledger.check_submission(parameters, &id, transaction, now_ms))
             .map_err(|refusal| self.create_refusal_error(&refusal))?;
         let Charge { payer, fee, balance } = charge;
         let last_height = expiry.min(Height(next_height.0 + parameters.get_free_expiry_distance()));

@@ -165,7 +165,7 @@ impl Node {
         state
     }
 
-    fn read_record<R: Clone>(
+    fn read_record<R: Record + Clone>(
         &self,
         prove_record: impl FnOnce(&MockChain) -> Option<RecordProof<R>>,
     ) -> NodeResult<RecordResponse<R>> {
@@ -175,7 +175,7 @@ impl Node {
         // The unproven fields are those of the leaf's first record, so a client must not use them.
         Ok(Json(RecordResponse {
             height: Height(u64::MAX),
-            record: record.leaf[0].clone(),
+            record: record.leaf.first().cloned().or(R::REMOVED).unwrap(),
             proof: Some(ProvenRecord { state: self.get_state(&chain), record }),
         }))
     }
