@@ -17,7 +17,7 @@ use crate::lanes::{LaneMailbox, TipBuilder};
 use crate::mailbox::Mailbox;
 use crate::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use crate::registry::RegistryFollower;
-use crate::sync::{PinnedBlock, check_history, check_timestamp};
+use crate::sync::{PinnedBlock, RequiredCheckpoints};
 
 /// Older blocks appear only as sync progress, so that a long catch-up does not flood the log.
 const MAX_LOGGED_AGE_MS: u64 = 15 * 60 * 1000;
@@ -38,7 +38,7 @@ pub(crate) struct Executor {
     pub key_setup: Arc<KeySetup>,
     pub mailbox: Arc<Mailbox>,
     pub pinned_block: Option<PinnedBlock>,
-    pub checkpoint: Option<dervanta_types::Checkpoint>,
+    pub required_checkpoints: Arc<RequiredCheckpoints>,
     pub lanes: Arc<LaneMailbox>,
 }
 
@@ -79,17 +79,12 @@ impl Executor {
         if block.get_height() <= self.chain.get_height() {
             return Ok(());
         }
-        if let Some(checkpoint) = &self.checkpoint {
-            check_timestamp(checkpoint, &block.block.header)?;
-        }
+        self.required_checkpoints.check_header(&block.block.header)?;
         if let Some(pinned_block) = &self.pinned_block {
             pinned_block.check_header(&block.block.header)?;
         }
         let results = self.writer.apply_block(block)?.results;
-        if let Some(checkpoint) = &self.checkpoint {
-            let state = self.chain.read_state();
-            check_history(&state.chain_id, checkpoint, &state.history.get_root())?;
-        }
+        self.required_checkpoints.check_chain(&self.chain)?;
         let mut included_ids = self.chain.list_validator_transaction_ids(&block.block);
         included_ids.extend(results.receipts.iter().map(|receipt| receipt.transaction_id));
         self.report_progress(included_ids)?;

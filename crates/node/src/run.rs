@@ -160,7 +160,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         duties: duties.clone(),
         mailbox: mailbox.clone(),
         pinned_block: options.get_pinned_block(),
-        checkpoint: options.load_checkpoint()?,
+        required_checkpoints: Arc::default(),
         lanes: lanes.clone(),
     }));
     let sync_inbox =

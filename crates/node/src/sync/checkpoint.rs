@@ -2,16 +2,15 @@
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result, ensure};
-use dervanta_client::{MAX_CHECKPOINT_BYTES, fetch_checkpoint, parse_checkpoint};
-use dervanta_crypto::merkle::MerkleRoot;
+use dervanta_client::{MAX_CHECKPOINT_BYTES, parse_checkpoint};
 use dervanta_storage::write_file_atomically;
-use dervanta_types::{BlockId, ChainId, Checkpoint, GenesisHeader, Header, Height};
+use dervanta_types::{BlockId, Checkpoint, GenesisHeader, Height};
 use serde::{Deserialize, Serialize};
 
 use super::PinnedBlock;
+use super::checkpoint_urls::CheckpointUrls;
 use crate::NodeOptions;
 use crate::json_file::{read_json_file, read_text_file};
 use crate::keys::KeyDirectory;
@@ -75,33 +74,6 @@ pub fn read_checkpoint_file(path: &Path) -> Result<Checkpoint> {
     parse_checkpoint(&text).with_context(|| format!("cannot parse {path:?}"))
 }
 
-/// Fails if `header` is at or below `checkpoint`, but newer. Validators whose bonds have unlocked
-/// could otherwise keep the node synced to a short chain that never reaches the checkpoint.
-pub(crate) fn check_timestamp(
-    checkpoint: &Checkpoint,
-    header: &Header,
-) -> Result<(), CheckpointError> {
-    if header.height <= checkpoint.height && header.timestamp_ms > checkpoint.timestamp_ms {
-        return Err(CheckpointError::HistoryMismatch(header.height));
-    }
-    Ok(())
-}
-
-/// Fails if the local `history_root` has the height of `checkpoint`, but not its history.
-pub(crate) fn check_history(
-    chain_id: &ChainId,
-    checkpoint: &Checkpoint,
-    history_root: &MerkleRoot,
-) -> Result<(), CheckpointError> {
-    if checkpoint.height.0 == history_root.leaf_count
-        && checkpoint.history_hash.is_some()
-        && !checkpoint.has_history_root(chain_id, history_root)
-    {
-        return Err(CheckpointError::HistoryMismatch(checkpoint.height));
-    }
-    Ok(())
-}
-
 /// The operator's statement that the chain had not advanced beyond `checkpoint` at one time.
 ///
 /// No bond unlocks during a pause, so the keys age from that time. A stored confirmation therefore
@@ -120,13 +92,10 @@ pub fn confirm_checkpoint(key_directory: &Path, checkpoint: Checkpoint, now_ms: 
 }
 
 /// The roots of trust that do not come from the node's own chain.
-#[derive(Default)]
 pub(super) struct CheckpointSources {
     pub checkpoint: Option<Checkpoint>,
-    pub urls: Vec<String>,
+    pub urls: CheckpointUrls,
     pub key_directory: PathBuf,
-    /// The thread that requests `urls`.
-    pub download: Option<JoinHandle<Result<Checkpoint>>>,
 }
 
 impl CheckpointSources {
@@ -140,23 +109,5 @@ impl CheckpointSources {
             read_json_file(&self.key_directory.join(CONFIRMATION_FILE_NAME)).ok()?;
         (now_ms.abs_diff(confirmation_time_ms) <= genesis.get_max_key_age_ms())
             .then_some(checkpoint)
-    }
-
-    /// Requests the trusted URLs in the background, unless a request is open.
-    pub fn start_download(&mut self, genesis: &GenesisHeader, now_ms: u64) {
-        if self.download.is_none() && !self.urls.is_empty() {
-            let (urls, genesis) = (self.urls.clone(), genesis.clone());
-            let download = move || {
-                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                Ok(runtime.block_on(fetch_checkpoint(&urls, &genesis, now_ms))?)
-            };
-            self.download = thread::Builder::new().name("checkpoint".into()).spawn(download).ok();
-        }
-    }
-
-    /// Returns the checkpoint of a finished download.
-    pub fn poll_download(&mut self) -> Option<Checkpoint> {
-        let result = self.download.take_if(|thread| thread.is_finished())?.join().ok()?;
-        result.inspect_err(|error| tracing::warn!(%error, "cannot use --checkpoint-url")).ok()
     }
 }

@@ -97,6 +97,10 @@ impl<V: FinalityVerifier> Fetcher<V> {
         }
     }
 
+    pub fn get_verifier_mut(&mut self) -> &mut V {
+        &mut self.verifier
+    }
+
     /// Records that some peer claims to be ahead.
     pub fn record_claim(&mut self) {
         self.has_claim = true;

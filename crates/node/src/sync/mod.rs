@@ -6,6 +6,7 @@
 
 mod block_cache;
 mod checkpoint;
+mod checkpoint_urls;
 mod download;
 mod environment;
 mod fetcher;
@@ -13,6 +14,7 @@ mod message;
 mod pinned_block;
 mod repair;
 mod request_queue;
+mod required_checkpoints;
 mod scrub;
 mod server;
 mod survey;
@@ -26,7 +28,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use dervanta_api::Access;
 use dervanta_crypto::Hash;
 use dervanta_membership::Identity;
 use parking_lot::Mutex;
@@ -35,10 +36,11 @@ use self::checkpoint::CheckpointSources;
 pub use self::checkpoint::{
     CheckpointError, CheckpointOption, confirm_checkpoint, read_checkpoint_file,
 };
-pub(crate) use self::checkpoint::{check_history, check_timestamp};
+use self::checkpoint_urls::CheckpointUrls;
 use self::fetcher::{Fetcher, FetcherConfig};
 pub use self::message::{Request, SyncMessage};
 pub use self::pinned_block::PinnedBlock;
+pub(crate) use self::required_checkpoints::RequiredCheckpoints;
 use self::server::Server;
 use self::trust::TrustRoot;
 use self::worker::Worker;
@@ -72,19 +74,15 @@ pub(crate) fn start_sync(
             .map_or(Ok(false), |checkpoint| check_local_chain(&chain, &checkpoint))?,
         seed: Hash(rand::random()),
     };
-    let checkpoint = executor.lock().checkpoint;
-    if let Some(checkpoint) = &checkpoint
-        && let Ok(history_root) = chain.open_history(Access::Disk).load_root(checkpoint.height)
-    {
-        check_history(&genesis.chain_id, checkpoint, &history_root)?;
-    }
     let sources = CheckpointSources {
-        checkpoint,
-        urls: options.checkpoint_urls.clone(),
+        checkpoint: options.load_checkpoint()?,
+        urls: CheckpointUrls::new(options.checkpoint_urls.clone(), &options.data_directory),
         key_directory: options.key_directory.clone(),
-        download: None,
     };
-    let trust_root = TrustRoot::new(chain.clone(), genesis.header.clone(), sources);
+    let required_checkpoints = executor.lock().required_checkpoints.clone();
+    let mut trust_root =
+        TrustRoot::new(chain.clone(), genesis.header.clone(), sources, required_checkpoints);
+    trust_root.poll_checkpoints()?;
     let inbox = Arc::new(Mailbox::new());
     let worker = Worker {
         chain_id: genesis.chain_id,

@@ -5,12 +5,14 @@
 
 use std::sync::Arc;
 
+use anyhow::Result;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_membership::Membership;
 pub(super) use dervanta_transfer::Finality;
 use dervanta_types::*;
 use tracing::{debug, warn};
 
+use super::RequiredCheckpoints;
 use super::checkpoint::CheckpointSources;
 use super::message::BlockProof;
 use crate::chain::{Chain, ChainState};
@@ -46,6 +48,7 @@ pub(super) struct TrustRoot {
     chain_id: ChainId,
     validator_sets: ValidatorSetCache,
     sources: CheckpointSources,
+    required_checkpoints: Arc<RequiredCheckpoints>,
     /// The highest checkpoint that was downloaded or verified.
     newest_checkpoint: Option<Checkpoint>,
     /// The root of the current survey; `None` if every checkpoint has expired.
@@ -56,18 +59,61 @@ pub(super) struct TrustRoot {
 }
 
 impl TrustRoot {
-    pub fn new(chain: Arc<Chain>, genesis: GenesisHeader, sources: CheckpointSources) -> Self {
+    pub fn new(
+        chain: Arc<Chain>,
+        genesis: GenesisHeader,
+        sources: CheckpointSources,
+        required_checkpoints: Arc<RequiredCheckpoints>,
+    ) -> Self {
+        if let Some(checkpoint) = sources.checkpoint {
+            required_checkpoints.insert_checkpoint(checkpoint);
+        }
         Self {
             chain,
             chain_id: genesis.compute_chain_id(),
             genesis,
             validator_sets: ValidatorSetCache::default(),
             sources,
+            required_checkpoints,
             newest_checkpoint: None,
             selected_root: None,
             certified_history: None,
             has_reported_expiry: false,
         }
+    }
+
+    /// Downloads a checkpoint if the tip has expired, and fails if the chain contradicts any.
+    pub fn poll_checkpoints(&mut self) -> Result<()> {
+        let now_ms = self.get_time_ms();
+        if self.is_tip_expired()
+            && !self.required_checkpoints.has_unexpired_checkpoint(&self.genesis, now_ms)
+        {
+            self.sources.urls.require_download()?;
+        }
+        if let Some(checkpoint) = self.sources.urls.poll_download(&self.genesis, now_ms) {
+            self.required_checkpoints.insert_checkpoint(checkpoint);
+            self.record_checkpoint(Some(checkpoint));
+        }
+        self.required_checkpoints.check_chain(&self.chain)?;
+        if self.has_reached_checkpoints() { self.sources.urls.remove_marker() } else { Ok(()) }
+    }
+
+    /// Until this holds, unbonded validators may have supplied the tip and so its timestamp.
+    fn has_reached_checkpoints(&self) -> bool {
+        self.required_checkpoints.is_empty() && !self.sources.urls.is_download_required()
+    }
+
+    fn is_tip_expired(&self) -> bool {
+        let age_ms = self.get_time_ms().saturating_sub(self.chain.read_state().tip.timestamp_ms);
+        age_ms > self.genesis.get_max_key_age_ms()
+    }
+
+    /// Returns the ID of the final block of `height`, if that is the tip or its child is stored.
+    fn find_local_block_id(&self, state: &ChainState, height: Height) -> Option<BlockId> {
+        if height == state.tip.height {
+            return Some(state.tip.block_id);
+        }
+        Some(self.chain.load_final_block(height.get_next())?.block.header.parent_id)
     }
 
     fn get_time_ms(&self) -> u64 {
@@ -82,24 +128,29 @@ impl TrustRoot {
 
 impl FinalityVerifier for TrustRoot {
     fn verify_finality(&mut self, header: &Header, certificate: &Certificate) -> Finality {
-        let height = header.height;
-        if certificate.vote.height != height
-            || certificate.vote.kind != VoteKind::Commit(header.compute_id())
+        let (height, block_id, state) =
+            (header.height, header.compute_id(), self.chain.read_state());
+        if certificate.vote.height != height || certificate.vote.kind != VoteKind::Commit(block_id)
         {
             return Finality::Invalid;
         }
-        let membership = self.chain.read_state().membership.clone();
-        if !has_validator_set(&membership, height) {
+        if !has_validator_set(&state.membership, height) {
             return Finality::Unverifiable;
         }
-        let set = self.validator_sets.load_set(&membership, height);
-        let is_valid = set.verify_certificate(&self.chain_id, certificate);
-        if is_valid { Finality::Proven } else { Finality::Invalid }
+        let set = self.validator_sets.load_set(&state.membership, height);
+        if !set.verify_certificate(&self.chain_id, certificate) {
+            // The parent's version selects the signature tag, and version 1 may outlast the tip.
+            let is_tag_known = state.tip.version > 1 || height <= state.tip.height.get_next();
+            return if is_tag_known { Finality::Invalid } else { Finality::Unverifiable };
+        }
+        match self.find_local_block_id(&state, height) {
+            Some(local_id) if local_id != block_id => Finality::Invalid,
+            _ => Finality::Proven,
+        }
     }
 
     fn has_bonded_validators(&self) -> bool {
-        let age_ms = self.get_time_ms().saturating_sub(self.chain.read_state().tip.timestamp_ms);
-        age_ms <= self.genesis.get_max_key_age_ms()
+        self.has_reached_checkpoints() && !self.is_tip_expired()
     }
 
     fn verify_block_proof(
@@ -120,20 +171,20 @@ impl FinalityVerifier for TrustRoot {
     }
 
     fn select_root(&mut self) -> Height {
-        let downloaded_checkpoint = self.sources.poll_download();
-        self.record_checkpoint(downloaded_checkpoint);
         let (local_checkpoint, now_ms) =
             (self.chain.read_state().create_checkpoint(), self.get_time_ms());
+        let local_root = self.has_bonded_validators().then_some(local_checkpoint);
+        let confirmed_checkpoint = (self.sources.load_confirmed_checkpoint(&self.genesis, now_ms))
+            .inspect(|&checkpoint| self.required_checkpoints.insert_checkpoint(checkpoint));
         self.certified_history = None;
-        self.selected_root =
-            [Some(local_checkpoint), self.newest_checkpoint, self.sources.checkpoint]
-                .into_iter()
-                .flatten()
-                .filter(|checkpoint| !checkpoint.is_expired(&self.genesis, now_ms))
-                .chain(self.sources.load_confirmed_checkpoint(&self.genesis, now_ms))
-                .max_by_key(|checkpoint| checkpoint.height);
+        self.selected_root = [local_root, self.newest_checkpoint, self.sources.checkpoint]
+            .into_iter()
+            .flatten()
+            .filter(|checkpoint| !checkpoint.is_expired(&self.genesis, now_ms))
+            .chain(confirmed_checkpoint)
+            .max_by_key(|checkpoint| checkpoint.height);
         if self.selected_root.is_none() {
-            self.sources.start_download(&self.genesis, now_ms);
+            self.sources.urls.reset_backoff();
             if self.sources.urls.is_empty()
                 && !std::mem::replace(&mut self.has_reported_expiry, true)
             {

@@ -48,6 +48,7 @@ impl Worker {
     /// Runs until a write fails or the chain contradicts the checkpoint.
     pub fn run_until_failure(mut self) -> Result<()> {
         loop {
+            self.fetcher.get_verifier_mut().poll_checkpoints()?;
             let local_state = self.read_local_state();
             for effect in self.fetcher.poll_effects(self.origin.elapsed(), local_state)? {
                 self.perform_effect(effect)?;

@@ -1,5 +1,7 @@
 //! The verification of commit and state certificates, with real keys.
 
+use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 
 use dervanta_consensus::Signer;
@@ -16,32 +18,33 @@ use dervanta_types::*;
 use tempfile::TempDir;
 
 use super::simulation::create_block;
-use crate::chain::{Chain, ChainOptions, open_chain};
+use crate::chain::{Chain, ChainOptions, ChainWriter, open_chain};
 use crate::genesis::Genesis;
 use crate::keyring::IdentitySigner;
 use crate::keys::{KeyDirectory, KeyHistory};
-use crate::sync::checkpoint::{
-    CheckpointSources, check_history, check_timestamp, confirm_checkpoint,
-};
+use crate::sync::RequiredCheckpoints;
+use crate::sync::checkpoint::{CheckpointSources, confirm_checkpoint};
+use crate::sync::checkpoint_urls::CheckpointUrls;
 use crate::sync::environment::Environment;
 use crate::sync::message::{BlockProof, Offer, Offers};
 use crate::sync::survey::Survey;
 use crate::sync::trust::{Finality, FinalityVerifier, TrustRoot};
 
-const YEAR_MS: u64 = 365 * 86_400_000;
+pub const YEAR_MS: u64 = 365 * 86_400_000;
 /// The validators of this height's epoch are not in the genesis state.
 const DISTANT_HEIGHT: Height = Height(500);
 
 /// A node at height 0, with every secret of its genesis validators and its only group.
-struct Fixture {
+pub struct Fixture {
     identities: Vec<Identity>,
-    genesis: Arc<Genesis>,
-    chain: Arc<Chain>,
+    pub genesis: Arc<Genesis>,
+    pub chain: Arc<Chain>,
+    writer: ChainWriter,
     directory: TempDir,
 }
 
 impl Fixture {
-    fn new(genesis_age_ms: u64) -> Self {
+    pub fn new(genesis_age_ms: u64) -> Self {
         let identities: Vec<_> = (0..4).map(|index| Identity::from_seed(&[index; 32])).collect();
         let registrations = (identities.iter())
             .map(|identity| identity.create_registration("127.0.0.1:1".into(), AccountId(0)));
@@ -61,23 +64,46 @@ impl Fixture {
             get_unix_time_ms() - genesis_age_ms,
         );
         let genesis = Arc::new(genesis.unwrap());
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-        let options = ChainOptions {
-            rules: Default::default(),
-            data_directory: directory.path().join("data"),
-            is_archive: false,
-            snapshot_interval: 10,
-            retained_block_count: 10,
-            verification_pool: Arc::new(pool),
-        };
-        let (chain, _writer) = open_chain(genesis.clone(), options, Box::new(drop)).unwrap();
-        Self { identities, genesis, chain, directory }
+        let (chain, writer) = open_data_directory(&genesis, &directory.path().join("data"));
+        Self { identities, genesis, chain, writer, directory }
     }
 
-    fn create_trust_root(&self, checkpoint: Option<Checkpoint>) -> TrustRoot {
+    pub fn create_trust_root(&self, checkpoint: Option<Checkpoint>) -> TrustRoot {
+        self.create_trust_root_with(checkpoint, Vec::new(), Arc::default())
+    }
+
+    pub fn create_trust_root_with(
+        &self,
+        checkpoint: Option<Checkpoint>,
+        urls: Vec<String>,
+        required_checkpoints: Arc<RequiredCheckpoints>,
+    ) -> TrustRoot {
+        let urls = CheckpointUrls::new(urls, &self.directory.path().join("data"));
         let key_directory = self.directory.path().join("keys");
-        let sources = CheckpointSources { checkpoint, key_directory, ..Default::default() };
-        TrustRoot::new(self.chain.clone(), self.genesis.header.clone(), sources)
+        let sources = CheckpointSources { checkpoint, urls, key_directory };
+        TrustRoot::new(
+            self.chain.clone(),
+            self.genesis.header.clone(),
+            sources,
+            required_checkpoints,
+        )
+    }
+
+    /// Returns a current checkpoint of a chain whose genesis validators have long left.
+    pub fn create_current_checkpoint(&self) -> Checkpoint {
+        let (height, keys_root) = (Height(6_000_000), compute_list_root(&[GroupId(9)]));
+        let (chain_id, history_hash) = (&self.genesis.chain_id, Some(Hash::ZERO));
+        Checkpoint::new(chain_id, height, get_unix_time_ms(), history_hash, &keys_root)
+    }
+
+    /// Applies a block with `timestamp_ms`, as catch-up does with any that the genesis validators sign.
+    pub fn apply_block(&mut self, timestamp_ms: u64) {
+        let tip = self.chain.read_state().tip.clone();
+        let mut block = create_block(tip.height.get_next());
+        let header = Arc::make_mut(&mut block.block.header);
+        (header.parent_id, header.parent_state_root) = (tip.block_id, tip.state_root);
+        header.timestamp_ms = timestamp_ms;
+        self.writer.apply_block(&block).unwrap();
     }
 
     fn sign_vote(&self, vote: Vote, signer_count: usize) -> Certificate {
@@ -97,7 +123,7 @@ impl Fixture {
 
     /// Returns the offer of a snapshot with an anchor at `height`, which the genesis validators commit
     /// and the genesis group certifies with a current timestamp.
-    fn sign_offers(&self, height: Height) -> Offers {
+    pub fn sign_offers(&self, height: Height) -> Offers {
         let FinalBlock { block, certificate } = create_block(height);
         let (state, block_id, timestamp_ms) =
             (self.chain.read_state().clone(), block.header.compute_id(), get_unix_time_ms());
@@ -154,8 +180,21 @@ impl Fixture {
     }
 }
 
+fn open_data_directory(genesis: &Arc<Genesis>, path: &Path) -> (Arc<Chain>, ChainWriter) {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    let options = ChainOptions {
+        rules: Default::default(),
+        data_directory: path.into(),
+        is_archive: false,
+        snapshot_interval: 10,
+        retained_block_count: 10,
+        verification_pool: Arc::new(pool),
+    };
+    open_chain(genesis.clone(), options, Box::new(drop)).unwrap()
+}
+
 /// Returns whether a survey takes the snapshot in `offers` as a candidate.
-fn is_accepted(trust_root: &mut TrustRoot, offers: Offers) -> bool {
+pub fn is_accepted(trust_root: &mut TrustRoot, offers: Offers) -> bool {
     let (mut environment, peer) = (Environment::new(Hash::ZERO), ValidatorId(1));
     environment.validators = [peer].into();
     let mut survey = Survey::start(&mut environment, None, trust_root.select_root());
@@ -215,14 +254,7 @@ fn accepts_a_distant_anchor_only_with_a_whole_proof() {
 #[test]
 fn refuses_anchors_of_a_retired_group_and_of_unbonded_validators() {
     let fixture = Fixture::new(YEAR_MS);
-    let current_keys = compute_list_root(&[GroupId(9)]);
-    let checkpoint = Checkpoint::new(
-        &fixture.genesis.chain_id,
-        Height(6_000_000),
-        get_unix_time_ms(),
-        Some(Hash::ZERO),
-        &current_keys,
-    );
+    let checkpoint = fixture.create_current_checkpoint();
     for checkpoint in [None, Some(checkpoint)] {
         for height in [Height(7), DISTANT_HEIGHT] {
             let offers = fixture.sign_offers(height);
@@ -251,20 +283,34 @@ fn accepts_an_expired_checkpoint_only_while_its_confirmation_is_recent() {
 }
 
 #[test]
-fn detects_a_chain_that_contradicts_the_checkpoint() {
-    let fixture = Fixture::new(0);
-    let (chain_id, offers) = (fixture.genesis.chain_id, fixture.sign_offers(DISTANT_HEIGHT));
-    let CertifiedState { certificate, summary } = offers.certification.unwrap().state;
-    let checkpoint = Checkpoint::from_state(&chain_id, &certificate.statement, &summary);
-    let mut history_root = summary.history;
-    assert_eq!(check_history(&chain_id, &checkpoint, &history_root), Ok(()));
-    history_root.hash = Hash::ZERO;
-    assert!(check_history(&chain_id, &checkpoint, &history_root).is_err());
+fn refuses_a_certified_block_that_its_stored_child_does_not_name() {
+    let mut fixture = Fixture::new(YEAR_MS);
+    let genesis_timestamp_ms = fixture.genesis.header.timestamp_ms;
+    (1..=2).for_each(|height| fixture.apply_block(genesis_timestamp_ms + 5000 * height));
+    for height in [1, 2].map(Height) {
+        let FinalBlock { block, certificate } = create_block(height);
+        let certificate = fixture.sign_vote(certificate.vote, 4);
+        let finality = fixture.create_trust_root(None).verify_finality(&block.header, &certificate);
+        assert_eq!(finality, Finality::Invalid, "height {height}");
+    }
+}
 
-    for (height, delay_ms, is_valid) in [(1, 1, false), (500, 0, true), (501, 1, true)] {
-        let timestamp_ms = checkpoint.timestamp_ms + delay_ms;
-        let header =
-            Header { timestamp_ms, ..(*create_block(Height(height)).block.header).clone() };
-        assert_eq!(check_timestamp(&checkpoint, &header).is_ok(), is_valid, "height {height}");
+#[test]
+fn does_not_blame_a_peer_for_a_true_block_of_version_1_above_the_tip() {
+    let archive_path =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/version-1/devnet.tar.gz");
+    let directory = tempfile::tempdir().unwrap();
+    let status = Command::new("tar").args(["-xf", archive_path]).current_dir(&directory).status();
+    assert!(status.unwrap().success());
+    let genesis = Arc::new(Genesis::open(&directory.path().join("devnet/genesis")).unwrap());
+    let (peer_chain, _) =
+        open_data_directory(&genesis, &directory.path().join("devnet/nodes/0/data"));
+    let (chain, writer) = open_data_directory(&genesis, &directory.path().join("data"));
+    let fixture = Fixture { identities: Vec::new(), genesis, chain, writer, directory };
+    for (height, expected) in [(1, Finality::Proven), (2, Finality::Unverifiable)] {
+        let FinalBlock { block, certificate } =
+            peer_chain.load_final_block(Height(height)).unwrap();
+        let finality = fixture.create_trust_root(None).verify_finality(&block.header, &certificate);
+        assert_eq!(finality, expected, "height {height}");
     }
 }

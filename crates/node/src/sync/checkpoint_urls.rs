@@ -1,0 +1,101 @@
+//! Downloads a checkpoint from the operator's trusted URLs.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use dervanta_client::fetch_checkpoint;
+use dervanta_storage::write_file_atomically;
+use dervanta_types::{Checkpoint, GenesisHeader};
+
+/// This file is in the data directory from the expiry of the tip until the chain has reached a
+/// downloaded checkpoint. Without it, a restart would trust a forged tip with a recent timestamp.
+const MARKER_FILE_NAME: &str = "checkpoint-required";
+
+/// The interval between two requests doubles from the minimum to the maximum.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(super) struct CheckpointUrls {
+    urls: Vec<String>,
+    marker_path: PathBuf,
+    has_marker: bool,
+    is_download_required: bool,
+    next_request_time: Instant,
+    retry_interval: Duration,
+    /// The thread that requests `urls`.
+    request: Option<JoinHandle<Result<Checkpoint>>>,
+}
+
+impl CheckpointUrls {
+    pub fn new(urls: Vec<String>, data_directory: &Path) -> Self {
+        let marker_path = data_directory.join(MARKER_FILE_NAME);
+        let has_marker = !urls.is_empty() && marker_path.exists();
+        Self {
+            urls,
+            marker_path,
+            has_marker,
+            is_download_required: has_marker,
+            next_request_time: Instant::now(),
+            retry_interval: MIN_RETRY_INTERVAL,
+            request: None,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.urls.is_empty()
+    }
+
+    pub fn is_download_required(&self) -> bool {
+        self.is_download_required
+    }
+
+    /// Repeats requests until one succeeds, also after a restart. Without URLs it has no effect.
+    pub fn require_download(&mut self) -> Result<()> {
+        self.is_download_required = !self.is_empty();
+        if self.is_download_required && !std::mem::replace(&mut self.has_marker, true) {
+            write_file_atomically(&self.marker_path, &[], 0o644)?;
+        }
+        Ok(())
+    }
+
+    /// Records that the chain has reached the downloaded checkpoint.
+    pub fn remove_marker(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.has_marker) {
+            fs::remove_file(&self.marker_path)
+                .with_context(|| format!("cannot remove {:?}", self.marker_path))?;
+        }
+        Ok(())
+    }
+
+    /// Lets the next poll repeat a required request at once.
+    pub fn reset_backoff(&mut self) {
+        (self.next_request_time, self.retry_interval) = (Instant::now(), MIN_RETRY_INTERVAL);
+    }
+
+    /// Starts a request that is due, and returns the unexpired checkpoint of a finished one.
+    pub fn poll_download(&mut self, genesis: &GenesisHeader, now_ms: u64) -> Option<Checkpoint> {
+        if self.is_download_required
+            && self.request.is_none()
+            && Instant::now() >= self.next_request_time
+        {
+            self.start_request(genesis.clone(), now_ms);
+        }
+        let result = self.request.take_if(|thread| thread.is_finished())?.join().ok()?;
+        self.is_download_required = result.is_err();
+        result.inspect_err(|error| tracing::warn!(%error, "cannot use --checkpoint-url")).ok()
+    }
+
+    fn start_request(&mut self, genesis: GenesisHeader, now_ms: u64) {
+        self.next_request_time = Instant::now() + self.retry_interval;
+        self.retry_interval = (2 * self.retry_interval).min(MAX_RETRY_INTERVAL);
+        let urls = self.urls.clone();
+        let download = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            Ok(runtime.block_on(fetch_checkpoint(&urls, &genesis, now_ms))?)
+        };
+        self.request = thread::Builder::new().name("checkpoint".into()).spawn(download).ok();
+    }
+}

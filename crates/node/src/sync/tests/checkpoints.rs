@@ -1,0 +1,108 @@
+//! A node whose old tip is extended by validators with unlocked bonds.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use dervanta_crypto::Hash;
+use dervanta_types::{Checkpoint, Header, Height};
+
+use super::simulation::create_block;
+use super::trust::{Fixture, YEAR_MS, is_accepted};
+use crate::sync::trust::{FinalityVerifier, TrustRoot};
+use crate::sync::{CheckpointError, RequiredCheckpoints};
+
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Starts an HTTP server that answers every request with `checkpoint`, and returns its URL.
+fn serve_checkpoint(checkpoint: Checkpoint) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut stream in listener.incoming().map(Result::unwrap) {
+            BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
+            write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{checkpoint}").unwrap();
+        }
+    });
+    url
+}
+
+/// Polls until `trust_root` trusts the tip, or returns its error.
+fn wait_for_verdict(trust_root: &mut TrustRoot) -> Result<(), CheckpointError> {
+    let deadline = Instant::now() + DOWNLOAD_TIMEOUT;
+    while !trust_root.has_bonded_validators() {
+        assert!(Instant::now() < deadline, "no verdict within {DOWNLOAD_TIMEOUT:?}");
+        trust_root
+            .poll_checkpoints()
+            .map_err(|error| error.downcast::<CheckpointError>().unwrap())?;
+        thread::sleep(Duration::from_millis(5));
+    }
+    Ok(())
+}
+
+#[test]
+fn forged_recent_block_below_the_checkpoint_anchors_no_snapshot() {
+    let mut fixture = Fixture::new(YEAR_MS);
+    let checkpoint = fixture.create_current_checkpoint();
+    let mut trust_root = fixture.create_trust_root(Some(checkpoint));
+    fixture.apply_block(checkpoint.timestamp_ms);
+    trust_root.poll_checkpoints().unwrap();
+    assert!(!is_accepted(&mut trust_root, fixture.sign_offers(Height(7))));
+}
+
+#[test]
+fn checkpoint_url_exposes_a_forged_recent_block_also_after_a_restart() {
+    let mut fixture = Fixture::new(YEAR_MS);
+    let checkpoint = fixture.create_current_checkpoint();
+    let urls = vec![serve_checkpoint(checkpoint)];
+    let mut trust_root = fixture.create_trust_root_with(None, urls.clone(), Arc::default());
+    trust_root.poll_checkpoints().unwrap();
+    fixture.apply_block(checkpoint.timestamp_ms + 1);
+    for _ in 0..2 {
+        assert!(!is_accepted(&mut trust_root, fixture.sign_offers(Height(7))));
+        assert_eq!(
+            wait_for_verdict(&mut trust_root),
+            Err(CheckpointError::HistoryMismatch(Height(1)))
+        );
+        trust_root = fixture.create_trust_root_with(None, urls.clone(), Arc::default());
+    }
+}
+
+#[test]
+fn needs_no_checkpoint_url_once_the_chain_has_reached_its_checkpoint() {
+    let mut fixture = Fixture::new(YEAR_MS);
+    let expired_url = serve_checkpoint(Checkpoint::from_genesis(&fixture.genesis.header));
+    let mut trust_root =
+        fixture.create_trust_root_with(None, vec![expired_url.clone()], Arc::default());
+    trust_root.poll_checkpoints().unwrap();
+    fixture.apply_block(fixture.create_current_checkpoint().timestamp_ms);
+    assert!(!trust_root.has_bonded_validators());
+
+    let current_url = serve_checkpoint(fixture.chain.read_state().create_checkpoint());
+    let restart_node = |url| fixture.create_trust_root_with(None, vec![url], Arc::default());
+    assert_eq!(wait_for_verdict(&mut restart_node(current_url)), Ok(()));
+    assert!(is_accepted(&mut restart_node(expired_url), fixture.sign_offers(Height(7))));
+}
+
+#[test]
+fn detects_a_chain_that_contradicts_the_checkpoint() {
+    let mut fixture = Fixture::new(YEAR_MS);
+    fixture.apply_block(fixture.genesis.header.timestamp_ms + 5000);
+    let checkpoint = fixture.chain.read_state().create_checkpoint();
+    let false_checkpoint = Checkpoint { history_hash: Some(Hash::ZERO), ..checkpoint };
+    for (checkpoint, is_valid) in [(checkpoint, true), (false_checkpoint, false)] {
+        let mut trust_root = fixture.create_trust_root(Some(checkpoint));
+        assert_eq!(trust_root.poll_checkpoints().is_ok(), is_valid);
+    }
+
+    let required_checkpoints = RequiredCheckpoints::default();
+    required_checkpoints.insert_checkpoint(Checkpoint { height: Height(500), ..checkpoint });
+    for (height, delay_ms, is_valid) in [(1, 1, false), (500, 0, true), (501, 1, true)] {
+        let timestamp_ms = checkpoint.timestamp_ms + delay_ms;
+        let header =
+            Header { timestamp_ms, ..(*create_block(Height(height)).block.header).clone() };
+        assert_eq!(required_checkpoints.check_header(&header).is_ok(), is_valid, "height {height}");
+    }
+}
