@@ -134,9 +134,11 @@ impl Client {
         Ok(Quote { height, timestamp_ms, prices, parameters })
     }
 
-    /// Returns the expiry of a new transaction that stays valid for about a minute.
+    /// Returns the expiry of a new transaction that stays valid for about a minute, and for at most
+    /// [`MAX_EXPIRY_DISTANCE`] heights, so that it suits any [`Signer::sign_operation`].
     pub async fn select_expiry(&self) -> Result<Height, ClientError> {
-        Ok(self.get_quote().await?.get_default_expiry())
+        let quote = self.get_quote().await?;
+        Ok(quote.get_default_expiry().min(Height(quote.height.0 + MAX_EXPIRY_DISTANCE)))
     }
 
     /// Signs `operation` with the default expiry and maximum fee, without sending it.

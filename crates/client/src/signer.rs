@@ -116,7 +116,8 @@ impl Signer {
     }
 
     /// Signs `operation` without a [`Quote`]. Each call creates a distinct transaction, whose
-    /// maximum fee suits the default base prices. Listings are ordered by `expiry`.
+    /// maximum fee suits the default base prices. Listings are ordered by `expiry`, which for them
+    /// may be at most [`MAX_EXPIRY_DISTANCE`] above the next height.
     pub fn sign_operation(
         &self,
         chain_id: &ChainId,

@@ -1,8 +1,8 @@
 //! The conditions under which the next block executes a transaction, and its fee there.
 
 use dervanta_types::{
-    AccountId, Amount, DrawId, FormError, Height, MAX_EXPIRY_DISTANCE, Operation, Parameters,
-    Prices, Transaction, TransactionBody, TransactionId, Usage,
+    AccountId, Amount, DrawId, FormError, Height, Operation, Parameters, Prices, Transaction,
+    TransactionBody, TransactionId, Usage,
 };
 
 use crate::Ledger;
@@ -124,10 +124,7 @@ impl Ledger {
         body.check_form()?;
         let (height, expiry, payer) = (self.height.get_next(), body.expiry, body.sender);
         let distance = expiry.0.checked_sub(height.0).ok_or(Refusal::AlreadyDecided)?;
-        let max_distance = match body.max_fee {
-            Some(_) => parameters.get_max_expiry_distance(),
-            None => MAX_EXPIRY_DISTANCE,
-        };
+        let max_distance = body.get_max_expiry_distance(parameters);
         if distance > max_distance {
             return Err(Refusal::ExpiryTooFar { expiry, height, max_distance });
         }

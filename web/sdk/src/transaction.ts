@@ -63,7 +63,10 @@ export class Signer {
     return signBody(chainId, body, this.#seed);
   }
 
-  /** Signs `operation` offline. The default maximum fee assumes that both prices are 1. */
+  /**
+   * Signs `operation` offline. The default maximum fee assumes that both prices are 1. Listings are
+   * ordered by `expiry`, which for them may be at most 60 above the next height.
+   */
   signOperation(
     chainId: Hex,
     expiry: number,

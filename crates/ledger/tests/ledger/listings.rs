@@ -55,6 +55,17 @@ fn listings_of_format_1_are_ordered_by_expiry() {
     );
 }
 
+/// The item would store less than the sequence number of either, so the earlier one would apply too.
+#[test]
+fn listing_without_a_sequence_is_limited_to_the_validity_of_format_1() {
+    let mut fixture = Fixture::new();
+    let block = [(61, 500), (125, 1_000), (120, 1), (62, 2)]
+        .map(|(expiry, price)| build_transaction(0, expiry, 0, build_listing(0, price)));
+    let outcomes = fixture.execute_transactions(&block);
+    assert_eq!(fixture.get_item(0).price, Some(Amount(500)));
+    assert_eq!(outcomes, [APPLIED]);
+}
+
 #[test]
 fn largest_sequence_blocks_neither_its_owner_nor_the_next_one() {
     let mut fixture = Fixture::new();

@@ -88,11 +88,15 @@ impl Model {
         let default_distance = 60_000_u64.div_ceil(interval_ms).clamp(12, 120);
         let max_count = if distance <= default_distance { 5_000_000 } else { 500_000 };
         let is_free = distance <= 60 || 4 * distance <= 5 * default_distance;
+        let lacks_sequence = body.operation.is_listing_change()
+            && !matches!(body.extensions[..], [TransactionExtension::ListingSequence(_), ..]);
         let is_admitted = self.counts_by_expiry.get(&body.expiry) < Some(&max_count)
             && (is_free
                 || self.state_bytes + REPLAY_STATE_BYTES <= self.parameters.max_state_bytes)
             && (distance <= 60
-                || (body.max_fee.is_some() && distance <= 86_400_000_u64.div_ceil(interval_ms)));
+                || (body.max_fee.is_some()
+                    && !lacks_sequence
+                    && distance <= 86_400_000_u64.div_ceil(interval_ms)));
         is_admitted.then_some(if is_free { 0 } else { REPLAY_STATE_BYTES })
     }
 

@@ -10,7 +10,7 @@ use dervanta_crypto::ed25519::SigningKey;
 pub use self::extension::*;
 pub use self::operation::*;
 use crate::encoding::{get_encoded_size, hash_value};
-use crate::{AccountId, Amount, ChainId, Height, TransactionId};
+use crate::{AccountId, Amount, ChainId, Height, Parameters, TransactionId};
 
 /// Greatest distance from a block to the expiry of a validator transaction or one of format 1.
 pub const MAX_EXPIRY_DISTANCE: u64 = 60;
@@ -93,6 +93,17 @@ impl TransactionBody {
             Some(&TransactionExtension::ListingSequence(sequence)) => sequence,
             _ => self.expiry.0.saturating_mul(SEQUENCES_PER_HEIGHT),
         }
+    }
+
+    /// Returns the greatest distance from an including block to `expiry`. A listing that is ordered
+    /// by its expiry has the limit of format 1, since its item stores no higher sequence number.
+    pub fn get_max_expiry_distance(&self, parameters: &Parameters) -> u64 {
+        let is_ordered_by_expiry = self.operation.is_listing_change()
+            && !matches!(self.extensions.first(), Some(TransactionExtension::ListingSequence(_)));
+        if self.max_fee.is_none() || is_ordered_by_expiry {
+            return MAX_EXPIRY_DISTANCE;
+        }
+        parameters.get_max_expiry_distance()
     }
 
     /// Returns the encoded size of the transaction, with its format byte and signatures.
