@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use dervanta_crypto::BlsSignature;
 use dervanta_crypto::bls::VoteScheme;
+use dervanta_crypto::threshold::recover_signature;
 use dervanta_membership::Identity;
 use dervanta_state::migration::{decode_results, read_genesis_state};
 use dervanta_state::{HeaderError, State};
@@ -42,6 +43,13 @@ impl StoredChain {
     fn read_record(&self, log_name: &str, height: Height) -> Vec<u8> {
         let log = HeightLog::open(self.get_path("nodes/0/data").join(log_name)).unwrap();
         log.read(height.0).unwrap().unwrap()
+    }
+
+    fn load_identity(&self, node_index: usize) -> Identity {
+        let bytes = self.read_file(&format!("nodes/{node_index}/keys/identity.key"));
+        let key_file: Value = serde_json::from_slice(&bytes).unwrap();
+        let seed: dervanta_crypto::Hash = key_file["seed"].as_str().unwrap().parse().unwrap();
+        Identity::from_seed(&seed.0)
     }
 
     fn load_genesis(&self) -> State {
@@ -91,6 +99,21 @@ fn create_empty_block(state: &State, version: u32) -> FinalBlock {
     let certificate = Certificate { vote, signers: (0..4).collect(), signature: header.beacon };
     let block = Block { header: Arc::new(header), batches: Vec::new(), lane_batches: Vec::new() };
     FinalBlock { block, certificate }
+}
+
+/// Returns an empty block of version 2 with the true signature on `state`.
+fn create_certifying_block(state: &State, identities: &[Identity]) -> FinalBlock {
+    let (group, message) =
+        (&state.tip.group, state.get_statement().compute_message(&state.chain_id));
+    let sign_share = |(index, member): (u16, &ValidatorId)| {
+        (index, group.recover_share(index, &identities[member.to_index()]).sign(&message.0))
+    };
+    let shares: Vec<_> =
+        (0..).zip(&group.members[..group.get_threshold()]).map(sign_share).collect();
+    let mut block = create_empty_block(state, 2);
+    Arc::make_mut(&mut block.block.header).parent_state_signature =
+        Some(recover_signature(&shares, shares.len()).unwrap());
+    block
 }
 
 fn execute_empty_block(state: &mut State) {
@@ -180,6 +203,57 @@ fn upgrade_block_discards_pending_groups_samples_nothing_and_makes_active_groups
     }
 }
 
+/// Covers the end of an epoch, each phase of a DKG, a key change that is not logged, and a closed draw.
+#[test]
+fn upgrade_after_any_height_keeps_coins_winners_and_key_paths() {
+    let chain = StoredChain::unpack_fixture();
+    let identities = [0, 1, 2, 3].map(|index| chain.load_identity(index));
+    let mut source = chain.load_genesis();
+    let total_coins = source.ledger.compute_total_coins();
+    let (mut checkpoints, mut settlement_count) = (Vec::new(), 0);
+    for height in (1..=TIP_HEIGHT).map(Height) {
+        checkpoints.push(source.create_checkpoint());
+        let stored_block: FinalBlock =
+            decode_versioned(&chain.read_record("blocks", height)).unwrap();
+        let (mut state, mut block) =
+            (source.clone(), create_certifying_block(&source, &identities));
+        Arc::make_mut(&mut block.block.header).beacon = stored_block.block.header.beacon;
+        state.execute_block(&block);
+        // The choice between the two versions can follow the beacon, so it must not affect a winner.
+        for settled in source.execute_block(&stored_block).executed_block.results.settled_draws {
+            let get_status = |state: &State| state.ledger.get_draw(settled.draw).unwrap().status;
+            assert_eq!(get_status(&state), get_status(&source));
+            settlement_count += 1;
+        }
+
+        let mut snapshot = Vec::new();
+        state.write_snapshot(&mut snapshot).unwrap();
+        let mut restored_state = State::read_snapshot(state.chain_id, &snapshot[..]).unwrap();
+        for _ in 0..2 * state.get_parameters().epoch_length {
+            let block = create_certifying_block(&state, &identities);
+            state.execute_block(&block);
+            restored_state.execute_block(&block);
+        }
+        assert_eq!(restored_state.get_statement(), state.get_statement(), "height {height}");
+        assert_eq!(state.ledger.check_invariants(), Ok(()));
+        assert_eq!(state.ledger.compute_total_coins(), total_coins);
+        assert_eq!(
+            state.ledger.get_summary().bonds.bonded,
+            state.membership.compute_bonded_coins()
+        );
+
+        let (log, keys) = (state.membership.get_key_log(), state.membership.get_group_keys());
+        for checkpoint in checkpoints.iter().rev().take(3).chain(checkpoints.first()) {
+            for key in &keys {
+                let path = log.find_path(&keys, checkpoint.height, key.group_id);
+                let result = path.map(|path| path.verify_response(&state.chain_id, checkpoint));
+                assert_eq!(result, Some(Ok(())), "from {} across {height}", checkpoint.height);
+            }
+        }
+    }
+    assert!(settlement_count > 0);
+}
+
 #[test]
 fn refuses_a_version_that_falls_or_is_not_scheduled() {
     let list_valid_versions = |state: &State| {
@@ -223,10 +297,7 @@ fn verifies_evidence_with_the_vote_scheme_of_its_parent_version() {
     let chain = StoredChain::unpack_fixture();
     let mut state = chain.replay_blocks(chain.load_snapshot(48));
     (0..3).for_each(|_| execute_empty_block(&mut state));
-    let key_file: Value =
-        serde_json::from_slice(&chain.read_file("nodes/0/keys/identity.key")).unwrap();
-    let seed: dervanta_crypto::Hash = key_file["seed"].as_str().unwrap().parse().unwrap();
-    let (identity, chain_id) = (Identity::from_seed(&seed.0), &state.chain_id);
+    let (identity, chain_id) = (chain.load_identity(0), &state.chain_id);
     let is_accepted = |height, scheme| {
         let (offender, view) = (ValidatorId(0), View(0));
         let conflict =
