@@ -65,7 +65,9 @@ impl StepFilter {
     pub fn read_clock(&mut self, system: Now) -> ClockReading {
         self.advance_time(system);
         let wall_offset_ns = compute_offset_ns(system.unix_ms, system.monotonic);
-        if self.is_behind() && self.is_nearer_to_chain(self.previous_offset_ns) {
+        if (self.is_behind() && self.is_nearer_to_chain(self.previous_offset_ns))
+            || self.reverts_unconfirmed_step(wall_offset_ns)
+        {
             self.node_offset_ns = self.previous_offset_ns;
         }
         // A proposer can add the tolerance to a timestamp, which must not justify a forward step.
@@ -104,6 +106,13 @@ impl StepFilter {
 
     fn is_behind(&self) -> bool {
         self.chain_offset_ns > Some(self.node_offset_ns + self.tolerance_ns)
+    }
+
+    /// Returns whether the wall clock has undone a backward step that no recent block confirms.
+    fn reverts_unconfirmed_step(&self, wall_offset_ns: i128) -> bool {
+        self.previous_offset_ns > self.node_offset_ns + MAX_SLEWED_STEP_NS
+            && (wall_offset_ns - self.previous_offset_ns).abs() <= self.tolerance_ns
+            && self.chain_offset_ns < Some(self.node_offset_ns - MAX_SLEWED_STEP_NS)
     }
 
     fn is_nearer_to_chain(&self, offset_ns: i128) -> bool {

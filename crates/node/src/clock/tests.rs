@@ -106,6 +106,25 @@ fn reverts_a_backward_step_that_newer_blocks_contradict() {
     assert_eq!(machine.measure_error_ms(), 0);
 }
 
+/// No block can disprove the step. A quorum that kept it would resume the chain in the past.
+#[test]
+fn reverts_a_backward_step_with_the_wall_clock_after_a_start_in_a_pause() {
+    let mut machine = Machine::start_node(0, 10 * HOUR_MS);
+    machine.wall_error_ms = -4 * HOUR_MS;
+    machine.read_clock();
+    (machine.uptime_ms, machine.wall_error_ms) = (10_000, 0);
+    assert_eq!(machine.measure_error_ms(), 0);
+}
+
+#[test]
+fn keeps_a_correction_that_the_chain_confirms() {
+    let mut machine = Machine::start_node(4 * HOUR_MS, FINALITY_MS);
+    for wall_error_ms in [0, 4 * HOUR_MS] {
+        machine.wall_error_ms = wall_error_ms;
+        assert_eq!(machine.measure_error_ms(), 0);
+    }
+}
+
 /// Both local clocks gain 1 ms in each round, so blocks look older and older.
 #[test]
 fn follows_the_correction_of_a_long_drift() {
