@@ -187,6 +187,13 @@ async fn check_forged_snapshots(network: &mut TestNetwork) {
     let (forger, mut node) = (network.get_genesis_node(3), network.create_node());
     node.start_process(&["--seed", &network.get_genesis_seed(3)]);
     wait_for_status(&forger, |_| node.read_log().contains(EXPIRY_MESSAGE)).await;
+    let read_error = async || node.api.get_status().await.err().ok_or("the node has not exited");
+    wait_for_value(read_error, |_| true).await;
+
+    // A URL lets the node start. This one serves no checkpoint.
+    let url = format!("{}/v1/status", forger.get_endpoint());
+    node.start_process(&["--seed", &network.get_genesis_seed(3), "--checkpoint-url", &url]);
+    wait_for_status(&forger, |_| node.read_log().contains("cannot use --checkpoint-url")).await;
     tokio::time::sleep(REFUSAL_DURATION).await;
     assert_eq!(node.api.get_status().await.unwrap().height, Height(0));
 

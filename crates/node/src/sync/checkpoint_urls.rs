@@ -18,6 +18,9 @@ const MARKER_FILE_NAME: &str = "checkpoint-required";
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
+/// Earlier failures are normal while the URL's node starts at the same time, and log no warning.
+const WARNING_RETRY_INTERVAL: Duration = Duration::from_secs(8);
+
 pub(super) struct CheckpointUrls {
     urls: Vec<String>,
     marker_path: PathBuf,
@@ -71,8 +74,8 @@ impl CheckpointUrls {
     }
 
     /// Lets the next poll repeat a required request at once.
-    pub fn reset_backoff(&mut self) {
-        (self.next_request_time, self.retry_interval) = (Instant::now(), MIN_RETRY_INTERVAL);
+    pub fn skip_backoff(&mut self) {
+        self.next_request_time = Instant::now();
     }
 
     /// Starts a request that is due, and returns the unexpired checkpoint of a finished one.
@@ -85,7 +88,12 @@ impl CheckpointUrls {
         }
         let result = self.request.take_if(|thread| thread.is_finished())?.join().ok()?;
         self.is_download_required = result.is_err();
-        result.inspect_err(|error| tracing::warn!(%error, "cannot use --checkpoint-url")).ok()
+        if let Err(error) = &result
+            && self.retry_interval >= WARNING_RETRY_INTERVAL
+        {
+            tracing::warn!(%error, "cannot use --checkpoint-url");
+        }
+        result.ok()
     }
 
     fn start_request(&mut self, genesis: GenesisHeader, now_ms: u64) {

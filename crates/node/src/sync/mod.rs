@@ -50,6 +50,7 @@ use crate::executor::Executor;
 use crate::genesis::Genesis;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
+use crate::registry::find_local_id;
 
 /// Starts the synchronization and scrub threads, which report a failure to the executor's mailbox.
 ///
@@ -82,6 +83,7 @@ pub(crate) fn start_sync(
     let required_checkpoints = executor.lock().required_checkpoints.clone();
     let mut trust_root =
         TrustRoot::new(chain.clone(), genesis.header.clone(), sources, required_checkpoints);
+    trust_root.check_start(find_local_id(&chain.read_state().membership, &identity))?;
     trust_root.poll_checkpoints()?;
     let inbox = Arc::new(Mailbox::new());
     let worker = Worker {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_membership::Membership;
 pub(super) use dervanta_transfer::Finality;
@@ -82,6 +82,28 @@ impl TrustRoot {
         }
     }
 
+    /// Fails if the tip has expired, and no checkpoint would expose a forged continuation of it.
+    ///
+    /// A validator of a stored tip is exempt, so that a chain resumes after a pause of any length.
+    pub fn check_start(&self, local_id: ValidatorId) -> Result<()> {
+        let (state, now_ms) = (self.chain.read_state(), self.get_time_ms());
+        let height = state.tip.height;
+        let is_validator =
+            state.membership.get_validator_set(height.get_next()).contains(&local_id);
+        let has_checkpoint = self.require_confirmed_checkpoint(now_ms).is_some()
+            || self.required_checkpoints.has_unexpired_checkpoint(&self.genesis, now_ms)
+            || !self.sources.urls.is_empty();
+        ensure!(
+            has_checkpoint || !self.is_tip_expired() || (is_validator && height > Height(0)),
+            "the local state of height {height} is older than evidence_period, so its validators \
+             could forge a chain; pass a current --checkpoint, --checkpoint-file or \
+             --checkpoint-url. If the chain is paused at that height, run `dervanta \
+             confirm-checkpoint --checkpoint {}` instead",
+            state.create_checkpoint()
+        );
+        Ok(())
+    }
+
     /// Downloads a checkpoint if the tip has expired, and fails if the chain contradicts any.
     pub fn poll_checkpoints(&mut self) -> Result<()> {
         let now_ms = self.get_time_ms();
@@ -96,6 +118,12 @@ impl TrustRoot {
         }
         self.required_checkpoints.check_chain(&self.chain)?;
         if self.has_reached_checkpoints() { self.sources.urls.remove_marker() } else { Ok(()) }
+    }
+
+    /// Returns the checkpoint that the operator has confirmed, which the chain must then reach.
+    fn require_confirmed_checkpoint(&self, now_ms: u64) -> Option<Checkpoint> {
+        (self.sources.load_confirmed_checkpoint(&self.genesis, now_ms))
+            .inspect(|&checkpoint| self.required_checkpoints.insert_checkpoint(checkpoint))
     }
 
     /// Until this holds, unbonded validators may have supplied the tip and so its timestamp.
@@ -174,8 +202,7 @@ impl FinalityVerifier for TrustRoot {
         let (local_checkpoint, now_ms) =
             (self.chain.read_state().create_checkpoint(), self.get_time_ms());
         let local_root = self.has_bonded_validators().then_some(local_checkpoint);
-        let confirmed_checkpoint = (self.sources.load_confirmed_checkpoint(&self.genesis, now_ms))
-            .inspect(|&checkpoint| self.required_checkpoints.insert_checkpoint(checkpoint));
+        let confirmed_checkpoint = self.require_confirmed_checkpoint(now_ms);
         self.certified_history = None;
         self.selected_root = [local_root, self.newest_checkpoint, self.sources.checkpoint]
             .into_iter()
@@ -184,7 +211,7 @@ impl FinalityVerifier for TrustRoot {
             .chain(confirmed_checkpoint)
             .max_by_key(|checkpoint| checkpoint.height);
         if self.selected_root.is_none() {
-            self.sources.urls.reset_backoff();
+            self.sources.urls.skip_backoff();
             if self.sources.urls.is_empty()
                 && !std::mem::replace(&mut self.has_reported_expiry, true)
             {

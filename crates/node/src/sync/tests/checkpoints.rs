@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use dervanta_crypto::Hash;
-use dervanta_types::{Checkpoint, Header, Height};
+use dervanta_types::{Checkpoint, Header, Height, ValidatorId};
 
 use super::simulation::create_block;
 use super::trust::{Fixture, YEAR_MS, is_accepted};
@@ -40,6 +40,23 @@ fn wait_for_verdict(trust_root: &mut TrustRoot) -> Result<(), CheckpointError> {
         thread::sleep(Duration::from_millis(5));
     }
     Ok(())
+}
+
+#[test]
+fn only_a_validator_of_a_stored_tip_starts_without_a_current_checkpoint() {
+    let mut fixture = Fixture::new(YEAR_MS);
+    let (validator_id, observer_id) = (ValidatorId(0), ValidatorId(9));
+    let can_start = |fixture: &Fixture, checkpoint| {
+        [validator_id, observer_id]
+            .map(|id| fixture.create_trust_root(checkpoint).check_start(id).is_ok())
+    };
+    let expired_checkpoint = Checkpoint::from_genesis(&fixture.genesis.header);
+    assert_eq!(can_start(&fixture, None), [false, false]);
+    assert_eq!(can_start(&fixture, Some(expired_checkpoint)), [false, false]);
+    assert_eq!(can_start(&fixture, Some(fixture.create_current_checkpoint())), [true, true]);
+    fixture.apply_block(expired_checkpoint.timestamp_ms + 5000);
+    assert_eq!(can_start(&fixture, None), [true, false]);
+    assert_eq!(can_start(&Fixture::new(0), None), [true, true]);
 }
 
 #[test]

@@ -278,6 +278,7 @@ fn accepts_an_expired_checkpoint_only_while_its_confirmation_is_recent() {
     for (confirmation_age_ms, is_valid) in [(YEAR_MS / 12, false), (0, true)] {
         confirm_checkpoint(&key_directory, checkpoint, get_unix_time_ms() - confirmation_age_ms)
             .unwrap();
+        assert_eq!(trust_root.check_start(ValidatorId(0)).is_ok(), is_valid);
         assert_eq!(is_accepted(&mut trust_root, offers.clone()), is_valid);
     }
 }
