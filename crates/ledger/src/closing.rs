@@ -94,3 +94,46 @@ impl DrawQueues {
         self.finished_bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::Hash;
+    use dervanta_types::*;
+
+    use super::{ClosingBudget, Queue};
+    use crate::draws::Draws;
+
+    /// The ticket lists omit the earlier purchases, which closing does not read.
+    #[test]
+    fn closes_one_draw_of_the_maximum_purchase_count_in_each_block() {
+        let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(0))]);
+        let (ticket_price, ticket_cap, close_time_ms) = (Amount(0), u32::MAX, u64::MAX);
+        let draw = Draw {
+            creator: AccountId(0),
+            terms: DrawTerms { name, ticket_price, ticket_cap, close_time_ms, prizes },
+            ticket_count: MAX_PURCHASE_COUNT - 1,
+            purchase_count: MAX_PURCHASE_COUNT - 1,
+            ticket_list_hash: Hash::ZERO,
+            status: DrawStatus::Open,
+            ticket_list_format: TicketListFormat::Tree,
+            status_height: Height(1),
+            open_time_ms: 1,
+            deposit: Amount(0),
+            rules: Vec::new(),
+        };
+        assert!(draw.is_active(&Parameters::default(), 0));
+        let mut draws = Draws::default();
+        let ids = [(); 2].map(|()| draws.open_draw(draw.clone()).unwrap());
+        for id in ids {
+            draws.add_purchase(id, Purchase { buyer: AccountId(0), ticket_count: 1 });
+            assert!(!draws.get_draw(id).unwrap().record.is_active(&Parameters::default(), 0));
+        }
+        draws.apply_events(&mut BlockResults::default());
+        for (id, height) in ids.into_iter().zip((1..).map(Height)) {
+            let mut results = BlockResults { height, ..BlockResults::default() };
+            draws.close_draws((Queue::SoldOut, 0), &mut ClosingBudget::default(), &mut results);
+            let status = DrawStatus::Closed { closing_height: height };
+            assert_eq!(results.draw_changes, [DrawChange { draw: id, status }]);
+        }
+    }
+}

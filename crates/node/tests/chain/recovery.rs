@@ -306,8 +306,7 @@ async fn does_not_store_a_block_that_does_not_extend_the_state() {
     assert_eq!(node.chain.read_final_block(Height(1)), Some(encode_versioned(&valid_block)));
 }
 
-/// Without the closing budget, one block would settle these draws with 69 MB of results. Blocks of
-/// the maximum size would need 7 heights for the same transactions.
+/// One closing budget covers 1,020 of these draws.
 #[tokio::test]
 async fn settles_4_200_draws_in_bounded_records_across_a_restart() {
     const DRAW_COUNT: u32 = 4_200;
@@ -352,6 +351,7 @@ async fn settles_4_200_draws_in_bounded_records_across_a_restart() {
         let record = log.read(height).unwrap().unwrap();
         assert!(record.len() < 8 << 20, "height {height} has {} bytes", record.len());
         let results: BlockResults = decode_versioned(&record).unwrap();
+        assert!(results.settled_draws.len() <= 1_020, "height {height}");
         settled_ids.extend(results.settled_draws.iter().map(|settled| settled.draw.0));
     }
     assert!(settled_ids.into_iter().eq(0..DRAW_COUNT.into()));
