@@ -43,7 +43,7 @@ impl BeaconCommand {
             Self::Verify { .. } => options.print_result(&json!({
                 "height": beacon.height,
                 "verified": true,
-                "group_id": beacon.group_id,
+                "group_id": beacon.get_proven_group_id(),
                 "randomness": beacon.randomness,
             })),
         }

@@ -19,13 +19,31 @@ const MAX_CONCURRENT_HEADER_COUNT: usize = 16;
 
 /// A beacon that passed [`Verifier::verify_beacon`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct VerifiedBeacon(BeaconResponse);
+#[serde(transparent)]
+pub struct VerifiedBeacon {
+    response: BeaconResponse,
+    #[serde(skip)]
+    is_group_id_proven: bool,
+}
+
+impl VerifiedBeacon {
+    /// Returns the ID of the signing group. In a beacon of protocol version 1, only its key is proven.
+    pub fn get_proven_group_id(&self) -> Option<GroupId> {
+        self.is_group_id_proven.then_some(self.group_id)
+    }
+
+    /// Returns whether `response` has the same value in every proven field.
+    pub(crate) fn matches_response(&self, response: &BeaconResponse) -> bool {
+        let group_id = self.get_proven_group_id().unwrap_or(response.group_id);
+        *response == BeaconResponse { group_id, ..self.response.clone() }
+    }
+}
 
 impl std::ops::Deref for VerifiedBeacon {
     type Target = BeaconResponse;
 
     fn deref(&self) -> &BeaconResponse {
-        &self.0
+        &self.response
     }
 }
 
@@ -55,7 +73,8 @@ impl Verifier {
         }
         let proof = proof.ok_or(Error::MissingField("beacon proof"))?;
         let (previous_beacon, group) = verify_inputs(history_root, beacon, proof)?;
-        self.check_beacon(beacon, Some(previous_beacon), group)
+        let beacon = self.check_beacon(beacon, Some(previous_beacon), group)?;
+        Ok(VerifiedBeacon { is_group_id_proven: proof.headers.is_empty(), ..beacon })
     }
 
     /// Performs [`Self::verify_beacon`] for a caller that knows `groups`, the active keys of
@@ -98,7 +117,7 @@ impl Verifier {
         if !self.is_signature_valid(&group, &message, &beacon.signature) {
             return reject_field("signature");
         }
-        Ok(VerifiedBeacon(beacon.clone()))
+        Ok(VerifiedBeacon { response: beacon.clone(), is_group_id_proven: true })
     }
 }
 

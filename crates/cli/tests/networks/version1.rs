@@ -101,6 +101,21 @@ impl StoredDevnet {
         );
     }
 
+    /// Nothing proves the `group_id` of a beacon of version 1, so a node and a file may disagree on it.
+    fn ignore_unproven_group_id(&self) {
+        let text = fs::read_to_string(self.workspace.get_path("draw-proof.json")).unwrap();
+        let mut proof: Value = text.parse().unwrap();
+        proof["beacon"]["group_id"] = 999.into();
+        fs::write(self.workspace.get_path("relabelled.json"), proof.to_string()).unwrap();
+        assert_eq!(self.run_command("draw verify --file relabelled.json")["verified"], true);
+        for (height, is_proven) in
+            [(LAST_VERSION1_HEIGHT.0, false), (LAST_VERSION1_HEIGHT.0 + 1, true)]
+        {
+            let result = self.run_command(&format!("beacon verify {height}"));
+            assert_eq!(result["group_id"].is_u64(), is_proven, "{result}");
+        }
+    }
+
     /// Draw 1 sold two of its four tickets under version 1.
     fn settle_open_draw(&self) {
         let outcome =
@@ -119,6 +134,7 @@ async fn continues_from_different_tips_with_the_stored_history() {
     chain.assert_common_upgrade().await;
     chain.settle_open_draw();
     chain.verify_stored_history();
+    chain.ignore_unproven_group_id();
 
     let read_file = |name| fs::read_to_string(chain.workspace.get_path(name)).unwrap();
     let proof: Value = serde_json::from_str(&read_file("draw-proof.json")).unwrap();

@@ -36,7 +36,7 @@ impl Client {
         let beacon_height =
             get_beacon_height(&draw).ok_or(VerificationError::DrawNotClosed(proof.draw_id))?;
         let beacon = self.get_beacon(beacon_height).await?;
-        if proof.beacon != *beacon {
+        if !beacon.matches_response(&proof.beacon) {
             return Err(VerificationError::FalseBeacon(beacon_height).into());
         }
         Ok(proof.check_claims(&self.verifier, height, draw, beacon, on_progress)?)
