@@ -1,5 +1,7 @@
 # State layout
 
+This is the layout of protocol version 1. [Copy-on-write trees](copy-on-write-ledger.md) replaced it.
+
 ## Problem
 
 A validator has about 300 MiB for 2 million accounts, 5 million items and 900,000 replay IDs. It must

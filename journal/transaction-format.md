@@ -33,3 +33,28 @@ At 80 bytes, a 4 MiB block holds about 52,000 transactions.
 The ID excludes the signature, so a second valid signature on the same body is a duplicate. A failed
 transaction enters the replay set too. Otherwise a proposer could include it again to collect its fee, or
 after the state has changed so that it applies.
+
+## Format 2
+
+Format 1 had no maximum fee and no room to grow, and two of its choices gave wrong results. Signers started a 21-bit counter at random, so 10,000 equal payments from separate signers paid 9,975 times. And a listing that an isolated node delivered late replaced a newer price.
+
+The mix now averages 84.9 bytes with its tag, at heights near 200, against 80.0 at height 1,000 before. Only the bold options were built; the assessments are reasoning.
+
+| Question | Option | Assessment |
+|---|---|---|
+| Salt | 8 fixed bytes | A JSON number cannot hold it, so the index's entries and the TypeScript type would break. |
+| | **A varint below 2^53, from one counter for the process** | Also 8 bytes. A process never repeats one, and two that sign `n` equal bodies each overlap with probability `n / 2^52`. A caller's order number stays short. |
+| Room for groups, sponsors and memos | Lists of signers and operations, a payer and a memo in every body | About 5 more bytes and two allocations for every purchase. |
+| | **A list of typed extensions** | 1 byte when it is empty. A later feature is an appended variant. |
+| Order of listings | The item's sequence number plus 1 | Needs a read before signing. If the older listing arrives first, the newer one fails and the old price stays. |
+| | The signer's clock | Not comparable with format 1, and a fast clock wins for as long as it is ahead. |
+| | The expiry, and then the salt | Free, but a listing that is valid for a day could not be repriced or cancelled for a day. |
+| | The salt alone | Free, but a caller could no longer choose the salt. |
+| | **An extension: the known height, and then time and a counter** | Such a body needs no salt, so it is no larger than a purchase. |
+
+The item stores at most the value of its block's height. Without that limit, one large number would stop the owner from cancelling. Format 1 counts as signed 61 heights before its expiry, the earliest possible. A release SDK's listing therefore fails for 11 blocks after one of format 2 on the same item. Counting 50 heights, as those SDKs did, would have let a delayed listing with a longer expiry win.
+
+Two mistakes were found after the format had landed:
+
+- The stored limit made two listings without the extension equal if both expiries were over 60 heights away, so the delayed one won again. Such a listing is now limited to 60 heights.
+- Item and draw IDs were widened to 64 bits, since 32 bits last 71 days at 30,000 tx/s of the default mix. A failing transaction could then name an ID above 2^53, and JavaScript could not parse any list that held it. The form check now refuses those.

@@ -30,4 +30,4 @@ pub use invariants::StateError;
 pub use ledger::Ledger;
 pub use prices::MAX_PRICE_MULTIPLIER;
 pub use results_size::compute_max_results_bytes;
-pub use snapshot::{SNAPSHOT_VERSION, SnapshotError, compute_max_snapshot_bytes};
+pub use snapshot::{SNAPSHOT_VERSION, SnapshotError};

@@ -49,20 +49,6 @@ fn require_match(is_match: bool) -> Result<(), SnapshotError> {
     is_match.then_some(()).ok_or(SnapshotError::SummaryMismatch)
 }
 
-/// Returns an upper bound on the size of the snapshot of the state with `summary`.
-pub fn compute_max_snapshot_bytes(summary: &LedgerSummary) -> u64 {
-    /// A removed record takes at most this, as a burned item in a leaf that is not empty.
-    const REMOVED_RECORD_BYTES: u64 = 7;
-    /// An item of 32 bytes that is alone in its frame and its 10 ancestors takes under 6 KiB.
-    const MAX_SPARSE_RATIO: u64 = 192;
-    /// The frames of a replay set that spans a day of the shortest rounds.
-    const FIXED_BYTES: u64 = 32 << 20;
-    let LedgerSummary { item_count, draw_count, state_bytes, .. } = *summary;
-    let removed_bytes = item_count.saturating_add(draw_count).saturating_mul(REMOVED_RECORD_BYTES);
-    let overhead_bytes = removed_bytes.min(state_bytes.saturating_mul(MAX_SPARSE_RATIO));
-    state_bytes.saturating_mul(2).saturating_add(overhead_bytes).saturating_add(FIXED_BYTES)
-}
-
 impl Ledger {
     /// Writes the state to `writer`, which should be buffered. Equal states give equal bytes.
     pub fn write_snapshot(&self, mut writer: impl Write) -> io::Result<()> {

@@ -1,9 +1,7 @@
 //! Snapshot framing, and the rejection of invalid snapshots and allocations.
 
 use dervanta_crypto::Hash;
-use dervanta_ledger::{
-    Ledger, SNAPSHOT_VERSION, SnapshotError, StateError, compute_max_snapshot_bytes,
-};
+use dervanta_ledger::{Ledger, SNAPSHOT_VERSION, SnapshotError, StateError};
 use dervanta_types::*;
 
 use crate::fixture::*;
@@ -31,7 +29,6 @@ fn reads_several_frames_and_no_trailing_byte() {
     let restored = Ledger::read_snapshot(&mut reader, &summary).unwrap();
     assert_eq!(restored.get_item(ItemId(ITEM_COUNT + 139_999)).unwrap().name, "139999");
     assert_eq!(reader, b"next");
-    assert!(bytes.len() as u64 <= compute_max_snapshot_bytes(&summary));
 }
 
 #[test]
