@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_consensus::{Message, Subject};
-use dervanta_simulator::{Fault, LinkQuality, Simulation, SimulationConfig};
+use dervanta_simulator::{
+    Corruption, Fault, LinkQuality, MessageClass, Simulation, SimulationConfig,
+};
 use dervanta_types::{Height, ValidatorId, View};
 
 use crate::support::*;
@@ -89,5 +91,28 @@ fn shares_never_leave_the_group() -> TestResult {
         recipients.extend((height == Height(1)).then_some(recipient));
     }
     assert!(recipients.len() > 8, "the set of collectors must have widened");
+    Ok(())
+}
+
+/// Rows are sorted by region, so these are two whole rows: a regional outage, or liars that all
+/// declare the same regions and keep their links open.
+#[test]
+fn heights_are_final_in_view_0_without_two_whole_regions() -> TestResult {
+    for is_crashed in [true, false] {
+        let (mut simulation, first_height) = start_network(&SimulationConfig::new(4, 64))?;
+        for index in (0..64).filter(|index| index % 8 < 2) {
+            if is_crashed {
+                simulation.apply_fault(Fault::Crash(index));
+            } else {
+                simulation.corrupt_node(index, Corruption::Withhold(MessageClass::ALL.to_vec()));
+            }
+        }
+        let id = simulation.submit_transaction(2).unwrap();
+        for height in (first_height.0..first_height.0 + 3).map(Height) {
+            run_to_height(&mut simulation, height)?;
+            assert_eq!(simulation.get_final_block(height).unwrap().certificate.vote.view, View(0));
+        }
+        assert!(simulation.get_receipt_height(&id).is_some());
+    }
     Ok(())
 }
