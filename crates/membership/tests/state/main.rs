@@ -7,6 +7,7 @@ mod fixture;
 mod key_log;
 mod key_setup;
 mod quotas;
+mod random_blocks;
 mod regions;
 mod rotation;
 mod sampling;
