@@ -66,6 +66,7 @@ fn serves_explorer_files_and_nothing_outside_them() {
         "version": 1,
         "chain_id": workspace.run_command(&format!("status {DEVNET}"))["chain_id"],
         "endpoints": [format!("http://127.0.0.1:{}", base_port + 1)],
+        "checkpoint_url": format!("http://{}/checkpoint.json", site.address),
         "faucet_url": format!("http://{}/faucet", site.address),
     });
     assert_eq!(site.request_json("GET /config.json", &Value::Null, 200), expected_config);

@@ -63,7 +63,7 @@ fn merges_two_shards_and_detects_planted_conflict() {
     let (phase, offered) =
         (&report["phases"][0], summaries.iter().map(|s| get_count(s, "offered")).sum());
     assert_eq!((get_count(phase, "offered"), get_count(&report, "violations")), (offered, 0));
-    assert_eq!(get_count(phase, "applied") + get_count(phase, "failed"), offered);
+    assert_eq!(get_count(phase, "applied") + get_count(phase, "failed"), offered, "{phase}");
     assert!(get_count(phase, "applied") * 10 > offered * 9 && offered <= 1010, "{phase}");
     assert_eq!(report["gaps"][0], "hosts without a record: 0");
 
