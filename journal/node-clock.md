@@ -29,6 +29,8 @@ Working through cases changed the first draft four times:
 - A lagging node underestimates the chain's time, and follows a wrong backward step. It keeps its previous offset, and
   returns to it when newer blocks disprove the step.
 
+[The review](version-2-review.md) found a fifth case: in a pause no block disproves that step, so the wall clock's return must count.
+
 Linux's `CLOCK_BOOTTIME` is the base, so that a devnet on a suspended laptop does not take the sleep for a step.
 
 ## On real processes
