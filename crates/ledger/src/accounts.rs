@@ -77,7 +77,8 @@ pub(crate) type AccountTable = Table<AccountLayout>;
 
 impl AccountTable {
     pub fn get_account(&self, account: AccountId) -> Option<Account> {
-        Some(Account::new(self.get_layout().get_key(account.to_index()), self.get_row(account.0)?))
+        let balance = self.get_row(account.0)?;
+        Some(Account::new(self.get_layout().get_key(account.to_index()), balance))
     }
 
     pub fn check_existence(&self, account: AccountId) -> Result<(), Failure> {

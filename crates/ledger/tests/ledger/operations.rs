@@ -139,3 +139,37 @@ fn transfer_escrow_and_cancellation_clear_listing() {
         assert_eq!((owner, price), (expected_owner, None));
     }
 }
+
+#[test]
+fn ids_far_beyond_the_tables_are_unknown_to_reads_and_operations() {
+    let mut fixture = Fixture::new();
+    for index in (11..=64).map(|bit_count| u64::MAX >> (64 - bit_count)) {
+        let (account, item, draw) = (AccountId(index as u32), ItemId(index), DrawId(index));
+        let (ledger, price) = (&fixture.ledger, Amount(1));
+        assert_eq!((ledger.get_account(account), ledger.prove_account(account)), (None, None));
+        assert_eq!(ledger.get_public_key(account), None);
+        assert_eq!((ledger.get_item(item), ledger.prove_item(item)), (None, None));
+        assert_eq!((ledger.get_draw(draw), ledger.prove_draw(draw)), (None, None));
+        assert!(!ledger.is_included(&TransactionId([0; 32]), Height(index)));
+
+        let cases = [
+            (Operation::Transfer { recipient: account, amount: price }, Failure::UnknownAccount),
+            (
+                Operation::TransferItem { item: ItemId(0), recipient: account },
+                Failure::UnknownAccount,
+            ),
+            (Operation::ListItem { item, price }, Failure::UnknownItem),
+            (Operation::BuyItem { item, price }, Failure::UnknownItem),
+            (Operation::BurnItem { item }, Failure::UnknownItem),
+            (build_draw(1, 1, u64::MAX, &[Prize::Item(item)]), Failure::UnknownItem),
+            (Operation::BuyTickets { draw, ticket_count: u32::MAX }, Failure::UnknownDraw),
+            (Operation::CancelDraw { draw }, Failure::UnknownDraw),
+        ];
+        let salt = u64::from(index.count_ones());
+        let transactions = Vec::from_iter(cases.iter().flat_map(|(operation, _)| {
+            [0, account.0].map(|sender| build_transaction(sender, 60, salt, operation.clone()))
+        }));
+        let expected = cases.map(|(_, failure)| Outcome::Failed(failure));
+        assert_eq!(fixture.execute_transactions(&transactions), expected, "index {index}");
+    }
+}
