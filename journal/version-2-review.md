@@ -27,8 +27,11 @@ All are fixed.
 | 6 | A node that changed only the unproven `group_id` of a version 1 beacon made a true draw proof fail as forged. `beacon verify` printed that ID as verified. | `continues_from_different_tips_with_the_stored_history` |
 | 7 | A delayed listing still replaced a newer price, if neither had a sequence number and both expired over 60 heights ahead. | `listing_without_a_sequence_is_limited_to_the_validity_of_format_1` |
 | 8 | A node that started in a pause followed a backward step of 4 hours, and ignored its reversal 10 s later. | `reverts_a_backward_step_with_the_wall_clock_after_a_start_in_a_pause` |
+| 9 | A read of an account far beyond the table panicked, so one `GET` could abort a release build. An optimization had moved the read of the key before the check of the ID. | `ids_far_beyond_the_tables_are_unknown_to_reads_and_operations` |
 
 \* Found by reading. The test was written with the fix, and was not run without it.
+
+Reading missed fault 9, which was committed after that file had been read. The OpenAPI test exposed it.
 
 ### The node's own tip (1 to 4)
 
@@ -82,7 +85,7 @@ may have left the state, so they stay unverified.
 
 A quorum that starts with clocks ahead moves the chain's time. Nothing distinguishes that from a pause, so it is a stated assumption.
 
-The ledger's Merkle tree, the frozen rules of version 1, the index and most pages of the explorer were not read. The TypeScript SDK's
+The frozen rules of version 1, the index and most pages of the explorer were not read. The TypeScript SDK's
 verification was read, and its tests were not run.
 
 ## Tests of the released wrong results
@@ -107,5 +110,6 @@ clocks of real processes; [node-clock.md](node-clock.md) has one manual run.
 | `becomes_stale_by_either_clock` | A block 900 ms ahead instead of an hour | As strict: an hour now fails the check of the local clock first. |
 | `finalizes_every_transaction_and_bans_only_the_faulty_validator` | One devnet for each list of behaviours | As strict |
 | `bounds_memory_of_snapshots`; the replay cases of `rejects_inconsistent_records` | Deleted | Only authenticated bytes are decoded now, which new tests check. |
+| `snapshot_matches_its_specification`, `replay_set_hash_matches_its_specification` | Deleted with their formats | **Not replaced.** No test fixes the bytes of the new formats, so a release needs a fixture of version 2. |
 
 The other deleted tests were renamed, or covered code that version 2 removed. The TypeScript tests were compared by name only.
