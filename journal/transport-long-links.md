@@ -51,7 +51,7 @@ retransmission timeout. Use it if periodic bursts ever return to a long link.
 
 ## The whole system
 
-The comparison is inconclusive, because both attempts overloaded their machine. The changes were not measured one by one.
+The comparison is inconclusive, because both attempts overloaded their machine.
 Three alternating runs of `f4aa7cd` and its parent each had two networks of 48 nodes on 32 cores, at 3,000 tx/s with 1 s rounds, and
 6 to 48% late packets. Medians in seconds:
 
@@ -64,7 +64,19 @@ Three alternating runs of `f4aa7cd` and its parent each had two networks of 48 n
 The host withheld less CPU in the "after" runs, which may explain the first two rows. One run of each, side by side with 24
 nodes at 1,000 tx/s, gave equal CPU use, 1.94 and 1.93 s at 1% loss, 2.33 and 2.43 s with 30% silent, and 8.9 and 10.5 s at
 10% loss. So the new version was slower at 10% loss in all four pairs. Expired batches that must then be pulled, or connections
-that time out, are the suspects.
+that time out, were the suspects.
+
+Temporary switches at `a3bb2d6` then disabled each alone. Three networks of 16 nodes ran side by side, three times, at
+1,000 tx/s with 1 s rounds and 45 s of 10% loss, in which 4 to 20% of the packets were late:
+
+| Variant | Median during the loss (s) | p99 of the sends 15 to 25 s after it (s) |
+| --- | --- | --- |
+| Both changes | 6.6, 12.7, 11.7 | 7.3, 3.8, 3.9 |
+| No expiry | 24.9, 12.3, 9.4 | 16.6, 3.2, 4.7 |
+| Acknowledgement timeout of 10 s | 15.6, 34.9, 15.7 | 14.9, 13.1, 4.2 |
+
+Neither suspicion held. The short timeout was better in all three, presumably because a new connection replaces one that is
+deep in its retransmission backoff. Expiry has no effect that these runs can resolve, and stays because it bounds a queue's age.
 
 ## Addresses and guests
 
