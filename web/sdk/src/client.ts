@@ -6,7 +6,7 @@ import { type ChainEvent, EventStream, type StreamOptions, type Topic } from './
 import { type Quote, quoteBody } from './fees.js';
 import { type EndpointOptions, Endpoints, type ReadOptions } from './network/endpoints.js';
 import type { Attempt } from './reads/attempt.js';
-import { fetchBeacon, fetchHeader, findRecentBlock } from './reads/history.js';
+import { fetchBeacon, fetchFinishedDraw, fetchHeader, findRecentBlock } from './reads/history.js';
 import { fetchAccountsByKey, fetchRecord, fetchTicketPages } from './reads/records.js';
 import { fetchReceipt, fetchTransactionBody } from './reads/transactions.js';
 import type { CertifiedState, GroupKey } from './schema/chain.js';
@@ -248,7 +248,16 @@ export class Client {
    */
   async verifyDrawProof(text: string, options: DrawOptions = {}): Promise<VerifiedDraw> {
     const proof = openDrawProof(this.chainId, text);
-    return checkClaims(proof, await this.#getDrawFacts(proof.drawId, options), options);
+    const facts = await this.#getDrawFacts(proof.drawId, options);
+    if (proof.anchor && facts.draw.status.type === 'closed') {
+      // The file holds the settled record, and the node may be one block behind that.
+      const { state, record } = await this.#read(
+        (attempt) => fetchFinishedDraw(attempt, proof.drawId),
+        options,
+      );
+      Object.assign(facts, { height: state.certificate.statement.height, state, draw: record });
+    }
+    return checkClaims(proof, facts, options);
   }
 
   /** Follows the keys to the current state, and returns them as a root of trust. */

@@ -10,10 +10,11 @@ import { verifyKeyPath } from '../src/trust/key-path.js';
 import { KEY_PATH } from '../src/schema/key-path.js';
 import { FIXTURE_DIRECTORY, startVersion1Devnet } from './support/devnet.js';
 import { collectElements, createFixture, TRANSFER } from './support/fixture.js';
+import { changeField, startProxy } from './support/proxy.js';
 
 const LAST_VERSION_1_HEIGHT = 55;
 
-const { client, nodeUrl, seller, buyer, applyOperation } = await createFixture(
+const { client, nodeUrl, seller, buyer, applyOperation, connectClient } = await createFixture(
   await startVersion1Devnet(),
 );
 
@@ -40,6 +41,14 @@ test('anchors the draw proof with a node, and refuses a changed one', async () =
   ).rejects.toMatchObject({
     code: 'false_draw_record',
   });
+});
+
+test('verifies the draw proof although a node changes the unproven group ID', async () => {
+  const endpoints = [await startProxy(nodeUrl, /beacons/, changeField('/group_id'))];
+  const result = await (
+    await connectClient({ endpoints })
+  ).verifyDrawProof(readFixture('draw-proof.json'));
+  expect(result.winners).toHaveLength(2);
 });
 
 test('proves each receipt and body', async () => {

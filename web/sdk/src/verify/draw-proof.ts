@@ -80,7 +80,9 @@ export async function checkClaims(
   options: DrawOptions,
 ): Promise<VerifiedDraw> {
   const [{ drawId, anchor, record }, { draw, beacon }] = [proof, facts];
-  if (!areValuesEqual(BEACON, proof.beacon, beacon)) {
+  // The group ID of a version 1 beacon is not proven, so a node's false one must not fail a true file.
+  const { groupId } = beacon.selection ? beacon : proof.beacon;
+  if (!areValuesEqual(BEACON, proof.beacon, { ...beacon, groupId })) {
     const message = `the proof's beacon is not that of height ${beacon.height}`;
     throw new VerificationError('false_beacon', message);
   }
