@@ -249,10 +249,16 @@ test('a fee above the base fee is shown before it is signed, and in the receipt'
   await player.expectContent('Maximum fee 1,084 coins', 'Fee 541 coins');
 });
 
-test('a burned item has no owner and no forms', async () => {
-  await applyOperations(site.devnet, 2, [{ type: 'burn_item', item: 2 }]);
-  const visitor = await Visitor.create(site);
-  await visitor.page.goto('/item/2');
-  await visitor.expectSection('Burned', 'Verified');
-  await visitor.checkPage('item-burned');
+test('an owner burns an item after a confirmation', async () => {
+  const player = await createPlayer(site);
+  await applyOperations(site.devnet, 2, [
+    { type: 'transfer_item', item: 2, recipient: player.account },
+  ]);
+  await player.page.goto('/item/2');
+  await player.clickButton('Burn the item');
+  await player.expectSection('Burn', 'This destroys the item');
+  await player.checkPage('item-burn-question');
+  await executeForm(player, 'Burn item 2', 'Destroy it');
+  await player.expectSection('Burned', 'Verified');
+  await player.checkPage('item-burned');
 });

@@ -135,6 +135,18 @@ function OwnerActions({ item, isListed }: { item: number; isListed: boolean }) {
           <Field label="Recipient account" isNumeric />
         </ActionForm>
       </Section>
+      <Section title="Burn">
+        <ActionForm
+          submitLabel="Burn the item"
+          isPrimary={false}
+          warning={{
+            title: 'This destroys the item',
+            content: 'Nobody can restore it, and you receive nothing for it.',
+            confirmLabel: 'Destroy it',
+          }}
+          createOperation={() => ({ type: 'burn_item', item })}
+        />
+      </Section>
     </div>
   );
 }

@@ -38,6 +38,8 @@ interface ActionFormProps {
   submitLabel: string;
   isPrimary?: boolean;
   isDisabled?: boolean;
+  /** Asked before every submission. */
+  warning?: Question;
   createOperation: (values: FormData) => Operation;
   onApplied?: (created: Created) => void;
   children?: ComponentChildren;
@@ -56,7 +58,7 @@ type OpenQuestion = Question & { resolveAnswer: (isConfirmed: boolean) => void }
  * A form that sends one operation. It asks first if that costs more than the base fee, or repeats
  * an earlier one. `Activity` shows the progress and the outcome.
  */
-export function ActionForm({ createOperation, onApplied, ...formProps }: ActionFormProps) {
+export function ActionForm({ createOperation, onApplied, warning, ...formProps }: ActionFormProps) {
   const { client, player } = useExplorer();
   const [question, setQuestion] = useState<OpenQuestion>();
 
@@ -70,6 +72,7 @@ export function ActionForm({ createOperation, onApplied, ...formProps }: ActionF
     const account = player?.account.peek();
     if (!player || account === undefined) return;
     const operation = createOperation(values);
+    if (warning && !(await askQuestion(warning))) return;
     const quote = await client.quoteOperation(account, operation);
     const isCostly = quote.fee + quote.deposit > client.genesis.parameters.transactionFee;
     if (isCostly && !(await askQuestion(describeCost(quote)))) return;
