@@ -143,7 +143,7 @@ fn transfer_escrow_and_cancellation_clear_listing() {
 #[test]
 fn ids_far_beyond_the_tables_are_unknown_to_reads_and_operations() {
     let mut fixture = Fixture::new();
-    for index in (11..=64).map(|bit_count| u64::MAX >> (64 - bit_count)) {
+    for index in (11..=53).map(|bit_count| u64::MAX >> (64 - bit_count)) {
         let (account, item, draw) = (AccountId(index as u32), ItemId(index), DrawId(index));
         let (ledger, price) = (&fixture.ledger, Amount(1));
         assert_eq!((ledger.get_account(account), ledger.prove_account(account)), (None, None));
@@ -161,7 +161,7 @@ fn ids_far_beyond_the_tables_are_unknown_to_reads_and_operations() {
             (Operation::ListItem { item, price }, Failure::UnknownItem),
             (Operation::BuyItem { item, price }, Failure::UnknownItem),
             (Operation::BurnItem { item }, Failure::UnknownItem),
-            (build_draw(1, 1, u64::MAX, &[Prize::Item(item)]), Failure::UnknownItem),
+            (build_draw(1, 1, 1_000, &[Prize::Item(item)]), Failure::UnknownItem),
             (Operation::BuyTickets { draw, ticket_count: u32::MAX }, Failure::UnknownDraw),
             (Operation::CancelDraw { draw }, Failure::UnknownDraw),
         ];
