@@ -4,6 +4,7 @@ mod branches;
 mod pull;
 mod regions;
 mod stripes;
+mod subscribers;
 mod term_log;
 mod tree;
 
@@ -18,6 +19,7 @@ use self::branches::Fetch;
 use self::pull::{Position, Puller};
 pub(crate) use self::stripes::STRIPE_COUNT;
 use self::stripes::StripeCollector;
+use self::subscribers::Subscribers;
 use self::term_log::TermLog;
 use self::tree::Trees;
 use crate::environment::Environment;
@@ -48,6 +50,7 @@ pub(crate) struct Dissemination {
     /// One for each term of the schedule.
     logs: BTreeMap<TermId, TermLog>,
     trees: Trees,
+    subscribers: Subscribers,
     puller: Puller,
     stripes: StripeCollector,
     fetches: BTreeMap<LaneSegment, Fetch>,
@@ -63,6 +66,7 @@ impl Dissemination {
         Self {
             logs: terms.map(|&term| (term.id, TermLog::new(term))).collect(),
             trees: Trees::new(),
+            subscribers: Subscribers::new(),
             puller: Puller::default(),
             stripes: StripeCollector::default(),
             fetches: BTreeMap::new(),
@@ -77,6 +81,7 @@ impl Dissemination {
     pub fn follow_tip(&mut self, env: &Environment) {
         self.logs.retain(|&id, _| env.tip.schedule.get_term(id).is_some());
         self.fetches.clear();
+        self.subscribers.follow_tip(env);
         for &term in env.tip.schedule.get_terms() {
             let log = self.logs.entry(term.id).or_insert_with(|| TermLog::new(term));
             log.advance_term(term);
@@ -93,6 +98,7 @@ impl Dissemination {
 
     pub fn remove_peer(&mut self, peer: ValidatorId) {
         self.trees.remove_peer(peer);
+        self.subscribers.remove_peer(peer);
         if is_guest(peer) {
             self.budget.remove_peer(peer);
         }
@@ -129,7 +135,7 @@ impl Dissemination {
             Content::Response(batch) => self.handle_batch(env, peer, batch, Delivery::Response),
             Content::Stripe(stripe) => self.relay_stripe(env, peer, stripe),
             Content::RelayedStripe(stripe) => self.collect_stripe(env, peer, stripe),
-            Content::Subscription(lanes) => self.trees.handle_subscription(env, peer, lanes),
+            Content::Subscription(lanes) => self.subscribers.handle_subscription(env, peer, lanes),
             Content::BatchRequest(term, sequence) => {
                 let batch = self.logs.get(&term).and_then(|log| log.get_main_batch(sequence));
                 self.serve_batches(env, peer, batch.cloned().into_iter().collect());
@@ -285,11 +291,12 @@ impl Dissemination {
     ) {
         let producer = self.logs[&term].term.producer;
         while let Some(batch) = self.logs.get_mut(&term).and_then(|log| log.announce_batch(env)) {
+            let mut subscribers =
+                self.subscribers.route_batch(term.lane, batch.header.get_size_bytes());
             if producer == env.tip.local_id {
-                self.send_to_regions(env, &batch);
+                self.send_to_regions(env, &batch, subscribers);
                 continue;
             }
-            let mut subscribers = self.trees.list_subscribers(term.lane);
             subscribers.retain(|&peer| peer != producer && Some(peer) != sender);
             self.send_message(env, &subscribers, Content::Push(batch));
         }

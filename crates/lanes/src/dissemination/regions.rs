@@ -24,10 +24,15 @@ fn filter_reachable(env: &Environment, gateways: &[ValidatorId]) -> Vec<Validato
 }
 
 impl Dissemination {
-    /// Sends a batch of the local producer into every region.
-    pub(super) fn send_to_regions(&mut self, env: &mut Environment, batch: &Arc<LaneBatch>) {
+    /// Sends a batch of the local producer into every region, and whole to `recipients`.
+    pub(super) fn send_to_regions(
+        &mut self,
+        env: &mut Environment,
+        batch: &Arc<LaneBatch>,
+        mut recipients: Vec<ValidatorId>,
+    ) {
         let (topology, lane) = (env.tip.topology.clone(), batch.header.term.lane);
-        let (mut recipients, mut stripes) = (self.trees.list_subscribers(lane), None);
+        let mut stripes = None;
         for gateways in topology.get_gateways(lane).values() {
             let gateways = filter_reachable(env, gateways);
             if batch.header.get_size_bytes() <= MAX_WHOLE_BATCH_BYTES

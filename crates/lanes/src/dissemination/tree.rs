@@ -1,12 +1,10 @@
-//! The push tree of each lane: the node's parent, and its subscribers.
+//! The node's parent in the push tree of each lane.
 //!
 //! Trees are not computed. A node subscribes to the peer that served its pulls, so they form from
 //! the roots outward, repair themselves, and outlive terms.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dervanta_overlay::is_guest;
 use dervanta_types::{LANE_COUNT, ValidatorId};
 
 use crate::Content;
@@ -18,10 +16,6 @@ const _: () = assert!(LANE_COUNT <= u8::BITS as usize);
 const MAX_MISS_COUNT: u32 = 2;
 /// A parent in another region serves for this many network delays, and then a local one is tried.
 const REMOTE_PARENT_DELAY_COUNT: u32 = 20;
-/// Lanes that all mesh peers together may subscribe to: 65 Mbit/s at 30,000 transactions a second.
-const MAX_MESH_SUBSCRIPTION_COUNT: u32 = 28;
-/// The same for guests, and again for registered peers outside the mesh.
-const MAX_OUTSIDE_SUBSCRIPTION_COUNT: u32 = 16;
 
 /// Where the node gets one lane from.
 #[derive(Clone, Copy)]
@@ -40,39 +34,11 @@ impl Feed {
 
 pub(super) struct Trees {
     feeds: [Feed; LANE_COUNT],
-    /// The lanes of each subscriber, as a bit mask.
-    subscribers: BTreeMap<ValidatorId, u8>,
 }
 
 impl Trees {
     pub fn new() -> Self {
-        Self { feeds: [Feed::DETACHED; LANE_COUNT], subscribers: BTreeMap::new() }
-    }
-
-    pub fn list_subscribers(&self, lane: u8) -> Vec<ValidatorId> {
-        let subscribers = self.subscribers.iter().filter(|&(_, lanes)| lanes & (1 << lane) != 0);
-        subscribers.map(|(&peer, _)| peer).collect()
-    }
-
-    /// Replaces the lanes of `peer`. Above the limit of its class, whoever has most loses one.
-    pub fn handle_subscription(&mut self, env: &Environment, peer: ValidatorId, lanes: u8) {
-        self.subscribers.insert(peer, lanes);
-        let get_class = |peer| (env.mesh_peers.contains(&peer), is_guest(peer));
-        let max_count = match get_class(peer) {
-            (true, _) => MAX_MESH_SUBSCRIPTION_COUNT,
-            (false, _) => MAX_OUTSIDE_SUBSCRIPTION_COUNT,
-        };
-        let class =
-            self.subscribers.iter_mut().filter(|(id, _)| get_class(**id) == get_class(peer));
-        let mut class: Vec<_> = class.collect();
-        let count: u32 = class.iter().map(|(_, lanes)| lanes.count_ones()).sum();
-        for _ in max_count..count {
-            let largest =
-                class.iter_mut().max_by_key(|(id, lanes)| (lanes.count_ones(), **id == peer));
-            let (_, lanes) = largest.expect("the class holds peer");
-            **lanes &= **lanes - 1;
-        }
-        self.subscribers.retain(|_, lanes| *lanes != 0);
+        Self { feeds: [Feed::DETACHED; LANE_COUNT] }
     }
 
     /// Records that the first copy of a batch came from its producer, whole or in stripes.
@@ -121,7 +87,6 @@ impl Trees {
     }
 
     pub fn remove_peer(&mut self, peer: ValidatorId) {
-        self.subscribers.remove(&peer);
         for feed in self.feeds.iter_mut().filter(|feed| feed.parent == Some(peer)) {
             *feed = Feed::DETACHED;
         }
