@@ -1,6 +1,7 @@
 //! The shared state of the index, and the threads that advance it.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -42,11 +43,13 @@ pub struct Indexer {
 }
 
 impl Indexer {
-    /// Starts to follow `chain`, with the history in `directory`. Each thread first calls
-    /// `prepare_thread`, and the store's own threads inherit its priority.
+    /// Starts to follow `chain`, with the history of at least `retention` heights, or of all, in
+    /// `directory`. Each thread first calls `prepare_thread`, and the store's own threads inherit
+    /// its priority.
     pub fn start(
         chain: Arc<dyn ChainSource>,
         directory: PathBuf,
+        retention: Option<NonZeroU64>,
         prepare_thread: fn(),
     ) -> io::Result<Self> {
         // The height of the stored history is unknown until the store is open.
@@ -61,7 +64,7 @@ impl Indexer {
             is_stopped: AtomicBool::new(false),
         });
         let mut indexer = Self { index, threads: Vec::new() };
-        let mut history = HistoryFollower::new(directory);
+        let mut history = HistoryFollower::new(directory, retention);
         indexer.spawn_thread("index-records", prepare_thread, advance_records)?;
         indexer.spawn_thread("index-history", prepare_thread, move |index| {
             history.advance_history(index)

@@ -74,7 +74,7 @@ impl Executor {
         });
     }
 
-    fn execute_block(&mut self, block: &FinalBlock) -> Result<()> {
+    pub fn execute_block(&mut self, block: &FinalBlock) -> Result<()> {
         // The replica hands over blocks until it learns of an installed snapshot.
         if block.get_height() <= self.chain.get_height() {
             return Ok(());

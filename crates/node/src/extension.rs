@@ -8,10 +8,13 @@ use dervanta_api::Backend;
 use dervanta_consensus::{Action, HeightContext, Input, Now, Replica, ReplicaConfig};
 use dervanta_lanes::{self as lanes, ChainTip, DataPath};
 use dervanta_membership::Membership;
-use dervanta_types::{ChainId, ValidatorTransaction};
+use dervanta_types::{ChainId, FinalBlock, ValidatorTransaction};
 
 use crate::chain::Rules;
 use crate::wire::PeerMessage;
+
+/// Stores and executes the next final block, without a check of its certificate or its body.
+pub type BlockExecutor = Box<dyn Fn(&FinalBlock) -> anyhow::Result<()> + Send>;
 
 /// Hooks for [`run_node_with`](crate::run_node_with). Each default changes nothing.
 pub trait Extension: Send + Sync {
@@ -19,6 +22,9 @@ pub trait Extension: Send + Sync {
     fn get_rules(&self) -> Rules {
         Rules::default()
     }
+
+    /// Receives a function that advances the node without consensus.
+    fn attach_executor(&self, _execute_block: BlockExecutor) {}
 
     /// Receives the arguments with which the replica starts.
     fn start_replica(&self, _config: &ReplicaConfig, _context: &HeightContext) {}

@@ -36,7 +36,7 @@ mod wire;
 pub use configuration::{ConfigurationError, NodeArguments};
 pub use dervanta_network::parse_address;
 pub use diagnosis::DiagnosisMessage;
-pub use extension::Extension;
+pub use extension::{BlockExecutor, Extension};
 pub use keyring::IdentitySigner;
 pub use logging::{LogFormat, LogQueue, start_logging, start_node_logging};
 pub use options::NodeOptions;

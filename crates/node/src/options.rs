@@ -56,6 +56,9 @@ pub struct NodeOptions {
     /// Build the marketplace index and serve its routes.
     #[arg(long)]
     pub index: bool,
+    /// Minimum number of recent heights whose transactions the index keeps; by default all.
+    #[arg(long, value_name = "HEIGHTS")]
+    pub index_retention: Option<NonZeroU64>,
     /// Heights between snapshots.
     #[arg(long, value_name = "HEIGHTS", default_value = "120")]
     pub snapshot_interval: NonZeroU64,

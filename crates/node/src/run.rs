@@ -115,8 +115,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let client_runtime = build_runtime("clients", pool_sizes.clients, CLIENT_NICE_INCREMENT)?;
     let listener = bind_listener(&client_runtime, options.api_listen)?;
     let backend = peers.extension.wrap_backend(chain.clone());
-    let index =
-        options.index.then(|| start_index(&chain, &options.data_directory, &client_runtime));
+    let index = options.index.then(|| start_index(&chain, &options, &client_runtime));
     let server = dervanta_api::serve_api(listener, backend, index.transpose()?);
     client_runtime.spawn(report_failure(server, &mailbox));
     if let Some(address) = options.metrics_listen {
@@ -165,9 +164,9 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     }));
     let sync_inbox =
         start_sync(&options, &genesis, identity.clone(), peers.clone(), executor.clone())?;
-    let failure_mailbox = mailbox.clone();
+    let (failure_mailbox, thread_executor) = (mailbox.clone(), executor.clone());
     std::thread::Builder::new().name("executor".into()).spawn(move || {
-        if let Err(error) = Executor::execute_blocks(&executor, &block_receiver) {
+        if let Err(error) = Executor::execute_blocks(&thread_executor, &block_receiver) {
             failure_mailbox.post_event(Event::Failure(error));
         }
     })?;
@@ -186,6 +185,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         signer: Box::new(IdentitySigner(identity)),
         seed: Hash(rand::random()),
     };
+    peers.extension.attach_executor(Box::new(move |block| executor.lock().execute_block(block)));
     peers.extension.start_replica(&config, &context);
     let driver = Driver {
         replica: Replica::new(config, safety, context, chain.get_clock().read_now(origin)),

@@ -47,6 +47,7 @@ fn example_has_every_option_with_its_default() {
         signal_version: None,
         seeds: Vec::new(),
         threads: None,
+        index_retention: None,
         checkpoint: None,
         checkpoint_file: None,
         checkpoint_urls: Vec::new(),

@@ -9,6 +9,7 @@ mod files;
 pub mod fuzz;
 pub mod history;
 pub mod replay;
+pub mod soak;
 pub mod testnet;
 mod views;
 

@@ -2,11 +2,13 @@
 //!
 //! The history is always one contiguous range of heights. No failure here stops the node.
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use dervanta_ledger::Ledger;
 use dervanta_types::Height;
+use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
 use tracing::{info, warn};
 
 use super::error::{HistoryError, HistoryResult};
@@ -18,16 +20,18 @@ use crate::{BlockAbsence, Index};
 const SYNC_INTERVAL_HEIGHTS: u64 = 16;
 /// Delay before the store is reopened after an error of the host, such as a full disk.
 const RETRY_DELAY: Duration = Duration::from_secs(30);
+const STORE_IS_OPEN: &str = "only this thread removes the store";
 
 pub(crate) struct HistoryFollower {
     directory: PathBuf,
+    retention: Option<NonZeroU64>,
     /// The time of the next attempt, after an error that may not be damage.
     retry_time: Option<Instant>,
 }
 
 impl HistoryFollower {
-    pub fn new(directory: PathBuf) -> Self {
-        Self { directory, retry_time: None }
+    pub fn new(directory: PathBuf, retention: Option<NonZeroU64>) -> Self {
+        Self { directory, retention, retry_time: None }
     }
 
     /// Opens the store or appends one block, and returns whether it did.
@@ -39,7 +43,9 @@ impl HistoryFollower {
         let damage = index.history_damage.lock().take();
         let result = match damage {
             Some(error) => Err(error),
-            None if is_open => self.append_next_block(index),
+            None if is_open => {
+                self.apply_retention(index).and_then(|()| self.append_next_block(index))
+            }
             None => self.open_store(index),
         };
         result.unwrap_or_else(|error| self.handle_error(index, error))
@@ -85,10 +91,30 @@ impl HistoryFollower {
         Ok(true)
     }
 
+    /// Holds the write lock neither while it copies the sellers nor while it removes files.
+    fn apply_retention(&self, index: &Index) -> HistoryResult<()> {
+        let Some(retention) = self.retention else { return Ok(()) };
+        let read_store = || {
+            RwLockReadGuard::map(index.history.read(), |store| store.as_ref().expect(STORE_IS_OPEN))
+        };
+        let write_store = || {
+            RwLockWriteGuard::map(index.history.write(), |store| {
+                store.as_mut().expect(STORE_IS_OPEN)
+            })
+        };
+        if read_store().is_partition_full(retention) {
+            let expired_partitions = write_store().take_expired_partitions(retention);
+            let partition = read_store()
+                .create_next_partition(index.chain.get_chain_id(), expired_partitions)?;
+            write_store().push_partition(partition);
+        }
+        Ok(())
+    }
+
     fn append_next_block(&self, index: &Index) -> HistoryResult<bool> {
         let chain = &*index.chain;
         let guard = index.history.read();
-        let store = guard.as_ref().expect("only this thread removes the store");
+        let store = guard.as_ref().expect(STORE_IS_OPEN);
         let height = store.get_height().get_next();
         if height > chain.get_height() {
             return Ok(false);

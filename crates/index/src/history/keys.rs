@@ -72,17 +72,20 @@ enum Tag {
 /// The key of the format version, the chain ID and the base height.
 pub(super) const HEADER_KEY: [u8; 1] = [Tag::Header as u8];
 
+/// The start of each [`encode_seller_key`].
+pub(super) const SELLER_PREFIX: [u8; 1] = [Tag::Seller as u8];
+
 /// Returns the key of the account that last listed `item`.
 pub(super) fn encode_seller_key(item: ItemId) -> Vec<u8> {
     // Stores that protocol version 1 wrote have keys of 32 bits.
     let start = if item.0 <= u32::MAX.into() { size_of::<u32>() } else { 0 };
-    [&[Tag::Seller as u8][..], &item.0.to_be_bytes()[start..]].concat()
+    [&SELLER_PREFIX[..], &item.0.to_be_bytes()[start..]].concat()
 }
 
 /// An ordered set of positions. Only the keys of [`List::Events`] have values.
 #[derive(Debug, Clone, Copy)]
 pub(super) enum List {
-    /// The end of the base block and of each indexed block.
+    /// The end of each indexed block.
     Blocks,
     /// Every transaction and prize.
     Events,

@@ -14,6 +14,10 @@ use super::error::{HistoryError, HistoryResult};
 pub(super) fn verify_manifests(directory: &Path) -> HistoryResult<()> {
     for entry in fs::read_dir(directory.join("keyspaces")).map_err(fjall::Error::Io)? {
         let keyspace_directory = entry.map_err(fjall::Error::Io)?.path();
+        // A crash during the creation or deletion of a partition leaves none, and fjall removes it.
+        if !keyspace_directory.join("current").try_exists()? && !keyspace_directory.ends_with("0") {
+            continue;
+        }
         let read_file = |name| fs::read(keyspace_directory.join(name)).map_err(fjall::Error::Io);
         let pointer = read_file("current".to_owned())?;
         if let Some((number, remainder)) = pointer.split_first_chunk()

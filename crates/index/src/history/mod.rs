@@ -4,6 +4,7 @@ mod error;
 mod follower;
 mod keys;
 mod manifest;
+mod partition;
 mod reader;
 mod store;
 mod writer;

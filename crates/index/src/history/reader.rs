@@ -20,7 +20,7 @@ pub(crate) struct HistoryReader<'a> {
 
 impl<'a> HistoryReader<'a> {
     pub fn new(store: &'a HistoryStore) -> Self {
-        Self { store, first_height: store.base_height.get_next(), height: store.get_height() }
+        Self { store, first_height: store.get_base_height().get_next(), height: store.get_height() }
     }
 
     pub fn list_history(
@@ -87,7 +87,11 @@ impl<'a> HistoryReader<'a> {
     }
 
     fn load_event(&self, position: Position) -> HistoryResult<fjall::Slice> {
-        let value = self.store.keyspace.get(List::Events.encode_key(position))?;
+        let value = self
+            .store
+            .get_partition(position.height)
+            .keyspace
+            .get(List::Events.encode_key(position))?;
         value.ok_or_else(|| HistoryError::Inconsistent(format!("{position:?} has no event")))
     }
 }

@@ -1,48 +1,35 @@
 //! Opening, creating and discarding the history store.
 //!
-//! All data is in one keyspace and each block is one atomic batch, so a crash leaves a prefix of
-//! the blocks. Every batch in a journal and every block of a table has a checksum.
+//! Each block is one atomic batch in the newest [`Partition`], so a crash leaves a prefix of the
+//! blocks. Every batch in a journal and every block of a table has a checksum.
 
+use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::{fs, io};
 
 use dervanta_ledger::Ledger;
-use dervanta_types::encoding::{Versioned, decode_versioned, encode, encode_versioned};
+use dervanta_types::encoding::encode;
 use dervanta_types::{ChainId, Height};
-use fjall::config::PartitioningPolicy;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{Database, PersistMode};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::error::{HistoryError, HistoryResult};
-use super::keys::{HEADER_KEY, List, Position, encode_seller_key};
+use super::keys::{List, Position, SELLER_PREFIX, encode_seller_key};
 use super::manifest::verify_manifests;
+use super::partition::{Partition, open_keyspace};
 
-/// Version of the keys and values. A store with another version is rebuilt.
-const LAYOUT_VERSION: u32 = 1;
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
-const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 /// One thread can flush while the other compacts.
 const WORKER_THREAD_COUNT: usize = 2;
-
-#[derive(Serialize, Deserialize)]
-struct Header {
-    layout_version: u32,
-    chain_id: ChainId,
-    /// Height of the state after which the history starts.
-    base_height: Height,
-}
-
-impl Versioned for Header {
-    const FORMAT_VERSION: u8 = 1;
-}
+/// The retained heights fill this many partitions, and one more is being written.
+const RETAINED_PARTITION_COUNT: u64 = 8;
 
 pub(crate) struct HistoryStore {
-    pub(super) keyspace: Keyspace,
+    /// Ascending by height, and never empty.
+    partitions: Vec<Partition>,
     pub(super) database: Database,
-    pub(super) base_height: Height,
     /// Height of the newest committed block. Readers ignore all later keys.
     pub(super) height: Mutex<Height>,
 }
@@ -54,16 +41,15 @@ impl HistoryStore {
             return Ok(None);
         }
         verify_manifests(directory)?;
-        let mut store = Self::open_database(directory)?;
-        let Some(header) = store.keyspace.get(HEADER_KEY)? else { return Ok(None) };
-        let header: Header = decode_versioned(&header)?;
-        if (header.layout_version, header.chain_id) != (LAYOUT_VERSION, chain_id) {
-            return Err(HistoryError::Inconsistent(format!(
-                "it has layout_version {} and chain_id {}; expected {LAYOUT_VERSION} and {chain_id}",
-                header.layout_version, header.chain_id
-            )));
+        let (database, mut partitions) = (open_database(directory)?, Vec::new());
+        for name in database.list_keyspace_names() {
+            partitions.extend(Partition::open(&database, &name, chain_id)?);
         }
-        store.base_height = header.base_height;
+        if partitions.is_empty() {
+            return Ok(None);
+        }
+        partitions.sort_by_key(|partition| partition.base_height);
+        let mut store = Self { partitions, database, height: Mutex::default() };
         store.height = Mutex::new(store.find_last_height()?);
         Ok(Some(store))
     }
@@ -75,27 +61,74 @@ impl HistoryStore {
         base: &Ledger,
     ) -> HistoryResult<Self> {
         discard_directory(directory)?;
-        let base_height = base.get_height();
-        let store = Self {
-            base_height,
-            height: Mutex::new(base_height),
-            ..Self::open_database(directory)?
-        };
-        for (id, owner, is_listed) in base.iter_item_holdings() {
-            if let Some(seller) = owner.get_account().filter(|_| is_listed) {
-                store.keyspace.insert(encode_seller_key(id), encode(&seller))?;
-            }
-        }
-        let header = Header { layout_version: LAYOUT_VERSION, chain_id, base_height };
-        let block_key = List::Blocks.encode_key(Position::for_block_end(base_height));
-        store.keyspace.insert(block_key, [])?;
-        store.keyspace.insert(HEADER_KEY, encode_versioned(&header))?;
+        let (database, height) = (open_database(directory)?, base.get_height());
+        let sellers = base.iter_item_holdings().filter_map(|(id, owner, is_listed)| {
+            let seller = owner.get_account().filter(|_| is_listed)?;
+            Some(Ok((encode_seller_key(id).into(), encode(&seller).into())))
+        });
+        let keyspace = open_keyspace(&database, "history")?;
+        let partitions = vec![Partition::create(keyspace, chain_id, height, sellers)?];
+        let store = Self { partitions, database, height: Mutex::new(height) };
         store.sync_journal()?;
         Ok(store)
     }
 
     pub fn get_height(&self) -> Height {
         *self.height.lock()
+    }
+
+    /// Returns the height of the state after which the history starts.
+    pub(super) fn get_base_height(&self) -> Height {
+        self.partitions[0].base_height
+    }
+
+    /// Returns the partition that holds `height`, or would hold it.
+    pub(super) fn get_partition(&self, height: Height) -> &Partition {
+        &self.partitions[self.find_partition_index(height)]
+    }
+
+    /// Returns whether the newest partition has its share of `retention`.
+    pub(super) fn is_partition_full(&self, retention: NonZeroU64) -> bool {
+        let height = self.get_height();
+        let height_count = height.0 - self.get_partition(height.get_next()).base_height.0;
+        height_count >= retention.get().div_ceil(RETAINED_PARTITION_COUNT)
+    }
+
+    /// Hides the partitions before the last `retention` heights from readers, and returns them.
+    pub(super) fn take_expired_partitions(&mut self, retention: NonZeroU64) -> Vec<Partition> {
+        let base_height = Height(self.get_height().0.saturating_sub(retention.get()));
+        self.partitions.drain(..self.find_partition_index(base_height.get_next())).collect()
+    }
+
+    /// Deletes `expired_partitions`, and durably creates the successor of the newest partition.
+    pub(super) fn create_next_partition(
+        &self,
+        chain_id: ChainId,
+        mut expired_partitions: Vec<Partition>,
+    ) -> HistoryResult<Partition> {
+        let height = self.get_height();
+        self.sync_journal()?;
+        // fjall never frees the metadata of a deleted keyspace, so one is reused.
+        let reused_partition = expired_partitions.pop();
+        for Partition { keyspace, .. } in expired_partitions {
+            self.database.delete_keyspace(keyspace)?;
+        }
+        let keyspace = match reused_partition {
+            Some(partition) => partition.clear_keyspace()?,
+            None => open_keyspace(&self.database, &format!("history-{height}"))?,
+        };
+        let previous_keyspace = &self.get_partition(height).keyspace;
+        let sellers = previous_keyspace.prefix(SELLER_PREFIX).map(|entry| entry.into_inner());
+        let partition = Partition::create(keyspace, chain_id, height, sellers)?;
+        self.sync_journal()?;
+        // An unflushed memtable would retain its memory, and every journal file from its first.
+        previous_keyspace.rotate_memtable()?;
+        Ok(partition)
+    }
+
+    /// Adds the result of [`Self::create_next_partition`].
+    pub(super) fn push_partition(&mut self, partition: Partition) {
+        self.partitions.push(partition);
     }
 
     /// Makes every committed block durable.
@@ -105,7 +138,8 @@ impl HistoryStore {
 
     /// Reads the whole store, and so verifies every checksum.
     pub(super) fn verify_checksums(&self) -> HistoryResult<()> {
-        self.keyspace.iter().try_for_each(|entry| Ok(entry.key().map(drop)?))
+        let mut entries = self.partitions.iter().flat_map(|partition| partition.keyspace.iter());
+        entries.try_for_each(|entry| Ok(entry.key().map(drop)?))
     }
 
     /// Returns the entries of `list` within `positions`.
@@ -114,43 +148,46 @@ impl HistoryStore {
         list: List,
         positions: RangeInclusive<Position>,
     ) -> impl DoubleEndedIterator<Item = HistoryResult<(Position, fjall::Slice)>> {
-        let keys = list.encode_key(*positions.start())..=list.encode_key(*positions.end());
-        self.keyspace.range(keys).map(|entry| {
-            let (key, value) = entry.into_inner()?;
-            Ok((Position::from_key(&key)?, value))
-        })
+        let (start, end) = positions.into_inner();
+        (self.find_partition_index(start.height)..=self.find_partition_index(end.height))
+            .map(|index| &self.partitions[index].keyspace)
+            .flat_map(move |keyspace| keyspace.range(list.encode_key(start)..=list.encode_key(end)))
+            .map(|entry| {
+                let (key, value) = entry.into_inner()?;
+                Ok((Position::from_key(&key)?, value))
+            })
     }
 
-    fn open_database(directory: &Path) -> HistoryResult<Self> {
-        let database = Database::builder(directory)
-            .cache_size(BLOCK_CACHE_BYTES)
-            .max_journaling_size(MAX_JOURNAL_BYTES)
-            .worker_threads(WORKER_THREAD_COUNT)
-            .open()?;
-        let keyspace = database.keyspace("history", || {
-            // With whole filter and index blocks of megabytes, a page takes ten times as long.
-            KeyspaceCreateOptions::default()
-                .max_memtable_size(MAX_MEMTABLE_BYTES)
-                .filter_block_partitioning_policy(PartitioningPolicy::all(true))
-                .index_block_partitioning_policy(PartitioningPolicy::all(true))
-        })?;
-        Ok(Self { keyspace, database, base_height: Height(0), height: Mutex::default() })
+    fn find_partition_index(&self, height: Height) -> usize {
+        self.partitions[1..].partition_point(|partition| partition.base_height < height)
     }
 
     /// Fails if a height is missing. Recovery truncates a journal file at damage and continues with
     /// the next file, which leaves a gap.
     fn find_last_height(&self) -> HistoryResult<Height> {
-        let heights = [self.base_height, Height(u64::MAX)].map(Position::for_block_end);
-        let mut last_height: Option<Height> = None;
-        for entry in self.scan_list(List::Blocks, heights[0]..=heights[1]) {
-            let expected = last_height.map_or(self.base_height, Height::get_next);
-            if entry?.0.height != expected {
-                return Err(HistoryError::Inconsistent(format!("height {expected} is missing")));
+        let create_error =
+            |height| HistoryError::Inconsistent(format!("height {height} is missing"));
+        let (mut last_height, max_height) = (self.get_base_height(), Height(u64::MAX));
+        let [start, end] = [last_height.get_next(), max_height].map(Position::for_block_end);
+        for entry in self.scan_list(List::Blocks, start..=end) {
+            last_height = last_height.get_next();
+            if entry?.0.height != last_height {
+                return Err(create_error(last_height));
             }
-            last_height = Some(expected);
         }
-        last_height.ok_or_else(|| HistoryError::Inconsistent("the base height is missing".into()))
+        if last_height < self.get_partition(max_height).base_height {
+            return Err(create_error(last_height.get_next()));
+        }
+        Ok(last_height)
     }
+}
+
+fn open_database(directory: &Path) -> fjall::Result<Database> {
+    Database::builder(directory)
+        .cache_size(BLOCK_CACHE_BYTES)
+        .max_journaling_size(MAX_JOURNAL_BYTES)
+        .worker_threads(WORKER_THREAD_COUNT)
+        .open()
 }
 
 /// Renames `directory` before it removes the files, so that a crash leaves all of them or none.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use dervanta_types::encoding::{decode, encode};
 use dervanta_types::marketplace::{PrizeEntry, TransactionEntry};
 use dervanta_types::*;
+use fjall::Keyspace;
 
 use super::HistoryStore;
 use super::error::{HistoryError, HistoryResult};
@@ -20,6 +21,7 @@ impl HistoryStore {
         block: &BlockActivity,
     ) -> HistoryResult<()> {
         let height = block.height;
+        let keyspace = &self.get_partition(height).keyspace;
         let mut entries = Vec::new();
         let mut insert = |list: List, position, value| {
             entries.push((list.encode_key(position), value));
@@ -39,12 +41,23 @@ impl HistoryStore {
             insert(List::History(sender), position, Vec::new());
             let Outcome::Applied(created) = outcome else { continue };
             let counterparty = match (operation, created) {
-                (_, Created::Account(recipient))
-                | (&Operation::Transfer { recipient, .. }, _)
-                | (&Operation::TransferItem { recipient, .. }, _) => recipient,
-                (&Operation::BuyItem { item, .. }, _) => self.find_seller(&new_sellers, item)?,
+                (_, Created::Account(recipient)) | (&Operation::Transfer { recipient, .. }, _) => {
+                    recipient
+                }
+                (&Operation::TransferItem { item, recipient }, _) => {
+                    new_sellers.insert(item, None);
+                    recipient
+                }
+                (&Operation::BuyItem { item, .. }, _) => match new_sellers.insert(item, None) {
+                    Some(Some(seller)) => seller,
+                    _ => load_seller(keyspace, item)?,
+                },
                 (&Operation::ListItem { item, .. }, _) => {
-                    new_sellers.insert(item, sender);
+                    new_sellers.insert(item, Some(sender));
+                    continue;
+                }
+                (&(Operation::CancelListing { item } | Operation::BurnItem { item }), _) => {
+                    new_sellers.insert(item, None);
                     continue;
                 }
                 (Operation::BuyTickets { .. }, _) => {
@@ -58,32 +71,28 @@ impl HistoryStore {
             }
         }
         insert(List::Blocks, Position::for_block_end(height), Vec::new());
-        entries.extend(
-            new_sellers.iter().map(|(&item, seller)| (encode_seller_key(item), encode(seller))),
-        );
 
         // Consecutive insertions of ascending keys visit the same nodes of the memtable.
         entries.sort_unstable_by(|(left, _), (right, _)| left.cmp(right));
         let mut batch = self.database.batch();
-        entries.into_iter().for_each(|(key, value)| batch.insert(&self.keyspace, key, value));
+        entries.into_iter().for_each(|(key, value)| batch.insert(keyspace, key, value));
+        for (item, seller) in new_sellers {
+            match seller {
+                Some(seller) => batch.insert(keyspace, encode_seller_key(item), encode(&seller)),
+                None => batch.remove(keyspace, encode_seller_key(item)),
+            }
+        }
         batch.commit()?;
         *self.height.lock() = height;
         Ok(())
     }
+}
 
-    /// Every change of owner clears a listing, so the seller is the account that last listed `item`.
-    fn find_seller(
-        &self,
-        new_sellers: &BTreeMap<ItemId, AccountId>,
-        item: ItemId,
-    ) -> HistoryResult<AccountId> {
-        if let Some(&seller) = new_sellers.get(&item) {
-            return Ok(seller);
-        }
-        match self.keyspace.get(encode_seller_key(item))? {
-            Some(value) => Ok(decode(&value)?),
-            None => Err(HistoryError::Inconsistent(format!("item {item} has no seller"))),
-        }
+/// Every change of owner clears a listing, so the seller is the account that last listed `item`.
+fn load_seller(keyspace: &Keyspace, item: ItemId) -> HistoryResult<AccountId> {
+    match keyspace.get(encode_seller_key(item))? {
+        Some(value) => Ok(decode(&value)?),
+        None => Err(HistoryError::Inconsistent(format!("item {item} has no seller"))),
     }
 }
 

@@ -7,6 +7,7 @@ mod expectations;
 #[path = "../../../ledger/tests/ledger/fixture.rs"]
 mod fixture;
 mod queries;
+mod retention;
 mod support;
 #[path = "../../../ledger/tests/ledger/workload.rs"]
 mod workload;

@@ -1,5 +1,6 @@
 //! A running index, and reads that wait for it.
 
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -25,7 +26,16 @@ pub struct Node {
 impl Node {
     /// Keeps the history in `data_directory`/index.
     pub fn start(chain: &Arc<TestChain>, data_directory: &Path) -> Self {
-        let indexer = Indexer::start(chain.clone(), data_directory.join("index"), || {}).unwrap();
+        Self::start_with_retention(chain, data_directory, None)
+    }
+
+    pub fn start_with_retention(
+        chain: &Arc<TestChain>,
+        data_directory: &Path,
+        retention: Option<NonZeroU64>,
+    ) -> Self {
+        let indexer =
+            Indexer::start(chain.clone(), data_directory.join("index"), retention, || {}).unwrap();
         Self { chain: chain.clone(), index: indexer.get_index(), indexer }
     }
 

@@ -19,7 +19,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Starts an index on `node`, and a second server that has it.
 async fn start_index(fixture: &Fixture, node: &Node) -> (Indexer, Api) {
     let indexer =
-        Indexer::start(node.chain.clone(), fixture.get_data_path("index"), || {}).unwrap();
+        Indexer::start(node.chain.clone(), fixture.get_data_path("index"), None, || {}).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut api = node.api.clone();
     api.address = listener.local_addr().unwrap();

@@ -17,7 +17,7 @@ fn find_label<'a>(labels: &'a str, name: &str) -> Option<&'a str> {
 }
 
 /// Returns the sum over all label sets of the counter `name`.
-pub(super) fn sum_counter(page: &str, name: &str) -> Option<f64> {
+pub(crate) fn sum_counter(page: &str, name: &str) -> Option<f64> {
     list_samples(page, name).map(|(_, value)| value).reduce(|sum, value| sum + value)
 }
 

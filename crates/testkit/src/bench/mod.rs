@@ -1,6 +1,6 @@
 //! `dervanta bench`: open-loop marketplace load, with a check of the resulting history.
 
-mod exposition;
+pub(crate) mod exposition;
 mod intervals;
 mod keyring;
 mod large_draw;

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use dervanta_client::{ClientConfig, Signer};
 use dervanta_crypto::Hash;
 use dervanta_crypto::ed25519::SigningKey;
@@ -15,6 +15,7 @@ use super::configuration::Configuration;
 use super::derive_account_seed;
 use super::layout::Layout;
 use super::ports::Service;
+use crate::bench::exposition::sum_counter;
 use crate::files::{check_version, read_json_file};
 
 const MANIFEST_VERSION: u32 = 1;
@@ -70,6 +71,13 @@ pub struct NodeManifest {
 }
 
 impl NodeManifest {
+    /// Returns the sum over all label sets of the node's metric `name`.
+    pub async fn fetch_metric(&self, name: &str) -> Result<f64> {
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?;
+        let page = client.get(&self.metrics_url).send().await?.text().await?;
+        sum_counter(&page, name).with_context(|| format!("{} has no {name}", self.metrics_url))
+    }
+
     /// Returns the entry of node `index` with only its URLs.
     pub(crate) fn describe_endpoints(configuration: &Configuration, index: usize) -> Self {
         let metrics_address = configuration.get_address(index, Service::Metrics);
