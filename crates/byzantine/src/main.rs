@@ -8,6 +8,7 @@ mod control_files;
 mod dkg;
 mod extension;
 mod sync;
+mod sync_peer;
 
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ use dervanta_node::{NodeOptions, run_node_with, start_logging};
 
 use crate::control_files::follow_control_files;
 use crate::extension::FaultyExtension;
+use crate::sync_peer::{SyncFault, run_sync_peer};
 
 /// A faulty validator for fault tests on local devnets
 #[derive(Parser)]
@@ -34,6 +36,9 @@ enum Command {
         /// Seed of every random choice that a behaviour makes
         #[arg(long, env = "DERVANTA_BEHAVIOUR_SEED", default_value_t = 0)]
         behaviour_seed: u64,
+        /// Instead of running a node, flood the other validators with sync requests, and do this
+        #[arg(long, value_name = "FAULT")]
+        sync_fault: Option<SyncFault>,
     },
     /// Fail unless every name is a behaviour
     Check {
@@ -44,7 +49,8 @@ enum Command {
 
 fn main() -> Result<()> {
     match Command::parse() {
-        Command::Node { options, behaviours, behaviour_seed } => {
+        Command::Node { options, sync_fault: Some(fault), .. } => run_sync_peer(&options, fault),
+        Command::Node { options, behaviours, behaviour_seed, sync_fault: None } => {
             run_faulty_node(*options, &behaviours, behaviour_seed)
         }
         Command::Check { names } => names.parse::<Settings>().map(drop),

@@ -40,11 +40,11 @@ pub use extension::{BlockExecutor, Extension};
 pub use keyring::IdentitySigner;
 pub use logging::{LogFormat, LogQueue, start_logging, start_node_logging};
 pub use options::NodeOptions;
-pub use registry::describe_peer;
+pub use registry::{describe_peer, list_peers};
 pub use run::{run_node, run_node_with};
 pub use safety_log::recover_safety_log;
 pub use sync::{
-    CheckpointError, CheckpointOption, PinnedBlock, SyncMessage, confirm_checkpoint,
-    read_checkpoint_file,
+    CheckpointError, CheckpointOption, ChunkId, Offers, PinnedBlock, Request as SyncRequest,
+    SyncMessage, confirm_checkpoint, read_checkpoint_file,
 };
-pub use wire::PeerMessage;
+pub use wire::{PeerMessage, WIRE_VERSIONS};

@@ -43,7 +43,7 @@ fn iter_bonded_validators(
 }
 
 /// Returns the transport's address book, in which a peer's ID is its validator ID.
-pub(crate) fn list_peers(membership: &Membership) -> BTreeMap<PeerId, Peer> {
+pub fn list_peers(membership: &Membership) -> BTreeMap<PeerId, Peer> {
     let validators = iter_bonded_validators(membership);
     validators.map(|(id, validator)| (PeerId(id.0), describe_peer(validator))).collect()
 }

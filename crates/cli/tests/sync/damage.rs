@@ -23,10 +23,11 @@ fn flip_byte(path: &Path) {
 
 /// No client reads the damaged data, so only the scrub can find it.
 #[tokio::test]
-async fn running_node_repairs_block_and_removes_damaged_snapshot() {
+async fn running_node_repairs_block_and_history_record_and_removes_damaged_snapshot() {
     let cluster = Cluster::start(true).await;
     let data_directory = cluster.get_data_directory(1);
     flip_byte(&list_files(&data_directory.join("blocks"), "segment")[0]);
+    flip_byte(&list_files(&data_directory.join("history"), "segment")[0]);
     let mut damaged_paths = BTreeSet::new();
     wait_until("the repair of the block and the removal of a snapshot", async || {
         for path in list_files(&data_directory.join("snapshots"), "snapshot") {
@@ -35,6 +36,7 @@ async fn running_node_repairs_block_and_removes_damaged_snapshot() {
             }
         }
         cluster.count_log_messages(1, "repaired a damaged block") > 0
+            && cluster.count_log_messages(1, "repaired a damaged history record") > 0
             && cluster.count_log_messages(1, "removing a damaged snapshot") > 0
     })
     .await;

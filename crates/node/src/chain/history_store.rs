@@ -1,5 +1,6 @@
 //! The stored part of the history: its records, and the height at which each draw finished.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -8,8 +9,10 @@ use std::path::Path;
 use dervanta_storage::HeightLog;
 use dervanta_types::encoding::{decode_versioned, encode_versioned};
 use dervanta_types::{DrawId, Height, History, HistoryRecord};
+use parking_lot::{Mutex, MutexGuard};
 
 use super::ChainError;
+use super::store::MAX_DAMAGED_HEIGHT_COUNT;
 
 /// Size of a draw's entry in the draw index: a little-endian height, or 0.
 const DRAW_SLOT_BYTES: u64 = 8;
@@ -20,6 +23,7 @@ pub(super) struct HistoryStore {
     pub log: HeightLog,
     /// It grows with the chain's age, so only an archive has one.
     draw_index: Option<File>,
+    damaged_heights: Mutex<BTreeSet<Height>>,
 }
 
 impl HistoryStore {
@@ -31,7 +35,8 @@ impl HistoryStore {
             File::open(directory)?.sync_all().map(|()| file)
         };
         let draw_index = is_archive.then(open_index).transpose().map_err(ChainError::DrawIndex)?;
-        Ok(Self { log: HeightLog::open(directory.join("history"))?, draw_index })
+        let log = HeightLog::open(directory.join("history"))?;
+        Ok(Self { log, draw_index, damaged_heights: Mutex::default() })
     }
 
     /// Makes the log end at the newest record of `history`, and restores a lost tail from it.
@@ -51,11 +56,28 @@ impl HistoryStore {
         Ok(self.log.append(height, &encode_versioned(record))?)
     }
 
+    /// Returns the record of `height`, and remembers `height` if it is damaged.
     pub fn read_record(&self, height: Height) -> Option<HistoryRecord> {
-        let bytes = (self.log.read(height.0))
-            .inspect_err(|error| tracing::debug!(%height, %error, "cannot read a history record"));
+        let bytes = self.log.read(height.0).inspect_err(|error| {
+            let mut heights = self.damaged_heights.lock();
+            if !error.is_corruption() || heights.insert(height) {
+                tracing::warn!(height = height.0, %error, "cannot read a history record");
+            }
+            // A repair needs the next record, so the highest heights stay.
+            if heights.len() > MAX_DAMAGED_HEIGHT_COUNT {
+                heights.pop_first();
+            }
+        });
         let record: HistoryRecord = decode_versioned(&bytes.ok()??).ok()?;
         (record.get_height() == height).then_some(record)
+    }
+
+    /// Returns the retained heights whose records a read has found damaged.
+    pub fn lock_damaged_heights(&self) -> MutexGuard<'_, BTreeSet<Height>> {
+        let range = self.log.get_range();
+        let mut heights = self.damaged_heights.lock();
+        heights.retain(|height| range.as_ref().is_some_and(|range| range.contains(&height.0)));
+        heights
     }
 
     /// Records that the draw `id` finished at `height`.

@@ -9,8 +9,12 @@ use dervanta_types::Height;
 
 use super::Chain;
 
-/// Each removed snapshot that stays open keeps its disk space.
-const MAX_REMOVED_SNAPSHOT_COUNT: usize = 2;
+/// Leases on any removed snapshots. Each that stays open keeps its disk space.
+const SHARED_LEASE_COUNT: usize = 2;
+/// The newest snapshot at a multiple of each of these numbers of intervals has a lease of its own,
+/// which no request for another can take. Such a lease ends where the next of its length starts, so
+/// a download that needs longer reaches the start of a longer one within three attempts.
+const RESERVED_LEASE_LENGTHS: [u64; 3] = [4, 16, 64];
 /// Deferred pruning retains blocks of at most this many times the size of a snapshot. While a link
 /// that outruns the chain downloads a snapshot, the chain grows by less than that snapshot's size.
 const RETAINED_SIZE_FACTOR: u64 = 2;
@@ -33,14 +37,21 @@ impl SnapshotLeases {
 
     /// Closes the snapshots that are unused for one snapshot interval, or whose next block is pruned.
     pub fn remove_expired(&mut self, chain: &Chain) {
-        let (stored_heights, mut removed_count) = (chain.list_snapshot_heights(), 0);
+        let (mut reserved_heights, mut shared_count) = (chain.list_snapshot_heights(), 0);
+        let (newest_height, interval) =
+            (reserved_heights.last().copied().unwrap_or_default(), chain.options.snapshot_interval);
+        reserved_heights.extend(RESERVED_LEASE_LENGTHS.into_iter().filter_map(|length| {
+            Some(Height(
+                newest_height.0 - newest_height.0.checked_rem(interval.checked_mul(length)?)?,
+            ))
+        }));
         self.0.retain(|height, (_, request_height)| {
             let idle_height_count = chain.get_height().0 - request_height.0;
-            let is_useful = idle_height_count <= chain.options.snapshot_interval
-                && chain.get_oldest_height() <= height.get_next();
-            let is_stored = stored_heights.contains(height);
-            removed_count += usize::from(is_useful && !is_stored);
-            is_useful && (is_stored || removed_count <= MAX_REMOVED_SNAPSHOT_COUNT)
+            let is_useful =
+                idle_height_count <= interval && chain.get_oldest_height() <= height.get_next();
+            let is_reserved = reserved_heights.contains(height);
+            shared_count += usize::from(is_useful && !is_reserved);
+            is_useful && (is_reserved || shared_count <= SHARED_LEASE_COUNT)
         });
     }
 }

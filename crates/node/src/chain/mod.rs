@@ -16,6 +16,7 @@ mod finished_draws;
 mod head;
 mod history;
 mod history_proofs;
+mod history_repair;
 mod history_store;
 mod index_source;
 mod key_paths;

@@ -32,6 +32,11 @@ impl Chain {
         (height <= self.get_height()).then(|| self.store.read_block(height))?
     }
 
+    /// Estimates the size of the blocks above `base_height` up to `last_height`, if all are retained.
+    pub fn estimate_block_bytes(&self, base_height: Height, last_height: Height) -> Option<u64> {
+        self.store.blocks.estimate_bytes(base_height.0.checked_add(1)?..=last_height.0)
+    }
+
     /// Returns the ascending heights of the stored snapshots.
     pub fn list_snapshot_heights(&self) -> Vec<Height> {
         self.store.snapshots.list_heights().into_iter().map(Height).collect()

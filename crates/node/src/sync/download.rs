@@ -53,7 +53,7 @@ pub(super) struct Download {
 }
 
 impl Download {
-    pub fn start(env: &mut Environment, Candidate { offer, supporters }: Candidate) -> Self {
+    pub fn start(env: &mut Environment, Candidate { offer, supporters, .. }: Candidate) -> Self {
         env.effects.push(Effect::StartDownload(offer.clone()));
         Self {
             missing_indices: (0..offer.manifest.chunk_hashes.len()).collect(),

@@ -1,6 +1,6 @@
 //! What the parts of the [`Fetcher`](super::fetcher::Fetcher) share: time, peers and effects.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,11 +74,12 @@ impl Environment {
         self.validators.iter().chain(seeds).copied().filter(|&peer| self.is_usable(peer))
     }
 
-    /// Returns up to `count` usable peers. No peer can influence the choice.
-    pub fn sample_peers(&mut self, count: usize) -> Vec<ValidatorId> {
+    /// Returns the usable seeds, and up to `count` usable peers. No peer can influence the choice.
+    pub fn sample_peers_with_seeds(&mut self, count: usize) -> BTreeSet<ValidatorId> {
         let peers = Vec::from_iter(self.iter_peers());
         let indices = self.sampler.sample_distinct(peers.len() as u64, count);
-        indices.into_iter().map(|index| peers[index as usize]).collect()
+        let seeds = self.seeds.iter().copied().filter(|&seed| self.is_usable(seed));
+        indices.into_iter().map(|index| peers[index as usize]).chain(seeds).collect()
     }
 
     pub fn sample_seed(&mut self) -> u64 {

@@ -14,14 +14,12 @@ use dervanta_types::{Header, Height, ValidatorId};
 
 use super::download::Download;
 use super::environment::{Effect, Environment};
-use super::message::SyncMessage;
+use super::message::{Request, SyncMessage};
 use super::repair::Repair;
 use super::survey::Survey;
 use super::trust::FinalityVerifier;
 use super::{CheckpointError, PinnedBlock};
 
-/// A snapshot this far above the tip is preferred to the blocks, even if peers retain them.
-pub(super) const FAR_BEHIND_HEIGHT_COUNT: u64 = 64;
 /// Without a block for this long, the node assumes that no peer will deliver the next one.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(4);
@@ -30,6 +28,9 @@ const CONFIRMED_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 /// Covers a dial, a handshake and one round trip. It doubles while most answers come too late.
 const MIN_SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SURVEY_TIMEOUT: Duration = Duration::from_secs(48);
+const HISTORY_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// Few validators are archives, so each attempt asks several.
+const HISTORY_SAMPLE_SIZE: usize = 4;
 
 pub(super) struct FetcherConfig {
     /// Height of the tip at the start.
@@ -65,6 +66,9 @@ pub(super) struct Fetcher<V> {
     has_claim: bool,
     /// Whether a valid download has completed since the node was last synced.
     has_downloaded: bool,
+    /// Whether a download has started since the last one completed, so that the next is a retry.
+    has_unfinished_download: bool,
+    next_history_request_time: Duration,
     next_survey_time: Duration,
     survey_timeout: Duration,
     /// The peers that did not answer the last survey, if they were the majority.
@@ -89,6 +93,8 @@ impl<V: FinalityVerifier> Fetcher<V> {
             progress_time: Duration::ZERO,
             has_claim: false,
             has_downloaded: false,
+            has_unfinished_download: false,
+            next_history_request_time: Duration::ZERO,
             next_survey_time: Duration::ZERO,
             survey_timeout: MIN_SURVEY_TIMEOUT,
             late_peers: BTreeSet::new(),
@@ -138,6 +144,20 @@ impl<V: FinalityVerifier> Fetcher<V> {
         self.repair.handle_response(&mut self.env, peer, response);
     }
 
+    /// Asks the seeds and a few validators for the history record of one of `heights`, if that is due.
+    pub fn request_history_record(&mut self, now: Duration, heights: &[Height]) {
+        if heights.is_empty() || now < self.next_history_request_time {
+            return;
+        }
+        self.next_history_request_time = now + HISTORY_REQUEST_INTERVAL;
+        let env = &mut self.env;
+        // A record that no peer holds must not delay the others for ever.
+        let height = heights[env.sample_seed() as usize % heights.len()];
+        for peer in env.sample_peers_with_seeds(HISTORY_SAMPLE_SIZE) {
+            env.send_request(peer, Request::HistoryRecord(height));
+        }
+    }
+
     /// Bans the `supporters` of a snapshot that did not match its anchor.
     pub fn reject_snapshot(&mut self, supporters: &[ValidatorId]) {
         for &peer in supporters {
@@ -180,7 +200,8 @@ impl<V: FinalityVerifier> Fetcher<V> {
         {
             self.next_survey_time = now + SURVEY_INTERVAL;
             let trusted_height = self.verifier.select_root();
-            self.survey = Some(Survey::start(&mut self.env, self.checkpoint, trusted_height));
+            self.survey =
+                Some(Survey::start(&mut self.env, self.checkpoint, self.height, trusted_height));
         }
         let mut heights = local.damaged_heights;
         heights.extend(self.unconfirmed_checkpoint.map(|checkpoint| checkpoint.height));
@@ -234,14 +255,16 @@ impl<V: FinalityVerifier> Fetcher<V> {
                 self.next_survey_time = now + CONFIRMED_SURVEY_INTERVAL;
             }
         }
-        let Some(best) = survey.choose_candidate() else { return Ok(()) };
+        let Some(best) = survey.choose_candidate(self.has_unfinished_download) else {
+            return Ok(());
+        };
         let is_due = match &self.download {
             // This ends a download that a minority serves just fast enough to avoid timeouts.
             Some(download) => survey.is_corroborated(best) && !download.is_credible(now),
             None => {
                 // A second download would leave the node as far behind as the first has.
-                let is_far_behind = !self.has_downloaded
-                    && best.offer.height.0 - self.height.0 >= FAR_BEHIND_HEIGHT_COUNT;
+                let is_far_behind =
+                    !self.has_downloaded && best.is_cheaper_than_blocks(self.height);
                 // While blocks arrive, a minority's offer is not worth the risk of a download.
                 (is_far_behind && survey.is_corroborated(best))
                     || survey.oldest_height > self.height.get_next()
@@ -249,6 +272,7 @@ impl<V: FinalityVerifier> Fetcher<V> {
             }
         };
         if is_due {
+            self.has_unfinished_download = true;
             let download = self.download.insert(Download::start(&mut self.env, best.clone()));
             download.apply_survey(&self.env, &survey);
         }
@@ -262,7 +286,7 @@ impl<V: FinalityVerifier> Fetcher<V> {
             return env.effects.push(Effect::DiscardDownload);
         }
         if download.is_complete() {
-            self.has_downloaded = true;
+            (self.has_downloaded, self.has_unfinished_download) = (true, false);
             let supporters = download.supporters.into_iter().collect();
             return env.effects.push(Effect::InstallSnapshot { offer: download.offer, supporters });
         }

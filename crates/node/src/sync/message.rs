@@ -7,7 +7,9 @@ use dervanta_crypto::dkg::Dealing;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_network::Priority;
 use dervanta_storage::SnapshotManifest;
-use dervanta_types::{Certificate, Certification, Header, Height, HistoryEntry, LeafProof};
+use dervanta_types::{
+    Certificate, Certification, Header, Height, HistoryEntry, HistoryRecord, LeafProof,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::key_setup::DealingId;
@@ -18,7 +20,7 @@ pub(super) const MAX_OFFER_COUNT: usize = 2;
 /// A request or its response. A request may be dropped, so the requester needs a timeout.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SyncMessage {
-    /// Asks for offers, a chunk or a dealing.
+    /// Asks for offers, a chunk, a dealing or a history record.
     Request(Request),
     /// Answers [`Request::Offers`].
     Offers(Offers),
@@ -26,24 +28,36 @@ pub enum SyncMessage {
     Chunk(ChunkId, Option<Bytes>),
     /// Answers [`Request::Dealing`]; `None` if the peer does not hold it.
     Dealing(Option<Arc<Dealing>>),
+    /// Answers [`Request::HistoryRecord`]; `None` if the peer does not hold it.
+    HistoryRecord(Option<Arc<HistoryRecord>>),
 }
 
+/// What a node asks of a peer's disk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
+    /// The stored snapshots.
     Offers {
+        /// Height of the requester's newest block.
+        tip_height: Height,
         /// Height of the requester's root of trust, from which the proofs start.
         trusted_height: Height,
         /// Height of a further block to prove.
         pinned_height: Option<Height>,
     },
+    /// One chunk of a snapshot.
     Chunk(ChunkId),
+    /// One dealing of a group.
     Dealing(DealingId),
+    /// The history record of a height.
+    HistoryRecord(Height),
 }
 
+/// Names one chunk of a snapshot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkId {
     /// Height of the snapshot.
     pub height: Height,
+    /// Index in the manifest.
     pub index: usize,
 }
 
@@ -52,6 +66,7 @@ pub struct ChunkId {
 pub struct Offers {
     /// Lowest height whose block the peer retains.
     pub oldest_height: Height,
+    /// The newest first.
     pub snapshots: Vec<Offer>,
     /// The newest certified state, with the path to its signer from `trusted_height`.
     pub certification: Option<Box<Certification>>,
@@ -79,6 +94,8 @@ pub struct Offer {
     pub certificate: Certificate,
     /// Proof of `anchor` for a node that does not know its validators.
     pub anchor_proof: Option<Box<BlockProof>>,
+    /// Estimated size of the blocks from the requester's tip to `height`, if the peer retains them.
+    pub skipped_bytes: Option<u64>,
 }
 
 impl SyncMessage {
@@ -86,7 +103,9 @@ impl SyncMessage {
     pub fn get_priority(&self) -> Priority {
         match self {
             Self::Request(_) => Priority::Control,
-            Self::Offers(_) | Self::Chunk(..) | Self::Dealing(_) => Priority::Bulk,
+            Self::Offers(_) | Self::Chunk(..) | Self::Dealing(_) | Self::HistoryRecord(_) => {
+                Priority::Bulk
+            }
         }
     }
 
@@ -97,6 +116,7 @@ impl SyncMessage {
             Self::Offers(_) => "snapshot_offers",
             Self::Chunk(..) => "snapshot_chunk",
             Self::Dealing(_) => "dealing",
+            Self::HistoryRecord(_) => "history_record",
         }
     }
 }

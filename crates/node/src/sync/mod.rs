@@ -38,7 +38,7 @@ pub use self::checkpoint::{
 };
 use self::checkpoint_urls::CheckpointUrls;
 use self::fetcher::{Fetcher, FetcherConfig};
-pub use self::message::{Request, SyncMessage};
+pub use self::message::{ChunkId, Offers, Request, SyncMessage};
 pub use self::pinned_block::PinnedBlock;
 pub(crate) use self::required_checkpoints::RequiredCheckpoints;
 use self::server::Server;

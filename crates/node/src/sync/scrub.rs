@@ -11,8 +11,8 @@ const BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// Charged for a smaller read, so that the byte rate also bounds the operation rate.
 const MIN_READ_BYTES: usize = 16 << 10;
 
-/// Verifies the checksums of every block and snapshot, with `pass_interval` between passes. Each
-/// read reports the damage that it finds to the chain.
+/// Verifies the checksums of every block, history record and snapshot, with `pass_interval` between
+/// passes. Each read reports the damage that it finds to the chain.
 pub(super) fn scrub_storage(chain: &Chain, pass_interval: Duration) -> ! {
     loop {
         sleep(pass_interval);
@@ -20,6 +20,7 @@ pub(super) fn scrub_storage(chain: &Chain, pass_interval: Duration) -> ! {
             (0..).map_while(|index| chain.read_snapshot_chunk(height, index)).for_each(limit_rate);
         }
         for height in (chain.get_oldest_height().0..=chain.get_height().0).map(Height) {
+            chain.is_history_damaged(height);
             limit_rate(chain.read_final_block(height).unwrap_or_default());
         }
     }

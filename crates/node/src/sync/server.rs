@@ -58,12 +58,16 @@ impl Server {
 
     fn answer_sync_request(&mut self, request: Request) -> SyncMessage {
         match request {
-            Request::Offers { trusted_height, pinned_height } => {
-                SyncMessage::Offers(self.list_offers(trusted_height, pinned_height))
+            Request::Offers { tip_height, trusted_height, pinned_height } => {
+                SyncMessage::Offers(self.list_offers(tip_height, trusted_height, pinned_height))
             }
             Request::Chunk(id) => {
                 let chunk = self.snapshots.read_chunk(&self.chain, id.height, id.index);
                 SyncMessage::Chunk(id, chunk.map(Into::into))
+            }
+            Request::HistoryRecord(height) => {
+                let reader = self.chain.open_history(Access::Disk);
+                SyncMessage::HistoryRecord(reader.load_record(height).ok())
             }
             Request::Dealing(DealingId { group_id, dealing_hash }) => {
                 SyncMessage::Dealing(self.group_store.read_dealing(group_id, &dealing_hash))
@@ -71,7 +75,12 @@ impl Server {
         }
     }
 
-    fn list_offers(&mut self, trusted_height: Height, pinned_height: Option<Height>) -> Offers {
+    fn list_offers(
+        &mut self,
+        tip_height: Height,
+        trusted_height: Height,
+        pinned_height: Option<Height>,
+    ) -> Offers {
         let heights = self.chain.list_snapshot_heights().into_iter().rev().take(MAX_OFFER_COUNT);
         let load_offer =
             |height| self.cached_offers.get(&height).cloned().or_else(|| self.read_offer(height));
@@ -93,6 +102,7 @@ impl Server {
         };
         for offer in &mut snapshots {
             offer.anchor_proof = prove_block(offer.anchor.height);
+            offer.skipped_bytes = self.chain.estimate_block_bytes(tip_height, offer.height);
         }
         let pinned_proof = pinned_height.and_then(prove_block);
         Offers {
@@ -118,6 +128,7 @@ impl Server {
             anchor: anchor.block.header,
             certificate: anchor.certificate,
             anchor_proof: None,
+            skipped_bytes: None,
         })
     }
 }

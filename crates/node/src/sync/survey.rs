@@ -14,12 +14,18 @@ const SAMPLE_SIZE: usize = 24;
 /// The timeout once half of the sample has answered. Peers delete their old snapshots, so a long
 /// wait for unreachable peers can outlast every offer.
 const MAJORITY_TIMEOUT: Duration = Duration::from_millis(750);
+/// The round trips, pairing and fsync of a block take about as long as this much of a snapshot.
+const BLOCK_OVERHEAD_BYTES: u64 = 64 << 10;
+/// A snapshot costs the node its receipts, so it must save at least this many empty blocks.
+pub(super) const FAR_BEHIND_HEIGHT_COUNT: u64 = 64;
 
 /// An offer whose anchor is final, with the peers that made it.
 #[derive(Clone)]
 pub(super) struct Candidate {
     pub offer: Offer,
     pub supporters: BTreeSet<ValidatorId>,
+    /// Each supporter's [`Offer::skipped_bytes`].
+    skipped_sizes: Vec<Option<u64>>,
 }
 
 pub(super) struct Survey {
@@ -41,12 +47,15 @@ impl Survey {
     pub fn start(
         env: &mut Environment,
         checkpoint: Option<PinnedBlock>,
+        tip_height: Height,
         trusted_height: Height,
     ) -> Self {
-        let mut peers = BTreeSet::from_iter(env.sample_peers(SAMPLE_SIZE));
-        peers.extend(env.seeds.iter().filter(|&&seed| env.is_usable(seed)));
-        let request =
-            Request::Offers { trusted_height, pinned_height: checkpoint.map(|block| block.height) };
+        let peers = env.sample_peers_with_seeds(SAMPLE_SIZE);
+        let request = Request::Offers {
+            tip_height,
+            trusted_height,
+            pinned_height: checkpoint.map(|block| block.height),
+        };
         peers.iter().for_each(|&peer| env.send_request(peer, request));
         Self {
             candidates: Vec::new(),
@@ -103,8 +112,15 @@ impl Survey {
         self.oldest_height = self.oldest_height.min(oldest_height);
         for offer in proven_offers {
             match self.candidates.iter_mut().find(|candidate| candidate.has_snapshot(&offer)) {
-                Some(candidate) => _ = candidate.supporters.insert(peer),
-                None => self.candidates.push(Candidate { offer, supporters: [peer].into() }),
+                Some(candidate) => {
+                    if candidate.supporters.insert(peer) {
+                        candidate.skipped_sizes.push(offer.skipped_bytes);
+                    }
+                }
+                None => {
+                    let (supporters, skipped_sizes) = ([peer].into(), vec![offer.skipped_bytes]);
+                    self.candidates.push(Candidate { offer, supporters, skipped_sizes });
+                }
             }
         }
     }
@@ -121,10 +137,14 @@ impl Survey {
     }
 
     /// Returns the newest corroborated candidate, or else the one with the most supporters.
-    pub fn choose_candidate(&self) -> Option<&Candidate> {
+    ///
+    /// With `needs_long_lease`, a corroborated height with more factors of 2 comes first, because
+    /// servers reserve their longer leases for such heights.
+    pub fn choose_candidate(&self, needs_long_lease: bool) -> Option<&Candidate> {
         self.candidates.iter().max_by_key(|candidate| {
             let height = candidate.offer.height;
-            (self.is_corroborated(candidate).then_some(height), candidate.supporters.len(), height)
+            let rank = (needs_long_lease.then_some(height.0.trailing_zeros()), height);
+            (self.is_corroborated(candidate).then_some(rank), candidate.supporters.len(), height)
         })
     }
 
@@ -151,6 +171,20 @@ impl Survey {
 }
 
 impl Candidate {
+    /// Returns whether the snapshot costs less than the blocks above `tip_height`, by the median of
+    /// its supporters' estimates.
+    pub fn is_cheaper_than_blocks(&self, tip_height: Height) -> bool {
+        let snapshot_bytes = self.offer.manifest.size_bytes;
+        // Blocks that few peers retain save no bytes, since those peers could serve them slowly.
+        let mut sizes =
+            Vec::from_iter(self.skipped_sizes.iter().map(|size| size.unwrap_or(snapshot_bytes)));
+        sizes.sort_unstable();
+        let overhead_bytes =
+            (self.offer.height.0 - tip_height.0).saturating_mul(BLOCK_OVERHEAD_BYTES);
+        sizes[sizes.len() / 2].saturating_add(overhead_bytes)
+            >= snapshot_bytes.max(FAR_BEHIND_HEIGHT_COUNT * BLOCK_OVERHEAD_BYTES)
+    }
+
     /// Compares the anchors too, so that a peer vouches only for the pair that it offered.
     pub fn has_snapshot(&self, offer: &Offer) -> bool {
         self.offer.anchor == offer.anchor && self.offer.manifest == offer.manifest

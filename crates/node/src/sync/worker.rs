@@ -8,13 +8,13 @@ use dervanta_consensus::Message;
 use dervanta_membership::Identity;
 use dervanta_storage::SnapshotDownload;
 use dervanta_types::api::SnapshotProgress;
-use dervanta_types::{ChainId, ValidatorId};
+use dervanta_types::{ChainId, HistoryRecord, ValidatorId};
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
 use super::environment::{BAN_DURATION, Effect};
 use super::fetcher::{Fetcher, LocalState};
-use super::message::{Offer, SyncMessage};
+use super::message::{Offer, Request, SyncMessage};
 use super::request_queue::RequestQueue;
 use super::server::{DiskRequest, Server};
 use super::trust::{TrustRoot, verify_tip_certificate};
@@ -49,6 +49,8 @@ impl Worker {
     pub fn run_until_failure(mut self) -> Result<()> {
         loop {
             self.fetcher.get_verifier_mut().poll_checkpoints()?;
+            let history_heights = self.chain.list_repairable_history_heights();
+            self.fetcher.request_history_record(self.origin.elapsed(), &history_heights);
             let local_state = self.read_local_state();
             for effect in self.fetcher.poll_effects(self.origin.elapsed(), local_state)? {
                 self.perform_effect(effect)?;
@@ -60,7 +62,7 @@ impl Worker {
                 if let Event::Frame { peer, priority, bytes } = event
                     && let Ok(message) = PeerMessage::decode(&bytes, priority)
                 {
-                    self.handle_message(peer, message);
+                    self.handle_message(peer, message)?;
                 }
             }
         }
@@ -82,7 +84,7 @@ impl Worker {
         }
     }
 
-    fn handle_message(&mut self, peer: ValidatorId, message: PeerMessage) {
+    fn handle_message(&mut self, peer: ValidatorId, message: PeerMessage) -> Result<()> {
         let now = self.origin.elapsed();
         match message {
             PeerMessage::Sync(SyncMessage::Request(request)) => {
@@ -97,10 +99,25 @@ impl Worker {
             PeerMessage::Sync(SyncMessage::Dealing(dealing)) => {
                 self.key_setup.handle_response(peer, dealing);
             }
+            PeerMessage::Sync(SyncMessage::HistoryRecord(Some(record))) => {
+                self.repair_history(peer, &record)?
+            }
             PeerMessage::Sync(response) => self.fetcher.handle_response(now, peer, response),
             // The only other message that the driver passes on is a status that is ahead.
             _ => self.fetcher.record_claim(),
         }
+        Ok(())
+    }
+
+    /// Damage usually covers consecutive records, so a peer that had one is asked for the previous.
+    fn repair_history(&mut self, peer: ValidatorId, record: &HistoryRecord) -> Result<()> {
+        if self.chain.repair_history_record(record)?
+            && let Some(height) = record.get_height().get_previous()
+            && self.chain.is_history_damaged(height)
+        {
+            self.perform_effect(Effect::SendRequest(peer, Request::HistoryRecord(height)))?;
+        }
+        Ok(())
     }
 
     fn serve_request(&mut self) {

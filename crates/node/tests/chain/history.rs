@@ -107,3 +107,24 @@ async fn pruning_node_refers_to_an_archive_for_old_heights_and_draws() {
     }
     node.api.get_json::<EntryResponse>("/v1/history/blocks/44").await;
 }
+
+#[tokio::test]
+async fn replaces_a_lost_segment_only_with_true_records_from_the_highest() {
+    let (fixture, node, _) = start_aged_node(true).await;
+    let reader = node.chain.open_history(dervanta_api::Access::Disk);
+    let records =
+        Vec::from_iter((1..=32).map(|height| reader.load_record(Height(height)).ok().unwrap()));
+    let paths = std::fs::read_dir(fixture.get_data_path("history")).unwrap();
+    std::fs::remove_file(paths.map(|entry| entry.unwrap().path()).min().unwrap()).unwrap();
+    assert!(records.iter().all(|record| node.chain.is_history_damaged(record.get_height())));
+    assert!(!node.chain.repair_history_record(&records[0]).unwrap());
+    for record in records.iter().rev() {
+        assert_eq!(node.chain.list_repairable_history_heights(), [record.get_height()]);
+        let mut false_record = HistoryRecord::clone(record);
+        false_record.entry.draw_root.hash.0[0] ^= 1;
+        assert!(!node.chain.repair_history_record(&false_record).unwrap());
+        assert!(node.chain.repair_history_record(record).unwrap());
+    }
+    let response: EntryResponse = node.api.get_json("/v1/history/blocks/1").await;
+    assert!(response.proof.is_under_root(&response.state.unwrap().summary.history));
+}

@@ -20,6 +20,8 @@ use crate::write_guard::WriteGuard;
 
 /// Maximum size of one record in a [`HeightLog`].
 pub const MAX_HEIGHT_RECORD_BYTES: usize = 1024 << 20;
+/// Number of segments whose sizes an estimate reads.
+const ESTIMATE_SAMPLE_COUNT: u64 = 16;
 
 /// A durable map from a contiguous range of heights to records.
 ///
@@ -204,6 +206,25 @@ impl HeightLog {
             Some(height)
         });
         suffix.last()
+    }
+
+    /// Estimates the size of `heights` from evenly spaced segments, unless one is not stored.
+    pub fn estimate_bytes(&self, heights: RangeInclusive<u64>) -> Option<u64> {
+        let height_count = heights.end().checked_sub(*heights.start())?.checked_add(1)?;
+        let read_sample = |sample_index: u64| {
+            let height =
+                heights.start() + height_count.checked_mul(sample_index)? / ESTIMATE_SAMPLE_COUNT;
+            let (first_height, end_height) = {
+                let index = self.index.read();
+                let first_height = index.find_segment(height)?;
+                let next_height = index.first_heights.range(first_height..).nth(1).copied();
+                (first_height, next_height.unwrap_or(index.get_range()?.end() + 1))
+            };
+            let size_bytes = self.directory.get_file_path(first_height).metadata().ok()?.len();
+            Some(size_bytes / (end_height - first_height))
+        };
+        let total_bytes: u64 = (0..ESTIMATE_SAMPLE_COUNT).map(read_sample).sum::<Option<_>>()?;
+        Some((total_bytes / ESTIMATE_SAMPLE_COUNT).saturating_mul(height_count))
     }
 
     /// Durably removes every record. A crash leaves a prefix of the old range.

@@ -139,6 +139,9 @@ pub struct Simulation {
     /// What the peers hold.
     pub snapshot_height: Height,
     pub oldest_height: Height,
+    /// What correct peers estimate for the missing blocks, and what faulty ones claim.
+    pub skipped_bytes: Option<u64>,
+    pub false_skipped_bytes: Option<u64>,
     /// How far a faulty peer's snapshot is above `snapshot_height`.
     pub false_height_distance: i64,
     /// Whether the peers go on serving a snapshot that they have replaced.
@@ -188,6 +191,9 @@ impl Simulation {
             snapshot_height: Height(240),
             oldest_height: Height(100),
             false_height_distance: 1,
+            // With these blocks, the snapshot is cheaper from 64 heights.
+            skipped_bytes: Some(8 << 20),
+            false_skipped_bytes: None,
             is_registered: true,
             height: Height(0),
             is_synced: false,
@@ -345,6 +351,10 @@ impl Simulation {
                     anchor: block.header,
                     certificate,
                     anchor_proof: None,
+                    skipped_bytes: match behavior {
+                        Behavior::Correct => self.skipped_bytes,
+                        _ => self.false_skipped_bytes,
+                    },
                 }];
                 SyncMessage::Offers(Offers {
                     oldest_height: self.oldest_height,
@@ -359,6 +369,7 @@ impl Simulation {
                 SyncMessage::Chunk(id, is_held.then(|| get_chunk(index, is_true)))
             }
             Request::Dealing(_) => SyncMessage::Dealing(None),
+            Request::HistoryRecord(_) => SyncMessage::HistoryRecord(None),
         }
     }
 }

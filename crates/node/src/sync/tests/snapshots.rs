@@ -8,8 +8,8 @@ use dervanta_types::Height;
 use super::simulation::Behavior::*;
 use super::simulation::{Behavior, LARGE_CHUNK_COUNT, LARGE_MANIFEST, Simulation, create_manifest};
 use crate::sync::download::MAX_MINORITY_CHUNK_COUNT;
-use crate::sync::fetcher::FAR_BEHIND_HEIGHT_COUNT;
 use crate::sync::message::Request;
+use crate::sync::survey::FAR_BEHIND_HEIGHT_COUNT;
 
 const FAULTS: [Behavior; 7] = [
     Silent,
@@ -123,6 +123,23 @@ fn prefers_blocks_while_near_retained_and_arriving() {
     // The peers still claim to retain the next block, but none delivers it.
     simulation.run_for(20).unwrap();
     assert_eq!(simulation.height, Height(240));
+}
+
+#[test]
+fn chooses_the_smaller_of_blocks_and_snapshot_despite_false_estimates() {
+    for (tip_height, skipped_bytes, false_skipped_bytes, expected_count) in [
+        (100, Some(1 << 20), Some(u64::MAX), 0),
+        (230, Some(200 << 20), Some(0), 1),
+        (100, None, Some(0), 1),
+    ] {
+        let mut simulation = Simulation::new(7, [vec![Stalling; 3], vec![Correct; 7]].concat());
+        (simulation.height, simulation.true_manifest) =
+            (Height(tip_height), create_manifest(true, 100));
+        (simulation.skipped_bytes, simulation.false_skipped_bytes) =
+            (skipped_bytes, false_skipped_bytes);
+        simulation.run_for(8).unwrap();
+        assert_eq!(simulation.download_heights.len(), expected_count, "{skipped_bytes:?}");
+    }
 }
 
 /// After an installation, only faulty peers have a snapshot above the tip.

@@ -165,6 +165,7 @@ impl Fixture {
             prove_history_entry(height, height, |height| history.get_record(height).cloned())
                 .unwrap();
         let offer = Offer {
+            skipped_bytes: None,
             height: Height(height.0 - 1),
             manifest: Arc::new(SnapshotManifest { size_bytes: 1, chunk_hashes: vec![[0; 32]] }),
             anchor: block.header,
@@ -197,7 +198,7 @@ fn open_data_directory(genesis: &Arc<Genesis>, path: &Path) -> (Arc<Chain>, Chai
 pub fn is_accepted(trust_root: &mut TrustRoot, offers: Offers) -> bool {
     let (mut environment, peer) = (Environment::new(Hash::ZERO), ValidatorId(1));
     environment.validators = [peer].into();
-    let mut survey = Survey::start(&mut environment, None, trust_root.select_root());
+    let mut survey = Survey::start(&mut environment, None, Height(0), trust_root.select_root());
     survey.handle_offers(&mut environment, trust_root, peer, offers);
     !survey.candidates.is_empty()
 }
