@@ -36,10 +36,13 @@ impl Ledger {
         validator: ValidatorId,
         registry: &mut dyn ValidatorRegistry,
     ) -> Result<(), Failure> {
-        let bond = registry.withdraw_bond(owner, validator)?;
-        self.debit_bonds(bond);
-        self.accounts.credit_coins(owner, bond);
+        self.refund_bond(owner, registry.withdraw_bond(owner, validator)?);
         Ok(())
+    }
+
+    pub(crate) fn refund_bond(&mut self, owner: AccountId, amount: Amount) {
+        self.debit_bonds(amount);
+        self.accounts.credit_coins(owner, amount);
     }
 
     fn debit_bonds(&mut self, amount: Amount) {

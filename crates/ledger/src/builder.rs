@@ -1,8 +1,8 @@
-//! Construction of a ledger from a stream of records: a genesis allocation, or a migrated state.
+//! Construction of a ledger from a genesis allocation, a migrated state, or a previous chain.
 
 use dervanta_types::{
-    Account, Amount, BondTotals, Draw, DrawId, Height, Item, MAX_EXPIRY_DISTANCE, Parameters,
-    Purchase, TicketListFormat, TransactionId,
+    Account, AccountId, Amount, BondTotals, Draw, DrawId, DrawStatus, Height, Item,
+    MAX_EXPIRY_DISTANCE, Parameters, Purchase, TicketListFormat, TransactionId,
 };
 
 use crate::draws::{DrawLayout, Draws, edit_draw};
@@ -91,6 +91,43 @@ impl LedgerBuilder {
         ledger.prices = compute_prices(parameters, 0, ledger.get_state_bytes());
         ledger.check_invariants()?;
         Ok(ledger)
+    }
+}
+
+impl Ledger {
+    /// Returns the genesis state of a chain that continues this one, with the same IDs and supply.
+    /// Finished draws and the replay set are dropped, and `bond_refunds` are paid to their accounts.
+    ///
+    /// # Panics
+    ///
+    /// Panics if `bond_refunds` name an unknown account, or exceed the bonded coins.
+    pub fn create_successor(
+        &self,
+        bond_refunds: impl IntoIterator<Item = (AccountId, Amount)>,
+        parameters: &Parameters,
+    ) -> Result<Self, StateError> {
+        let mut builder = LedgerBuilder::at_height(Height(0), self.bonds);
+        let LedgerBuilder { ledger, draws, .. } = &mut builder;
+        (ledger.accounts, ledger.items) = (self.accounts.clone(), self.items.clone());
+        (ledger.burned, *draws) = (self.burned, self.draws.get_table().clone());
+        bond_refunds.into_iter().for_each(|(owner, amount)| ledger.refund_bond(owner, amount));
+        // Clients derive sequence numbers from the height, which starts again.
+        for (index, _) in self.items.iter_rows().filter(|(_, row)| row.listing_sequence > 0) {
+            ledger.items.edit_row(index, |row| row.listing_sequence = 0);
+        }
+        for (id, draw) in self.draws.iter_draws() {
+            if draw.record.is_finished() {
+                draws.edit_row(id.0, Option::take);
+                continue;
+            }
+            edit_draw(draws, id, |draw| {
+                draw.record.status_height = Height(0);
+                if let DrawStatus::Closed { closing_height } = &mut draw.record.status {
+                    *closing_height = Height(0);
+                }
+            });
+        }
+        builder.build(parameters)
     }
 }
 

@@ -101,6 +101,16 @@ impl KeyDirectory {
         Ok(Self { directory: directory.to_owned(), identity: Identity::from_seed(&file.seed) })
     }
 
+    /// Creates the identity of `source_directory` in `directory`, for a chain on which it has signed
+    /// nothing.
+    pub fn copy_identity(source_directory: &Path, directory: &Path) -> Result<Self, KeyError> {
+        Self::create_from_seed(
+            directory,
+            &read_identity_file(source_directory)?.seed,
+            KeyHistory::Unused,
+        )
+    }
+
     /// Returns whether `directory` holds an identity file.
     pub fn has_identity(directory: &Path) -> bool {
         directory.join(IDENTITY_FILE_NAME).exists()
@@ -108,14 +118,7 @@ impl KeyDirectory {
 
     /// Loads the identity in `directory`. The safety log is not read, and may be missing.
     pub fn open(directory: &Path) -> Result<Self, KeyError> {
-        let path = directory.join(IDENTITY_FILE_NAME);
-        let bytes = match fs::read(&path) {
-            Ok(bytes) => Zeroizing::new(bytes),
-            Err(cause) => return Err(KeyError::Io { path, cause }),
-        };
-        let file = (serde_json::from_slice::<IdentityFile>(&bytes).ok())
-            .filter(|file| file.version == IDENTITY_FILE_VERSION)
-            .ok_or(KeyError::Malformed { path })?;
+        let file = read_identity_file(directory)?;
         Ok(Self { directory: directory.to_owned(), identity: Identity::from_seed(&file.seed) })
     }
 
@@ -163,4 +166,15 @@ impl KeyDirectory {
     pub fn get_safety_log_path(&self) -> PathBuf {
         self.directory.join(SAFETY_LOG_FILE_NAME)
     }
+}
+
+fn read_identity_file(directory: &Path) -> Result<IdentityFile, KeyError> {
+    let path = directory.join(IDENTITY_FILE_NAME);
+    let bytes = match fs::read(&path) {
+        Ok(bytes) => Zeroizing::new(bytes),
+        Err(cause) => return Err(KeyError::Io { path, cause }),
+    };
+    (serde_json::from_slice::<IdentityFile>(&bytes).ok())
+        .filter(|file| file.version == IDENTITY_FILE_VERSION)
+        .ok_or(KeyError::Malformed { path })
 }

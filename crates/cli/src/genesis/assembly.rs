@@ -15,6 +15,7 @@ use super::dkg::GroupFiles;
 use super::files::{Problem, PublicDirectory};
 use super::inputs::read_parameters;
 use super::plan::{Operator, OperatorOptions, VerifiedPlan};
+use super::predecessor::PreviousChainOptions;
 use crate::output::merge_objects;
 
 #[derive(clap::Args)]
@@ -24,7 +25,10 @@ struct AssemblyOptions {
     parameters: PathBuf,
     /// CSV or JSON file with the public_key and balance of each account
     #[arg(long, value_name = "FILE")]
-    allocation: PathBuf,
+    #[arg(required_unless_present = "previous_genesis", conflicts_with = "previous_genesis")]
+    allocation: Option<PathBuf>,
+    #[command(flatten)]
+    previous_chain: PreviousChainOptions,
     /// Directory that receives the genesis, for `node --genesis`
     #[arg(long, value_name = "DIRECTORY", default_value = "genesis")]
     genesis: PathBuf,
@@ -93,12 +97,20 @@ impl Assembly {
             inputs.parameters
         );
         let bonded_coins = verified_plan.ceremony.compute_bonded_coins();
-        let ledger = read_allocation(
-            &options.allocation,
-            &inputs.assign_owner_accounts(),
-            bonded_coins,
-            &parameters,
-        )?;
+        let ledger = match &inputs.predecessor {
+            Some(predecessor) => (options.previous_chain.load_state()?)
+                .context("the plan is a relaunch; pass --previous-genesis instead of --allocation")?
+                .build_ledger(inputs, predecessor)?,
+            None => read_allocation(
+                options
+                    .allocation
+                    .as_ref()
+                    .context("the plan is not a relaunch; pass --allocation")?,
+                &inputs.assign_owner_accounts(),
+                bonded_coins,
+                &parameters,
+            )?,
+        };
         // A group that fails does not end the loop, so that one run names every problem.
         let groups: Vec<_> = GroupFiles::list_groups(verified_plan)
             .map(|group| group.qualify_group(problems))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_membership::ceremony::{Ceremony, CeremonyError};
 use dervanta_membership::{MAX_DEALER_COUNT, RegistrationError, Validator, validate_parameters};
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use super::files::{SignedFile, read_text_file};
+use super::predecessor::Predecessor;
 use super::registration::Application;
 
 const MAX_PARAMETERS_FILE_BYTES: u64 = 64 * 1024;
@@ -24,6 +25,9 @@ pub struct Inputs {
     pub parameters: Parameters,
     /// Indexed by [`ValidatorId`].
     pub registrations: Vec<SignedFile<Application>>,
+    /// The state that a relaunch continues.
+    #[serde(default)]
+    pub predecessor: Option<Predecessor>,
 }
 
 impl Inputs {
@@ -47,10 +51,20 @@ impl Inputs {
 
     /// Verifies the parameters and every proof of possession, and that no key repeats.
     pub fn create_ceremony(&self) -> Result<Ceremony> {
-        let owner_accounts = self.assign_owner_accounts();
-        let registrations = self.registrations.iter().map(|file| {
+        let owners = match &self.predecessor {
+            Some(predecessor) => predecessor.owners.clone(),
+            None => {
+                let accounts = self.assign_owner_accounts();
+                self.registrations.iter().map(|file| accounts[&file.content.owner_key]).collect()
+            }
+        };
+        ensure!(
+            owners.len() == self.registrations.len(),
+            "owners and registrations differ in length"
+        );
+        let registrations = self.registrations.iter().zip(owners).map(|(file, owner)| {
             let mut registration = file.content.registration.clone();
-            registration.validator.owner = owner_accounts[&file.content.owner_key];
+            registration.validator.owner = owner;
             registration
         });
         match Ceremony::new(self.parameters.clone(), registrations.collect(), MAX_DEALER_COUNT) {

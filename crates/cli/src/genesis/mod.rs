@@ -9,6 +9,7 @@ mod dkg;
 mod files;
 mod inputs;
 mod plan;
+mod predecessor;
 mod registration;
 
 use anyhow::Result;

@@ -16,7 +16,8 @@ use serde_json::{Value, json};
 
 use super::files::{Content, Problem, PublicDirectory, SignedFile};
 use super::inputs::{Inputs, read_parameters};
-use super::registration::{collect_registrations, verify_registration};
+use super::predecessor::PreviousChainOptions;
+use super::registration::{Application, collect_registrations, verify_registration};
 
 /// A seed of 128 bits has this many hex digits.
 const MIN_PUBLIC_SEED_LENGTH: usize = 32;
@@ -38,6 +39,8 @@ pub struct PlanOptions {
     /// command only prints inputs_hash
     #[arg(long, value_name = "TEXT", value_parser = parse_public_seed)]
     public_seed: Option<String>,
+    #[command(flatten)]
+    previous_chain: PreviousChainOptions,
 }
 
 #[derive(clap::Args)]
@@ -83,11 +86,18 @@ impl Content for Plan {
 
 pub fn write_plan(options: &PlanOptions, problems: &mut Vec<Problem>) -> Result<Value> {
     let keys = KeyDirectory::open(&options.key_directory)?;
-    let inputs = Inputs {
-        network: options.network.clone(),
-        parameters: read_parameters(&options.parameters)?,
-        registrations: collect_registrations(&options.directory, &options.network, problems)?,
+    let (network, parameters) = (options.network.clone(), read_parameters(&options.parameters)?);
+    let previous_state = options.previous_chain.load_state()?;
+    let check_bond = |application: &Application| {
+        previous_state
+            .iter()
+            .try_for_each(|state| state.find_validator(application, &parameters).map(drop))
     };
+    let registrations = collect_registrations(&options.directory, &network, check_bond, problems)?;
+    let predecessor = (previous_state.as_ref())
+        .map(|state| state.create_predecessor(&registrations, &parameters))
+        .transpose()?;
+    let inputs = Inputs { network, parameters, registrations, predecessor };
     inputs.create_ceremony()?;
     find_validator(&inputs, keys.get_identity())?;
     let (inputs_hash, validator_count) = (inputs.compute_hash(), inputs.registrations.len());
@@ -99,9 +109,11 @@ pub fn write_plan(options: &PlanOptions, problems: &mut Vec<Problem>) -> Result<
         SignedFile::write(&path, keys.get_identity(), inputs_hash, plan)?;
         written_path = Some(path.display().to_string());
     }
-    Ok(
-        json!({ "inputs_hash": inputs_hash, "validator_count": validator_count, "path": written_path }),
-    )
+    let mut result = json!({ "inputs_hash": inputs_hash, "validator_count": validator_count, "path": written_path });
+    if let Some(state) = previous_state {
+        result["previous"] = state.describe_state();
+    }
+    Ok(result)
 }
 
 fn find_validator(inputs: &Inputs, identity: &Identity) -> Result<ValidatorId> {

@@ -24,6 +24,9 @@ pub struct RegisterOptions {
     /// The validator's secret keys, which are created if they do not exist
     #[arg(long, value_name = "DIRECTORY")]
     key_directory: PathBuf,
+    /// For a relaunch: the validator's keys on the previous chain, whose identity is copied
+    #[arg(long, value_name = "DIRECTORY")]
+    previous_key_directory: Option<PathBuf>,
     /// Name of the launch, which all operators agree on
     #[arg(long, value_name = "NAME")]
     network: String,
@@ -63,7 +66,10 @@ fn compute_scope(network: &str) -> Hash {
 }
 
 pub fn write_registration(options: &RegisterOptions) -> Result<Value> {
-    let keys = KeyDirectory::open_or_create(&options.key_directory)?;
+    let keys = match &options.previous_key_directory {
+        Some(source) => KeyDirectory::copy_identity(source, &options.key_directory)?,
+        None => KeyDirectory::open_or_create(&options.key_directory)?,
+    };
     let identity = keys.get_identity();
     let registration = identity.create_registration(options.address.clone(), AccountId(0));
     let application = Application { registration, owner_key: options.owner_key };
@@ -86,6 +92,7 @@ pub fn verify_registration(file: &SignedFile<Application>, network: &str) -> Res
 pub fn collect_registrations(
     directory: &PublicDirectory,
     network: &str,
+    check_bond: impl Fn(&Application) -> Result<()> + Sync,
     problems: &mut Vec<Problem>,
 ) -> Result<Vec<SignedFile<Application>>> {
     let parent = directory.get_registrations_directory();
@@ -96,6 +103,7 @@ pub fn collect_registrations(
     let read_registration = |path: &Path| -> Result<_> {
         let file = SignedFile::read_unverified(path)?;
         verify_registration(&file, network)?;
+        check_bond(&file.content)?;
         ensure!(
             *path == directory.get_registration_path(&file.author),
             "the file is not named after its author {}",

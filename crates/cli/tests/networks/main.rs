@@ -8,6 +8,7 @@ mod genesis;
 mod load;
 #[cfg(target_os = "linux")]
 mod plan;
+mod relaunch;
 mod support;
 mod testnet;
 mod version1;

@@ -207,3 +207,22 @@ fn winners_are_uniform_and_without_replacement() {
         / expected_count;
     assert!(statistic < CRITICAL_VALUE, "statistic {statistic} for pair_counts {pair_counts:?}");
 }
+
+#[test]
+fn successor_chain_settles_a_closed_draw_and_keeps_draw_ids() {
+    let mut fixture = Fixture::new();
+    fixture.execute_operations(&[
+        (0, build_draw(10, 2, 9, &[ITEM_PRIZE])),
+        (1, build_ticket_purchase(0, 2)),
+        (0, build_draw(10, 3, 9, &[COIN_PRIZE])),
+        (0, Operation::CancelDraw { draw: DrawId(1) }),
+    ]);
+    let total_coins = fixture.ledger.compute_total_coins();
+    fixture.ledger =
+        restore_snapshot(&fixture.ledger.create_successor([], &build_parameters()).unwrap());
+    assert_eq!(fixture.ledger.get_draw(DrawId(1)), None);
+    let outcomes = fixture.execute_operations(&[(0, build_draw(10, 4, 9, &[COIN_PRIZE]))]);
+    assert_eq!(outcomes, [Outcome::Applied(Created::Draw(DrawId(2)))]);
+    assert_eq!(fixture.get_item(0).owner, Owner::Account(AccountId(1)));
+    assert_eq!(fixture.ledger.compute_total_coins(), total_coins);
+}

@@ -35,7 +35,7 @@ mod versions;
 mod views;
 mod writer;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -127,6 +127,16 @@ pub fn open_chain(
         is_overloaded: AtomicBool::new(false),
     });
     Ok((chain.clone(), ChainWriter::new(chain)))
+}
+
+/// Recovers the data directory of a stopped node, and returns the state after its newest block.
+pub fn load_final_state(
+    genesis: &Genesis,
+    data_directory: &Path,
+) -> Result<ChainState, ChainError> {
+    // Replay only restores entries of an archive's draw index, which its next start does too.
+    let store = Store::open(data_directory, &genesis.chain_id, false)?;
+    recovery::recover_state(genesis, &Rules::default(), &store)
 }
 
 impl Chain {
