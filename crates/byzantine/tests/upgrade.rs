@@ -121,7 +121,8 @@ async fn activates_version_3_while_nodes_are_replaced_one_by_one() {
     .await;
     devnet.restart_node(LATE_INDEX).unwrap();
     let error = devnet.wait_until_ready([LATE_INDEX], WAIT_TIMEOUT).await.unwrap_err();
-    assert!(error.to_string().trim_end().ends_with("restart the node"), "{error}");
+    let log = std::fs::read_to_string(devnet.get_log_path(LATE_INDEX)).unwrap();
+    assert_eq!(log.matches(&format!("Error: {message}")).count(), 2, "{error}");
     replace_node(&mut devnet, LATE_INDEX, false).await;
     assert_eq!(get_status(&devnet, LATE_INDEX).await.protocol.version, 3);
 

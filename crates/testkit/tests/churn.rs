@@ -28,12 +28,7 @@ fn run_simulation(config: ChurnConfig) -> ChurnReport {
 }
 
 fn run_attacks(attacks: Vec<Attack>) -> ChurnReport {
-    run_simulation(ChurnConfig {
-        height_count: 5000,
-        faulty_percent: 30,
-        attacks,
-        ..create_config()
-    })
+    run_simulation(ChurnConfig { faulty_percent: 30, attacks, ..create_config() })
 }
 
 #[test]
