@@ -15,6 +15,8 @@ use tokio::sync::watch;
 use dervanta_adversary::Behaviour;
 use dervanta_adversary::Control;
 
+use crate::extension::SharedDataPath;
+
 const STALL_DURATION: Duration = Duration::from_secs(3);
 const STALL_PERCENT: u64 = 2;
 const REPLAY_PERCENT: u64 = 20;
@@ -27,19 +29,41 @@ const MAX_REPLAY_COUNT: usize = 4096;
 pub struct FaultyBackend {
     backend: Arc<dyn Backend>,
     control: Arc<Control>,
+    data_path: SharedDataPath,
     sampler: Mutex<Sampler>,
     /// The first true response for each key.
     replays: Mutex<HashMap<ReplayKey, Box<dyn Any + Send>>>,
 }
 
 impl FaultyBackend {
-    pub fn new(backend: Arc<dyn Backend>, control: Arc<Control>) -> Self {
+    pub fn new(
+        backend: Arc<dyn Backend>,
+        control: Arc<Control>,
+        data_path: SharedDataPath,
+    ) -> Self {
         let sampler = Mutex::new(control.create_sampler(&"api"));
-        Self { backend, control, sampler, replays: Mutex::default() }
+        Self { backend, control, data_path, sampler, replays: Mutex::default() }
     }
 
     fn sample_event(&self, percent: u64) -> bool {
         self.sampler.lock().sample_below(100) < percent
+    }
+
+    /// Passes the `transactions` that `response` refuses to the node's own producer.
+    fn keep_refused_transactions(
+        &self,
+        transactions: &[EncodedTransaction],
+        response: &SubmitResponse,
+    ) {
+        for (encoded, result) in transactions.iter().zip(&response.results) {
+            if result.status == TransactionStatus::Refused
+                && self.control.is_enabled(Behaviour::AdmitEverything)
+                && let Ok(transaction) = Transaction::from_bytes(&encoded.0)
+                && let Some(data_path) = self.data_path.lock().as_mut()
+            {
+                data_path.add_refused_entry(Entry::Account(transaction));
+            }
+        }
     }
 
     /// Replaces `result` with an old response for `index`, or changes it with `falsify`.
@@ -305,7 +329,9 @@ impl Backend for FaultyBackend {
         access: Access,
     ) -> ReadResult<SubmitResponse> {
         use TransactionStatus::{Applied, Expired};
-        self.falsify_result(0, self.backend.submit_transactions(transactions, access), |response| {
+        let response = self.backend.submit_transactions(transactions, access)?;
+        self.keep_refused_transactions(transactions, &response);
+        self.falsify_result(0, Ok(response), |response| {
             for result in &mut response.results {
                 result.status = if self.sample_event(50) { Applied } else { Expired };
             }

@@ -17,12 +17,15 @@ use crate::api::FaultyBackend;
 use crate::dkg::FaultyMember;
 use crate::sync;
 
+/// `None` until the data path starts.
+pub type SharedDataPath = Arc<Mutex<Option<DataPathAdversary>>>;
+
 pub struct FaultyExtension {
     control: Arc<Control>,
     identity: Arc<Identity>,
     chain_id: OnceLock<ChainId>,
     replica: Mutex<Option<ReplicaAdversary>>,
-    data_path: Mutex<Option<DataPathAdversary>>,
+    data_path: SharedDataPath,
 }
 
 impl FaultyExtension {
@@ -100,6 +103,6 @@ impl Extension for FaultyExtension {
     }
 
     fn wrap_backend(&self, backend: Arc<dyn Backend>) -> Arc<dyn Backend> {
-        Arc::new(FaultyBackend::new(backend, self.control.clone()))
+        Arc::new(FaultyBackend::new(backend, self.control.clone(), self.data_path.clone()))
     }
 }

@@ -58,6 +58,7 @@ define_schedule_tests! {
     rejoins_after_two_starts_without_safety_log: "missing-safety-log", 4, 0;
     pauses_on_lost_logs_until_recovery: "lost-logs-recovery", 4, 1;
     resumes_after_mass_restart: "restart-all", 4, 2;
+    slashes_no_producer_that_restarts_in_its_term: "restart-producers", 5, 0;
     admits_late_genesis_validator: "late-genesis-validator", 4, 0;
     pauses_in_even_partition_and_resumes: "partition-50", 4, 1;
     advances_on_larger_side_of_partition: "partition-70", 4, 1;

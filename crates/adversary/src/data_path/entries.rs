@@ -91,8 +91,7 @@ impl EntryFaults {
             create_invalid_batch(Height(tip.height.0 + 2)).entries
         };
         self.injected_ids = entries.iter().map(|entry| entry.compute_id(&env.chain_id)).collect();
-        let content = Content::Forward { target: tip.local_id, relay_count: 0, entries };
-        Some(Input::Message(tip.local_id, Message { tips: Vec::new(), content }))
+        Some(create_local_forward(env, entries))
     }
 
     /// Returns a valid heartbeat, which pays no fee.
@@ -107,6 +106,12 @@ impl EntryFaults {
         let signature = env.tip.keys.sign_payload(VALIDATOR_TRANSACTION_NAMESPACE, &payload);
         Entry::Validator(Box::new(ValidatorTransaction { body, signature }))
     }
+}
+
+/// Returns the input that passes `entries` to the local producer.
+pub fn create_local_forward(env: &Environment, entries: Vec<Entry>) -> Input {
+    let content = Content::Forward { target: env.tip.local_id, relay_count: 0, entries };
+    Input::Message(env.tip.local_id, Message { tips: Vec::new(), content })
 }
 
 /// Returns whether the node discards `entry`.

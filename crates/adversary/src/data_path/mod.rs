@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use dervanta_lanes::{Action, ChainTip, Content, DataPath, Input, LaneEvent, LaneRequest, Message};
 use dervanta_overlay::{Clock, Now, Retry};
-use dervanta_types::{ChainId, TermId, ValidatorId};
+use dervanta_types::{ChainId, Entry, TermId, ValidatorId};
 
 use self::entries::EntryFaults;
 use self::producer::Producer;
@@ -52,6 +52,7 @@ pub struct DataPathAdversary {
     producer: Producer,
     connected_peers: BTreeSet<ValidatorId>,
     subscription_retry: Retry,
+    refused_entries: Vec<Entry>,
 }
 
 impl DataPathAdversary {
@@ -59,7 +60,19 @@ impl DataPathAdversary {
     pub fn new(control: Arc<Control>, chain_id: ChainId, tip: ChainTip) -> Self {
         let (clock, entries, producer, connected_peers, subscription_retry) = Default::default();
         let env = Environment { control, chain_id, tip, clock, queue: DelayQueue::new() };
-        Self { env, entries, producer, connected_peers, subscription_retry }
+        Self {
+            env,
+            entries,
+            producer,
+            connected_peers,
+            subscription_retry,
+            refused_entries: Vec::new(),
+        }
+    }
+
+    /// Passes an entry that admission has refused to the local producer at the next poll.
+    pub fn add_refused_entry(&mut self, entry: Entry) {
+        self.refused_entries.push(entry);
     }
 
     /// Returns what the data path receives instead of `input`.
@@ -85,6 +98,10 @@ impl DataPathAdversary {
         data_path: &mut DataPath,
         now: Now,
     ) -> (Vec<Action>, Option<Duration>) {
+        if !self.refused_entries.is_empty() {
+            let refused_entries = std::mem::take(&mut self.refused_entries);
+            data_path.handle_input(now, entries::create_local_forward(&self.env, refused_entries));
+        }
         let mut actions = data_path.poll_actions(now);
         self.env.clock.set_time(now);
         self.env.clock.clear_deadlines();

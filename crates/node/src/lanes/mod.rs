@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use dervanta_crypto::Hash;
-use dervanta_lanes::{Action, ChainTip, DataPath, Input, LaneRequest};
+use dervanta_lanes::{Action, ChainTip, DataPath, Input, LaneEvent, LaneRequest};
 use rayon::ThreadPool;
+use tracing::info;
 
 pub(crate) use self::admission::find_admission;
 pub(crate) use self::tip::TipBuilder;
@@ -99,10 +100,22 @@ impl LaneDriver {
                 })
             }
             Action::Notify(event) => {
+                self.log_term_start(&event);
                 self.replica_mailbox.post_input(dervanta_consensus::Input::Lane(event))
             }
             Action::ReportEvidence(evidence) => self.duties.hold_evidence(evidence),
             Action::SetOverloaded(is_overloaded) => self.chain.set_overloaded(is_overloaded),
+        }
+    }
+
+    fn log_term_start(&self, event: &LaneEvent) {
+        if let LaneEvent::BatchVerified(id, batch) = event
+            && batch.header.sequence == 0
+            && let state = self.chain.read_state()
+            && let Some(term) = state.membership.get_lane_schedule().get_term(batch.header.term)
+        {
+            let (producer, end_height) = (term.producer.0, term.end_height.0);
+            info!(term = %term.id, producer, end_height, batch = %id, "a lane term started");
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::node_log::{Event, Round};
+use super::node_log::{Event, Round, TermStart};
 
 /// What the logs show.
 #[derive(Debug, Default)]
@@ -14,6 +14,8 @@ pub(super) struct Audit {
     pub slashed_validators: BTreeSet<usize>,
     /// Lowest view in which each height was committed.
     commit_views: BTreeMap<u64, u64>,
+    /// ID of the first batch of each term of a correct producer.
+    first_batch_ids: BTreeMap<String, String>,
 }
 
 impl Audit {
@@ -31,7 +33,14 @@ impl Audit {
                 }
                 Event::Panicked(line) => self.failures.push(format!("node {index}: {line}")),
                 Event::Slashed(validator) => _ = self.slashed_validators.insert(*validator),
-                Event::Started(_) | Event::Voted(..) => {}
+                Event::TermStarted(start) if !liars.contains(&start.producer) => {
+                    let TermStart { term, producer, batch_id, .. } = start;
+                    let known_id = self.first_batch_ids.insert(term.clone(), batch_id.clone());
+                    if known_id.is_some_and(|known_id| known_id != *batch_id) {
+                        self.failures.push(format!("node {producer} started term {term} twice"));
+                    }
+                }
+                Event::Started(_) | Event::Voted(..) | Event::TermStarted(_) => {}
             }
         }
     }
@@ -86,6 +95,14 @@ mod tests {
 
     const PREPARE_LINE: &str = "signed a vote height=3 view=0 kind=Prepare(aa)";
     const SKIP_LINE: &str = "signed a vote height=3 view=0 kind=Skip";
+    const TERM_LINE: &str = "a lane term started term=2@9 producer=6 end_height=21 batch=aa";
+
+    #[test]
+    fn reports_two_first_batches_of_a_correct_producer() {
+        assert_eq!(audit_lines(&[SKIP_LINE, TERM_LINE, TERM_LINE]).failures.len(), 0);
+        let conflicting_line = TERM_LINE.replace("=aa", "=bb");
+        assert_eq!(audit_lines(&[SKIP_LINE, TERM_LINE, &conflicting_line]).failures.len(), 1);
+    }
 
     #[test]
     fn accepts_consistent_votes_and_ban_and_slashing_of_liar() {

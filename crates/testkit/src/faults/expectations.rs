@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use dervanta_types::{Height, Outcome, Transaction};
+use dervanta_types::{Height, Operation, Outcome, Transaction};
 use rand::seq::IndexedRandom;
 use tokio::time::{Duration, sleep};
 
@@ -34,6 +34,12 @@ impl Runner {
         let nodes = self.cluster.list_serving_nodes();
         let &first_index = nodes.choose(&mut rand::rng()).context("no node is serving")?;
         self.probe.send_transaction(transaction, first_index, timeout).await
+    }
+
+    pub async fn execute_operation(&self, operation: Operation) -> Result<Outcome> {
+        let transaction =
+            self.probe.sign_operation(&self.probe.signer, self.known_height, operation);
+        Ok(self.send_transaction(&transaction, self.timing.step_timeout).await?.1)
     }
 
     pub async fn expect_progress(&mut self, block_count: u64) -> Result<()> {
@@ -143,6 +149,17 @@ impl Runner {
         let evidence = self.cluster.wait_until(self.timing.get_ready_timeout(), check).await?;
         self.measurements.evidence.extend(evidence);
         Ok(())
+    }
+
+    pub async fn expect_slashing(&mut self) -> Result<()> {
+        let check = async |cluster: &Cluster| {
+            let &index = cluster.list_serving_nodes().first().context("no node is serving")?;
+            let events = cluster.read_events(index, 0)?;
+            let is_slashed = |&liar: &usize| events.contains(&Event::Slashed(liar));
+            ensure!(cluster.liars.iter().any(is_slashed), "no Byzantine node is slashed");
+            Ok(())
+        };
+        self.cluster.wait_until(self.timing.get_ready_timeout(), check).await
     }
 
     pub async fn expect_rollback(&mut self, nodes: &[usize]) -> Result<()> {

@@ -10,6 +10,16 @@ pub(super) const LIE_MESSAGE: &str = "a faulty behaviour acted";
 /// A height and a view.
 pub(super) type Round = (u64, u64);
 
+/// The first batch of a lane term.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) struct TermStart {
+    /// `LANE@START_HEIGHT`.
+    pub term: String,
+    pub producer: usize,
+    pub end_height: u64,
+    pub batch_id: String,
+}
+
 /// A log line that the checks use.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum Event {
@@ -19,6 +29,8 @@ pub(super) enum Event {
     Executed(Round),
     /// The node signed a vote: `Prepare(ID)`, `Commit(ID)` or `Skip`.
     Voted(Round, String),
+    /// The node verified the first batch of a term.
+    TermStarted(TermStart),
     /// The node banned this peer; the string is the whole line.
     Banned(usize, String),
     /// A final block slashed this validator.
@@ -42,6 +54,13 @@ fn parse_event(line: &str) -> Option<Event> {
         Event::Executed(parse_round()?)
     } else if line.contains(": signed a vote ") {
         Event::Voted(parse_round()?, find_field("kind")?.to_owned())
+    } else if line.contains(": a lane term started ") {
+        Event::TermStarted(TermStart {
+            term: find_field("term")?.to_owned(),
+            producer: parse_field("producer")? as usize,
+            end_height: parse_field("end_height")?,
+            batch_id: find_field("batch")?.to_owned(),
+        })
     } else if line.contains(": banning a peer ") {
         Event::Banned(parse_field("peer")? as usize, line.to_owned())
     } else if let Some((prefix, _)) = line.split_once(" slashed by ") {

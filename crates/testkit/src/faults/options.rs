@@ -57,7 +57,7 @@ pub struct FaultOptions {
 impl FaultOptions {
     /// Finds errors before the first schedule takes any time.
     pub(super) fn check_values(&self, schedules: &[Schedule]) -> Result<()> {
-        let node_count = self.get_node_count();
+        let node_count = self.chain.nodes.unwrap_or(MIN_NODE_COUNT);
         ensure!(
             node_count >= MIN_NODE_COUNT,
             "--nodes is {node_count}; expected at least {MIN_NODE_COUNT}"
@@ -77,17 +77,19 @@ impl FaultOptions {
     pub(super) fn resolve_base_port(&self, schedules: &[Schedule]) -> Result<Self> {
         let mut options = self.clone();
         if options.chain.base_port.is_none() {
-            let mut node_count = self.get_node_count() as usize;
-            if schedules.iter().any(|schedule| schedule.setup == Setup::Turnover) {
-                node_count += count_spare_nodes(node_count);
-            }
+            let count_nodes = |schedule: &Schedule| {
+                let node_count = self.get_node_count(schedule) as usize;
+                let is_turnover = schedule.setup == Setup::Turnover;
+                node_count + if is_turnover { count_spare_nodes(node_count) } else { 0 }
+            };
+            let node_count = schedules.iter().map(count_nodes).max().unwrap_or_default();
             options.chain.base_port = Some(find_free_base_port(node_count.try_into()?)?);
         }
         Ok(options)
     }
 
-    pub(super) fn get_node_count(&self) -> u32 {
-        self.chain.nodes.unwrap_or(MIN_NODE_COUNT)
+    pub(super) fn get_node_count(&self, schedule: &Schedule) -> u32 {
+        self.chain.nodes.or(schedule.select_node_count()).unwrap_or(MIN_NODE_COUNT)
     }
 
     pub(super) fn resolve_byzantine_executable(&self) -> Result<PathBuf> {
@@ -100,7 +102,7 @@ impl FaultOptions {
         schedule: &Schedule,
         directory: &Path,
     ) -> DevnetOptions {
-        let node_count = self.get_node_count();
+        let node_count = self.get_node_count(schedule);
         let default_group_size = schedule.setup.select_group_size(node_count as usize);
         let is_turnover = schedule.setup == Setup::Turnover;
         let spare_node_count = if is_turnover { count_spare_nodes(node_count as usize) } else { 0 };

@@ -68,10 +68,4 @@ impl Runner {
         ensure!(balance == expected, "the sender has balance {balance}; expected {expected}");
         Ok(())
     }
-
-    async fn execute_operation(&self, operation: Operation) -> Result<Outcome> {
-        let transaction =
-            self.probe.sign_operation(&self.probe.signer, self.known_height, operation);
-        Ok(self.send_transaction(&transaction, self.timing.step_timeout).await?.1)
-    }
 }

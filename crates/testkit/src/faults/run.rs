@@ -107,7 +107,8 @@ impl Run<'_> {
                 (group.members.iter().map(|id| id.to_index()).collect(), group.get_threshold())
             })
             .collect();
-        let plan = Plan::new(self.options.get_node_count() as usize, &groups, self.seed);
+        let plan =
+            Plan::new(self.options.get_node_count(self.schedule) as usize, &groups, self.seed);
         ensure!(
             setup == Setup::StarvableGroups || !plan.list_minority().is_empty(),
             "the groups tolerate no faulty node; raise --group-size"

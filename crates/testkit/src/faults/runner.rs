@@ -108,6 +108,8 @@ impl Runner {
             Step::StarveGroup => self.starve_group().await,
             Step::FailTransaction => self.fail_transaction().await,
             Step::Resubmit => self.resubmit_transaction().await,
+            Step::RestartProducer(lost_stores) => self.restart_producer(lost_stores).await,
+            Step::BuyAfterClose => self.buy_after_close().await,
             Step::Turnover(step) => self.execute_turnover_step(*step).await,
             Step::ExpectProgress(block_count) => self.expect_progress(*block_count).await,
             Step::ExpectPruning => self.expect_pruning().await,
@@ -120,6 +122,8 @@ impl Runner {
                 self.expect_message(&offsets, message).await
             }
             Step::ExpectLies(behaviours) => self.expect_lies(behaviours).await,
+            Step::ExpectTerm(nodes) => self.wait_for_term(nodes).await.map(drop),
+            Step::ExpectSlashing => self.expect_slashing().await,
             Step::ExpectRollback(nodes) => self.expect_rollback(nodes).await,
             Step::ExpectNoVotes(nodes) => self.expect_no_votes(nodes),
             Step::ExpectSplitNotarization(left, right) => {

@@ -19,8 +19,22 @@ const SHORT_RETENTION: u64 = 2;
 /// Nodes prune whole segments of 32 blocks, which would take minutes at the default interval.
 const SHORT_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 const FALSE_SYNC: &str = "false-sync";
-const BEHAVIOURS: [&str; 19] = [
+/// The behaviours that act only in a term. Slashing ends a validator's terms, so its cause is last.
+const PRODUCER_BEHAVIOURS: [&str; 5] = [
+    "pad-batches",
+    "batches-to-proposer",
+    "batches-to-group",
+    "invalid-lane-batch",
+    "equivocate-batches",
+];
+const RELAY_BEHAVIOURS: [&str; 3] = ["delay-batches", "withhold-batches", "subscribe-all"];
+const OTHER_BEHAVIOURS: [&str; 24] = [
+    "censor",
     "equivocate",
+    "split-view",
+    "backdated-proposal",
+    "borderline-proposal",
+    "omit-lanes",
     "late-proposal",
     "future-proposal",
     "empty-proposal",
@@ -40,6 +54,10 @@ const BEHAVIOURS: [&str; 19] = [
     FALSE_SYNC,
     "random",
 ];
+
+fn list_behaviours() -> Vec<&'static str> {
+    [&PRODUCER_BEHAVIOURS[..], &RELAY_BEHAVIOURS, &OTHER_BEHAVIOURS].concat()
+}
 
 /// How a schedule's devnet differs from the default. Explicit flags take precedence.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -89,6 +107,13 @@ impl Schedule {
         is_short.then_some(SHORT_RETENTION)
     }
 
+    /// Returns the default number of nodes, if the smallest network cannot show the fault.
+    pub fn select_node_count(&self) -> Option<u32> {
+        let needs_relays = self.name == "faulty-relays"
+            || self.behaviours.split(',').any(|name| RELAY_BEHAVIOURS.contains(&name));
+        (needs_relays || self.name == "partition-liars").then_some(10)
+    }
+
     pub fn select_round_interval(&self) -> Option<Duration> {
         self.select_retention().and(Some(SHORT_ROUND_INTERVAL))
     }
@@ -104,7 +129,9 @@ impl Schedule {
 pub(super) fn select_schedules(names: &[String]) -> Result<Vec<Schedule>> {
     let expand_name = |name: &String| match name.as_str() {
         "all" => SCHEDULES.iter().map(|(name, ..)| name.to_string()).collect(),
-        "liars:all" => BEHAVIOURS.iter().map(|behaviour| format!("liars:{behaviour}")).collect(),
+        "liars:all" => {
+            list_behaviours().iter().map(|behaviour| format!("liars:{behaviour}")).collect()
+        }
         _ => vec![name.clone()],
     };
     names.iter().flat_map(expand_name).map(find_schedule).collect()
@@ -115,9 +142,9 @@ fn find_schedule(name: String) -> Result<Schedule> {
         name.strip_prefix("liars:").map_or((name.as_str(), "random"), |list| ("liars", list));
     for behaviour in behaviours.split('+') {
         ensure!(
-            BEHAVIOURS.contains(&behaviour),
+            list_behaviours().contains(&behaviour),
             "behaviour {behaviour:?} is unknown; expected one of {}",
-            BEHAVIOURS.join(", ")
+            list_behaviours().join(", ")
         );
     }
     let &(_, setup, build) =
@@ -131,7 +158,7 @@ pub(super) fn format_schedule_help() -> String {
     format!("Schedules: {names}, liars:BEHAVIOUR[+BEHAVIOUR], liars:all, all")
 }
 
-const SCHEDULES: [(&str, Setup, StepBuilder); 20] = [
+const SCHEDULES: [(&str, Setup, StepBuilder); 25] = [
     ("healthy", Setup::Default, |_, _| vec![ExpectProgress(10)]),
     ("kill-minority", Setup::Default, kill_minority),
     ("kill-quorum", Setup::Default, kill_quorum),
@@ -148,6 +175,11 @@ const SCHEDULES: [(&str, Setup, StepBuilder); 20] = [
     ("partition-70", Setup::Default, isolate_minority),
     ("liars", Setup::Liars, run_liars),
     ("partition-liars", Setup::Liars, partition_with_liars),
+    ("censors", Setup::Liars, |plan, _| run_liars(plan, "censor")),
+    ("faulty-producers", Setup::Liars, run_faulty_producers),
+    ("faulty-relays", Setup::Liars, run_faulty_relays),
+    ("late-purchases", Setup::Liars, buy_after_close),
+    ("restart-producers", Setup::Default, restart_producers),
     ("small-groups", Setup::SmallGroups, kill_minority),
     ("group-at-threshold", Setup::StarvableGroups, |_, _| vec![StarveGroup]),
     ("resubmit", Setup::Default, resubmit_transaction),
@@ -298,9 +330,41 @@ fn isolate_minority(plan: &Plan, _: &str) -> Vec<Step> {
     ]
 }
 
+/// Enables `behaviours` at a time when they can act, and expects `block_count` blocks.
+fn start_behaviours(plan: &Plan, behaviours: &str, block_count: u64) -> Vec<Step> {
+    let needs_term = behaviours.split(',').any(|name| PRODUCER_BEHAVIOURS.contains(&name));
+    let mut steps = Vec::from_iter(needs_term.then(|| ExpectTerm(plan.list_minority())));
+    steps.extend([Lie(behaviours.into()), ExpectProgress(block_count)]);
+    steps
+}
+
+fn run_behaviours_in_turn(plan: &Plan, behaviours: &[&str]) -> Vec<Step> {
+    let list_steps = |&name| [start_behaviours(plan, name, 4), vec![ExpectLies(name.into())]];
+    behaviours.iter().flat_map(list_steps).flatten().collect()
+}
+
+fn run_faulty_producers(plan: &Plan, _: &str) -> Vec<Step> {
+    [run_behaviours_in_turn(plan, &PRODUCER_BEHAVIOURS), vec![ExpectSlashing]].concat()
+}
+
+fn run_faulty_relays(plan: &Plan, _: &str) -> Vec<Step> {
+    run_behaviours_in_turn(plan, &RELAY_BEHAVIOURS)
+}
+
+fn buy_after_close(_: &Plan, _: &str) -> Vec<Step> {
+    let behaviour = "admit-everything";
+    vec![Lie(behaviour.into()), BuyAfterClose, ExpectLies(behaviour.into())]
+}
+
+/// The blocks after each restart leave time for evidence to become final.
+fn restart_producers(_: &Plan, _: &str) -> Vec<Step> {
+    let list_steps = |stores| [RestartProducer(stores), ExpectReady, ExpectProgress(3)];
+    [&[Data, SafetyLog][..], &[Data], &[]].into_iter().flat_map(list_steps).collect()
+}
+
 /// Only a node that is behind asks for what `false-sync` falsifies.
 fn run_liars(plan: &Plan, behaviours: &str) -> Vec<Step> {
-    let mut steps = vec![Lie(behaviours.into()), ExpectProgress(15)];
+    let mut steps = start_behaviours(plan, behaviours, 15);
     if behaviours.contains(FALSE_SYNC) {
         let node = || plan.list_majority()[..1].to_vec();
         steps.extend([ExpectPruning, Kill(node()), Delete(node(), Data)]);

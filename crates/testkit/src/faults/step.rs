@@ -40,6 +40,11 @@ pub(super) enum Step {
     FailTransaction,
     /// Sends that transfer to every node again, and expects no effect and no second fee.
     Resubmit,
+    /// Kills a producer in the middle of its term, deletes these stores, and starts it at once.
+    RestartProducer(&'static [Store]),
+    /// Submits purchases after a draw's close time and after its settlement. Correct nodes must
+    /// refuse them, a Byzantine node must include one, and none may count after the closing block.
+    BuyAfterClose,
     /// A step of the replacement of every genesis validator.
     Turnover(TurnoverStep),
 
@@ -59,6 +64,10 @@ pub(super) enum Step {
     ExpectLog(Nodes, &'static str),
     /// Some Byzantine node has acted on each of these behaviours.
     ExpectLies(String),
+    /// One of the nodes produces in a lane, and its term is not about to end.
+    ExpectTerm(Nodes),
+    /// The chain slashes some Byzantine node.
+    ExpectSlashing,
     /// Each node has started below a height that it had executed.
     ExpectRollback(Nodes),
     /// No node has signed a vote since its last start.

@@ -1,0 +1,90 @@
+//! Purchases that only Byzantine nodes admit, because the draw's close time has passed.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use dervanta_client::{NodeError, Verified};
+use dervanta_types::api::{ErrorCode, SubmitRequest};
+use dervanta_types::clock::get_unix_time_ms;
+use dervanta_types::*;
+use tokio::time::sleep;
+
+use super::cluster::Cluster;
+use super::runner::Runner;
+
+/// The load also buys tickets of the draw, and must not sell it out.
+const TICKET_CAP: u32 = 100_000;
+
+impl Runner {
+    pub async fn buy_after_close(&mut self) -> Result<()> {
+        let (draw, sale_end_ms) = self.create_draw().await?;
+        let purchase = Operation::BuyTickets { draw, ticket_count: 1 };
+        let outcome = self.execute_operation(purchase.clone()).await?;
+        ensure!(matches!(outcome, Outcome::Applied(_)), "a purchase in time has {outcome:?}");
+
+        sleep(Duration::from_millis(sale_end_ms.saturating_sub(get_unix_time_ms()))).await;
+        let unclosed_id = self.submit_late_purchase(&purchase).await?;
+        let timeout = self.timing.get_ready_timeout();
+        let record = self.probe.client.wait_for_settlement(draw, timeout).await?.value;
+        let DrawStatus::Settled { closing_height, .. } = record.status else {
+            bail!("draw {draw} has status {:?}", record.status)
+        };
+        let parent_height = closing_height.get_previous().context("the closing height is 0")?;
+        let parent = self.cluster.get_client(0).get_block(parent_height).await?;
+        ensure!(parent.timestamp_ms < sale_end_ms, "block {parent_height} left draw {draw} open");
+
+        self.wait_for_term(&self.cluster.liars.clone()).await?;
+        let closed_id = self.submit_late_purchase(&purchase).await?;
+        let client = &self.probe.client;
+        let read_receipt = async |_: &Cluster| Ok(client.get_receipt(closed_id, None).await?);
+        let Verified { height, value } = self.cluster.wait_until(timeout, read_receipt).await?;
+        let late_outcome = Outcome::Failed(Failure::DrawNotOpen);
+        ensure!(value == late_outcome, "a purchase at height {height} has outcome {value:?}");
+        ensure!(client.get_draw(draw).await?.value == record, "settled draw {draw} has changed");
+        // A faulty producer can add a purchase to the closing block, but to no later one.
+        if let Ok(receipt) = client.get_receipt(unclosed_id, None).await {
+            ensure!(
+                receipt.height <= closing_height || receipt.value == late_outcome,
+                "draw {draw} closed at height {closing_height}, and a purchase has {receipt:?}"
+            );
+        }
+        self.measurements.evidence.push(format!(
+            "draw {draw} closed at height {closing_height}, and a purchase failed at {height}"
+        ));
+        Ok(())
+    }
+
+    /// Returns the draw, and its close time plus the close tolerance.
+    async fn create_draw(&self) -> Result<(DrawId, u64)> {
+        let close_time_ms = get_unix_time_ms() + self.timing.max_block_gap.as_millis() as u64;
+        let terms = DrawTerms {
+            name: "Late purchases".into(),
+            ticket_price: Amount(1),
+            ticket_cap: TICKET_CAP,
+            close_time_ms,
+            prizes: vec![Prize::Coins(Amount(1))],
+        };
+        let tolerance_ms = self.genesis.header.parameters.get_close_tolerance_ms();
+        match self.execute_operation(Operation::CreateDraw(Box::new(terms))).await? {
+            Outcome::Applied(Created::Draw(draw)) => Ok((draw, close_time_ms + tolerance_ms)),
+            outcome => bail!("the creation of the draw has outcome {outcome:?}"),
+        }
+    }
+
+    /// Submits `purchase` to every node. Each answers `draw_closed`, but a Byzantine one keeps it.
+    async fn submit_late_purchase(&self, purchase: &Operation) -> Result<TransactionId> {
+        let transaction =
+            self.probe.sign_operation(&self.probe.signer, self.known_height, purchase.clone());
+        let request = SubmitRequest { transactions: vec![(&transaction).into()] };
+        let nodes = [self.cluster.list_serving_nodes(), self.cluster.liars.clone()].concat();
+        let query =
+            self.cluster.query_nodes(&nodes, async |node| node.submit_transactions(&request).await);
+        for (index, response) in query.await {
+            match response {
+                Err(NodeError::Api { error, .. }) if error.code == ErrorCode::DrawClosed => {}
+                _ => bail!("node {index} answered a late purchase with {response:?}"),
+            }
+        }
+        Ok(transaction.body.compute_id(&self.probe.client.get_chain_id()))
+    }
+}
