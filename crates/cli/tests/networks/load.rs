@@ -12,12 +12,14 @@ use crate::support::{Workspace, wait_until};
 
 const REPORT_COMMAND: &str = "testnet report --directory net --output-directory report records";
 
-/// Prepares one host with four nodes, and a plan with one phase of `duration`.
+/// Prepares one host with four nodes, and a plan with one phase of `duration`. The network delay
+/// lets a loaded machine admit a purchase up to 6 s after its close time.
 fn prepare_workspace(duration: &str) -> Workspace {
     let workspace = Workspace::new();
     workspace.run_command(&format!(
         "testnet prepare --hosts 127.0.0.8 --nodes-per-host 4 --accounts 200 --items 200 \
-         --group-count 2 --round-interval 500ms --seed load --directory net --base-port {}",
+         --group-count 2 --round-interval 500ms --network-delay 2s --seed load --directory net \
+         --base-port {}",
         find_free_base_port(4).unwrap()
     ));
     let plan = format!(r#"phases = [{{ name = "healthy", duration = "{duration}" }}]"#);
