@@ -103,6 +103,12 @@ function simulateNetwork(faults: Fault[] = [], nodeCount = 12, roundTripMs = 0) 
   return { context, submissions, counts, listTimes, sendUntilTimeout };
 }
 
+test('submits each of many concurrent sends to five nodes', async () => {
+  const { submissions, sendUntilTimeout } = simulateNetwork();
+  await sendUntilTimeout(3000, 150);
+  expect(submissions).toHaveLength(5 * 150);
+});
+
 test('uses one node for a second, and then five', async () => {
   const { submissions, listTimes, sendUntilTimeout } = simulateNetwork();
   await sendUntilTimeout(6900);
@@ -141,8 +147,9 @@ test('limits the redundant attempts of one send and of a client', async () => {
   const single = simulateNetwork(['silent', ...Array<Fault>(11).fill('overloaded')]);
   await single.sendUntilTimeout(60_000);
   expect(single.submissions.length).toBe(1 + 8);
-  const many = simulateNetwork();
-  await many.sendUntilTimeout(2000, 150);
+  // No redundant submission is answered before the timeout, so each still holds its permit.
+  const many = simulateNetwork([], 12, 900);
+  await many.sendUntilTimeout(1800, 150);
   expect(many.submissions.length).toBe(150 + 384);
 });
 

@@ -146,7 +146,9 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
             // The refusal counts only once no submission is unanswered.
             1
         } else {
-            self.client.pacing.get_width(age, entry.is_accepted)
+            let Client { endpoints, pacing, .. } = self.client;
+            let width = pacing.get_width(age, entry.is_accepted).min(endpoints.count_nodes());
+            width.saturating_sub(entry.unpolled_count).max(1)
         }
     }
 
@@ -174,7 +176,14 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
         }
         let poll_time = match reply {
             Reply::Submission(submission) => {
+                let is_decided = submission.is_decided;
                 self.apply_submission(&mut attempt, submission);
+                if !is_decided && !pacing.allows_standby_poll() && self.is_redundant(&attempt) {
+                    for &index in &attempt.entry_indices {
+                        self.entries[index].unpolled_count += 1;
+                    }
+                    return;
+                }
                 now
             }
             Reply::Receipts(receipts) => {
@@ -203,6 +212,15 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
             attempt.start_poll(self.client, queries, poll_time, wait_time);
             self.attempts.insert(attempt_index, attempt);
         }
+    }
+
+    /// Returns whether another attempt polls for every entry of the standby `attempt`.
+    fn is_redundant(&self, attempt: &Attempt<'_>) -> bool {
+        let covers_entries = |other: &Attempt<'_>| {
+            attempt.entry_indices.iter().all(|index| other.entry_indices.contains(index))
+        };
+        attempt.is_standby
+            && self.attempts.iter().any(|other| other.is_polling && covers_entries(other))
     }
 
     fn restart_pending_timeout(&mut self, now: Instant) {

@@ -19,6 +19,8 @@ pub(super) struct Entry<'a> {
     pub holder_count: usize,
     /// Whether a node has claimed to hold the transaction.
     pub is_accepted: bool,
+    /// Number of nodes that accepted the transaction from an attempt that then ended without a poll.
+    pub unpolled_count: usize,
     /// Distinct endpoints that refused the transaction.
     pub refusing_endpoints: Vec<usize>,
 }
@@ -32,6 +34,7 @@ impl<'a> Entry<'a> {
             is_resolved: false,
             holder_count: 0,
             is_accepted: false,
+            unpolled_count: 0,
             refusing_endpoints: Vec::new(),
         }
     }

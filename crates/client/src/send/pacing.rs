@@ -9,6 +9,8 @@ use tokio::sync::Semaphore;
 const MAX_REDUNDANT_ATTEMPT_COUNT: usize = 512;
 /// The part of those that is reserved for transactions that no node has accepted.
 const HEDGE_RESERVE_COUNT: usize = 128;
+/// The part that long polls leave to submissions, including that reserve.
+const SUBMISSION_RESERVE_COUNT: usize = 256;
 /// Maximum number of chunks that a client retries at once.
 const MAX_CONCURRENT_RETRY_COUNT: usize = 128;
 /// Number of nodes after one hedge delay without an acceptance.
@@ -74,6 +76,12 @@ impl Pacing {
         let reserved_count = if is_accepted { HEDGE_RESERVE_COUNT } else { 0 };
         let permit = self.redundancy_permits.try_acquire().ok();
         permit.filter(|_| self.redundancy_permits.available_permits() >= reserved_count)
+    }
+
+    /// Returns whether a redundant attempt may keep its permit for a long poll. If polls held every
+    /// permit, a new transaction would stay with its first node, which may censor it.
+    pub(super) fn allows_standby_poll(&self) -> bool {
+        self.redundancy_permits.available_permits() >= SUBMISSION_RESERVE_COUNT
     }
 
     /// Waits for the permit to start over after every attempt has failed. In an overload, thousands

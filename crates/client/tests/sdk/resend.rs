@@ -157,6 +157,22 @@ async fn reaches_the_next_block_and_its_receipt_with_one_correct_node_of_five() 
     }
 }
 
+/// The sends need more redundant attempts than the client has permits.
+#[tokio::test]
+async fn gives_each_of_many_concurrent_sends_to_five_nodes() {
+    let fixture =
+        Fixture::start_nodes(&[DropPending, DropPending, DropPending, DropPending, Honest]).await;
+    let sends: Vec<_> = (0..120).map(|_| fixture.start_send(Some(0))).collect();
+    for send in &sends {
+        fixture.wait_for_submissions(send, 5).await;
+    }
+    fixture.include_transactions(&sends);
+    for send in sends {
+        assert!(is_applied(&send.task.await.unwrap()));
+        assert_eq!(fixture.list_submissions(&send.transaction).len(), 5);
+    }
+}
+
 #[tokio::test]
 async fn gets_every_receipt_of_a_large_chunk_from_a_standby_node() {
     let fixture = Fixture::start_nodes(&[WithheldReceipts, Honest]).await;

@@ -30,6 +30,8 @@ export interface AttemptOwner {
   readonly startTimeMs: number;
   /** End of the current pending timeout. */
   readonly timeoutTimeMs: number;
+  /** Called after the submission. Returns whether `attempt` ends instead of polling. */
+  skipPolling(attempt: Attempt): boolean;
   /** Called after each answer that leaves `attempt` with entries. It may cancel the attempt. */
   handleReply(attempt: Attempt, hasProgress: boolean): void;
 }
@@ -53,11 +55,17 @@ export class Attempt {
     this.#isStandby = isRedundant;
   }
 
+  /** Whether the node has answered the submission. */
+  get isAnswered(): boolean {
+    return this.#isAnswered;
+  }
+
   /** Runs until the node fails or holds no entry, or until the attempt is cancelled. */
   async resolveEntries(): Promise<void> {
     const [{ endpoints, pacing }, { signal }] = [this.owner.context, this.#controller];
     try {
       await this.#submitEntries(signal);
+      if (this.owner.skipPolling(this)) return;
       let [hasProgress, pollTimeMs] = [true, 0];
       while (this.entries.length > 0) {
         this.owner.handleReply(this, hasProgress);

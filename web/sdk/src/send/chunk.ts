@@ -66,6 +66,18 @@ export class Chunk implements AttemptOwner {
     }
   }
 
+  skipPolling(attempt: Attempt): boolean {
+    if (!attempt.isRedundant || this.context.pacing.allowsStandbyPoll()) return false;
+    const pollingAttempts = [...this.#attempts].filter(
+      (other) => other !== attempt && other.isAnswered,
+    );
+    const coversEntries = ({ entries }: Attempt) =>
+      attempt.entries.every((entry) => entries.includes(entry));
+    if (!pollingAttempts.some(coversEntries)) return false;
+    for (const entry of attempt.entries) entry.unpolledCount++;
+    return true;
+  }
+
   handleReply(attempt: Attempt, hasProgress: boolean): void {
     const [[oldestAttempt], nowMs] = [this.#attempts, performance.now()];
     // The oldest attempt ends, so that another node takes its place.
@@ -105,7 +117,9 @@ export class Chunk implements AttemptOwner {
     if (entry.isResolved) return 0;
     // The refusal counts only once no submission is unanswered.
     if (entry.hasEnoughRefusals(this.context.endpoints.confirmationCount)) return 1;
-    return this.context.pacing.getWidth(ageMs, entry.isAccepted);
+    const { endpoints, pacing } = this.context;
+    const width = Math.min(pacing.getWidth(ageMs, entry.isAccepted), endpoints.nodes.length);
+    return Math.max(width - entry.unpolledCount, 1);
   }
 
   async #runAttempt(attempt: Attempt): Promise<void> {

@@ -37,6 +37,8 @@ export class Entry {
   holderCount = 0;
   /** Whether a node has claimed to hold the transaction. */
   isAccepted = false;
+  /** Number of nodes that accepted it from an attempt that then ended without a poll. */
+  unpolledCount = 0;
   /** The nodes that refused the transaction. */
   readonly refusingNodes = new Set<Endpoint>();
 

@@ -4,6 +4,8 @@
 const MAX_REDUNDANT_ATTEMPT_COUNT = 512;
 /** The part of those that is reserved for transactions that no node has accepted. */
 const HEDGE_RESERVE_COUNT = 128;
+/** The part that long polls leave to submissions, including that reserve. */
+const SUBMISSION_RESERVE_COUNT = 256;
 /** Number of nodes after one hedge delay without an acceptance. */
 const HEDGED_WIDTH = 3;
 /** Five random nodes are all faulty with probability `0.3^5`, or 0.24%. */
@@ -50,6 +52,14 @@ export class Pacing {
     if (this.#permitCount <= (isAccepted ? HEDGE_RESERVE_COUNT : 0)) return false;
     this.#permitCount--;
     return true;
+  }
+
+  /**
+   * Returns whether a redundant attempt may keep its permit for a long poll. If polls held every
+   * permit, a new transaction would stay with its first node, which may censor it.
+   */
+  allowsStandbyPoll(): boolean {
+    return this.#permitCount >= SUBMISSION_RESERVE_COUNT;
   }
 
   releaseRedundancyPermit(): void {
