@@ -1,0 +1,191 @@
+"""Verifies the reference chain from the chain ID alone, and executes its blocks in the model."""
+
+from dataclasses import dataclass
+
+from audit import encoding
+from audit.blocks import parse_body
+from audit.crypto import Sampler, compute_root, hash_bytes, hash_parts, is_group_signature
+from audit.encoding import Json
+from audit.ledger import BURNED_ITEM, BlockResults, Ledger
+from audit.proofs import index_keys, verify_history_entry, verify_key_path, verify_state
+from audit.record import Record
+from audit.transactions import find_transactions
+
+
+class ViolationError(Exception):
+    """A response contradicts a promise."""
+
+
+class UnknownHeightError(ViolationError):
+    """A response names a final height that the reference chain lacks."""
+
+
+def require_true(condition: object, message: str) -> None:
+    if not condition:
+        raise ViolationError(message)
+
+
+def require_equal(name: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        raise ViolationError(f"{name} is {actual}, expected {expected}")
+
+
+def require_fields(name: str, actual: Json, expected: Json) -> None:
+    """Compares the fields that `expected` has."""
+    for field_name, value in expected.items():
+        require_equal(f"{field_name} of {name}", actual.get(field_name), value)
+
+
+def get_leaf(results: BlockResults, table: str, leaf_index: int) -> list[Json]:
+    size = encoding.RECORDS_PER_LEAF[table]
+    records = results.tables[table][leaf_index * size : (leaf_index + 1) * size]
+    is_removed = table == "draws" and leaf_index in results.removed_draws
+    return [] if is_removed or all(record == BURNED_ITEM for record in records) else records
+
+
+def summarize_ledger(results: BlockResults) -> Json:
+    """Returns the fields of a ledger summary that the model determines."""
+    summary: Json = {"burned": str(results.burned)}
+    for table, records in results.tables.items():
+        leaf_count = -(-len(records) // encoding.RECORDS_PER_LEAF[table])
+        leaves = (get_leaf(results, table, leaf_index) for leaf_index in range(leaf_count))
+        summary[f"{table.removesuffix('s')}_count"] = len(records)
+        summary[table] = compute_root(map(encoding.TABLE_LEAVES[table], leaves))
+    return summary
+
+
+def select_group(active_keys: dict[int, str], beacon: str) -> Json:
+    seed = hash_parts("dervanta/group-selection", hash_bytes(bytes.fromhex(beacon)))
+    group_id = sorted(active_keys)[Sampler(seed).sample_below(len(active_keys))]
+    return {"group_id": group_id, "public_key": active_keys[group_id]}
+
+
+@dataclass(frozen=True)
+class Block:
+    response: Json  # The expected BlockResponse.
+    beacon: Json  # The expected BeaconResponse.
+    group: Json  # The key of the group that this height's beacon selects.
+    state_root: str
+    results: BlockResults
+    ledger_summary: Json
+
+    @property
+    def timestamp_ms(self) -> int:
+        return int(self.response["timestamp_ms"])
+
+    @property
+    def statement(self) -> Json:
+        names = ("height", "block_id", "timestamp_ms")
+        return {name: self.response[name] for name in names} | {"state_root": self.state_root}
+
+
+class Chain:
+    """The constructor raises ViolationError or ProofError if the reference chain is invalid."""
+
+    def __init__(self, record: Record) -> None:
+        self._reference, self._transactions = record.reference, record.transactions
+        genesis, tip_state = record.reference["genesis"], record.reference["state"]
+        self.id = hash_parts("dervanta/genesis", encoding.GENESIS(genesis))
+        require_equal("the hash of genesis", self.id.hex(), record.chain_id)
+        tip_keys = verify_key_path(self.id, genesis, record.reference["key_path"])
+        verify_state(self.id, tip_keys, tip_state)
+
+        self.parameters = genesis["parameters"]
+        self.group_keys = index_keys(genesis["group_keys"])
+        self._active_keys = dict(self.group_keys)
+        self._state_roots = [
+            *(block["header"]["parent_state_root"] for block in record.reference["blocks"]),
+            tip_state["certificate"]["statement"]["state_root"],
+        ]
+        self.ledger = Ledger(self.parameters, self._reference["accounts"], self._reference["items"])
+        self.blocks = [
+            Block(
+                {"height": 0, "block_id": record.chain_id, "timestamp_ms": genesis["timestamp_ms"]},
+                {"signature": record.chain_id},
+                select_group(self._active_keys, record.chain_id),
+                self._state_roots[0],
+                self.ledger.results,
+                summarize_ledger(self.ledger.results),
+            )
+        ]
+        require_fields("genesis", genesis["state"]["ledger"], self.blocks[0].ledger_summary)
+        # The height, the index within the block, and the receipt, by transaction ID.
+        self.receipts: dict[str, tuple[int, int, Json]] = {}
+        for height in range(1, tip_state["certificate"]["statement"]["height"] + 1):
+            self._append_block(height)
+
+    def get_block(self, height: int) -> Block:
+        if height >= len(self.blocks):
+            raise UnknownHeightError(f"height {height} is above the tip, {len(self.blocks) - 1}")
+        return self.blocks[height]
+
+    def _append_block(self, height: int) -> None:
+        proof = self._reference["history"][height - 1]["proof"]
+        proven_height = verify_history_entry(proof, self._reference["state"]["summary"]["history"])
+        require_equal("the height of a history entry", proven_height, height)
+        entry, response = proof["leaf"], self._reference["blocks"][height - 1]
+        recorded = entry["block"]["recorded"]
+        beacon = self._verify_beacon(height, response["header"]["beacon"])
+        group = select_group(self._active_keys, beacon["signature"])
+        require_fields(f"entry {height}", recorded, {"beacon": beacon["signature"], "group": group})
+        self._verify_header(height, response, recorded)
+        results = self._execute_block(response, beacon, entry)
+        state_root = self._state_roots[height]
+        summary = summarize_ledger(results)
+        self.blocks.append(Block(response, beacon, group, state_root, results, summary))
+        self._active_keys |= index_keys(entry["activated_keys"])
+        self.group_keys |= self._active_keys
+        for group_id in entry["retired_groups"]:
+            del self._active_keys[group_id]
+
+    def _verify_beacon(self, height: int, signature: str) -> Json:
+        group, previous_signature = self.blocks[-1].group, self.blocks[-1].beacon["signature"]
+        preimage = self.id + height.to_bytes(8, "big") + bytes.fromhex(previous_signature)
+        require_true(
+            is_group_signature(group["public_key"], hash_bytes(preimage), signature),
+            f"group {group['group_id']} did not sign beacon {height}",
+        )
+        return {
+            "height": height,
+            "signature": signature,
+            "previous_signature": previous_signature,
+            "randomness": hash_bytes(bytes.fromhex(signature)).hex(),
+            "group_id": group["group_id"],
+            "group_public_key": group["public_key"],
+        }
+
+    def _verify_header(self, height: int, response: Json, recorded: Json) -> None:
+        header, parent = response["header"], self.blocks[-1]
+        block_id = hash_parts("dervanta/header", encoding.HEADER(header)).hex()
+        identity = {"block_id": block_id, "timestamp_ms": header["timestamp_ms"]}
+        position = {"height": height, "parent_id": parent.response["block_id"]}
+        require_fields(f"header {height}", header, position)
+        require_fields(f"entry {height}", recorded, identity)
+        require_fields(f"block {height}", response, identity | position)
+        require_true(
+            header["timestamp_ms"] >= parent.timestamp_ms + self.parameters["round_interval_ms"],
+            f"block {height} is dated less than a round interval after its parent",
+        )
+        if height > 1:
+            vote = {"height": height - 1, "kind": {"commit": header["parent_id"]}}
+            require_fields("a parent certificate", header["parent_certificate"]["vote"], vote)
+
+    def _execute_block(self, response: Json, beacon: Json, entry: Json) -> BlockResults:
+        height = response["height"]
+        body = bytes.fromhex(self._reference["bodies"][height - 1])
+        transactions = [
+            transaction
+            for batch in parse_body(response["header"], body)
+            for transaction in find_transactions(batch.entries, self._transactions)
+        ]
+        randomness = bytes.fromhex(beacon["randomness"])
+        results = self.ledger.execute_block(response, randomness, transactions)
+        expected_roots = {
+            "receipt_root": compute_root(map(encoding.RECEIPT, results.receipts)),
+            "retired_root": compute_root(map(encoding.BYTES, results.retired_ids)),
+            "draw_root": compute_root(map(encoding.DRAW_RECORD, results.finished_draws)),
+        }
+        require_fields(f"entry {height}", entry, expected_roots)
+        for index, receipt in enumerate(results.receipts):
+            self.receipts[receipt["transaction_id"]] = (height, index, receipt)
+        return results

@@ -1,0 +1,101 @@
+"""The table of checks, and their execution on a record."""
+
+from collections import Counter
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from audit import history_checks
+from audit.chain import Chain, UnknownHeightError, ViolationError
+from audit.crypto import ProofError
+from audit.record import Exchange, Record
+from audit.response_checks import LIST_ROUTES, RECORD_ROUTES, STATE_ROUTES, ResponseChecks
+
+# Besides ProofError, these result from a response that lacks the documented structure.
+VERIFICATION_ERRORS = (ProofError, LookupError, TypeError, ValueError)
+
+
+@dataclass(frozen=True)
+class ResponseRule:
+    check_response: Callable[[ResponseChecks, Exchange], None]
+    routes: tuple[str, ...] | None  # None selects every route.
+    status: int | None = 200  # None selects every HTTP status.
+    includes_byzantine_nodes: bool = False
+
+    def is_applicable(self, exchange: Exchange) -> bool:
+        has_status = exchange.status == self.status if self.status else exchange.status != 0
+        return has_status and (self.routes is None or exchange.route in self.routes)
+
+
+CHAIN_CHECK = "reference chain"
+RESPONSE_RULES = {
+    "beacons": ResponseRule(ResponseChecks.check_beacon, ("beacons/N",)),
+    "blocks": ResponseRule(ResponseChecks.check_block, ("status", "blocks/N")),
+    "certified history": ResponseRule(
+        ResponseChecks.check_certified_history,
+        ("state", "history/blocks/N", "history/draws/N"),
+        includes_byzantine_nodes=True,
+    ),
+    "submissions": ResponseRule(ResponseChecks.check_submission, ("transactions",)),
+    "receipts": ResponseRule(
+        ResponseChecks.check_receipts, ("receipts",), includes_byzantine_nodes=True
+    ),
+    "records": ResponseRule(
+        ResponseChecks.check_record, RECORD_ROUTES, includes_byzantine_nodes=True
+    ),
+    "absent records": ResponseRule(ResponseChecks.check_absence, RECORD_ROUTES, status=404),
+    "freshness": ResponseRule(ResponseChecks.check_freshness, ("status", *STATE_ROUTES)),
+    "tickets": ResponseRule(ResponseChecks.check_tickets, ("draws/N/tickets",)),
+    "winners": ResponseRule(ResponseChecks.check_winners, ("draws/N/winners",)),
+    "events": ResponseRule(ResponseChecks.check_events, ("events",)),
+    "list pages": ResponseRule(ResponseChecks.check_list_page, LIST_ROUTES),
+    "bonds": ResponseRule(ResponseChecks.check_bonds, ("validators",)),
+    "errors": ResponseRule(ResponseChecks.check_error, None, status=None),
+}
+HISTORY_CHECKS: dict[str, Callable[[Record, Chain], Iterator[str]]] = {
+    "read order": history_checks.check_read_order,
+    "outcome stability": history_checks.check_outcome_stability,
+    "beacon release": history_checks.check_beacon_release,
+    "pauses": history_checks.check_pauses,
+    "process exits": history_checks.check_process_exits,
+    "draw exports": history_checks.check_draw_exports,
+}
+CHECK_NAMES = [CHAIN_CHECK, *RESPONSE_RULES, *HISTORY_CHECKS]
+
+
+def apply_rule(
+    rule: ResponseRule, record: Record, chain: Chain, counts: Counter[str]
+) -> Iterator[str]:
+    checks = ResponseChecks(record, chain)
+    for exchange in filter(rule.is_applicable, record.exchanges):
+        is_byzantine = exchange.node in record.byzantine_nodes
+        if is_byzantine and not rule.includes_byzantine_nodes:
+            continue
+        counts["responses"] += 1
+        try:
+            rule.check_response(checks, exchange)
+        except UnknownHeightError as error:
+            # After a timeout, the reference archive may lag behind other nodes.
+            if record.has_timeout:
+                counts["above the reference tip"] += 1
+            else:
+                yield f"{exchange}: {error}"
+        except ViolationError as error:
+            yield f"{exchange}: {error}"
+        except VERIFICATION_ERRORS as error:
+            if is_byzantine:
+                counts["rejected from Byzantine nodes"] += 1
+            else:
+                yield f"{exchange}: {error!r}"
+
+
+def run_check(name: str, record: Record, chain: Chain, counts: Counter[str]) -> Iterator[str]:
+    """Yields the violations that the check `name` finds, and adds its coverage to `counts`."""
+    if name in RESPONSE_RULES:
+        yield from apply_rule(RESPONSE_RULES[name], record, chain, counts)
+    elif name in HISTORY_CHECKS:
+        yield from HISTORY_CHECKS[name](record, chain)
+    else:
+        try:
+            Chain(record)
+        except (ProofError, ViolationError) as error:
+            yield str(error)

@@ -1,0 +1,152 @@
+"""Checks that relate several responses to each other, or to the injected faults."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from audit import proofs
+from audit.chain import Chain, ViolationError, require_equal, require_fields
+from audit.crypto import ProofError
+from audit.encoding import Json
+from audit.record import Exchange, Record
+from audit.response_checks import STATE_ROUTES, is_current_read
+
+# A node polls its partition file, and can still process messages that it had received.
+FAULT_ONSET_MS = 1500
+VERIFICATION_FAILURE_EXIT_CODE = 5
+
+
+def select_answers(record: Record, *routes: str) -> list[Exchange]:
+    """Returns the correct nodes' successful exchanges on `routes`."""
+    return [
+        exchange
+        for exchange in record.exchanges
+        if exchange.status == 200
+        and exchange.route in routes
+        and exchange.node not in record.byzantine_nodes
+    ]
+
+
+def group_by_process(exchanges: list[Exchange]) -> dict[int, list[Exchange]]:
+    groups = defaultdict(list)
+    for exchange in exchanges:
+        if exchange.process_index is not None:
+            groups[exchange.process_index].append(exchange)
+    return groups
+
+
+def find_regressions(
+    bounds: Iterable[tuple[Exchange, int]], reads: list[Exchange]
+) -> Iterator[str]:
+    """Yields each read whose height is below a bound that was received before its request."""
+    pending_bounds = sorted(bounds, key=lambda bound: -bound[0].end_ms)
+    min_height, source = 0, None
+    for read in sorted(reads, key=lambda read: read.start_ms):
+        while pending_bounds and pending_bounds[-1][0].end_ms < read.start_ms:
+            exchange, height = pending_bounds.pop()
+            if height > min_height:
+                min_height, source = height, exchange
+        if (height := read.response["height"]) < min_height:
+            yield f"{read}: height {height} is below {min_height}, implied by {source}"
+
+
+def check_read_order(record: Record, _: Chain) -> Iterator[str]:
+    """No height decreases while a node keeps its data, and no current read's ever does."""
+    reads_by_process = group_by_process(select_answers(record, "status", *STATE_ROUTES))
+    for node in range(record.node_count):
+        sequences: list[list[Exchange]] = [[]]
+        for process_index, process in enumerate(record.processes):
+            if process.node == node:
+                if process.data != "current":
+                    sequences.append([])
+                sequences[-1] += reads_by_process[process_index]
+        current_reads = [read for reads in sequences for read in reads if is_current_read(read)]
+        for reads in (*sequences, current_reads):
+            yield from find_regressions(((read, read.response["height"]) for read in reads), reads)
+
+
+def check_outcome_stability(record: Record, _: Chain) -> Iterator[str]:
+    """A process never reports as pending an outcome that it has proven."""
+    for exchanges in group_by_process(select_answers(record, "receipts")).values():
+        proof_times_ms: dict[str, float] = {}
+        for exchange in sorted(exchanges, key=lambda exchange: exchange.end_ms):
+            for result in exchange.response["results"]:
+                if result["status"] in ("applied", "failed", "expired"):
+                    proof_times_ms.setdefault(result["id"], exchange.end_ms)
+                was_proven = proof_times_ms.get(result["id"], exchange.end_ms) < exchange.start_ms
+                if was_proven and result["status"] == "pending":
+                    yield f"{exchange}: {result['id']} is pending after its outcome was proven"
+
+
+def check_beacon_release(record: Record, chain: Chain) -> Iterator[str]:
+    """A node serves a beacon only once the block before it is final there."""
+    clock_tolerance_ms = 2 * chain.parameters["network_delay_ms"]
+    beacons = select_answers(record, "beacons/N")
+    for exchange in beacons:
+        for parent in chain.blocks[exchange.index - 1 : exchange.index]:
+            if exchange.end_ms + clock_tolerance_ms < parent.timestamp_ms:
+                yield f"{exchange}: served before the previous block's time, {parent.timestamp_ms}"
+    statuses = group_by_process(select_answers(record, "status"))
+    for process_index, exchanges in group_by_process(beacons).items():
+        bounds = ((exchange, exchange.index - 1) for exchange in exchanges)
+        yield from find_regressions(bounds, statuses[process_index])
+
+
+def check_pauses(record: Record, chain: Chain) -> Iterator[str]:
+    """A block that is proposed and final within an outage had a quorum and both thresholds."""
+    members = {
+        group["group_id"]: set(group["members"])
+        for exchange in select_answers(record, "groups")
+        for group in exchange.response["entries"]
+        if "members" in group
+    }
+    statuses = select_answers(record, "status")
+    for outage in record.outages:
+        reports = [status.response for status in statuses if status.end_ms < outage.end_ms]
+        quorum = 2 * min(report["validator_count"] for report in reports) // 3 + 1
+        components = [set(nodes) for nodes in outage.components if len(nodes) >= quorum]
+        for block in chain.blocks[1 : max(report["height"] for report in reports) + 1]:
+            if block.timestamp_ms < outage.start_ms + FAULT_ONSET_MS:
+                continue
+            height = block.response["height"]
+            groups = [members[key["group_id"]] for key in (block.beacon, block.group)]
+            if not components:
+                yield f"block {height} became final without a quorum in {outage}"
+            elif not any(
+                all(len(group & component) > len(group) // 2 for group in groups)
+                for component in components
+            ):
+                yield f"block {height} became final without a threshold of {groups} in {outage}"
+
+
+def check_process_exits(record: Record, _: Chain) -> Iterator[str]:
+    for process in record.processes:
+        if process.exit_code is not None and process.node not in record.byzantine_nodes:
+            yield f"node {process.node} exited by itself with code {process.exit_code}"
+
+
+def check_draw_proof(proof: Json, genesis: Json, chain: Chain) -> None:
+    draw_id, anchor = proof["draw_id"], proof["anchor"]
+    state = anchor["certification"]["state"]
+    keys = proofs.verify_key_path(chain.id, genesis, anchor["certification"]["key_path"])
+    proofs.verify_state(chain.id, keys, state)
+    draw = proofs.verify_finished_draw(anchor["draw"], state["summary"]["history"], draw_id)
+    require_fields(f"draw {draw_id}", draw, chain.ledger.draws[draw_id])
+    settlement, purchases = draw["status"]["settled"], chain.ledger.purchases[draw_id]
+    expected = {
+        "genesis": genesis,
+        "winners": settlement["winners"],
+        "beacon": chain.get_block(settlement["closing_height"] + 1).beacon,
+        "purchases": [[purchase["buyer"], purchase["ticket_count"]] for purchase in purchases],
+    }
+    require_fields(f"the proof of draw {draw_id}", proof, expected)
+
+
+def check_draw_exports(record: Record, chain: Chain) -> Iterator[str]:
+    for export in record.draw_exports:
+        try:
+            for name, exit_code in export.exit_codes.items():
+                expected = VERIFICATION_FAILURE_EXIT_CODE if name.startswith("changed") else 0
+                require_equal(f"the exit code for the {name}", exit_code, expected)
+            check_draw_proof(export.proof, record.reference["genesis"], chain)
+        except (ProofError, ViolationError) as error:
+            yield str(error)

@@ -1,0 +1,218 @@
+"""Plants violations in copies of a record, to show that each check detects them."""
+
+import copy
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, replace
+
+from audit.chain import Chain
+from audit.checker import CHAIN_CHECK
+from audit.encoding import Json
+from audit.history_checks import select_answers
+from audit.record import Exchange, Outage, Record
+from audit.response_checks import is_current_read
+
+
+@dataclass(frozen=True)
+class Mutation:
+    name: str
+    check_name: str
+    expected_message: str  # A substring of the violation that the check must report.
+    record: Record
+
+
+def change_value(document: Json, path: str, change: Callable[[Json], Json]) -> Json:
+    """Returns a copy of `document` with `change` applied to the value at the dotted `path`."""
+    if not path:
+        return change(document)
+    name, _, remaining_path = path.partition(".")
+    key = int(name) if isinstance(document, list) else name
+    changed: Json = copy.copy(document)
+    changed[key] = change_value(changed[key], remaining_path, change)
+    return changed
+
+
+def corrupt_value(value: Json) -> Json:
+    """Changes a number, the last digit of a string, or the length of a list."""
+    if isinstance(value, str):
+        return value[:-1] + ("1" if value.endswith("0") else "0")
+    return value[1:] if isinstance(value, list) else value + 1
+
+
+def has_value(document: Json, path: str) -> bool:
+    """Whether `document` has a value at `path` that `corrupt_value` changes."""
+    try:
+        return bool(change_value(document, path, corrupt_value) != document)
+    except (LookupError, TypeError):
+        return False
+
+
+def find_answer(
+    record: Record, route: str, predicate: Callable[[Exchange], object] = lambda _: True
+) -> Exchange:
+    for exchange in reversed(select_answers(record, route)):
+        if exchange.process_index is not None and predicate(exchange):
+            return exchange
+    raise LookupError(f"the record has no response on {route} in which to plant a violation")
+
+
+def change_response(exchange: Exchange, path: str, value: Json) -> Exchange:
+    return replace(exchange, response=change_value(exchange.response, path, lambda _: value))
+
+
+def delay_exchange(exchange: Exchange, delay_ms: float) -> Exchange:
+    start_ms, end_ms = exchange.start_ms + delay_ms, exchange.end_ms + delay_ms
+    return replace(exchange, start_ms=start_ms, end_ms=end_ms)
+
+
+# The check, the route, the path of the corrupted value, and the expected message.
+RESPONSE_CORRUPTIONS = [
+    ("beacons", "beacons/N", "signature", "signature of"),
+    ("beacons", "beacons/N", "group_id", "group_id of"),
+    ("blocks", "status", "block_id", "block_id of"),
+    ("blocks", "status", "state_root", "state_root of"),
+    ("blocks", "blocks/N", "header.proposer", "header of"),
+    ("certified history", "state", "state.certificate.statement.block_id", "did not sign"),
+    ("certified history", "state", "state.summary.ledger.burned", "does not hash"),
+    ("certified history", "history/draws/N", "proof.record.leaf.draw.creator", "does not lead"),
+    ("submissions", "transactions", "results.0.id", "transaction ID"),
+    ("receipts", "receipts", "results.0.receipt_proof.receipt.leaf.fee", "does not lead"),
+    ("receipts", "receipts", "results.0.expiry_proof.successor.leaf", "does not lead"),
+    ("records", "accounts/N", "balance", "balance of"),
+    ("records", "accounts/N", "proof.record.leaf.0.balance", "does not lead"),
+    ("records", "items/N", "owner.account", "owner of"),
+    ("records", "draws/N", "ticket_count", "ticket_count of"),
+    ("tickets", "draws/N/tickets", "purchases", "ticket list"),
+    ("winners", "draws/N/winners", "winners.0.account", "winners of"),
+    ("events", "events", "0.data.height", "an event"),
+    ("list pages", "listings", "entries", "the page"),
+    ("bonds", "validators", "entries.0.bond", "bond of"),
+]
+REFERENCE_CORRUPTIONS = [
+    ("genesis.group_keys.0.public_key", "hash of genesis"),
+    ("key_path.group_keys.0.public_key", "do not have the root"),
+    ("state.certificate.statement.timestamp_ms", "did not sign the state"),
+    ("history.2.proof.leaf.receipt_root.hash", "does not lead"),
+    ("blocks.2.header.parent_id", "parent_id of header 3"),
+    ("blocks.2.header.proposer", "block_id of entry 3"),
+]
+
+
+def corrupt_responses(record: Record) -> Iterator[Mutation]:
+    def corrupt_response(route: str, path: str) -> Record:
+        exchange = find_answer(record, route, lambda each: has_value(each.response, path))
+        response = change_value(exchange.response, path, corrupt_value)
+        return replace(record, exchanges=[replace(exchange, response=response)])
+
+    for check_name, route, path, message in RESPONSE_CORRUPTIONS:
+        name = f"changed {path} of {route}"
+        yield Mutation(name, check_name, message, corrupt_response(route, path))
+
+
+def corrupt_reference(record: Record, chain: Chain) -> Iterator[Mutation]:
+    def change_reference(path: str, change: Callable[[Json], Json], message: str) -> Mutation:
+        changed = replace(record, reference=change_value(record.reference, path, change))
+        return Mutation(f"changed {path}", CHAIN_CHECK, message, changed)
+
+    for path, message in REFERENCE_CORRUPTIONS:
+        yield change_reference(path, corrupt_value, message)
+    other_beacon = chain.blocks[1].beacon["signature"]
+    yield change_reference("blocks.2.header.beacon", lambda _: other_beacon, "not sign beacon 3")
+
+    transaction = next(each for each in record.transactions if each.id in chain.receipts)
+    signature = transaction.encoded[-128:]
+    yield change_reference(
+        f"bodies.{chain.receipts[transaction.id][0] - 1}",
+        lambda body: body.replace(signature, corrupt_value(signature)),
+        "entries do not hash",
+    )
+    unsent = replace(transaction, encoded=corrupt_value(transaction.encoded))
+    transactions = [unsent if each is transaction else each for each in record.transactions]
+    changed = replace(record, transactions=transactions)
+    yield Mutation("execution that no client signed", CHAIN_CHECK, "receipt_root of", changed)
+
+
+def plant_exchanges(record: Record, chain: Chain) -> Iterator[Mutation]:
+    def create_mutation(name: str, check_name: str, message: str, *exchanges: Exchange) -> Mutation:
+        return Mutation(name, check_name, message, replace(record, exchanges=list(exchanges)))
+
+    def has_applied_result(exchange: Exchange) -> bool:
+        return bool(exchange.response["results"][0]["status"] == "applied")
+
+    status = find_answer(record, "status", is_current_read)
+    changed = change_response(status, "height", len(chain.blocks))
+    yield create_mutation("lost final block", "blocks", "above the tip", changed)
+
+    submission = find_answer(record, "transactions", has_applied_result)
+    changed = change_response(submission, "results.0.status", "expired")
+    yield create_mutation("expiry after execution", "submissions", "expected applied", changed)
+    changed = change_response(submission, "height", 0)
+    yield create_mutation("applied before its block", "submissions", "expected pending", changed)
+    receipts = find_answer(record, "receipts", has_applied_result)
+    changed = delay_exchange(change_response(receipts, "results.0.status", "pending"), 60_000)
+    yield create_mutation("revoked outcome", "outcome stability", "is pending", receipts, changed)
+
+    read = find_answer(record, "accounts/N", is_current_read)
+    height = read.response["height"]
+    yield create_mutation("lost account", "absent records", "exists", replace(read, status=404))
+    yield create_mutation("stale read", "freshness", "is stale", delay_exchange(read, 60_000))
+    changed = replace(read, target=f"accounts/{read.index}?min_height={height + 1}")
+    yield create_mutation("ignored min_height", "freshness", "below min_height", changed)
+    changed = delay_exchange(change_response(read, "height", height - 1), 60_000)
+    yield create_mutation("decreasing height", "read order", "is below", read, changed)
+
+    beacon = find_answer(record, "beacons/N")
+    changed = delay_exchange(beacon, -3_600_000)
+    yield create_mutation("beacon before the proposal", "beacon release", "served before", changed)
+    changed = replace(status, target=f"beacons/{status.response['height'] + 2}")
+    later = delay_exchange(status, 60_000)
+    yield create_mutation("beacon before finality", "beacon release", "is below", changed, later)
+
+    stream = find_answer(
+        record,
+        "events",
+        lambda each: len(each.response) > 1 and all(event["data"] for event in each.response),
+    )
+    changed = replace(stream, response=stream.response[1:])
+    yield create_mutation("omitted event", "events", "event IDs", changed)
+    changed = replace(stream, response=stream.response[:1] + stream.response)
+    yield create_mutation("repeated event", "events", "event IDs", changed)
+
+    changed = change_response(find_answer(record, "validators"), "entries.0.stage", "slashed")
+    yield create_mutation("slashed correct validator", "bonds", "is slashed", changed)
+    changed = replace(read, target="accounts/x")
+    yield create_mutation("accepted malformed request", "errors", "expected 400", changed)
+
+
+def plant_faults(record: Record, chain: Chain) -> Iterator[Mutation]:
+    end_ms = record.exchanges[-1].end_ms
+    nodes = list(range(record.node_count))
+    changed = replace(record, outages=[Outage(0, end_ms, [nodes[:4], nodes[4:8]])])
+    yield Mutation("progress without a quorum", "pauses", "without a quorum", changed)
+
+    # The group of block 1 gets further members, none of which runs.
+    group = {"group_id": chain.blocks[1].group["group_id"], "members": range(2 * len(nodes))}
+    groups = change_response(find_answer(record, "groups"), "entries", [group])
+    exchanges = [*record.exchanges, groups]
+    changed = replace(record, exchanges=exchanges, outages=[Outage(0, end_ms, [nodes])])
+    yield Mutation("progress without a threshold", "pauses", "without a threshold", changed)
+
+    processes = [replace(process, start_ms=end_ms) for process in record.processes]
+    changed = replace(record, processes=processes)
+    yield Mutation("state from before the start", "freshness", "predates", changed)
+    changed = replace(record, processes=[replace(record.processes[0], exit_code=101)])
+    yield Mutation("panic", "process exits", "code 101", changed)
+
+    for export in record.draw_exports[:1]:
+        proof = change_value(export.proof, "winners.0.account", corrupt_value)
+        changed = replace(record, draw_exports=[replace(export, proof=proof)])
+        yield Mutation("false exported winner", "draw exports", "winners of", changed)
+        changed = replace(record, draw_exports=[replace(export, exit_codes={"changed winner": 0})])
+        yield Mutation("accepted false proof", "draw exports", "exit code", changed)
+
+
+def generate_mutations(record: Record, chain: Chain) -> Iterator[Mutation]:
+    """Raises LookupError if the record lacks a kind of response that a mutation changes."""
+    yield from corrupt_reference(record, chain)
+    yield from corrupt_responses(record)
+    yield from plant_exchanges(record, chain)
+    yield from plant_faults(record, chain)

@@ -1,0 +1,96 @@
+"""Reads every kind of response from every node while the workload runs."""
+
+import asyncio
+from functools import partial
+
+from audit.encoding import Json
+from audit.workload import Workload, format_receipt_request
+
+INDEXED_NODES = (0, 1)
+EVENT_TOPIC_FILTERS = ("beacon,block,draw", "block", "draw")
+# The target, the request body, and the expected status and error code.
+MALFORMED_REQUESTS: list[tuple[str, Json, int, str]] = [
+    ("accounts/x", None, 400, "invalid_request"),
+    ("accounts/0?min_height=-1", None, 400, "invalid_request"),
+    ("blocks/0?unknown=1", None, 400, "invalid_request"),
+    ("validators?limit=201", None, 400, "invalid_request"),
+    ("unknown-route", None, 404, "not_found"),
+    ("genesis", {}, 405, "method_not_allowed"),
+    ("receipts", {"queries": []}, 400, "invalid_request"),
+    ("transactions", {"transactions": []}, 400, "invalid_request"),
+    ("transactions", {"transaction": "0200"}, 400, "malformed_transaction"),
+]
+
+
+class Readers:
+    def __init__(self, workload: Workload) -> None:
+        self._workload, self._client, self._random = workload, workload.client, workload.random
+
+    def start_readers(self, tasks: asyncio.TaskGroup) -> None:
+        for node in self._client.cluster.all_nodes:
+            self._workload.repeat_action(0.3, partial(self._read_tip, node))
+            self._workload.repeat_action(0.2, partial(self._read_state, node))
+            self._workload.repeat_action(0.4, partial(self._read_history, node))
+            self._workload.repeat_action(1, partial(self._read_receipts, node))
+        self._workload.repeat_action(0.5, self._send_malformed_request)
+        for topics in EVENT_TOPIC_FILTERS:
+            tasks.create_task(self._follow_events(topics))
+
+    async def _read_tip(self, node: int) -> None:
+        """Requests a beacon that may not exist yet, and then the status that must permit it."""
+        workload = self._workload
+        await self._client.fetch_json(
+            node, f"beacons/{workload.height + self._random.randint(1, 3)}"
+        )
+        status = await self._client.fetch_json(node, "status")
+        if status and node in workload.cluster.correct_nodes:
+            workload.height = max(workload.height, status["height"])
+
+    async def _read_state(self, node: int) -> None:
+        workload, random = self._workload, self._random
+        account, draw = f"accounts/{workload.choose_account()}", f"draws/{workload.choose_draw()}"
+        record_paths = [account, draw, f"items/{workload.choose_item()}"]
+        paths = [*record_paths, *record_paths, f"{draw}/tickets"]
+        paths += ["state", "state", "validators", "groups"]
+        if node in INDEXED_NODES:
+            paths += ["listings", f"{account}/items"]
+        path = random.choice(paths)
+        parameters = ["allow_stale=true", f"min_height={workload.height + random.randint(0, 1)}"]
+        parameters = [parameter for parameter in parameters if random.random() < 0.3]
+        if path in record_paths and random.random() < 0.5:
+            parameters.append("proof=true")
+        response = await self._client.fetch_json(node, f"{path}?{'&'.join(parameters)}".rstrip("?"))
+        if response and path == "state" and node in workload.cluster.correct_nodes:
+            ledger = response["state"]["summary"]["ledger"]
+            workload.item_count = max(workload.item_count, ledger["item_count"])
+            workload.draw_count = max(workload.draw_count, ledger["draw_count"])
+
+    async def _read_history(self, node: int) -> None:
+        tip_height = self._workload.height
+        height = self._random.randint(self._random.choice([0, tip_height]), tip_height + 1) or 1
+        draw_id = max(0, self._workload.choose_draw() - 4)
+        paths = [f"blocks/{height}", f"beacons/{height}", f"history/blocks/{height}"]
+        paths += [f"draws/{draw_id}/winners", f"history/draws/{draw_id}", "diagnosis"]
+        await self._client.fetch_json(node, self._random.choice(paths))
+
+    async def _read_receipts(self, node: int) -> None:
+        """Asks twice, because an outcome that was proven must not become pending."""
+        transactions = self._workload.choose_transactions(6)
+        for wait_ms in (1000, 0):
+            request = format_receipt_request(transactions, wait_ms)
+            await self._client.fetch_json(node, "receipts", request)
+            await asyncio.sleep(self._random.random())
+
+    async def _send_malformed_request(self) -> None:
+        target, request, _, _ = self._random.choice(MALFORMED_REQUESTS)
+        node = self._random.choice(self._client.cluster.correct_nodes)
+        await self._client.send_request(node, target, request)
+
+    async def _follow_events(self, topics: str) -> None:
+        last_event_id = "1-0"
+        while self._workload.is_running:
+            node = self._random.choice(self._client.cluster.correct_nodes)
+            target = f"events?topics={topics}&last_event_id={last_event_id}"
+            if events := await self._client.fetch_events(node, target, self._random.randint(1, 20)):
+                last_event_id = events[-1]["id"]
+            await asyncio.sleep(0.1)

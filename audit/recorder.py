@@ -1,0 +1,91 @@
+"""Runs one scenario on a new devnet, and returns its record."""
+
+import asyncio
+import json
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+import aiohttp
+from nacl.signing import SigningKey
+
+from audit.client import Client
+from audit.cluster import Cluster, create_devnet
+from audit.exports import export_draws, verify_exports
+from audit.readers import Readers
+from audit.record import Record, save_record
+from audit.reference import ARCHIVE_NODE, download_chain, download_genesis
+from audit.scenarios import (
+    DOUBLE_NOTARIZATION_MESSAGE,
+    NODE_COUNT,
+    Driver,
+    LivenessTimeoutError,
+    Scenario,
+)
+from audit.workload import GENESIS_ACCOUNT_COUNT, GENESIS_ITEM_COUNT, Workload
+
+DEVNET_FLAGS = [
+    f"--accounts={GENESIS_ACCOUNT_COUNT}",
+    f"--items={GENESIS_ITEM_COUNT}",
+    "--group-count=4",
+    "--epoch-length=15",
+    "--group-lifetime=60",
+    "--activation-delay=6",
+    "--dkg-phase-length=8",
+    "--recent-draw-bytes=20000",
+    "--snapshot-interval=10",
+    "--retained-blocks=32",
+]
+COUNTED_LOG_MESSAGES = ("installed a snapshot", "banning a peer", DOUBLE_NOTARIZATION_MESSAGE)
+
+
+def load_wallet_keys(devnet_directory: Path) -> dict[int, SigningKey]:
+    wallets = [json.loads(path.read_text()) for path in sorted(devnet_directory.glob("wallets/*"))]
+    return {each["account"]: SigningKey(bytes.fromhex(each["secret"]["seed"])) for each in wallets}
+
+
+async def run_clients(
+    scenario: Scenario, client: Client, keys: dict[int, SigningKey], seed: int, timeout_s: float
+) -> None:
+    await download_genesis(client)
+    async with asyncio.TaskGroup() as tasks:
+        workload = Workload(client, keys, Random(seed), tasks)
+        driver = Driver(workload, timeout_s)
+        with suppress(LivenessTimeoutError):
+            await driver.measure_wait("Start, until accounts exist", workload.create_accounts())
+            Readers(workload).start_readers(tasks)
+            workload.start_writers()
+            await scenario.run_schedule(driver)
+            # Evidence against a correct validator needs a few blocks to become final.
+            await driver.wait_for_height(workload.height + 5)
+        workload.is_running = False
+    client.cluster.set_behaviours("none")
+    with suppress(LivenessTimeoutError):
+        await driver.recover_nodes("End of the load")
+        await driver.wait_for_receipt("At the reference archive", [ARCHIVE_NODE])
+    await download_chain(client)
+
+
+async def record_scenario(
+    scenario: Scenario, executable_directory: Path, directory: Path, seed: int, timeout_s: float
+) -> Record:
+    executable, devnet_directory = executable_directory / "dervanta", directory / "devnet"
+    flags = DEVNET_FLAGS + scenario.devnet_flags
+    manifest = create_devnet(executable, devnet_directory, NODE_COUNT, flags)
+    record = Record(manifest["chain_id"], NODE_COUNT, scenario.byzantine_nodes)
+    cluster = Cluster(manifest, executable_directory / "dervanta-byzantine", record)
+    try:
+        cluster.restore_nodes()
+        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+            keys = load_wallet_keys(devnet_directory)
+            await run_clients(scenario, Client(session, cluster, record), keys, seed, timeout_s)
+        if not record.has_timeout:
+            export_draws(executable, directory, record)
+        cluster.kill_nodes(cluster.all_nodes)
+        verify_exports(executable, directory, record)
+    finally:
+        cluster.kill_nodes(cluster.all_nodes)
+        save_record(record, directory / "record.json.gz")
+    for message in COUNTED_LOG_MESSAGES:
+        print(f'  Log lines with "{message}": {cluster.count_log_messages(message)}')
+    return record

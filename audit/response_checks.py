@@ -1,0 +1,224 @@
+"""Checks of single responses against the verified chain.
+
+A correct node's response must equal the model's in every field. A Byzantine node's response must
+either fail verification, or prove only what the model has.
+"""
+
+from collections.abc import Iterator
+
+from audit import encoding, proofs
+from audit.chain import Chain, get_leaf, require_equal, require_fields, require_true
+from audit.crypto import ProofError, verify_leaf
+from audit.encoding import Json, split_variant
+from audit.ledger import BURNED_ITEM
+from audit.readers import MALFORMED_REQUESTS
+from audit.record import Exchange, Record
+
+RECORD_ROUTES = ("accounts/N", "items/N", "draws/N")
+LIST_ROUTES = ("listings", "accounts/N/items")
+STATE_ROUTES = (*RECORD_ROUTES, *LIST_ROUTES, "state", "draws/N/tickets", "validators", "groups")
+DEFAULT_PAGE_SIZE = 50
+CLOCK_ERROR_MS = 20  # Between the recorder's system clock and a node's own time.
+
+
+def parse_event_id(event_id: str) -> tuple[int, int]:
+    height, index = event_id.split("-")
+    return int(height), int(index)
+
+
+def is_current_read(exchange: Exchange) -> bool:
+    """Whether a successful response claims that the node is synced."""
+    if exchange.route == "status":
+        return bool(exchange.response["synced"])
+    return exchange.route in STATE_ROUTES and "allow_stale" not in exchange.query
+
+
+class ResponseChecks:
+    def __init__(self, record: Record, chain: Chain) -> None:
+        self._record, self._chain = record, chain
+        self._transactions = {each.encoded: each for each in record.transactions}
+
+    def _is_correct(self, exchange: Exchange) -> bool:
+        return exchange.node not in self._record.byzantine_nodes
+
+    def _check_state(self, state: Json) -> Json:
+        """Returns the verified summary."""
+        proofs.verify_state(self._chain.id, self._chain.group_keys, state)
+        statement = state["certificate"]["statement"]
+        block = self._chain.get_block(statement["height"])
+        name = f"certified state {statement['height']}"
+        require_fields(name, statement, block.statement)
+        require_fields(name, state["certificate"], {"group_id": block.group["group_id"]})
+        require_fields(name, state["summary"]["ledger"], block.ledger_summary)
+        return state["summary"]
+
+    def check_beacon(self, exchange: Exchange) -> None:
+        require_fields(
+            "the beacon", exchange.response, self._chain.get_block(exchange.index).beacon
+        )
+
+    def check_block(self, exchange: Exchange) -> None:
+        if exchange.route == "status":
+            expected = self._chain.get_block(exchange.response["height"]).statement
+        else:
+            expected = self._chain.get_block(exchange.index).response
+        require_fields(f"block {expected['height']}", exchange.response, expected)
+
+    def check_certified_history(self, exchange: Exchange) -> None:
+        response = exchange.response
+        if not response["state"]:
+            return
+        history_root = self._check_state(response["state"])["history"]
+        if exchange.route == "history/blocks/N":
+            height = proofs.verify_history_entry(response["proof"], history_root)
+            if height != exchange.index:
+                raise ProofError(f"the history entry is of height {height}")
+            expected = self._record.reference["history"][height - 1]["proof"]["leaf"]
+            require_fields("the history entry", response["proof"]["leaf"], expected)
+        elif exchange.route == "history/draws/N":
+            draw = proofs.verify_finished_draw(response["proof"], history_root, exchange.index)
+            require_fields("the finished draw", draw, self._chain.ledger.draws[exchange.index])
+
+    def _check_outcome(self, transaction_id: str, expiry: int, status: str, height: int) -> None:
+        """Checks a status that a correct node reported at `height`."""
+        if status not in ("applied", "failed", "expired"):
+            return
+        self._chain.get_block(height)
+        expected = "expired" if expiry <= height else "pending"
+        if transaction_id in self._chain.receipts:
+            receipt_height, _, receipt = self._chain.receipts[transaction_id]
+            if receipt_height <= height:
+                expected = split_variant(receipt["outcome"])[0]
+        require_equal(f"the status of {transaction_id} at height {height}", status, expected)
+
+    def check_submission(self, exchange: Exchange) -> None:
+        height, results = exchange.response["height"], exchange.response["results"]
+        for encoded, result in zip(exchange.request["transactions"], results, strict=True):
+            transaction = self._transactions[encoded]
+            require_equal("the transaction ID", result["id"], transaction.id)
+            self._check_outcome(transaction.id, transaction.expiry, result["status"], height)
+
+    def check_receipts(self, exchange: Exchange) -> None:
+        response = exchange.response
+        root = self._check_state(response["state"])["history"] if response["state"] else None
+        for query, result in zip(exchange.request["queries"], response["results"], strict=True):
+            transaction_id, expiry, status = query["id"], query["expiry"], result["status"]
+            expected = self._chain.receipts.get(transaction_id)
+            if status in ("applied", "failed"):
+                proven = proofs.verify_receipt(result["receipt_proof"], root, transaction_id)
+                require_equal("the proven receipt", proven, expected)
+            elif status == "expired":
+                proofs.verify_expiry(result["expiry_proof"], root, transaction_id, expiry)
+                require_equal("the receipt of an expired transaction", expected, None)
+            if self._is_correct(exchange):
+                self._check_outcome(transaction_id, expiry, status, response["height"])
+
+    def check_record(self, exchange: Exchange) -> None:
+        response, table, index = exchange.response, exchange.route.split("/")[0], exchange.index
+        if proof := response.get("proof"):
+            ledger = self._check_state(proof["state"])["ledger"]
+            leaf_index = verify_leaf(proof["record"], encoding.TABLE_LEAVES[table], ledger[table])
+            if leaf_index != index // encoding.RECORDS_PER_LEAF[table]:
+                raise ProofError(f"leaf {leaf_index} does not hold record {index}")
+            if ledger["height"] != response["height"]:
+                raise ProofError(f"the proof is of height {ledger['height']}")
+            leaf = get_leaf(self._chain.get_block(ledger["height"]).results, table, leaf_index)
+            require_equal("the proven leaf", proof["record"]["leaf"], leaf)
+        if self._is_correct(exchange):
+            results = self._chain.get_block(response["height"]).results
+            name = f"the record at height {response['height']}"
+            require_true(index < len(results.tables[table]), f"{name} does not exist")
+            require_fields(name, response, results.tables[table][index])
+            is_removed = table == "draws" and index in results.removed_draws
+            require_true(proof or is_removed or "proof" not in exchange.query, "proof is missing")
+
+    def check_absence(self, exchange: Exchange) -> None:
+        height, table = exchange.response["height"], exchange.route.split("/")[0]
+        records = self._chain.get_block(height).results.tables[table]
+        is_absent = exchange.index >= len(records) or records[exchange.index] == BURNED_ITEM
+        require_true(is_absent, f"404 for a record that exists at height {height}")
+
+    def check_freshness(self, exchange: Exchange) -> None:
+        height = exchange.response["height"]
+        min_height = int(exchange.query.get("min_height", 0))
+        require_true(height >= min_height, f"height {height} is below min_height")
+        if not is_current_read(exchange):
+            return
+        timestamp_ms = self._chain.get_block(height).timestamp_ms + CLOCK_ERROR_MS
+        age_ms = exchange.start_ms - timestamp_ms
+        max_age_ms = 3 * self._chain.parameters["round_interval_ms"]
+        require_true(age_ms <= max_age_ms, f"height {height} is stale by {age_ms:.0f} ms")
+        if exchange.process_index is not None:
+            start_ms = self._record.processes[exchange.process_index].start_ms
+            require_true(timestamp_ms >= start_ms, f"height {height} predates the node's start")
+
+    def check_tickets(self, exchange: Exchange) -> None:
+        results = self._chain.get_block(exchange.response["height"]).results
+        purchase_count = results.tables["draws"][exchange.index]["purchase_count"]
+        expected = self._chain.ledger.purchases[exchange.index][:purchase_count]
+        require_equal("the ticket list", exchange.response["purchases"], expected)
+
+    def check_winners(self, exchange: Exchange) -> None:
+        results = self._chain.get_block(exchange.response["beacon_height"]).results
+        status, fields = split_variant(results.tables["draws"][exchange.index]["status"])
+        require_equal("the status at beacon_height", status, "settled")
+        expected = {"beacon_height": fields["closing_height"] + 1, "winners": fields["winners"]}
+        require_fields("the draw", exchange.response, expected)
+
+    def _generate_events(self, first_height: int, last_height: int) -> Iterator[Json]:
+        for height in range(first_height, last_height + 1):
+            block = self._chain.get_block(height)
+            events = [("beacon", block.beacon), ("block", block.response)]
+            events += [("draw", change) for change in block.results.draw_changes]
+            for index, (topic, data) in enumerate(events):
+                yield {"id": f"{height}-{index}", "topic": topic, "data": data}
+
+    def check_events(self, exchange: Exchange) -> None:
+        if not exchange.response:
+            return
+        start_id = parse_event_id(exchange.query["last_event_id"])
+        end_id = parse_event_id(exchange.response[-1]["id"])
+        topics = exchange.query["topics"].split(",")
+        expected = {
+            event["id"]: event
+            for event in self._generate_events(start_id[0], end_id[0])
+            if event["topic"] in topics and start_id < parse_event_id(event["id"]) <= end_id
+        }
+        events = [event for event in exchange.response if event["data"] is not None]
+        require_equal("the list of event IDs", [event["id"] for event in events], list(expected))
+        for event in events:
+            require_equal("an event", event, expected[event["id"]])
+
+    def check_list_page(self, exchange: Exchange) -> None:
+        items = self._chain.get_block(exchange.response["height"]).results.tables["items"]
+        entries = [item | {"id": item_id} for item_id, item in enumerate(items)]
+        if exchange.route == "listings":
+            entries = [entry for entry in entries if entry["price"] is not None]
+        else:
+            owner = {"account": exchange.index}
+            entries = [entry for entry in entries if entry["owner"] == owner]
+        require_equal("the page", exchange.response["entries"], entries[:DEFAULT_PAGE_SIZE])
+
+    def check_bonds(self, exchange: Exchange) -> None:
+        # A validator whose safety log was restored from a backup counts as faulty.
+        faulty_nodes = self._record.byzantine_nodes + [
+            process.node
+            for process in self._record.processes
+            if process.safety_log == "old" and process.start_ms < exchange.end_ms
+        ]
+        expected = {"stage": "active", "bond": self._chain.parameters["bond"]}
+        for entry in exchange.response["entries"]:
+            if entry["validator"] not in faulty_nodes:
+                require_fields(f"validator {entry['validator']}", entry, expected)
+
+    def check_error(self, exchange: Exchange) -> None:
+        if exchange.route in ("status", "diagnosis"):
+            require_equal("the HTTP status", exchange.status, 200)
+        if exchange.status != 200:
+            field_names = sorted(exchange.response)
+            require_equal("the list of error fields", field_names, ["code", "height", "message"])
+            require_true(exchange.status != 500, f"HTTP status 500 with {exchange.response}")
+        for target, request, status, code in MALFORMED_REQUESTS:
+            if (exchange.target, exchange.request) == (target, request):
+                require_equal("the HTTP status", exchange.status, status)
+                require_equal("the error code", exchange.response["code"], code)

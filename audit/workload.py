@@ -1,0 +1,218 @@
+"""Signs and submits every account transaction of the chain, so that the model can replay it."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine
+from random import Random
+
+from nacl.signing import SigningKey
+
+from audit.client import Client
+from audit.encoding import Json
+from audit.record import get_time_ms
+from audit.transactions import FIRST_SALT, Body, Transaction, sign_transaction
+
+GENESIS_ACCOUNT_COUNT = 4  # A devnet writes the wallets of four accounts.
+GENESIS_ITEM_COUNT = 32
+CREATED_BALANCES = [10**9] * 20 + [3, 40, 700, 5000]
+UNKNOWN_ID = 10**6
+TICKET_CAPS = (25, 1000)
+MAX_FEE = 10_000
+MAX_EXPIRY_DISTANCE = 12
+
+
+def format_receipt_request(transactions: list[Transaction], wait_ms: int) -> Json:
+    queries = [{"id": transaction.id, "expiry": transaction.expiry} for transaction in transactions]
+    return {"queries": queries, "wait_ms": wait_ms}
+
+
+class Workload:
+    def __init__(
+        self, client: Client, keys: dict[int, SigningKey], random: Random, tasks: asyncio.TaskGroup
+    ) -> None:
+        self.client, self.keys, self.random = client, keys, random
+        self.cluster, self.transactions = client.cluster, client.record.transactions
+        self._tasks = tasks
+        self.is_running = True
+        # The highest values that correct nodes have reported.
+        self.height, self.item_count, self.draw_count = 0, GENESIS_ITEM_COUNT, 0
+
+    def repeat_action(
+        self, interval_s: float, action: Callable[[], Coroutine[None, None, None]]
+    ) -> None:
+        """Starts `action` at random intervals with the mean `interval_s`, in an open loop."""
+
+        async def run_loop() -> None:
+            while self.is_running:
+                self._tasks.create_task(action())
+                await asyncio.sleep(interval_s * self.random.uniform(0.5, 1.5))
+
+        self._tasks.create_task(run_loop())
+
+    def start_writers(self) -> None:
+        self.repeat_action(0.1, self._send_transfers_and_purchases)
+        self.repeat_action(0.05, self._trade_item)
+        self.repeat_action(0.8, self._create_records)
+        self.repeat_action(0.25, self._resend_transactions)
+        self.repeat_action(3, self._send_burst)
+        self.repeat_action(3, self._create_and_finish_draw)
+
+    def sign_operation(
+        self,
+        sender: int,
+        operation: Json,
+        extensions: list[Json] | None = None,
+        expiry_distance: int | None = None,
+    ) -> Transaction:
+        """Without `expiry_distance`, the transaction may expire early or offer too low a fee."""
+        max_fees = [MAX_FEE] * 20 + ([] if extensions else [None] * 20)
+        if expiry_distance is None:
+            expiry_distance = self.random.randint(1, MAX_EXPIRY_DISTANCE)
+            max_fees += [0, 1]
+        body = Body(
+            sender=sender,
+            expiry=self.height + expiry_distance,
+            salt=FIRST_SALT + len(self.transactions),
+            max_fee=self.random.choice(max_fees),
+            operation=operation,
+            extensions=extensions or [],
+        )
+        chain_id = bytes.fromhex(self.client.record.chain_id)
+        self.transactions.append(sign_transaction(chain_id, self.keys[sender], body))
+        return self.transactions[-1]
+
+    def submit_transactions(self, node: int, transactions: list[Transaction]) -> Awaitable[Json]:
+        request = {"transactions": [transaction.encoded for transaction in transactions]}
+        return self.client.fetch_json(node, "transactions", request)
+
+    async def _submit_to_random_nodes(self, transactions: list[Transaction]) -> None:
+        (node_count,) = self.random.choices(range(4), weights=(1, 12, 4, 3))
+        nodes = self.random.sample(self.cluster.all_nodes, node_count)
+        await asyncio.gather(*(self.submit_transactions(node, transactions) for node in nodes))
+
+    async def execute_operation(self, nodes: list[int], sender: int, operation: Json) -> Json:
+        """Resends to `nodes`, signs again after an expiry, and returns the final outcome."""
+        transaction = self.sign_operation(sender, operation, expiry_distance=40)
+        while True:
+            node = self.random.choice(nodes)
+            await self.submit_transactions(node, [transaction])
+            request = format_receipt_request([transaction], 1000)
+            if response := await self.client.fetch_json(node, "receipts", request):
+                (result,) = response["results"]
+                if "receipt_proof" in result:
+                    return result["receipt_proof"]["receipt"]["leaf"]["outcome"]
+                if result["status"] == "expired":
+                    transaction = self.sign_operation(sender, operation, expiry_distance=40)
+            await asyncio.sleep(0.1)
+
+    async def create_accounts(self) -> None:
+        async def create_account(balance: int) -> None:
+            key = SigningKey(self.random.randbytes(32))
+            fields = {"public_key": bytes(key.verify_key).hex(), "amount": str(balance)}
+            nodes = self.cluster.correct_nodes
+            outcome = await self.execute_operation(nodes, 0, {"create_account": fields})
+            self.keys[outcome["applied"]["account"]] = key
+
+        await asyncio.gather(*map(create_account, CREATED_BALANCES))
+
+    def choose_account(self) -> int:
+        return self.random.choice(list(self.keys))
+
+    def choose_item(self) -> int:
+        """Prefers a few contended items, and can return the first unused ID."""
+        return self.random.randint(0, self.random.choice([8, GENESIS_ITEM_COUNT, self.item_count]))
+
+    def choose_draw(self) -> int:
+        """Prefers the newest draws, and can return the first unused ID."""
+        first_id = max(0, self.draw_count - 6) if self.random.random() < 0.9 else 0
+        return self.random.randint(first_id, self.draw_count)
+
+    def choose_transactions(self, count: int) -> list[Transaction]:
+        """Samples from the newest transactions, or from all."""
+        candidates = self.transactions[-self.random.choice([300, 3000, 0]) :]
+        return self.random.sample(candidates, min(count, len(candidates)))
+
+    async def _send_transfers_and_purchases(self) -> None:
+        operations: list[Json] = []
+        for _ in range(5):
+            recipient = self.choose_account() if self.random.random() < 0.95 else UNKNOWN_ID
+            amount = self.random.choice([0, 1, 2, 5, 30, 2**64 - 1])
+            purchase = {"draw": self.choose_draw(), "ticket_count": self.random.randint(1, 4)}
+            operations.append({"transfer": {"recipient": recipient, "amount": str(amount)}})
+            operations.append({"buy_tickets": purchase})
+        await self._submit_to_random_nodes(
+            [self.sign_operation(self.choose_account(), operation) for operation in operations]
+        )
+
+    def _sign_draw(self, creator: int, item_ids: list[int]) -> Transaction:
+        prize_count = self.random.choice([1, 3, 20])
+        coin_prizes = [{"coins": str(self.random.randrange(100))} for _ in range(prize_count)]
+        terms = {
+            "name": f"Draw «{len(self.transactions)}»",
+            # No account can pay the highest price, so such a draw stays cancellable.
+            "ticket_price": str(self.random.choice([0, 1, 7, 7, 2**63])),
+            "ticket_cap": self.random.choice(TICKET_CAPS),
+            "close_time_ms": int(get_time_ms()) + self.random.randint(0, 6000),
+            "prizes": [*({"item": item_id} for item_id in item_ids), *coin_prizes],
+        }
+        return self.sign_operation(creator, {"create_draw": terms})
+
+    async def _create_records(self) -> None:
+        creator, draw_id = self.choose_account(), self.choose_draw()
+        mint = {"mint_item": {"name": f"Épée <{len(self.transactions)}>"}}
+        transactions = [self._sign_draw(creator, []), self.sign_operation(creator, mint)]
+        node = self.random.choice(self.cluster.correct_nodes)
+        if draw := await self.client.fetch_json(node, f"draws/{draw_id}"):
+            sender = draw["creator"] if self.random.random() < 0.9 else creator
+            transactions.append(self.sign_operation(sender, {"cancel_draw": {"draw": draw_id}}))
+        await self._submit_to_random_nodes(transactions)
+
+    async def _create_and_finish_draw(self) -> None:
+        """Predicts a new draw's ID, to cancel it or sell it out in the block that creates it."""
+        creator = self.random.randrange(GENESIS_ACCOUNT_COUNT)
+        transactions = [self._sign_draw(creator, [])]
+        for draw_id in range(self.draw_count, self.draw_count + 3):
+            purchase = {"buy_tickets": {"draw": draw_id, "ticket_count": TICKET_CAPS[0]}}
+            operation = self.random.choice([purchase, {"cancel_draw": {"draw": draw_id}}])
+            transactions.append(self.sign_operation(creator, operation))
+        await self._submit_to_random_nodes(transactions)
+
+    def _sign_owner_operation(self, owner: int, item_id: int) -> Transaction:
+        (name,) = self.random.choices(
+            ["list_item", "cancel_listing", "transfer_item", "create_draw", "burn_item"],
+            weights=(30, 8, 8, 1, 2 if item_id >= GENESIS_ITEM_COUNT else 0),
+        )
+        if name == "create_draw":
+            return self._sign_draw(owner, [item_id])
+        fields: Json = {"item": item_id}
+        extensions = []
+        if name == "list_item":
+            fields["price"] = str(self.random.choice([0, 10, 900]))
+        if name == "transfer_item":
+            fields["recipient"] = self.choose_account()
+        if name in ("list_item", "cancel_listing") and self.random.random() < 0.5:
+            sequence = ((self.height + 61) << 20) + self.random.randrange(1 << 22)
+            extensions.append({"listing_sequence": sequence})
+        return self.sign_operation(owner, {name: fields}, extensions)
+
+    async def _trade_item(self) -> None:
+        """Sends conflicting operations of an item's owner and three buyers to different nodes."""
+        item_id, node = self.choose_item(), self.random.choice(self.cluster.correct_nodes)
+        item = await self.client.fetch_json(node, f"items/{item_id}?allow_stale=true")
+        if not item or "account" not in item["owner"]:
+            return
+        transactions = [self._sign_owner_operation(item["owner"]["account"], item_id)]
+        if item["price"] is not None:
+            purchase = {"buy_item": {"item": item_id, "price": item["price"]}}
+            transactions += [self.sign_operation(self.choose_account(), purchase) for _ in range(3)]
+        await asyncio.gather(*(self._submit_to_random_nodes([each]) for each in transactions))
+
+    async def _resend_transactions(self) -> None:
+        await self._submit_to_random_nodes(self.choose_transactions(20))
+
+    async def _send_burst(self) -> None:
+        """Sends 70 kB from one account, so that its lane codes a batch into stripes."""
+        sender = self.random.randrange(GENESIS_ACCOUNT_COUNT)
+        transfer = {"transfer": {"recipient": self.choose_account(), "amount": "0"}}
+        await self._submit_to_random_nodes(
+            [self.sign_operation(sender, transfer, [{"memo": "m" * 256}]) for _ in range(200)]
+        )
