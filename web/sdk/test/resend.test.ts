@@ -147,10 +147,9 @@ test('limits the redundant attempts of one send and of a client', async () => {
   const single = simulateNetwork(['silent', ...Array<Fault>(11).fill('overloaded')]);
   await single.sendUntilTimeout(60_000);
   expect(single.submissions.length).toBe(1 + 8);
-  // No redundant submission is answered before the timeout, so each still holds its permit.
-  const many = simulateNetwork([], 12, 900);
-  await many.sendUntilTimeout(1800, 150);
-  expect(many.submissions.length).toBe(150 + 384);
+  const many = simulateNetwork(Array<Fault>(12).fill('silent'));
+  await many.sendUntilTimeout(2000, 150);
+  expect(many.submissions.length).toBe(150 + 512);
 });
 
 test('holds three connections to a node for any number of polls', async () => {
