@@ -15,7 +15,6 @@ use crate::duties::ValidatorDuties;
 use crate::key_setup::KeySetup;
 use crate::lanes::{LaneMailbox, TipBuilder};
 use crate::mailbox::Mailbox;
-use crate::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use crate::registry::RegistryFollower;
 use crate::sync::{PinnedBlock, RequiredCheckpoints};
 
@@ -48,7 +47,7 @@ impl Executor {
     pub fn execute_blocks(executor: &Mutex<Self>, jobs: &Receiver<ExecutorJob>) -> Result<()> {
         for job in jobs {
             match job {
-                ExecutorJob::Prepare(block) => executor.lock().prepare_block(&block),
+                ExecutorJob::Prepare(block) => executor.lock().writer.prepare_block(block),
                 ExecutorJob::Execute(block) => executor.lock().execute_block(&block)?,
             }
         }
@@ -62,16 +61,6 @@ impl Executor {
             info!(height = self.chain.get_height().0, "installed a snapshot");
         }
         Ok(())
-    }
-
-    /// Uses a new thread of lower priority, so that the block's own votes do not wait for it.
-    fn prepare_block(&mut self, block: &Block) {
-        std::thread::scope(|scope| {
-            scope.spawn(|| {
-                lower_thread_priority(CLIENT_NICE_INCREMENT);
-                self.writer.prepare_block(block);
-            });
-        });
     }
 
     pub fn execute_block(&mut self, block: &FinalBlock) -> Result<()> {

@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 
 use dervanta_state::check_field;
 use dervanta_types::encoding::encode_versioned;
-use dervanta_types::{Block, FinalBlock, Height};
+use dervanta_types::{Block, BlockId, FinalBlock, Height};
 
 use super::{AppliedBlock, Chain, ChainError, ChainState, VerifiedSnapshot};
 use crate::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
@@ -22,8 +22,8 @@ pub struct ChainWriter {
     chain: Arc<Chain>,
     /// The tip's results, until they are in the results log. Readers have them in memory.
     unwritten_results: Option<AppliedBlock>,
-    /// The result of a block that is not final yet. Nothing else refers to it.
-    speculation: Option<(ChainState, AppliedBlock)>,
+    /// The thread that executes a block that is not final yet. Nothing else sees its result.
+    speculation: Option<(BlockId, JoinHandle<(ChainState, AppliedBlock)>)>,
     /// The tip's parent, which is freed after the tip is published.
     parent_state: Option<Arc<ChainState>>,
     snapshot_thread: Option<JoinHandle<Result<(), ChainError>>>,
@@ -40,16 +40,24 @@ impl ChainWriter {
         }
     }
 
-    /// Executes a verified candidate for the next block, whose result [`Self::apply_block`] reuses.
-    /// It changes nothing that a reader or a restart can see.
-    pub fn prepare_block(&mut self, block: &Block) {
-        let (mut state, rules) =
-            (ChainState::clone(&self.chain.read_state()), &self.chain.options.rules);
-        self.speculation = None;
-        if rules.check_next_block(&state).is_ok() && state.check_header(&block.header).is_ok() {
-            let applied_block = state.execute_block(rules, block);
-            self.speculation = Some((state, applied_block));
+    /// Starts to execute a verified candidate for the next block, whose result
+    /// [`Self::apply_block`] reuses. It changes nothing that a reader or a restart can see.
+    pub fn prepare_block(&mut self, block: Block) {
+        _ = self.speculation.take().map(|(_, thread)| thread.join());
+        let (chain, block_id) = (self.chain.clone(), block.header.compute_id());
+        let mut state = ChainState::clone(&chain.read_state());
+        if chain.options.rules.check_next_block(&state).is_err()
+            || state.check_header(&block.header).is_err()
+        {
+            return;
         }
+        let thread = thread::Builder::new().name("executor".into()).spawn(move || {
+            // The block's own votes must not wait for it.
+            lower_thread_priority(CLIENT_NICE_INCREMENT);
+            let applied_block = state.execute_block(&chain.options.rules, &block);
+            (state, applied_block)
+        });
+        self.speculation = thread.ok().map(|thread| (block_id, thread));
     }
 
     /// Makes the next block durable, executes it and publishes the new state.
@@ -63,7 +71,7 @@ impl ChainWriter {
         chain.options.rules.check_next_block(&state)?;
         state.check_header(header)?;
         let speculation =
-            self.speculation.take().filter(|(next, _)| next.tip.block_id == header.compute_id());
+            self.speculation.take().filter(|(block_id, _)| *block_id == header.compute_id());
         // Nobody sees the clone before the block is durable, so the two steps overlap.
         let applied_block = thread::scope(|scope| {
             let write = scope.spawn(|| {
@@ -71,7 +79,9 @@ impl ChainWriter {
                 chain.store.blocks.sync()
             });
             let applied_block = match speculation {
-                Some((next_state, applied_block)) => {
+                Some((_, thread)) => {
+                    let (next_state, applied_block) =
+                        thread.join().unwrap_or_else(|panic| resume_unwind(panic));
                     state = next_state;
                     applied_block
                 }

@@ -72,10 +72,8 @@ impl Producer {
             lanes: Vec::new(),
         });
         let block = Block { header, batches, lane_batches: Vec::new() };
-        let ((), certificate) = rayon::join(
-            || writer.prepare_block(&block),
-            || keys.sign_commit(&state, &block.header),
-        );
+        writer.prepare_block(block.clone());
+        let certificate = keys.sign_commit(&state, &block.header);
         let block = FinalBlock { block, certificate };
         let applied_block = writer.apply_block(&block)?;
 

@@ -90,7 +90,7 @@ fn prepared_block_is_invisible_and_counts_only_if_it_becomes_final() {
     let (chain, mut writer) = open_test_chain(directory.path());
     for prepared_interval_ms in [5000, 6000] {
         let (parent, final_block) = (chain.read_state(), create_empty_block(&chain, 5000));
-        writer.prepare_block(&create_empty_block(&chain, prepared_interval_ms).block);
+        writer.prepare_block(create_empty_block(&chain, prepared_interval_ms).block);
         assert!(writer.speculation.is_some());
         assert_eq!(chain.read_state().get_statement(), parent.get_statement());
 
