@@ -231,7 +231,7 @@ impl Replica {
             }
             LaneEvent::Equivocated(term) => self.lanes.record_equivocation(term),
             LaneEvent::ProposerBatch(height, batch) if height == self.round.height => {
-                self.round.own_batch = Some(batch).filter(|batch| !batch.entries.is_empty());
+                self.round.own_batch = Some(batch);
             }
             LaneEvent::ProposerBatch(..) => {}
         }

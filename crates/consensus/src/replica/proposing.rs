@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use dervanta_types::{
-    Header, Height, PROPOSAL_NAMESPACE, ValidatorId, View, compute_proposal_payload,
+    Entry, Header, Height, LANE_COUNT, PROPOSAL_NAMESPACE, ValidatorId, View,
+    compute_proposal_payload,
 };
 
 use super::Replica;
@@ -50,8 +51,15 @@ impl Replica {
         if parent.certificate.is_none() && parent.statement.height > Height(0) {
             return None;
         }
-        let own_batch =
-            round.own_batch.clone().map(|batch| round.proposer_batches.publish_batch(env, batch));
+        let mut own_batch = round.own_batch.clone().unwrap_or_default();
+        // The group must fetch this batch first, which delays every lane's transactions.
+        if has_lanes && 2 * self.lanes.select_segments(0).len() >= LANE_COUNT {
+            Arc::make_mut(&mut own_batch)
+                .entries
+                .retain(|entry| matches!(entry, Entry::Validator(_)));
+        }
+        let own_batch = (!own_batch.entries.is_empty())
+            .then(|| round.proposer_batches.publish_batch(env, own_batch));
         let own_batch_bytes = own_batch.map_or(0, |batch| batch.size_bytes);
         Some(Arc::new(Header {
             version: round.context.version,
