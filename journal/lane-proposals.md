@@ -44,10 +44,12 @@ Simulated at `3902ecf`: 100 validators, eight regions, 5 s rounds, 1 MB for each
 
 [short-round-consensus.md](short-round-consensus.md) repairs the last row. Under `censor`, duplicates made blocks 10% larger. A study that included `pad-batches` with 20 MiB blocks did not finish within five minutes; the random schedules cover it with small blocks.
 
-After a partition of 35 s at 30 validators, the backlog drains in 7.2 s, against over 10 s before. New transactions have a p99 of 6.9 to 7.1 s, depending on the commit, where the old path stayed below 7 s.
+After a partition of 35 s at 30 validators, new transactions first had a p99 of 6.9 to 7.1 s, and I loosened the test's bound of 7 s. That was wrong: the skip votes waited up to 1.5 s for their retry after the heal. A validator now sends them as soon as an aggregator reconnects. Six seeds give 5.7 to 6.2 s, and the backlog drains in 2.9 to 6.5 s, against over 10 s on the old path.
+
+On 200 processes under a flood, blocks came with two or three fetched proposers' batches, and the median notarization took 0.75 to 0.93 s instead of 0.2 s. Entry nodes had fallen back on the proposers. A proposer with four or more segments now leaves account transactions out of its batch. That run has not been repeated since.
 
 ## One adversary
 
 The simulator and the faulty node each had their own behaviours, and only the simulator's ran on many schedules. Both now use `crates/adversary`, which filters the inputs and actions of unmodified state machines. Padding and invalid entries are injected at the data path's input. Rewriting them into its output would make the node see its own equivocation.
 
-The data path's status messages make idle virtual time expensive. CI therefore runs 1,000 schedules and a pause of 1,000 views, instead of 5,000 of each.
+The data path's status messages make idle virtual time expensive: the pause of 5,000 views now takes minutes.

@@ -16,11 +16,11 @@ Simulated: 128 validators, eight regions, 500 ms rounds, 60 heights, one seed, c
 
 An earlier commit with another genesis, and so other collectors and ranks, gave 1.84, 3.15, 4.29 and 16.8 for the first row. Differences of 0.1 s are therefore noise.
 
-**Roles for an epoch** (`3902ecf`). The simulator has no dials, so this has no figure; the model's is 0.4 s. Independent collectors for each group would give a validator about 470 links at 1,000 validators with 200 groups. All groups of a class therefore rank validators alike, and share collectors. The seed is the epoch's number and ranks validator IDs, so there is nothing to grind. The price is that primaries are known in advance; backups still come from the beacon.
+**Roles for an epoch** (`3902ecf`). The simulator has no dials, so this has no figure; the model's is 0.4 s. Independent collectors for each group would give a validator about 470 links at 1,000 validators with 200 groups. All groups of a class therefore rank validators alike, and share collectors. The seed is the epoch's number and ranks validator IDs, so there is nothing to grind. The price is that primaries are known in advance; backups still come from the beacon. At 1,000 processes the busiest collectors held 999 connections, against a median of 130.
 
 **Bounded retries** (`3902ecf`). Retries used to double their recipients twice, at voters and at aggregators, so a stall multiplied the row sums by 16. Backups now take turns, and the computed factor is 4.
 
-**Execution during the votes** (`2a50eb6`). With packet-level emulation, the median time from commit to executed state was 180 to 250 ms before (32 nodes, 5 s rounds, 3,000 tx/s, a loaded machine), and 2 ms after (16 nodes, 500 ms rounds, 1,000 tx/s). The runs are not comparable beyond showing that the step has left the path. It runs at a lower priority than the votes, and now starts at rank 0's proposal instead of the notarization.
+**Execution during the votes** (`2a50eb6`). With packet-level emulation, the median time from commit to executed state was 180 to 250 ms before (32 nodes, 5 s rounds, 3,000 tx/s, a loaded machine), and 2 ms after (16 nodes, 500 ms rounds, 1,000 tx/s). The runs are not comparable beyond showing that the step has left the path. It runs at a lower priority than the votes, and now starts at rank 0's proposal instead of the notarization. With blocks of 12 MB it outlasts the votes, so the block log's write overlaps with its remainder.
 
 **Beacon during execution.** Members always sent the share on the commit certificate, but collectors and relays deferred it until they had executed. The simulator executes within 20 ms, so it shows no gain. The step matters when execution outlasts the votes.
 

@@ -55,6 +55,10 @@ impl Replica {
 
     pub(super) fn handle_link_change(&mut self, peer: ValidatorId, is_connected: bool) {
         self.env.set_connected(peer, is_connected);
+        let roles = self.round.selection.as_ref().map(|selection| &selection.vote_roles);
+        if is_connected && roles.is_some_and(|roles| roles.aggregators.is_primary(peer)) {
+            self.round.reconnected_aggregators.insert(peer);
+        }
         if !is_connected {
             self.catch_up.remove_peer(peer);
         } else if self.env.is_neighbour(peer) {

@@ -71,6 +71,8 @@ pub(super) struct Round {
     pub aggregator: Aggregator,
     pub collector: Collector,
     pub vote_retries: BTreeMap<Vote, Retry>,
+    /// Primary aggregators whose links have come up since the last poll.
+    pub reconnected_aggregators: BTreeSet<ValidatorId>,
     pub has_heartbeat: bool,
     /// Whether the local restart fence was final at an earlier height.
     pub is_fence_final: bool,
@@ -124,6 +126,7 @@ impl Round {
             aggregator: Aggregator::default(),
             collector: Collector::default(),
             vote_retries: BTreeMap::new(),
+            reconnected_aggregators: BTreeSet::new(),
             has_heartbeat: false,
             is_fence_final: false,
             speculative_block_id: None,

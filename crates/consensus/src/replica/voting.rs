@@ -68,16 +68,20 @@ impl Replica {
         let (env, round) = (&mut self.env, &mut self.round);
         let Some(selection) = &round.selection else { return };
         let safety = self.safety.get_height(round.height);
+        let reconnected_aggregators = std::mem::take(&mut round.reconnected_aggregators);
         for (view, kind) in safety.finality.iter_own_votes() {
             let vote = Vote { height: round.height, view, kind };
             if !is_vote_needed(safety, &vote) {
                 continue;
             }
             let retry = round.vote_retries.entry(vote).or_default();
-            if let Some(attempt) = retry.poll_attempt(&mut env.clock, env.timing.retry_interval) {
+            let aggregators = match retry.poll_attempt(&mut env.clock, env.timing.retry_interval) {
+                Some(attempt) => selection.vote_roles.aggregators.list_for_attempt(attempt),
+                None => reconnected_aggregators.iter().copied().collect(),
+            };
+            if !aggregators.is_empty() {
                 let message = vote.compute_message(&env.chain_id);
                 let signature = env.signer.sign_vote(round.context.parent.version, &message);
-                let aggregators = selection.vote_roles.aggregators.list_for_attempt(attempt);
                 env.send_message(&aggregators, Message::Vote(vote, signature));
             }
         }

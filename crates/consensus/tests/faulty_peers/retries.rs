@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use dervanta_consensus::Message;
+use dervanta_consensus::{Input, Message};
 
 use crate::support::*;
 
@@ -21,4 +21,16 @@ fn retries_reach_every_backup_aggregator_at_twice_the_first_attempts_traffic() {
     }
     assert_eq!(message_counts, [6, 12, 12, 12, 12, 12]);
     assert_eq!(recipients.len(), 24);
+}
+
+#[test]
+fn aggregator_that_reconnects_gets_the_vote_before_the_next_retry() {
+    let local_id = list_validators()[100];
+    let roles = get_vote_roles(local_id);
+    let peer = *roles.aggregators.get_primary_ids().iter().find(|&&id| id != local_id).unwrap();
+    let mut host = Host::new(local_id);
+    host.poll_after(Duration::from_secs(20));
+    host.deliver_input(Input::LinkChanged { peer, is_connected: true });
+    let votes = host.poll_messages(Duration::ZERO, |sent| matches!(sent, Message::Vote(..)));
+    assert_eq!(Vec::from_iter(votes.iter().map(|vote| vote.0)), [peer]);
 }

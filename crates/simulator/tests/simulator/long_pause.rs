@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use dervanta_simulator::{Fault, MessageClass, NodeIndex, Simulation, SimulationConfig};
+use dervanta_simulator::{Fault, NodeIndex, Simulation, SimulationConfig};
 use dervanta_types::encoding::get_encoded_size;
 
 use crate::support::*;
 
-const VIEW_COUNT: u32 = 1000;
+const VIEW_COUNT: u32 = 5000;
 /// A view leaves one skip certificate, which later proposals need as justification.
 const MAX_LOG_BYTES_PER_VIEW: usize = 64;
 const MAX_HEAP_BYTES_PER_VIEW: usize = 512;
@@ -21,32 +21,22 @@ fn measure_node(simulation: &mut Simulation, index: NodeIndex) -> (usize, usize)
     (get_encoded_size(&records), usize::try_from(-allocations.bytes_current).unwrap())
 }
 
-fn run_to_view(simulation: &mut Simulation, index: NodeIndex, view: u32) -> TestResult<Duration> {
-    let has_reached = |state: &Simulation| state.get_replica(index).unwrap().get_view().0 >= view;
-    Ok(simulation.run_until(view * TIMEOUT, "the expected view", has_reached)?)
-}
-
 #[test]
-fn pause_of_1000_views_keeps_one_certificate_for_each_and_resumes() -> TestResult {
+fn pause_of_thousands_of_views_keeps_one_certificate_for_each_and_resumes() -> TestResult {
     let mut config = SimulationConfig::new(1, 4);
     config.parameters.group_size = 2;
     let (mut simulation, height) = start_network(&config)?;
     let members = simulation.get_membership().get_group_members(height);
     let (absent_member, observer) = (members[0].to_index(), members[1].to_index());
     simulation.apply_fault(Fault::Crash(absent_member));
-    drop_messages(&mut simulation, &[MessageClass::Lane]);
-    // The restart drops the lane batches. The rest of the first view's state is the baseline.
-    restart_nodes(&mut simulation, [observer]);
-    run_to_view(&mut simulation, observer, 1)?;
-    let (initial_log_bytes, initial_heap_bytes) = measure_node(&mut simulation, observer);
     simulation.submit_transaction(observer);
-    run_to_view(&mut simulation, observer, 1 + VIEW_COUNT)?;
+    simulation.run_until(VIEW_COUNT * TIMEOUT, "the last view", |state| {
+        state.get_replica(observer).unwrap().get_view().0 >= VIEW_COUNT
+    })?;
     assert!(simulation.get_final_height() < height);
 
     let (log_bytes, heap_bytes) = measure_node(&mut simulation, observer);
-    let [log_bytes, heap_bytes] = [log_bytes - initial_log_bytes, heap_bytes - initial_heap_bytes]
-        .map(|size| size / VIEW_COUNT as usize);
-    simulation.apply_fault(Fault::HealNetwork);
+    let [log_bytes, heap_bytes] = [log_bytes, heap_bytes].map(|size| size / VIEW_COUNT as usize);
     // The absent member needs every skip certificate before it may sign a fresh block.
     simulation.apply_fault(Fault::Start(absent_member));
     let resumption_time = run_to_height(&mut simulation, height)?;

@@ -4,7 +4,7 @@ use dervanta_simulator::{run_schedule, run_schedules};
 
 use crate::support::TestResult;
 
-const SCHEDULE_COUNT: u64 = 1000;
+const SCHEDULE_COUNT: u64 = 5000;
 
 /// The lower bounds fail if a change to the generator makes the schedules trivial.
 #[test]

@@ -27,6 +27,6 @@ fn shares_stop_at_the_signature_when_the_first_collectors_are_down() -> TestResu
 fn backlog_of_a_pause_drains_within_8_s_beside_new_transactions() -> TestResult {
     let report = measure_backlog(0..1, 30, BacklogCause::Pause)?;
     assert!(report.drain_time.max < Duration::from_secs(8), "{report:?}");
-    assert!(report.new_latency.p99 < Duration::from_secs(8), "{report:?}");
+    assert!(report.new_latency.p99 < Duration::from_secs(7), "{report:?}");
     Ok(())
 }
