@@ -44,6 +44,7 @@ impl TestNetwork {
                 group_count: Some(2),
                 epoch_length: Some(EPOCH_LENGTH),
                 ejection_timeout: Some(EJECTION_TIMEOUT),
+                dkg_phase_length: flags.dkg_phase_length.or(Some(30)),
                 bond: Some(BOND),
                 ..flags
             },

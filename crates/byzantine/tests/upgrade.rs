@@ -75,6 +75,8 @@ async fn activates_version_3_while_nodes_are_replaced_one_by_one() {
             accounts: Some(8),
             items: Some(8),
             round_interval: Some(Duration::from_millis(500)),
+            epoch_length: Some(60),
+            ejection_timeout: Some(720),
             upgrade_notice_period: Some(12),
             ..ChainFlags::default()
         },

@@ -29,7 +29,10 @@ fn parse_report(output: &Output) -> Value {
 }
 
 fn check_schedule(name: &str, node_count: usize, expected_resume_count: usize) {
-    let (output, directory) = run_faults(&format!("--schedule {name} --nodes {node_count}"));
+    // The turnover schedule sets its own, shorter periods.
+    let periods = if name == "turnover" { "" } else { " --epoch-length 60 --ejection-timeout 720" };
+    let (output, directory) =
+        run_faults(&format!("--schedule {name} --nodes {node_count}{periods}"));
     let report = parse_report(&output);
     assert!(output.status.success(), "{report:#}\nlogs are in {}", directory.keep().display());
     assert!(report["bench"]["applied"].as_u64().unwrap() > 0, "{report:#}");

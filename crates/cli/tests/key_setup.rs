@@ -55,6 +55,7 @@ async fn replaces_genesis_groups_and_recovers_node_wiped_in_mid_dkg() {
             items: Some(8),
             round_interval: Some(Duration::from_millis(400)),
             group_count: Some(GENESIS_GROUP_COUNT),
+            epoch_length: Some(60),
             group_lifetime: Some(40),
             activation_delay: Some(4),
             dkg_phase_length: Some(6),

@@ -16,8 +16,6 @@ use crate::{
     SendOutcome, Signer, VerificationError, VerifiedState, Verifier,
 };
 
-/// A node counts as synced while its newest block is at most this many round intervals old.
-const SYNCED_ROUND_COUNT: u32 = 3;
 /// Allowance for the difference between the local clock and the proposers' clocks.
 const CLOCK_SKEW: Duration = Duration::from_secs(10);
 
@@ -121,7 +119,7 @@ impl Client {
 
     /// Returns certified prices for new transactions. It reads the state if no recent one is known.
     pub async fn get_quote(&self) -> Result<Quote, ClientError> {
-        let max_age = self.get_round_interval().saturating_mul(SYNCED_ROUND_COUNT);
+        let max_age = self.get_max_tip_age();
         let known_state = *self.highest_state.lock();
         let state = match known_state.filter(|state| compute_age(state.get_statement()) <= max_age)
         {
@@ -171,8 +169,8 @@ impl Client {
         self.highest_state.lock().as_ref().map(|state| *state.get_statement())
     }
 
-    pub(crate) fn get_round_interval(&self) -> Duration {
-        Duration::from_millis(self.get_genesis().parameters.round_interval_ms)
+    fn get_max_tip_age(&self) -> Duration {
+        Duration::from_millis(self.get_genesis().parameters.get_max_tip_age_ms())
     }
 
     pub(crate) fn get_read_options(&self) -> ReadOptions {
@@ -206,7 +204,7 @@ impl Client {
         if height < min_height {
             return Err(VerificationError::HeightBelowMinimum { height, min_height }.into());
         }
-        let synced_age = self.get_round_interval().saturating_mul(SYNCED_ROUND_COUNT);
+        let synced_age = self.get_max_tip_age();
         let max_age = self.config.max_state_age.unwrap_or(synced_age.saturating_add(CLOCK_SKEW));
         let age = compute_age(state.get_statement());
         if age > max_age && !options.allow_stale {

@@ -27,8 +27,8 @@ pub struct ClientConfig {
     pub observer: Option<Observer>,
     /// Accepts state of any age, also from nodes that are not synced. It is still verified.
     pub allow_stale: bool,
-    /// Maximum age of current state by the local clock. `None` means three round intervals plus
-    /// 10 seconds for clock skew.
+    /// Maximum age of current state by the local clock. `None` means three round intervals, and
+    /// at least 15 seconds, plus 10 seconds for clock skew.
     pub max_state_age: Option<Duration>,
     /// Timeout of one HTTP request, in addition to its long-poll time.
     pub request_timeout: Duration,

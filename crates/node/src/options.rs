@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use clap::{Arg, ArgAction};
 use dervanta_network::{Peer, parse_address};
+use dervanta_types::Parameters;
 use dervanta_types::REGION_COUNT;
 
 use crate::{CheckpointOption, LogFormat};
@@ -59,12 +60,12 @@ pub struct NodeOptions {
     /// Minimum number of recent heights whose transactions the index keeps; by default all.
     #[arg(long, value_name = "HEIGHTS")]
     pub index_retention: Option<NonZeroU64>,
-    /// Heights between snapshots.
-    #[arg(long, value_name = "HEIGHTS", default_value = "120")]
-    pub snapshot_interval: NonZeroU64,
-    /// Minimum number of recent blocks to keep.
-    #[arg(long, value_name = "COUNT", default_value_t = 128)]
-    pub retained_blocks: u64,
+    /// Heights between snapshots; by default 10 minutes of rounds.
+    #[arg(long, value_name = "HEIGHTS")]
+    pub snapshot_interval: Option<NonZeroU64>,
+    /// Minimum number of recent blocks to keep; by default 640 s of rounds, and at least 128.
+    #[arg(long, value_name = "COUNT")]
+    pub retained_blocks: Option<u64>,
     /// A trusted checkpoint, or HEIGHT:BLOCK_ID. The node stops if the chain contradicts it. Snapshot
     /// sync needs a current checkpoint if the node's own state is older than the evidence period.
     #[arg(long, value_name = "CHECKPOINT")]
@@ -100,7 +101,22 @@ pub(crate) struct PoolSizes {
     pub admission: usize,
 }
 
+/// The defaults with 5 s rounds, in heights.
+const REFERENCE_SNAPSHOT_INTERVAL: u64 = 120;
+const REFERENCE_RETAINED_BLOCK_COUNT: u64 = 128;
+
 impl NodeOptions {
+    pub(crate) fn get_snapshot_interval(&self, parameters: &Parameters) -> u64 {
+        let default_interval = parameters.scale_period(REFERENCE_SNAPSHOT_INTERVAL);
+        self.snapshot_interval.map_or(default_interval, NonZeroU64::get)
+    }
+
+    /// Long rounds do not lower the default, because receipt lookups span a fixed number of blocks.
+    pub(crate) fn get_retained_block_count(&self, parameters: &Parameters) -> u64 {
+        let scaled_count = parameters.scale_period(REFERENCE_RETAINED_BLOCK_COUNT);
+        self.retained_blocks.unwrap_or(scaled_count.max(REFERENCE_RETAINED_BLOCK_COUNT))
+    }
+
     pub(crate) fn get_pool_sizes(&self) -> PoolSizes {
         let thread_count = self.threads.or_else(|| std::thread::available_parallelism().ok());
         let get_share =

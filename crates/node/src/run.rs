@@ -76,8 +76,8 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let chain_options = ChainOptions {
         data_directory: options.data_directory.clone(),
         is_archive: options.archive,
-        snapshot_interval: options.snapshot_interval.get(),
-        retained_block_count: options.retained_blocks,
+        snapshot_interval: options.get_snapshot_interval(&genesis.header.parameters),
+        retained_block_count: options.get_retained_block_count(&genesis.header.parameters),
         rules,
         verification_pool: admission_pool,
     };

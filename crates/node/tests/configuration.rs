@@ -72,7 +72,7 @@ fn flags_replace_keys_and_only_paths_in_the_file_are_relative_to_it() {
     assert_eq!(options.key_directory, Path::new("/k"));
     assert_eq!(options.data_directory, directory.path().join("../d"));
     assert_eq!((options.archive, options.index), (false, true));
-    assert_eq!((options.threads.unwrap().get(), options.retained_blocks), (3, 16));
+    assert_eq!((options.threads.unwrap().get(), options.retained_blocks), (3, Some(16)));
     assert_eq!(options.log_format, LogFormat::Json);
     assert_eq!(options.seeds, [second_seed.parse().unwrap()]);
 }

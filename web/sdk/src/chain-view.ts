@@ -10,12 +10,14 @@ import type { TrustRoot } from './trust/trust-root.js';
 
 /** A node counts as synced while its newest block is at most this many round intervals old. */
 const SYNCED_ROUND_COUNT = 3;
+/** The lower bound of that age, which applies to rounds below 5 s. */
+const MIN_SYNCED_AGE_MS = 15_000;
 /** Allowance for the difference between the local clock and the proposers' clocks. */
 const CLOCK_SKEW_MS = 10_000;
 
 /** Limits on the age of current state. */
 export interface FreshnessOptions {
-  /** Maximum age of a state by the local clock. Default: 3 round intervals plus 10 s. */
+  /** Maximum age of a state by the local clock. Default: 3 rounds plus 10 s, at least 25 s. */
   maxStateAgeMs?: number;
   /**
    * Removes the age limit, and asks nodes that are not synced too. A function decides this for
@@ -71,7 +73,8 @@ export class ChainView {
 
   /** Maximum age of the newest block of a synced node. */
   get syncedAgeMs(): number {
-    return SYNCED_ROUND_COUNT * this.keys.genesis.parameters.roundIntervalMs;
+    const { roundIntervalMs } = this.keys.genesis.parameters;
+    return Math.max(SYNCED_ROUND_COUNT * roundIntervalMs, MIN_SYNCED_AGE_MS);
   }
 
   /** Returns the parameters of a read that starts now, so that it cannot go backwards. */

@@ -40,6 +40,8 @@ const BEACON_INDEX = 0;
 const BLOCK_INDEX = 1;
 /** The index of the end of a height. No event has it. */
 const FINAL_INDEX = 2 ** 32 - 1;
+/** A stream without a beacon for this many round intervals, plus the request timeout, has failed. */
+const BEACON_TIMEOUT_ROUND_COUNT = 3;
 /** The errors after which a node can never continue the stream. */
 const PERMANENT_ERROR_CODES = ['pruned', 'trust_expired'];
 const TOPICS = ['beacon', 'block', 'draw'] as const;
@@ -134,7 +136,8 @@ export class EventStream {
   }
 
   async *#readConnection(node: Endpoint, parentSignal?: AbortSignal): AsyncGenerator<ChainEvent> {
-    const beaconTimeoutMs = this.view.syncedAgeMs + node.timeoutMs;
+    const { roundIntervalMs } = this.view.keys.genesis.parameters;
+    const beaconTimeoutMs = BEACON_TIMEOUT_ROUND_COUNT * roundIntervalMs + node.timeoutMs;
     const deadline = new Deadline(beaconTimeoutMs, parentSignal);
     const { signal } = deadline;
     try {

@@ -89,9 +89,9 @@ pub fn read_parameters(path: &Path) -> Result<Parameters> {
 }
 
 fn parse_parameters(text: &str) -> Result<Parameters> {
-    let mut parameters = Parameters::default();
     let values: Map<String, Value> = serde_json::from_str(text)?;
-    let has_block_size = values.contains_key("max_block_bytes");
+    let round_interval_ms = values.get("round_interval_ms").and_then(Value::as_u64);
+    let mut parameters = round_interval_ms.map(Parameters::create_defaults).unwrap_or_default();
     for (name, value) in values {
         let mut fields = serde_json::to_value(&parameters)?;
         fields[&name] = value;
@@ -103,17 +103,23 @@ fn parse_parameters(text: &str) -> Result<Parameters> {
             }
         })?;
     }
-    if !has_block_size {
-        parameters.max_block_bytes =
-            Parameters::compute_default_block_bytes(parameters.round_interval_ms);
-    }
     validate_parameters(&parameters)?;
+    if let Err(warning) = parameters.check_round_interval() {
+        eprintln!("warning: {warning}");
+    }
     Ok(parameters)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn scales_default_periods_and_keeps_explicit_heights() {
+        let parameters =
+            parse_parameters(r#"{"epoch_length": 4, "round_interval_ms": 500}"#).unwrap();
+        assert_eq!((parameters.epoch_length, parameters.dkg_phase_length), (4, 300));
+    }
 
     #[test]
     fn applies_defaults_and_names_invalid_field() {

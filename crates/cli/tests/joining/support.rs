@@ -40,6 +40,9 @@ impl TestNetwork {
         (options.chain.accounts, options.chain.items) = (Some(8), Some(8));
         options.chain.round_interval = Some(Duration::from_millis(400));
         options.chain.network_delay = Some(Duration::from_millis(100));
+        (options.chain.epoch_length, options.chain.dkg_phase_length) = (Some(60), Some(30));
+        (options.chain.activation_delay, options.chain.ejection_timeout) = (Some(720), Some(720));
+        (options.snapshot_interval, options.retained_blocks) = (Some(120), Some(128));
         configure(&mut options);
         let node_count = *options.chain.nodes.get_or_insert(4) as u16;
         let base_port = find_free_base_port(node_count + MAX_ADDED_NODE_COUNT).unwrap();

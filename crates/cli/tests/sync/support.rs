@@ -36,6 +36,7 @@ impl Cluster {
                 // The snapshot has several chunks.
                 accounts: Some(60_000),
                 round_interval: Some(Duration::from_millis(400)),
+                epoch_length: Some(60),
                 ..ChainFlags::default()
             },
             snapshot_interval: Some(8),

@@ -16,8 +16,6 @@ use super::ChainState;
 use crate::clock::NodeClock;
 use crate::genesis::Genesis;
 
-/// A node is not synced once its tip is older than this many round intervals.
-const MAX_TIP_AGE_ROUNDS: u64 = 3;
 /// Beacons and certificates may arrive this many heights before the writer applies their block.
 const MAX_LOOKAHEAD_HEIGHTS: u64 = 4;
 
@@ -42,7 +40,6 @@ pub(super) struct Head {
 
 impl Head {
     pub fn new(genesis: &Genesis, state: &ChainState, clock: Arc<NodeClock>) -> Self {
-        let round_interval_ms = genesis.header.parameters.round_interval_ms;
         let mut head = Self {
             statement: state.get_statement(),
             summary: None,
@@ -52,7 +49,7 @@ impl Head {
             is_voting: false,
             clock,
             start_time: Instant::now(),
-            max_tip_age_ms: round_interval_ms.saturating_mul(MAX_TIP_AGE_ROUNDS),
+            max_tip_age_ms: genesis.header.parameters.get_max_tip_age_ms(),
             caught_up_tip_arrival: None,
             beacons: BTreeMap::new(),
             certificates: BTreeMap::new(),

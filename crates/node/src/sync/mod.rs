@@ -107,8 +107,8 @@ pub(crate) fn start_sync(
     })?;
 
     let round_interval_ms = genesis.header.parameters.round_interval_ms;
-    let pass_interval =
-        Duration::from_millis(round_interval_ms.saturating_mul(options.snapshot_interval.get()));
+    let snapshot_interval = options.get_snapshot_interval(&genesis.header.parameters);
+    let pass_interval = Duration::from_millis(round_interval_ms.saturating_mul(snapshot_interval));
     let scrub_thread = thread::Builder::new().name("scrub".into());
     scrub_thread.spawn(move || scrub::scrub_storage(&chain, pass_interval))?;
     Ok(inbox)

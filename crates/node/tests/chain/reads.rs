@@ -34,17 +34,19 @@ async fn is_synced_only_after_a_block_from_after_the_start() {
 
 #[tokio::test]
 async fn becomes_stale_by_either_clock() {
-    let fixture = Fixture::with_round_interval(200);
-    let max_age = Duration::from_millis(650);
-    let mut node = fixture.start_node().await;
-    let delayed_block = node.build_block(&[], get_unix_time_ms());
-    tokio::time::sleep(max_age).await;
-    node.apply_block(&delayed_block);
-    assert!(!node.api.is_synced().await, "the timestamp is too old");
+    let fixtures = [200; 2].map(Fixture::with_round_interval);
+    let mut delayed_node = fixtures[0].start_node().await;
+    let mut stalled_node = fixtures[1].start_node().await;
+    let delayed_block = delayed_node.build_block(&[], get_unix_time_ms());
+    stalled_node.apply_block(&stalled_node.build_block(&[], get_unix_time_ms() + 900));
+    let expiry = tokio::time::sleep(Duration::from_millis(15_050));
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(stalled_node.api.is_synced().await, "10 short rounds are below the limit of 15 s");
 
-    node.apply_block(&node.build_block(&[], get_unix_time_ms() + 900));
-    tokio::time::sleep(max_age).await;
-    assert!(!node.api.is_synced().await, "the arrival is too old");
+    expiry.await;
+    assert!(!stalled_node.api.is_synced().await, "the arrival is too old");
+    delayed_node.apply_block(&delayed_block);
+    assert!(!delayed_node.api.is_synced().await, "the timestamp is too old");
 }
 
 /// Such a node would take a block that is minutes old for a recent one.

@@ -51,13 +51,12 @@ impl Configuration {
     pub fn resolve_flags(flags: &ChainFlags, hosts: Vec<String>) -> Result<Self> {
         let node_count = flags.nodes.unwrap_or(4);
         ensure!(node_count > 0, "--nodes is 0; expected at least 1");
-        let defaults = Parameters::default();
-        let round_interval_ms =
-            flags.round_interval.map_or(defaults.round_interval_ms, convert_to_milliseconds);
+        let round_interval_ms = flags.round_interval.map(convert_to_milliseconds);
+        let defaults = round_interval_ms.map(Parameters::create_defaults).unwrap_or_default();
         let default_delay_ms = if flags.wan {
             defaults.network_delay_ms
         } else {
-            (round_interval_ms / 5).clamp(1, defaults.network_delay_ms)
+            (defaults.round_interval_ms / 5).clamp(1, defaults.network_delay_ms)
         };
         let group_size = flags.group_size.unwrap_or(defaults.group_size);
         let member_count = u32::from(group_size).clamp(1, node_count);
@@ -77,10 +76,8 @@ impl Configuration {
             is_wan: flags.wan,
             regions: flags.regions.clone(),
             parameters: Parameters {
-                round_interval_ms,
                 network_delay_ms: (flags.network_delay)
                     .map_or(default_delay_ms, convert_to_milliseconds),
-                max_block_bytes: Parameters::compute_default_block_bytes(round_interval_ms),
                 group_size,
                 group_count: flags.group_count.unwrap_or(default_group_count),
                 epoch_length: flags.epoch_length.unwrap_or(defaults.epoch_length),
@@ -102,6 +99,9 @@ impl Configuration {
             },
         };
         configuration.check_limits()?;
+        if let Err(warning) = configuration.parameters.check_round_interval() {
+            eprintln!("warning: {warning}");
+        }
         Ok(configuration)
     }
 
@@ -280,6 +280,14 @@ mod tests {
             let flags = ChainFlags { round_interval, wan, ..Default::default() };
             assert_eq!(resolve_parameters(flags).network_delay_ms, expected_ms);
         }
+    }
+
+    #[test]
+    fn scales_default_periods_and_keeps_explicit_heights() {
+        let round_interval = Some(Duration::from_millis(500));
+        let flags = ChainFlags { round_interval, epoch_length: Some(4), ..Default::default() };
+        let parameters = resolve_parameters(flags);
+        assert_eq!((parameters.epoch_length, parameters.dkg_phase_length), (4, 300));
     }
 
     #[test]

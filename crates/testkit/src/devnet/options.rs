@@ -125,23 +125,23 @@ pub struct ChainFlags {
     #[arg(long, value_name = "N")]
     pub genesis_dealers: Option<u16>,
 
-    /// Heights in an epoch [default: 60]
+    /// Heights in an epoch [default: 5 minutes of rounds]
     #[arg(long, value_name = "N")]
     pub epoch_length: Option<u64>,
 
-    /// Heights for which a group stays active [default: 8640]
+    /// Heights for which a group stays active [default: 12 hours of rounds]
     #[arg(long, value_name = "N")]
     pub group_lifetime: Option<u64>,
 
-    /// Heights between a group's qualification and its activation [default: 720]
+    /// Heights between a group's qualification and its activation [default: 1 hour of rounds]
     #[arg(long, value_name = "N")]
     pub activation_delay: Option<u64>,
 
-    /// Heights in each phase of a DKG [default: 30]
+    /// Heights in each phase of a DKG [default: 150 s of rounds]
     #[arg(long, value_name = "N")]
     pub dkg_phase_length: Option<u64>,
 
-    /// Bytes of dealings, reports and late complaints in each block [default: 300000]
+    /// Bytes of dealings, reports and late complaints in each block [default: 60000 for each second of a round, at least 131072]
     #[arg(long, value_name = "N")]
     pub max_key_setup_bytes: Option<u32>,
 
@@ -153,14 +153,14 @@ pub struct ChainFlags {
     #[arg(long, value_name = "N")]
     pub recent_draw_bytes: Option<u32>,
 
-    /// Heights for which an offence can be proved and a bond stays locked [default: 120960]
+    /// Heights for which an offence can be proved and a bond stays locked [default: 7 days of rounds]
     #[arg(long, value_name = "N")]
     pub evidence_period: Option<u64>,
 
-    /// Heights of inactivity after which a validator is ejected [default: 720]
+    /// Heights of inactivity after which a validator is ejected [default: 1 hour of rounds]
     #[arg(long, value_name = "N")]
     pub ejection_timeout: Option<u64>,
-    /// Heights between a quorum of readiness signals and the next protocol version [default: 51840]
+    /// Heights between a quorum of readiness signals and the next protocol version [default: 3 days of rounds]
     #[arg(long, value_name = "N")]
     pub upgrade_notice_period: Option<u64>,
 

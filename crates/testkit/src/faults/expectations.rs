@@ -110,14 +110,17 @@ impl Runner {
 
     pub async fn expect_lag(&mut self, nodes: &[usize]) -> Result<()> {
         let chain_height = self.read_height().await?;
-        for (index, status) in self.cluster.read_statuses(nodes).await? {
-            let (height, synced) = (status.height, status.synced);
-            ensure!(
-                height.get_next() < chain_height && !synced,
-                "node {index} has height {height} and synced {synced} at height {chain_height}"
-            );
-        }
-        Ok(())
+        let check = async |cluster: &Cluster| {
+            for (index, status) in cluster.read_statuses(nodes).await? {
+                let (height, synced) = (status.height, status.synced);
+                ensure!(
+                    height.get_next() < chain_height && !synced,
+                    "node {index} has height {height} and synced {synced} at height {chain_height}"
+                );
+            }
+            Ok(())
+        };
+        self.cluster.wait_until(self.timing.max_tip_age, check).await
     }
 
     /// Waits until the log of each node has `message` after the node's offset.

@@ -34,6 +34,8 @@ pub(super) struct Timing {
     pub max_block_gap: Duration,
     /// Limit on the wait for one block, or for any other single event.
     pub step_timeout: Duration,
+    /// Maximum age of a synced node's newest block.
+    pub max_tip_age: Duration,
 }
 
 impl Timing {
@@ -45,6 +47,7 @@ impl Timing {
         let pause_duration = 4 * round_interval + 10 * network_delay;
         Self {
             pause_duration,
+            max_tip_age: Duration::from_millis(parameters.get_max_tip_age_ms()),
             max_block_gap: pause_duration * timeout_factor,
             step_timeout: REPAIR_LIMIT.mul_f64(scale) * timeout_factor,
         }

@@ -12,8 +12,6 @@ use super::ViolationKind::{self, *};
 use super::{Field, HeightValues, Observation, Sample, Source, TransactionRecord, Violation};
 use crate::replay::{Model, ReplayedBlock, Table};
 
-/// A synced node's newest block is at most this many round intervals old.
-const MAX_SYNCED_ROUND_COUNT: u64 = 3;
 /// Allowed difference between the checker's clock and a node's.
 const CLOCK_TOLERANCE_MS: u64 = 1000;
 /// Maximum number of violations whose descriptions are stored and printed. All are counted.
@@ -52,7 +50,7 @@ impl Checker {
     pub fn new(header: &GenesisHeader, model: &Model, untrusted_nodes: BTreeSet<usize>) -> Self {
         let mut checker = Self {
             verifier: Verifier::new(header.clone()),
-            max_age_ms: MAX_SYNCED_ROUND_COUNT * header.parameters.round_interval_ms,
+            max_age_ms: header.parameters.get_max_tip_age_ms(),
             genesis_coins: model.compute_total_coins(),
             untrusted_nodes,
             values: HeightValues::new(),

@@ -146,6 +146,7 @@ async fn create_network(options: &SoakOptions) -> Result<Devnet> {
         dkg_phase_length: Some(6),
         recent_draw_bytes: Some(128 * interval as u32),
         evidence_period: Some(4 * interval),
+        ejection_timeout: Some(720),
         ..ChainFlags::default()
     };
     std::fs::create_dir(&directory)

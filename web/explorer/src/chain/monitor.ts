@@ -15,7 +15,7 @@ import { explainStall, fetchDiagnoses, type Health } from './health.js';
 /** Number of heights in the live feed. */
 const FEED_LENGTH = 6;
 const CHECK_INTERVAL_MS = 1000;
-/** A node stops serving current state after this many round intervals without a block. */
+/** The chain counts as stalled after this many round intervals without a block. */
 const STALL_ROUND_COUNT = 3;
 const STALL_MARGIN_MS = 2000;
 /** Allowance for the difference between the local clock and the proposers' clocks. */

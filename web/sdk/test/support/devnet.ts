@@ -71,6 +71,7 @@ export async function startDevnet(flags: Flags = {}): Promise<Devnet> {
   const defaults = { nodes: NODE_COUNT, 'round-interval': '500ms', accounts: 100, items: 200 };
   return runDevnet(await createDirectory(), await reservePorts(PORT_COUNT), {
     ...defaults,
+    'epoch-length': 60,
     ...flags,
   });
 }
