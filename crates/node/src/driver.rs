@@ -8,7 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use dervanta_consensus::{Action, Input, Message, Replica, SafetyRecord};
 use dervanta_network::Priority;
-use dervanta_types::ValidatorId;
+use dervanta_types::{ValidatorId, Vote};
 use rayon::ThreadPool;
 use tracing::{info, warn};
 
@@ -55,9 +55,7 @@ impl Driver {
             let actions = self.replica.poll_actions(now);
             let status = self.replica.get_status();
             stage_timer.observe_poll(now.unix_ms, &status, &actions, &self.peers.metrics);
-            for action in self.peers.extension.filter_actions(&self.replica, now, actions) {
-                self.perform_action(action)?;
-            }
+            self.perform_actions(self.peers.extension.filter_actions(&self.replica, now, actions))?;
             self.journal.compact_records(self.replica.get_safety_state())?;
             self.monitor.observe_replica(now.monotonic, &self.replica);
             self.peers.metrics.height.set(self.replica.get_height().0 as i64);
@@ -133,6 +131,27 @@ impl Driver {
         None
     }
 
+    /// Logs a vote only after its sync. A crash before that discards the vote unsent, and the next
+    /// run may sign another.
+    fn perform_actions(&mut self, actions: Vec<Action>) -> Result<()> {
+        let log_vote = |Vote { height, view, kind }| {
+            info!(height = height.0, view = view.0, ?kind, "signed a vote");
+        };
+        let mut unsynced_votes = Vec::new();
+        for action in actions {
+            if let Action::AppendSafetyRecord(SafetyRecord::Vote(vote)) = action {
+                unsynced_votes.push(vote);
+            }
+            let is_sync = matches!(action, Action::SyncSafetyLog);
+            self.perform_action(action)?;
+            if is_sync {
+                unsynced_votes.drain(..).for_each(log_vote);
+            }
+        }
+        unsynced_votes.into_iter().for_each(log_vote);
+        Ok(())
+    }
+
     fn perform_action(&mut self, action: Action) -> Result<()> {
         match action {
             Action::Send { recipients, message } => {
@@ -150,12 +169,7 @@ impl Driver {
             Action::PrepareLinks(peers) => self.peers.prepare_links(&peers),
             Action::PrepareShareChecks(group) => self.key_setup.prepare_share_checks(group),
             Action::BanPeer { peer, duration, cause } => self.peers.ban_peer(peer, duration, cause),
-            Action::AppendSafetyRecord(record) => {
-                if let SafetyRecord::Vote(vote) = &record {
-                    info!(height = vote.height.0, view = vote.view.0, kind = ?vote.kind, "signed a vote");
-                }
-                self.journal.append_record(&record)?;
-            }
+            Action::AppendSafetyRecord(record) => self.journal.append_record(&record)?,
             Action::SyncSafetyLog => self.journal.sync_records()?,
             Action::VerifyBatch { height, reference, batch } => {
                 self.spawn_job(move |chain| Input::BatchVerified {
