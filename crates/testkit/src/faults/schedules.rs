@@ -111,7 +111,9 @@ impl Schedule {
     pub fn select_node_count(&self) -> Option<u32> {
         let needs_relays = self.name == "faulty-relays"
             || self.behaviours.split(',').any(|name| RELAY_BEHAVIOURS.contains(&name));
-        (needs_relays || self.name == "partition-liars").then_some(10)
+        // Of four nodes, only the liar is neither an archive nor the node that syncs.
+        let needs_source = self.behaviours.contains(FALSE_SYNC);
+        (needs_relays || needs_source || self.name == "partition-liars").then_some(10)
     }
 
     pub fn select_round_interval(&self) -> Option<Duration> {
