@@ -132,8 +132,8 @@ class Cluster:
             unreachable = [peer for side in other_sides for peer in side if other_sides != sides]
             replace_file(self._get_partition_path(node), json.dumps(unreachable))
 
-    def set_behaviours(self, behaviours: str) -> None:
-        for node in self._record.byzantine_nodes:
+    def set_behaviours(self, behaviours: str, nodes: list[int] | None = None) -> None:
+        for node in nodes or self._record.byzantine_nodes:
             replace_file(self._get_directory(node) / "keys/behaviours", behaviours)
 
     def restore_nodes(self) -> None:

@@ -4,7 +4,7 @@ import asyncio
 from functools import partial
 
 from audit.encoding import Json
-from audit.workload import Workload, format_receipt_request
+from audit.workload import UNKNOWN_ID, Workload, format_receipt_request
 
 INDEXED_NODES = (0, 1)
 EVENT_TOPIC_FILTERS = ("beacon,block,draw", "block", "draw")
@@ -52,6 +52,8 @@ class Readers:
         record_paths = [account, draw, f"items/{workload.choose_item()}"]
         paths = [*record_paths, *record_paths, f"{draw}/tickets"]
         paths += ["state", "state", "validators", "groups"]
+        table = random.choice(["accounts", "items", "draws"])
+        paths.append(f"{table}/{random.choice([UNKNOWN_ID, 2**32 - 1])}")
         if node in INDEXED_NODES:
             paths += ["listings", f"{account}/items"]
         path = random.choice(paths)

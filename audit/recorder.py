@@ -15,13 +15,7 @@ from audit.exports import export_draws, verify_exports
 from audit.readers import Readers
 from audit.record import Record, save_record
 from audit.reference import ARCHIVE_NODE, download_chain, download_genesis
-from audit.scenarios import (
-    DOUBLE_NOTARIZATION_MESSAGE,
-    NODE_COUNT,
-    Driver,
-    LivenessTimeoutError,
-    Scenario,
-)
+from audit.scenarios import NODE_COUNT, Driver, LivenessTimeoutError, Scenario
 from audit.workload import GENESIS_ACCOUNT_COUNT, GENESIS_ITEM_COUNT, Workload
 
 DEVNET_FLAGS = [
@@ -36,7 +30,11 @@ DEVNET_FLAGS = [
     "--snapshot-interval=10",
     "--retained-blocks=32",
 ]
-COUNTED_LOG_MESSAGES = ("installed a snapshot", "banning a peer", DOUBLE_NOTARIZATION_MESSAGE)
+COUNTED_LOG_MESSAGES = (
+    "installed a snapshot",
+    "banning a peer",
+    "two sides notarized different blocks",
+)
 
 
 def load_wallet_keys(devnet_directory: Path) -> dict[int, SigningKey]:

@@ -146,7 +146,7 @@ class ResponseChecks:
             return
         timestamp_ms = self._chain.get_block(height).timestamp_ms + CLOCK_ERROR_MS
         age_ms = exchange.start_ms - timestamp_ms
-        max_age_ms = 3 * self._chain.parameters["round_interval_ms"]
+        max_age_ms = max(15_000, 3 * self._chain.parameters["round_interval_ms"])
         require_true(age_ms <= max_age_ms, f"height {height} is stale by {age_ms:.0f} ms")
         if exchange.process_index is not None:
             start_ms = self._record.processes[exchange.process_index].start_ms

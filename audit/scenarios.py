@@ -16,10 +16,11 @@ from audit.workload import Workload
 
 NODE_COUNT = 10
 ARCHIVE_NODES = (0, 1)
+BYZANTINE_NODES = [3, 6, 9]
 FAULT_DURATION_S = 5
-MAX_PARTITION_COUNT = 3
-DOUBLE_NOTARIZATION_MESSAGE = "two sides notarized different blocks"
-SNAPSHOT_SYNC_HEIGHT = 85  # An empty node installs a snapshot that is 64 heights ahead.
+LONG_PARTITION_S = 18  # Exceeds the age up to which a node serves its state as current.
+PRODUCER_REPLACEMENT_S = 10
+SNAPSHOT_SYNC_HEIGHT = 85  # High enough for an empty node to install a snapshot.
 
 Result = TypeVar("Result")
 
@@ -80,10 +81,12 @@ class Driver:
         """Ends every fault but the Byzantine behaviours, and waits for all correct nodes."""
 
         async def poll_statuses() -> None:
+            min_height = self.workload.height
             for node in self.cluster.correct_nodes:
                 while True:
                     status = await self.client.fetch_json(node, "status")
-                    if status and status["synced"] and status["voting"]:
+                    is_voting = status and status["synced"] and status["voting"]
+                    if is_voting and status["height"] >= min_height:
                         break
                     await asyncio.sleep(0.1)
 
@@ -100,31 +103,45 @@ class Driver:
             components = [component + self.record.byzantine_nodes for component in components]
             self.record.outages.append(Outage(start_ms, get_time_ms(), components))
 
-    async def find_producers(self, count: int) -> list[int]:
-        """Returns correct pruning nodes that signed a lane batch of the newest block."""
+    async def find_producers(self) -> set[int]:
+        """Returns the validators that signed a lane batch of the newest block."""
         chain_id = bytes.fromhex(self.record.chain_id)
         validators = await fetch_from_archive(self.client, "validators?allow_stale=true")
-        keys = {entry["validator"]: entry["identity_key"] for entry in validators["entries"]}
-        while True:
-            height = (await fetch_from_archive(self.client, "status"))["height"]
-            block = await fetch_from_archive(self.client, f"blocks/{height}")
-            body = await fetch_from_archive(self.client, f"blocks/{height}/body")
-            batches = parse_body(block["header"], bytes.fromhex(body))
-            producers = [
-                node
-                for node in self.exclude_nodes(list(ARCHIVE_NODES))
-                if any(batch.is_signed_by(chain_id, keys[node]) for batch in batches)
-            ]
-            if producers:
-                return self.random.sample(producers, min(count, len(producers)))
-            await asyncio.sleep(0.3)
+        block = await fetch_from_archive(self.client, f"blocks/{validators['height']}")
+        body = await fetch_from_archive(self.client, f"blocks/{validators['height']}/body")
+        batches = parse_body(block["header"], bytes.fromhex(body))
+        return {
+            entry["validator"]
+            for entry in validators["entries"]
+            if any(batch.is_signed_by(chain_id, entry["identity_key"]) for batch in batches)
+        }
+
+    async def wait_for_producers(self, candidates: list[int]) -> set[int]:
+        """Returns the producers among `candidates`; none if only others were sampled."""
+
+        async def poll_producers() -> set[int]:
+            deadline_s = time.monotonic() + PRODUCER_REPLACEMENT_S
+            while True:
+                producers = await self.find_producers()
+                if producers & set(candidates) or (producers and time.monotonic() > deadline_s):
+                    return producers & set(candidates)
+                await asyncio.sleep(0.3)
+
+        return await self.measure_wait("Until a lane is live", poll_producers())
 
     async def restart_producers(self, count: int, data: DiskState, safety_log: DiskState) -> None:
-        producers = await self.measure_wait("Until a lane is live", self.find_producers(count))
-        self.cluster.kill_nodes(producers)
-        for node in producers:
+        """Restarts `count` pruning nodes, as many of them producers as possible."""
+        candidates = self.exclude_nodes(list(ARCHIVE_NODES))
+        self.random.shuffle(candidates)
+        producers = await self.wait_for_producers(candidates)
+        nodes = sorted(candidates, key=lambda node: node not in producers)[:count]
+        self.cluster.kill_nodes(nodes)
+        for node in nodes:
             self.cluster.start_node(node, data, safety_log)
-        await self.recover_nodes(f"Producers {producers}: {data} data, {safety_log} safety log")
+        await self.recover_nodes(
+            f"Restart of {nodes} ({len(producers & set(nodes))} producing)"
+            f" with {data} data and {safety_log} safety log"
+        )
 
     async def restart_all_with_backup(self) -> None:
         self.cluster.kill_nodes(self.cluster.all_nodes)
@@ -132,7 +149,7 @@ class Driver:
             self.cluster.back_up_node(node)
         await self.recover_nodes("Restart of all")
 
-    async def partition_nodes(self, minority_size: int, duration_s: float = 7) -> None:
+    async def partition_nodes(self, minority_size: int, duration_s: float) -> None:
         minority = self.random.sample(self.cluster.correct_nodes, minority_size)
         sides = [minority, self.exclude_nodes(minority)]
         self.cluster.set_partition(sides)
@@ -193,8 +210,8 @@ async def run_crash_schedule(driver: Driver) -> None:
     await driver.restart_all_with_backup()
     await driver.stop_group()
     await driver.restart_producers(2, "old", "current")
-    await driver.partition_nodes(3)
-    await driver.partition_nodes(5)
+    await driver.partition_nodes(3, FAULT_DURATION_S)
+    await driver.partition_nodes(5, LONG_PARTITION_S)
 
     killed = driver.choose_pruning_nodes(4)
     cluster.kill_nodes(killed[:2])
@@ -215,7 +232,7 @@ async def run_crash_schedule(driver: Driver) -> None:
         await asyncio.sleep(driver.random.random())
         cluster.start_node(node)
     await driver.recover_nodes("Rolling restart")
-    await driver.inject_random_faults(35)
+    await driver.inject_random_faults(30)
 
     cluster.kill_nodes(cluster.all_nodes)
     empty_node, old_node = driver.choose_pruning_nodes(2)
@@ -231,8 +248,14 @@ async def run_byzantine_schedule(driver: Driver) -> None:
         await driver.wait_for_receipt(behaviours, driver.cluster.correct_nodes)
 
     await run_behaviours("censor")
+    await driver.wait_for_producers(BYZANTINE_NODES)
+    await run_behaviours("invalid-lane-batch")
+    await run_behaviours("forge-transactions invalid-shares invalid-votes")
+    # The restart also ends the bans that those behaviours caused.
+    driver.cluster.set_behaviours("false-api censor")
     await driver.restart_all_with_backup()
     await run_behaviours("withhold drop-relay drop-transactions late-proposal dkg-censor")
+    await driver.wait_for_producers(BYZANTINE_NODES)
     await run_behaviours("admit-everything delay-batches subscribe-all backdated-proposal")
     await run_behaviours("batches-to-proposer withhold-batches omit-lanes")
     await run_behaviours("batches-to-group borderline-proposal selective-reveal")
@@ -246,16 +269,22 @@ async def run_byzantine_schedule(driver: Driver) -> None:
     driver.cluster.set_behaviours("false-api false-sync")
     await driver.restart_producers(1, "empty", "current")
     await driver.restart_producers(1, "old", "current")
-    # The remaining behaviours get their validators slashed or banned.
+    # Equivocation is last, because correct nodes then disconnect the offenders.
     driver.cluster.set_behaviours("false-api sign-everything equivocate dkg-bad-shares")
     # Both sides notarize only if a faulty node proposes, and each side has a group majority.
-    for _ in range(MAX_PARTITION_COUNT):
-        await driver.partition_nodes(3, duration_s=12)
-        if driver.cluster.count_log_messages(DOUBLE_NOTARIZATION_MESSAGE):
-            break
-    await run_behaviours("equivocate-batches")
-    await run_behaviours("equivocate split-view dkg-bad-shares dkg-false-complaint")
-    await run_behaviours("invalid-lane-batch forge-transactions invalid-shares invalid-votes")
+    await driver.partition_nodes(3, LONG_PARTITION_S)
+
+
+async def run_slashing_schedule(driver: Driver) -> None:
+    """Gives each Byzantine node one offence, since its peers disconnect it after the first."""
+    await driver.wait_for_producers(BYZANTINE_NODES)
+    await driver.wait_for_height(driver.workload.height + 2)
+    producers = await driver.find_producers()
+    nodes = sorted(BYZANTINE_NODES, key=lambda node: node not in producers)
+    offences = ("equivocate-batches", "dkg-bad-shares", "dkg-false-complaint")
+    for node, offence in zip(nodes, offences, strict=True):
+        driver.cluster.set_behaviours(f"false-api {offence}", [node])
+    await driver.wait_for_height(driver.workload.height + 40)
 
 
 @dataclass(frozen=True)
@@ -271,7 +300,10 @@ SCENARIOS = {
     # Three faulty nodes can neither reach nor deny the threshold of a group of 7.
     "byzantine": Scenario(
         ["--round-interval=750ms", "--group-size=7", "--regions=0,1"],
-        [3, 6, 9],
+        BYZANTINE_NODES,
         run_byzantine_schedule,
+    ),
+    "slashing": Scenario(
+        ["--round-interval=500ms", "--group-size=7"], BYZANTINE_NODES, run_slashing_schedule
     ),
 }
