@@ -264,3 +264,63 @@ empty or old data directories voted again after 38.1 s (58). Of the eight transa
 9.0 s and **two were lost** in the restart of all nodes, and later proven expired: one had missed one block in 10.9 s, and
 one four blocks in 52.9 s, 36 of them with its entry node stopped. 367 of the 1,400 transfers of the backlog were lost with
 their killed entry nodes, which the guarantees permit. Two exports timed out in a pause.
+
+## Rewrite for protocol version 2
+
+The earlier tools were outside the repository, and knew only format 1. A model that had not written the system wrote
+`audit/` from `docs/`, the OpenAPI document and the responses of a devnet. This time it read no source of the node or
+the SDKs. [audit.md](../docs/audit.md) has the scenarios, the checks and what they omit.
+
+### Method changes
+
+| Decision | Reason | Cost |
+| --- | --- | --- |
+| The audit signs every account transaction, and `bench` adds no load. | A model of the ledger can then execute whole blocks. One comparison of roots checks all receipts, retired IDs, accounts, items and draws, where the earlier audit followed only its own accounts. | About 200 tx/s instead of 3,000 |
+| The model's input is the block bodies, not the receipts. | It decides by itself which inclusions are no-ops. One crash run had 2,041 repeated inclusions, and executing any of them twice would have changed a root. | Validators' entries are not specified, so the client finds its transactions by a constant suffix of the salt. |
+| Three devnets of 10 in turn | Groups of 6 let 3 stopped nodes deny a threshold while a quorum runs. Groups of 7 let the chain advance among 3 Byzantine nodes. | No large group, and no `--wan` |
+| A timeout has its own exit code. | The load average on 32 cores was 50 to 270. The safety checks bound an event by the start or the end of a request, so a delay cannot fail them. | After a timeout, heights above the reference archive's tip are not checked, and that one planted violation goes undetected. |
+
+### Runs
+
+Release builds, on 10 processes of one shared 32-core machine, without injected delay. Each row detected 49 of 49 planted violations.
+
+| Commit | Scenario | Heights | Requests | Executed transactions | Restarts | Snapshots installed | New groups | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `1542ca6` | crash | 115 | 20,569 | 10,362 | 41 | 4 | 7 | 2, of event order |
+| | byzantine | 123 | 25,422 | 15,056 | 13 | 2 | 8 | 8, of event order |
+| `1542ca6` | crash | 179 | 35,213 | 18,813 | 102 | 17 | 11 | 11, of event order |
+| | byzantine | 128 | 31,581 | 18,492 | 13 | 2 | 9 | 2, of event order |
+| `1542ca6` | crash | 204 | 35,706 | 19,942 | 71 | 14 | 12 | 0 |
+| | byzantine | 125 | 26,568 | 15,068 | 13 | 2 | 8 | 0 |
+| `f92c34d` | crash | 176 | 33,748 | 17,673 | 90 | 13 | 11 | 0 |
+| | byzantine | 139 | 32,197 | 18,836 | 13 | 2 | 8 | 0 |
+| | slashing | 76 | 9,223 | 5,940 | 0 | 0 | 4 | 0 |
+| `f92c34d` | crash | 149 | 31,671 | 18,250 | 63 | 3 | 8 | 0 |
+| | byzantine | 113 | 25,882 | 14,446 | 13 | 4 | 5 | 0 |
+| | slashing | 74 | 9,206 | 5,871 | 0 | 0 | 6 | 0 |
+
+The schedules changed between runs, and the last run, of 308 s, has the committed ones. No wait timed out. All three Byzantine
+validators were slashed in each run, and no correct one. In the last three `byzantine` runs, both sides of the partition
+notarized different blocks. In the first run at `f92c34d`, a new receipt came 0.1 to 3.7 s after each repair.
+
+The runs at `1542ca6` required current state to be at most 3 rounds old. The promise then became 15 s for short rounds, and
+the check followed it. The runs at `f92c34d` used 15 s, although that build still promised 3 rounds.
+
+### Findings
+
+- **Draw events were not in execution order**, as `api.md` claimed. In one block, receipt 20 created draw 54 and receipt 24
+  cancelled draw 50, but the cancellation's event came first. The guess that the node derives events from a block's final
+  records, and so loses the `open` of a draw that is cancelled in the same block, was wrong: a workload for that case got both
+  events. The changes that transactions make ascend by draw ID, on every node. The docs and the model now state that
+  order, and the four records with violations pass.
+- **The docs did not define the order in which a block executes.** Segment after segment gave another receipt root. So did
+  six ways to interleave them from the first segment. The indices in receipt proofs showed a round robin that starts at
+  `height mod n`, with the proposer's batch last. `encoding.md` now has that, the body's format, the batch hashes and
+  the producer's signature; `ledger.md` has the order of `draw_root`. Everything else in the model matched at the first attempt.
+- **The first schedules tested less than they seemed to.** The Byzantine nodes counted hundreds of forged messages, but no
+  node logged a ban. Correct nodes had disconnected them after an earlier equivocation, which the diagnosis showed as
+  6 connected neighbours of 9. Equivocation is now last in its scenario, and the other offences have their own devnet.
+- **After a restart of all nodes, no lane is live for about 9.5 s.** That follows from `lanes.md`: 6 s until the terms end, and
+  3 s of notice. The proposers' batches carried this load meanwhile, but they hold only 128 KiB for each block.
+- Still unspecified: the encoding of validators' entries, and how `account_seed` gives keys. The audit uses the four wallet
+  files and creates its other accounts. No route names a lane's producer, so it tries each identity key on a batch's signature.
