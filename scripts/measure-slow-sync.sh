@@ -27,13 +27,7 @@ dervanta testnet prepare --hosts 10.9.0.1 --nodes-per-host 10 --seed slow-sync -
 start_nodes() {
   dervanta testnet start --directory net --host-index 0 --state-directory state --threads 2 "$@" &
 }
-start_nodes --nodes 0-6 -- --snapshot-interval 18 --retained-blocks 18
-node_index=7
-for fault in stall false-chunks false-snapshot; do
-  start_nodes --nodes "$node_index-$node_index" \
-    --node-executable "$(command -v dervanta-byzantine)" -- --sync-fault "$fault"
-  node_index=$((node_index + 1))
-done
+start_nodes --nodes 3-9 -- --snapshot-interval 36 --retained-blocks 36
 
 wait_for_status() {
   until dervanta status --json --endpoint "$1" 2>/dev/null | grep -E "$2" >/dev/null; do sleep 1; done
@@ -41,8 +35,17 @@ wait_for_status() {
 pruning_node=http://10.9.0.1:7019
 wait_for_status "$pruning_node" '"voting": *true'
 dervanta bench --devnet net/devnet.json --rate "${3:-3000}" --duration 1h \
-  --untrusted-nodes 7,8,9 >bench.log 2>&1 &
+  --untrusted-nodes 0,1,2 >bench.log 2>&1 &
 wait_for_status "$pruning_node" '"oldest_height": *[0-9]{2}'
+
+# The faulty nodes replace the archives and start after the pruning, so a snapshot is required.
+node_index=0
+for fault in stall false-chunks false-snapshot; do
+  start_nodes --nodes "$node_index-$node_index" \
+    --node-executable "$(command -v dervanta-byzantine)" -- --sync-fault "$fault"
+  node_index=$((node_index + 1))
+done
+sleep 5
 
 dervanta init --key-directory keys >/dev/null
 SECONDS=0

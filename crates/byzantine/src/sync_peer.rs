@@ -75,8 +75,10 @@ pub fn run_sync_peer(options: &NodeOptions, fault: SyncFault) -> Result<()> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let network = runtime.block_on(Network::start(config, Arc::new(Inbox(sender))))?;
     let mut peer = SyncPeer { fault, network, received_offers: None, served_snapshot: None };
+    let mut round_index = 0;
     loop {
-        validators.iter().for_each(|&validator| peer.send_requests(validator));
+        round_index += 1;
+        validators.iter().for_each(|&validator| peer.send_requests(validator, round_index));
         let deadline = Instant::now() + REQUEST_INTERVAL;
         while let Some(timeout) = deadline.checked_duration_since(Instant::now())
             && let Ok((sender, message)) = receiver.recv_timeout(timeout)
@@ -87,21 +89,23 @@ pub fn run_sync_peer(options: &NodeOptions, fault: SyncFault) -> Result<()> {
 }
 
 impl SyncPeer {
-    fn send_requests(&self, validator: PeerId) {
-        let send_request = |request| {
-            self.send_message(validator, PeerMessage::Sync(SyncMessage::Request(request)))
-        };
-        send_request(SyncRequest::Offers {
+    /// A server answers the oldest of a peer's newest requests, so their order must vary.
+    fn send_requests(&self, validator: PeerId, round_index: usize) {
+        let wrap_request = |request| PeerMessage::Sync(SyncMessage::Request(request));
+        let mut requests = vec![wrap_request(SyncRequest::Offers {
             tip_height: Height(0),
             trusted_height: Height(0),
             pinned_height: None,
-        });
+        })];
         if let Some(offers) = &self.received_offers {
             let height = offers.snapshots[0].height;
-            send_request(SyncRequest::Chunk(ChunkId { height, index: 0 }));
-            let request = Message::BlockRequest(BlockRequest::Part(height, 0));
-            self.send_message(validator, PeerMessage::Consensus(request));
+            requests.push(wrap_request(SyncRequest::Chunk(ChunkId { height, index: 0 })));
+            requests
+                .push(PeerMessage::Consensus(Message::BlockRequest(BlockRequest::Part(height, 0))));
         }
+        let offset = round_index % requests.len();
+        requests.rotate_left(offset);
+        requests.into_iter().for_each(|request| self.send_message(validator, request));
     }
 
     fn handle_message(&mut self, peer: PeerId, message: PeerMessage) {

@@ -138,6 +138,7 @@ pub struct Simulation {
     pub behaviors: Vec<Behavior>,
     /// What the peers hold.
     pub snapshot_height: Height,
+    pub older_snapshot_height: Option<Height>,
     pub oldest_height: Height,
     /// What correct peers estimate for the missing blocks, and what faulty ones claim.
     pub skipped_bytes: Option<u64>,
@@ -189,6 +190,7 @@ impl Simulation {
         Self {
             behaviors,
             snapshot_height: Height(240),
+            older_snapshot_height: None,
             oldest_height: Height(100),
             false_height_distance: 1,
             // With these blocks, the snapshot is cheaper from 64 heights.
@@ -344,18 +346,25 @@ impl Simulation {
                     _ if is_false => self.false_manifest.clone(),
                     _ => self.true_manifest.clone(),
                 };
-                let FinalBlock { block, certificate } = load_block(behavior, height.get_next());
-                let snapshots = vec![Offer {
-                    height,
-                    manifest,
-                    anchor: block.header,
-                    certificate,
-                    anchor_proof: None,
-                    skipped_bytes: match behavior {
-                        Behavior::Correct => self.skipped_bytes,
-                        _ => self.false_skipped_bytes,
-                    },
-                }];
+                let create_offer = |height: Height| {
+                    let FinalBlock { block, certificate } = load_block(behavior, height.get_next());
+                    Offer {
+                        height,
+                        manifest: manifest.clone(),
+                        anchor: block.header,
+                        certificate,
+                        anchor_proof: None,
+                        skipped_bytes: match behavior {
+                            Behavior::Correct => self.skipped_bytes,
+                            _ => self.false_skipped_bytes,
+                        },
+                    }
+                };
+                let snapshots = [height]
+                    .into_iter()
+                    .chain(self.older_snapshot_height)
+                    .map(create_offer)
+                    .collect();
                 SyncMessage::Offers(Offers {
                     oldest_height: self.oldest_height,
                     snapshots,
@@ -365,7 +374,10 @@ impl Simulation {
             }
             Request::Chunk(id @ ChunkId { height, index }) => {
                 let is_true = !is_false && behavior != Behavior::WrongContent;
-                let is_held = is_false || self.has_leases || height == self.snapshot_height;
+                let is_held = is_false
+                    || self.has_leases
+                    || height == self.snapshot_height
+                    || Some(height) == self.older_snapshot_height;
                 SyncMessage::Chunk(id, is_held.then(|| get_chunk(index, is_true)))
             }
             Request::Dealing(_) => SyncMessage::Dealing(None),

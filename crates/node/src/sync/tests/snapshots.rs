@@ -93,6 +93,18 @@ fn restarts_download_when_peers_replace_the_snapshot() {
 }
 
 #[test]
+fn retries_with_the_height_that_has_a_reserved_lease() {
+    let mut simulation = Simulation::new(4, vec![Correct; 2]);
+    (simulation.snapshot_height, simulation.older_snapshot_height) =
+        (Height(360), Some(Height(240)));
+    simulation.run_until(|state| !state.written_indices.is_empty());
+    (simulation.snapshot_height, simulation.older_snapshot_height) =
+        (Height(600), Some(Height(480)));
+    simulation.run_until(|state| state.height > Height(0));
+    assert_eq!(simulation.download_heights, [Height(360), Height(480)]);
+}
+
+#[test]
 fn discards_download_that_blocks_overtake() {
     let mut simulation = Simulation::new(5, vec![Correct; 2]);
     simulation.run_until(|state| !state.written_indices.is_empty());
