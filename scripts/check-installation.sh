@@ -10,7 +10,8 @@ if (($# < 1 || $# > 2)); then
   echo "Usage: $0 ARCHIVE.tar.gz|EXECUTABLE [BASE_PORT]" >&2
   exit 2
 fi
-input_path=$(realpath "$1") base_port=${2:-7690}
+input_path=$(realpath "$1") base_ports=("${@:2}")
+((${#base_ports[@]} > 0)) || base_ports=({7690..7990..20})
 work_directory=$(mktemp -d) devnet_pid=''
 cd "$work_directory"
 
@@ -53,16 +54,25 @@ wait_until() {
   local deadline=$((SECONDS + WAIT_TIMEOUT_SECONDS))
   until "$@"; do
     if ((SECONDS > deadline)) || ! kill -0 "$devnet_pid" 2>/dev/null; then
+      "$@" && return
       exit_with_error "the wait for \`$*\` failed; the devnet printed: $(<devnet.log)"
     fi
     sleep 0.2
   done
 }
 
+# Starts a devnet on the first of base_ports whose ports are free.
 start_devnet() {
-  "${dervanta[@]}" devnet --base-port "$base_port" --round-interval 500ms >devnet.log 2>&1 &
-  devnet_pid=$!
-  wait_until grep -qs '^  Explorer' devnet.log
+  local base_port
+  for base_port in "${base_ports[@]}"; do
+    rm -rf devnet devnet.log
+    "${dervanta[@]}" devnet --base-port "$base_port" --round-interval 500ms >devnet.log 2>&1 &
+    devnet_pid=$!
+    wait_until grep -Eqs '^  Explorer|cannot listen on' devnet.log
+    grep -q 'cannot listen on' devnet.log || return 0
+    wait "$devnet_pid" || devnet_pid=''
+  done
+  exit_with_error "no base port is free; the devnet printed: $(<devnet.log)"
 }
 
 is_draw_settled() {
