@@ -26,7 +26,7 @@ same schedule passes; before it, the node was still behind after 120 s.
 
 ## Wrong guesses
 
-Both were found by the schedule's own evidence, or by its absence.
+These were found by the schedule's own evidence, or by its absence.
 
 - **`partition-liars` with unequal sides.** At 10 nodes the sides had 4 and 3 correct nodes. The larger
   side and the 3 liars were a quorum, so it finalized about 75 blocks in 120 s while the other stayed at
@@ -35,6 +35,11 @@ Both were found by the schedule's own evidence, or by its absence.
   with `--retained-blocks 2`, before snapshot sync existed. Logs are pruned in segments of 32 heights, and
   archive nodes serve every block. The schedules now wait for pruning, hide the archive nodes, and require
   the log line of an installed snapshot.
+- **A logged vote is not a sent vote.** A mass restart showed one node with two prepare votes in a view. The line
+  preceded the record's sync, which runs on another thread, so a kill between them discards a vote that never
+  left. The node now logs after the sync, and still logs a vote that has none.
+- **Four nodes do not suit every schedule.** A producer sends to three roots, so nobody needs a relay, and
+  `delay-batches` never acted. In `liars:false-sync` the liar was the only source left. Those default to 10 nodes.
 
 ## Results
 

@@ -116,9 +116,27 @@ A node no longer delivers as the sole holder, so the preference had no evidence 
   polled for 8 transactions until it is the first to prove one.
 - When lanes stall, all five nodes hold the transaction and retry it. After 40 s of 2 Mbit/s uplinks, forwarding was 70%
   of the nodes' traffic. The nodes' retries therefore need a budget of their own.
-- A busy client has 384 permits for accepted transactions. At 100 chunks a second, most chunks get fewer than five nodes before
-  their first block. The effect on its p99 with liars was not measured, nor was the old SDK compared with the new on one data path.
+- The old SDK was not compared with the new on one data path.
 - In a browser each send would hold a connection to every endpoint, so all but two polls to a node share one request.
+
+## Polls that held every permit
+
+A busy client has 384 permits for accepted transactions, and at first an attempt kept its permit until the receipt. The
+`censors` schedule showed the cost: it passed, but 7% of the transactions expired. The history had the cause. A
+transaction whose first node was the censor got no second node for up to 7 s, and by then correct nodes refused it.
+
+| Client | Expired of about 25,500 | p50 | p99 |
+| --- | --- | --- | --- |
+| Every attempt polls | 1,744; 1,726 | 4.61 s; 4.86 s | Infinite |
+| Above 256 permits in use, an attempt ends after its submission | 0; 40 with another seed | 3.56 s; 3.90 s | 7.19 s; 7.85 s |
+
+Each run had 4 nodes on loopback with one censor, 5 s rounds and one client at 300 tx/s, on 32 cores with a load average of 60 to 200.
+The price is that a busy client always submits five times. A chunk without standby polls can also wait the pending
+timeout for its receipt, although its transaction is in the next block.
+
+The first guess was wrong: that purchases which no producer takes any more use up the entry node's retry budget. A
+simulated test with 10% such entries and three censoring producers had a p99 of 6.28 s, and 6.19 s with a second budget
+for late retries. That change was discarded.
 
 ## Wrong refusals
 

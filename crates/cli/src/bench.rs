@@ -20,6 +20,14 @@ pub fn report_bench(bench: BenchOptions, options: &GlobalOptions) -> Result<()> 
 }
 
 pub fn report_faults(faults: &FaultOptions, options: &GlobalOptions) -> Result<()> {
+    if faults.list {
+        let names = faults.list_schedule_names()?;
+        return if options.json {
+            options.print_result(&serde_json::json!({ "schedules": names }))
+        } else {
+            Ok(writeln!(std::io::stdout(), "{}", names.join("\n"))?)
+        };
+    }
     let print_report = |report: &ScheduleReport| {
         if options.json { Ok(()) } else { Ok(writeln!(std::io::stdout(), "{report}")?) }
     };

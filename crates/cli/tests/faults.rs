@@ -83,6 +83,13 @@ fn fails_and_keeps_directory_after_missed_limit() {
 }
 
 #[test]
+fn lists_schedules_without_running_them() {
+    let (output, directory) = run_faults("--schedule all --list");
+    assert_eq!(parse_report(&output), "healthy");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
 fn rejects_invalid_arguments_before_it_creates_devnet() {
     for (arguments, expected_text) in [
         ("--schedule healthy,unknown-name", "unknown-name"),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::value_parser;
 
-use super::schedules::{Schedule, Setup, format_schedule_help};
+use super::schedules::{Schedule, Setup, format_schedule_help, select_schedules};
 use super::turnover::{apply_turnover_defaults, count_spare_nodes};
 use crate::devnet::command::resolve_byzantine_executable;
 use crate::devnet::{ChainFlags, DevnetOptions, find_free_base_port};
@@ -22,6 +22,9 @@ pub struct FaultOptions {
     /// Schedules to run in turn, separated by commas, or `all`
     #[arg(long, required = true, value_name = "NAME", value_delimiter = ',')]
     pub schedule: Vec<String>,
+    /// Only print the names of the selected schedules, one on each line
+    #[arg(long)]
+    pub list: bool,
     /// Transactions to offer each second
     #[arg(long, default_value_t = 300, value_parser = value_parser!(u32).range(1..=MAX_RATE))]
     pub rate: u32,
@@ -55,6 +58,11 @@ pub struct FaultOptions {
 }
 
 impl FaultOptions {
+    /// Returns the names in `schedule`, with `all` and `liars:all` expanded.
+    pub fn list_schedule_names(&self) -> Result<Vec<String>> {
+        Ok(select_schedules(&self.schedule)?.into_iter().map(|schedule| schedule.name).collect())
+    }
+
     /// Finds errors before the first schedule takes any time.
     pub(super) fn check_values(&self, schedules: &[Schedule]) -> Result<()> {
         let node_count = self.chain.nodes.unwrap_or(MIN_NODE_COUNT);
