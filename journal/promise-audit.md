@@ -298,13 +298,16 @@ Release builds, on 10 processes of one shared 32-core machine, without injected 
 | `f92c34d` | crash | 149 | 31,671 | 18,250 | 63 | 3 | 8 | 0 |
 | | byzantine | 113 | 25,882 | 14,446 | 13 | 4 | 5 | 0 |
 | | slashing | 74 | 9,206 | 5,871 | 0 | 0 | 6 | 0 |
+| `be233b9` | crash | 157 | 32,128 | 18,480 | 67 | 9 | 9 | 0 |
+| | byzantine | 111 | 25,965 | 15,285 | 13 | 1 | 5 | 0 |
+| | slashing | 76 | 9,251 | 5,854 | 0 | 0 | 8 | 0 |
 
-The schedules changed between runs, and the last run, of 308 s, has the committed ones. No wait timed out. All three Byzantine
-validators were slashed in each run, and no correct one. In the last three `byzantine` runs, both sides of the partition
+The schedules changed between runs, and the last two, of about 310 s each, have the committed ones. No wait timed out. All three Byzantine
+validators were slashed wherever they ran, and no correct one. In the last four `byzantine` runs, both sides of the partition
 notarized different blocks. In the first run at `f92c34d`, a new receipt came 0.1 to 3.7 s after each repair.
 
 The runs at `1542ca6` required current state to be at most 3 rounds old. The promise then became 15 s for short rounds, and
-the check followed it. The runs at `f92c34d` used 15 s, although that build still promised 3 rounds.
+the check followed it. The later runs used 15 s, although their builds still promised 3 rounds.
 
 ### Findings
 
