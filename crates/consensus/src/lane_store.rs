@@ -95,9 +95,11 @@ impl LaneStore {
     /// Returns the segments of a proposal whose own batch has `own_batch_bytes`.
     ///
     /// Each term first gets its share. What is left goes batch by batch to the smallest segment.
+    /// A term that has equivocated gets nothing, since members may have no room for another branch.
     pub fn select_segments(&self, own_batch_bytes: u32) -> Vec<LaneSegment> {
         let mut queue = Vec::new();
-        for (index, term) in self.terms.iter().enumerate() {
+        let terms = self.terms.iter().enumerate();
+        for (index, term) in terms.filter(|(_, term)| !self.equivocated_terms.contains(&term.id)) {
             let (share_count, mut offset_bytes) = (self.iter_share(term).count(), 0);
             // The rotation matters only if a share is smaller than one batch.
             let turn = (index as u64 + self.height.0) % self.terms.len() as u64;

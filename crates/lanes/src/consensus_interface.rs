@@ -14,7 +14,8 @@ pub enum LaneEvent {
     ///
     /// The data path may have learned of the batch's term one block before the replica does.
     BatchVerified(LaneBatchId, Arc<LaneBatch>),
-    /// The producer of a term has signed two batches with one sequence number.
+    /// The producer of a term has signed two batches with one sequence number, and the proof is on
+    /// its way to every node.
     Equivocated(TermId),
     /// Replaces the verified entries that the local validator adds to its proposal of a height.
     ProposerBatch(Height, Arc<Batch>),
@@ -33,6 +34,8 @@ pub enum LaneRequest {
         segments: Vec<LaneSegment>,
         /// Peers that probably hold them.
         holders: Vec<ValidatorId>,
+        /// Whether the block is notarized or has a certificate, so that the height may depend on it.
+        is_chosen: bool,
     },
     /// Serves the batches of a prepared block from the safety log.
     RestoreBatches(Vec<Arc<LaneBatch>>),

@@ -85,10 +85,15 @@ impl DataPath {
                     mempool.record_batch(env, &batch.header, entry_ids);
                     LaneEvent::BatchVerified(id, batch)
                 }
-                Report::Equivocated(term) => {
-                    mempool.record_equivocation(term);
-                    LaneEvent::Equivocated(term)
+                Report::Announced(term) => {
+                    mempool.record_activity(env, term);
+                    continue;
                 }
+                Report::BranchEnded(term) => {
+                    mempool.record_equivocation(term);
+                    continue;
+                }
+                Report::Equivocated(term) => LaneEvent::Equivocated(term),
             };
             env.actions.push(Action::Notify(event));
         }
@@ -106,9 +111,9 @@ impl DataPath {
         match request {
             LaneRequest::Submit(entries) => mempool.submit_entries(env, entries),
             LaneRequest::Withdraw(ids) => mempool.withdraw_entries(&ids),
-            LaneRequest::FetchSegments { segments, holders } => {
+            LaneRequest::FetchSegments { segments, holders, is_chosen } => {
                 for segment in segments {
-                    dissemination.fetch_segment(env, segment, &holders);
+                    dissemination.fetch_segment(env, segment, &holders, is_chosen);
                 }
             }
             LaneRequest::RestoreBatches(batches) => dissemination.restore_batches(env, batches),

@@ -21,6 +21,8 @@ pub(crate) struct Environment {
     pub mesh_peers: BTreeSet<ValidatorId>,
     /// The peers through which a node outside the validator set follows the chain.
     pub sources: Vec<ValidatorId>,
+    /// When the host reported `tip`.
+    tip_time: Duration,
     sampler: Sampler,
 }
 
@@ -35,6 +37,7 @@ impl Environment {
             actions: Vec::new(),
             connected_peers: BTreeSet::new(),
             sources: Vec::new(),
+            tip_time: Duration::ZERO,
             sampler: Sampler::new(seed),
         }
     }
@@ -45,7 +48,13 @@ impl Environment {
             self.mesh_peers = tip.topology.list_mesh_peers(tip.local_id);
         }
         self.limits = Limits::new(&tip.parameters);
-        self.tip = tip;
+        (self.tip, self.tip_time) = (tip, self.get_time());
+    }
+
+    /// Returns the time by which the wait for the next block exceeds two slow heights.
+    pub fn get_pause_duration(&self) -> Duration {
+        let height_duration = self.limits.round_interval + 2 * self.limits.delay;
+        self.get_time().saturating_sub(self.tip_time + 2 * height_duration)
     }
 
     pub fn get_time(&self) -> Duration {

@@ -134,12 +134,13 @@ impl Replica {
         let chosen_ids = self.list_chosen_blocks();
         self.round.header_retries.retain(|block_id, _| chosen_ids.contains(block_id));
         if self.round.selection.is_some() {
-            let unchosen_ids = if chosen_ids.is_empty() { &ranking.missing_ids[..] } else { &[] };
-            chosen_ids.iter().chain(unchosen_ids).for_each(|block_id| self.fetch_block(block_id));
+            let is_chosen = !chosen_ids.is_empty();
+            let block_ids = if is_chosen { &chosen_ids } else { &ranking.missing_ids };
+            block_ids.iter().for_each(|block_id| self.fetch_block(block_id, is_chosen));
         }
     }
 
-    fn fetch_block(&mut self, block_id: &BlockId) {
+    fn fetch_block(&mut self, block_id: &BlockId, is_chosen: bool) {
         if self.assemble_block(block_id).is_some() {
             return;
         }
@@ -153,7 +154,7 @@ impl Replica {
             return;
         };
         round.proposer_batches.fetch_batches(env, &pending.header.batches);
-        if std::mem::replace(&mut pending.has_requested_segments, true) {
+        if pending.was_requested_as_chosen.replace(is_chosen) == Some(is_chosen) {
             return;
         }
         let mut segments = pending.header.lanes.clone();
@@ -162,7 +163,7 @@ impl Replica {
         let mut holders: Vec<_> = proposer.into_iter().chain(pending.sender).collect();
         holders.dedup();
         if !segments.is_empty() {
-            env.send_lane_request(LaneRequest::FetchSegments { segments, holders });
+            env.send_lane_request(LaneRequest::FetchSegments { segments, holders, is_chosen });
         }
     }
 

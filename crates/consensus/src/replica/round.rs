@@ -27,14 +27,15 @@ pub(super) struct PendingBlock {
     pub header: Arc<Header>,
     /// The peer that delivered the header.
     pub sender: Option<ValidatorId>,
-    pub has_requested_segments: bool,
+    /// The `is_chosen` of the last request for its segments.
+    pub was_requested_as_chosen: Option<bool>,
     /// The block, once its whole body is verified.
     pub block: Option<Block>,
 }
 
 impl PendingBlock {
     pub fn new(header: Arc<Header>, sender: Option<ValidatorId>) -> Self {
-        Self { header, sender, has_requested_segments: false, block: None }
+        Self { header, sender, was_requested_as_chosen: None, block: None }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dervanta_consensus::{Message, Status};
-use dervanta_types::{Height, ValidatorId};
+use dervanta_types::{Height, LaneSegment, ValidatorId};
 
 use crate::support::*;
 
@@ -22,4 +22,17 @@ fn lagging_node_asks_its_neighbours_before_unsolicited_claimants() {
     let requests = host.poll_messages(Duration::ZERO, is_request);
     assert_eq!(requests.len(), 8);
     assert!(requests.iter().all(|(peer, _)| neighbours.contains(peer)), "{requests:?}");
+}
+
+/// Such a peer has dropped the lane batches of the local height.
+#[test]
+fn node_that_waits_for_a_batch_starts_catch_up_once_a_peer_is_two_heights_ahead() {
+    let local_id = ValidatorId(100);
+    let (mut host, batches) = (Host::new(local_id), create_batches(0, 1, 100));
+    host.deliver_proposal(0, |header| header.lanes.extend(LaneSegment::from_batches(&batches)));
+    let is_request = |message: &Message| matches!(message, Message::BlockRequest(_));
+    assert!(host.poll_messages(ROUND_INTERVAL, is_request).is_empty());
+    let status = Status { height: Height(3), ..Status::default() };
+    host.deliver_message(list_row_peers(local_id)[0], Message::Status(status));
+    assert!(!host.poll_messages(Duration::ZERO, is_request).is_empty());
 }

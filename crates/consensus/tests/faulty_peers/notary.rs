@@ -107,6 +107,22 @@ fn missing_batch_is_fetched_at_once_and_holds_back_worse_ranks_for_three_delays(
 }
 
 #[test]
+fn missing_segment_is_requested_again_as_chosen_once_its_block_is_notarized() {
+    let (mut host, _) = start_member();
+    let block_id = propose_batches(&mut host, 0, &create_batches(0, 4, 100));
+    let mut actions = host.poll_after(Duration::ZERO);
+    let notarization =
+        Notarization { height: Height(1), view: View(0), block_id, signature: BEACON };
+    host.deliver_artifact(Artifact::Notarization(notarization));
+    (0..2).for_each(|_| actions.extend(host.poll_after(Duration::ZERO)));
+    let flags = actions.iter().filter_map(|action| match action {
+        Action::Lane(LaneRequest::FetchSegments { is_chosen, .. }) => Some(*is_chosen),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(flags), [false, true]);
+}
+
+#[test]
 fn further_shares_wait_for_the_previous_one_to_become_a_notarization() {
     let (mut host, batches) = start_member();
     let [first_id, worse_id] = [1, 2].map(|rank| propose_batches(&mut host, rank, &batches));

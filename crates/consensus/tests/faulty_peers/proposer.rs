@@ -75,3 +75,13 @@ fn own_batch_holds_account_transactions_only_while_most_lanes_are_silent() {
         assert_eq!(run_until_proposal(&mut host).batches.len(), expected_batch_count);
     }
 }
+
+/// Members may have no capacity left for a further branch.
+#[test]
+fn proposal_omits_a_term_whose_producer_has_equivocated() {
+    let mut host = Host::new(get_proposer(0));
+    let [equivocated, batches] = [0, 1].map(|lane| create_batches(lane, 2, 100));
+    host.deliver_batches(&[&equivocated[..], &batches].concat());
+    host.deliver_input(Input::Lane(LaneEvent::Equivocated(equivocated[0].header.term)));
+    assert_eq!(run_until_proposal(&mut host).lanes, LaneSegment::from_batches(&batches).as_slice());
+}

@@ -10,7 +10,7 @@ use dervanta_types::{
     TermId, ValidatorId, View,
 };
 
-use super::term_log::Trace;
+use super::term_log::{Link, Trace};
 use super::{Dissemination, Report};
 use crate::environment::Environment;
 use crate::{Action, Content};
@@ -18,9 +18,12 @@ use crate::{Action, Content};
 const MAX_HOLDER_COUNT: usize = 16;
 
 /// A segment of a proposal whose batches are not all stored.
+#[derive(Default)]
 pub(super) struct Fetch {
     holders: Vec<ValidatorId>,
     retry: Retry,
+    /// Whether correct members have signed the block. Other proposals cannot use up its capacity.
+    is_chosen: bool,
 }
 
 impl Dissemination {
@@ -29,12 +32,13 @@ impl Dissemination {
         env: &Environment,
         segment: LaneSegment,
         holders: &[ValidatorId],
+        is_chosen: bool,
     ) {
         if segment.batch_count as usize > MAX_LANE_BATCH_COUNT {
             return;
         }
-        let create_fetch = || Fetch { holders: Vec::new(), retry: Retry::default() };
-        let fetch = self.fetches.entry(segment).or_insert_with(create_fetch);
+        let fetch = self.fetches.entry(segment).or_default();
+        fetch.is_chosen |= is_chosen;
         for &holder in holders.iter().filter(|&&holder| holder != env.tip.local_id) {
             if fetch.holders.len() < MAX_HOLDER_COUNT && !fetch.holders.contains(&holder) {
                 fetch.holders.push(holder);
@@ -49,12 +53,20 @@ impl Dissemination {
         }
     }
 
-    /// Returns whether a proposal is waiting for the batch `id`.
-    pub(super) fn is_fetching(&self, env: &Environment, term: TermId, id: LaneBatchId) -> bool {
-        let log = &self.logs[&term];
-        let is_missing = |segment| matches!(log.trace_segment(segment), Trace::Missing { id: missing, .. } if missing == id);
-        log.can_store_fetched_batch(env)
-            && self.fetches.keys().filter(|segment| segment.term == term).any(is_missing)
+    /// Returns whether a proposal is waiting for the batch `id`, which has `header`.
+    pub(super) fn is_fetching(
+        &self,
+        env: &Environment,
+        id: LaneBatchId,
+        header: &LaneBatchHeader,
+    ) -> bool {
+        let log = &self.logs[&header.term];
+        let mut fetches = self.fetches.iter().filter(|(segment, fetch)| {
+            segment.term == header.term && (fetch.is_chosen || log.can_store_fetched_batch(env))
+        });
+        fetches.any(|(segment, _)| {
+            matches!(log.trace_segment(segment), Trace::Missing(link) if link.id == id && link.permits_header(header))
+        })
     }
 
     /// Has the complete segments verified, and requests what the others lack.
@@ -63,7 +75,8 @@ impl Dissemination {
             let Some(log) = self.logs.get_mut(&segment.term) else { continue };
             match log.trace_segment(&segment) {
                 Trace::Complete(ids) => ids.into_iter().for_each(|id| log.queue_report(id)),
-                Trace::Missing { id, sequence } => {
+                Trace::Invalid => {}
+                Trace::Missing(Link { id, sequence, .. }) => {
                     let interval = env.limits.delay + self.puller.get_delay(env);
                     if fetch.retry.poll_attempt(&mut env.clock, interval).is_some() {
                         self.request_branch(env, &fetch, segment.term, id, sequence);
@@ -129,6 +142,7 @@ impl Dissemination {
         self.end_main_branch(term);
         let Some(log) = self.logs.get_mut(&term).filter(|log| !log.has_evidence) else { return };
         log.has_evidence = true;
+        self.reports.push(Report::Equivocated(term));
         env.actions.push(Action::ReportEvidence(Box::new(Evidence {
             offender: log.term.producer,
             height: term.start_height,
@@ -142,7 +156,7 @@ impl Dissemination {
     pub(super) fn end_main_branch(&mut self, term: TermId) {
         if let Some(log) = self.logs.get_mut(&term).filter(|log| !log.has_equivocated) {
             log.has_equivocated = true;
-            self.reports.push(Report::Equivocated(term));
+            self.reports.push(Report::BranchEnded(term));
             self.fetches.values_mut().for_each(|fetch| fetch.retry = Retry::default());
         }
     }

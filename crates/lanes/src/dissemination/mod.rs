@@ -7,12 +7,13 @@ mod stripes;
 mod subscribers;
 mod term_log;
 mod tree;
+mod upload_budget;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_overlay::{RequestBudget, Retry, UNREGISTERED_ID, is_guest};
+use dervanta_overlay::{Retry, is_guest};
 use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId, TransactionId, ValidatorId};
 
 use self::branches::Fetch;
@@ -22,6 +23,7 @@ use self::stripes::StripeCollector;
 use self::subscribers::Subscribers;
 use self::term_log::TermLog;
 use self::tree::Trees;
+use self::upload_budget::UploadBudget;
 use crate::environment::Environment;
 use crate::{Content, Message, Tip};
 
@@ -31,12 +33,21 @@ const MAX_LOOKAHEAD_COUNT: u32 = 16;
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// Number of neighbours that learn at once of a pulled batch, which their push has missed too.
 const PULL_STATUS_COUNT: usize = 4;
-/// Least that a request costs in the budget of its peer.
-const MIN_REQUEST_BYTES: usize = 2048;
+/// The same for a push from outside the tree, which a faulty producer may give to few nodes.
+const UNEXPECTED_PUSH_STATUS_COUNT: usize = 12;
 
 /// What the rest of the node learns from dissemination.
 pub(crate) enum Report {
-    Verified { id: LaneBatchId, batch: Arc<LaneBatch>, entry_ids: Vec<TransactionId> },
+    Verified {
+        id: LaneBatchId,
+        batch: Arc<LaneBatch>,
+        entry_ids: Vec<TransactionId>,
+    },
+    /// A batch has extended the term's main branch. Its verification may be much later.
+    Announced(TermId),
+    /// The term's batches are not one chain. Other nodes may not know that.
+    BranchEnded(TermId),
+    /// The node has passed on a proof.
     Equivocated(TermId),
 }
 
@@ -54,9 +65,10 @@ pub(crate) struct Dissemination {
     puller: Puller,
     stripes: StripeCollector,
     fetches: BTreeMap<LaneSegment, Fetch>,
-    budget: RequestBudget,
+    budget: UploadBudget,
     status_timer: Retry,
-    has_pulled_batch: bool,
+    /// Number of neighbours that get a status at the next poll.
+    due_status_count: usize,
     reports: Vec<Report>,
 }
 
@@ -70,9 +82,9 @@ impl Dissemination {
             puller: Puller::default(),
             stripes: StripeCollector::default(),
             fetches: BTreeMap::new(),
-            budget: RequestBudget::new(env.limits.delay),
+            budget: UploadBudget::new(env),
             status_timer: Retry::default(),
-            has_pulled_batch: false,
+            due_status_count: 0,
             reports: Vec::new(),
         }
     }
@@ -81,10 +93,11 @@ impl Dissemination {
     pub fn follow_tip(&mut self, env: &Environment) {
         self.logs.retain(|&id, _| env.tip.schedule.get_term(id).is_some());
         self.fetches.clear();
+        self.budget.follow_tip(env);
         self.subscribers.follow_tip(env);
         for &term in env.tip.schedule.get_terms() {
             let log = self.logs.entry(term.id).or_insert_with(|| TermLog::new(term));
-            log.advance_term(term);
+            log.advance_term(env, term);
             if log.conflicts_with_final_tip() {
                 self.end_main_branch(term.id);
             }
@@ -99,9 +112,7 @@ impl Dissemination {
     pub fn remove_peer(&mut self, peer: ValidatorId) {
         self.trees.remove_peer(peer);
         self.subscribers.remove_peer(peer);
-        if is_guest(peer) {
-            self.budget.remove_peer(peer);
-        }
+        self.budget.remove_peer(peer);
     }
 
     /// Spreads a batch of the local producer, which has verified the entries.
@@ -131,6 +142,7 @@ impl Dissemination {
 
     pub fn handle_message(&mut self, env: &mut Environment, peer: ValidatorId, message: Message) {
         match message.content {
+            Content::Push(_) | Content::Response(_) if is_guest(peer) => {}
             Content::Push(batch) => self.handle_batch(env, peer, batch, Delivery::Push),
             Content::Response(batch) => self.handle_batch(env, peer, batch, Delivery::Response),
             Content::Stripe(stripe) => self.relay_stripe(env, peer, stripe),
@@ -145,7 +157,7 @@ impl Dissemination {
                     self.logs.get(&term).into_iter().flat_map(|log| log.iter_branch(tip_id));
                 self.serve_batches(env, peer, branch.take(batch_count as usize).cloned().collect());
             }
-            Content::StatusRequest if self.charge_peer(env, peer, 0) => {
+            Content::StatusRequest if self.budget.charge_peer(env, peer, 0) => {
                 self.send_message(env, &[peer], Content::Status);
             }
             Content::Equivocation(batches) if env.is_neighbour(peer) => {
@@ -179,11 +191,21 @@ impl Dissemination {
         let last_sequence = tip.sequence.min(log.get_announced_count() + MAX_LOOKAHEAD_COUNT - 1);
         let is_other_branch =
             log.get_main_id(tip.sequence).is_some_and(|id| !id.0.starts_with(&tip.id_prefix));
-        if is_other_branch && self.charge_peer(env, peer, 0) {
-            self.send_message(env, &[peer], Content::BatchRequest(tip.term, tip.sequence));
+        // If two consecutive batches are not linked, a peer beyond them has a rival of one.
+        let next_sequence = log.get_announced_count();
+        let rival_sequences = if is_other_branch {
+            Some(tip.sequence..=tip.sequence)
+        } else {
+            (tip.sequence >= next_sequence && log.find_conflicting_predecessor().is_some())
+                .then(|| next_sequence.saturating_sub(1)..=next_sequence)
+        };
+        for sequence in rival_sequences.into_iter().flatten() {
+            if self.budget.charge_peer(env, peer, 0) {
+                self.send_message(env, &[peer], Content::BatchRequest(tip.term, sequence));
+            }
         }
         // The batch is probably on its way into this region too.
-        let extra_delay = if env.is_remote(peer) { env.limits.delay / 2 } else { Duration::ZERO };
+        let extra_delay = if env.is_remote(peer) { env.limits.delay / 3 } else { Duration::ZERO };
         self.add_holder(env, peer, tip.term, last_sequence, extra_delay);
     }
 
@@ -214,18 +236,25 @@ impl Dissemination {
         let Some(producer) = self.logs.get(&term).map(|log| log.term.producer) else { return };
         let is_first = self.accept_batch(env, peer, batch);
         if !is_first {
-            self.puller.record_duplicate(env, (term, sequence));
+            self.puller.record_duplicate(env, (term, sequence), peer, delivery);
+        }
+        let gateways = env.tip.topology.get_regional_gateways(term.lane, env.tip.local_id);
+        let is_from_tree = self.trees.is_parent(term.lane, peer)
+            || (peer == producer && gateways.contains(&env.tip.local_id));
+        match delivery {
+            Delivery::Push if is_first && !is_from_tree => {
+                self.request_statuses(UNEXPECTED_PUSH_STATUS_COUNT)
+            }
+            Delivery::Response if is_first => self.request_statuses(PULL_STATUS_COUNT),
+            _ => {}
         }
         match delivery {
             Delivery::Push if peer != producer => {
                 self.trees.record_push(env, term.lane, peer, is_first)
             }
             Delivery::Push if is_first => self.trees.record_direct_delivery(env, term.lane, peer),
-            Delivery::Response if is_first => {
-                self.has_pulled_batch = true;
-                if env.is_neighbour(peer) {
-                    self.trees.record_pull(env, term.lane, peer);
-                }
+            Delivery::Response if is_first && env.is_neighbour(peer) => {
+                self.trees.record_pull(env, term.lane, peer);
             }
             _ => {}
         }
@@ -240,12 +269,12 @@ impl Dissemination {
     ) -> bool {
         let (header, id) = (batch.header, batch.header.compute_id());
         let log = &self.logs[&header.term];
-        if is_guest(peer) || log.get_batch(&id).is_some() {
+        if log.get_batch(&id).is_some() {
             return false;
         }
         let rival = log.get_main_batch(header.sequence).filter(|_| !log.has_evidence).cloned();
         let is_needed =
-            log.needs_sequence(env, header.sequence) || self.is_fetching(env, header.term, id);
+            log.needs_sequence(env, header.sequence) || self.is_fetching(env, id, &header);
         if !is_needed && rival.is_none() {
             return false;
         }
@@ -291,11 +320,16 @@ impl Dissemination {
     ) {
         let producer = self.logs[&term].term.producer;
         while let Some(batch) = self.logs.get_mut(&term).and_then(|log| log.announce_batch(env)) {
+            self.reports.push(Report::Announced(term));
             let mut subscribers =
                 self.subscribers.route_batch(term.lane, batch.header.get_size_bytes());
             if producer == env.tip.local_id {
                 self.send_to_regions(env, &batch, subscribers);
                 continue;
+            }
+            if sender.is_none() {
+                // The rate limit has delayed it, so the statuses at its arrival did not name it.
+                self.request_statuses(PULL_STATUS_COUNT);
             }
             subscribers.retain(|&peer| peer != producer && Some(peer) != sender);
             self.send_message(env, &subscribers, Content::Push(batch));
@@ -314,29 +348,21 @@ impl Dissemination {
         peer: ValidatorId,
         batches: Vec<Arc<LaneBatch>>,
     ) {
-        // Registered peers outside the mesh also share one budget, since thousands may be faulty.
-        let is_outsider = !is_guest(peer) && !env.mesh_peers.contains(&peer);
         for batch in batches {
-            let size_bytes = batch.header.get_size_bytes() as usize;
-            if !self.charge_peer(env, peer, size_bytes)
-                || (is_outsider && !self.charge_peer(env, UNREGISTERED_ID, size_bytes / 2))
-            {
+            if !self.budget.charge_response(env, peer, &batch.header) {
                 return;
             }
             self.send_message(env, &[peer], Content::Response(batch));
         }
     }
 
-    /// Returns whether `peer` is within its budget, which is the rate of two lanes.
-    fn charge_peer(&mut self, env: &Environment, peer: ValidatorId, size_bytes: usize) -> bool {
-        let cost = env.limits.compute_lane_time(size_bytes.max(MIN_REQUEST_BYTES)) / 2;
-        self.budget.charge_peer(peer, cost, env.get_time())
+    fn request_statuses(&mut self, status_count: usize) {
+        self.due_status_count = self.due_status_count.max(status_count);
     }
 
     fn send_statuses(&mut self, env: &mut Environment) {
         let is_due = self.status_timer.poll_attempt(&mut env.clock, STATUS_INTERVAL).is_some();
-        let has_pulled_batch = std::mem::take(&mut self.has_pulled_batch);
-        let count = if has_pulled_batch { PULL_STATUS_COUNT } else { usize::from(is_due) };
+        let count = std::mem::take(&mut self.due_status_count).max(usize::from(is_due));
         if count > 0 {
             let recipients = env.sample_peers(&env.list_neighbours(), count);
             let content =

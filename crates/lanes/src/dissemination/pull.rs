@@ -3,11 +3,12 @@
 //! One request is outstanding for each batch. Timeouts follow each peer's response time, and all
 //! waits grow while requests produce duplicates, so slowness does not multiply traffic.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use dervanta_types::{TermId, ValidatorId};
 
+use super::Delivery;
 use crate::environment::Environment;
 
 /// A term and a sequence number.
@@ -18,6 +19,10 @@ const DELAY_GROWTH: f64 = 1.2;
 const DELAY_DECAY: f64 = 0.977;
 /// Upper bound on the pull delay and on a peer's estimated response time, in network delays.
 const MAX_DELAY_COUNT: u32 = 8;
+/// The least pull delay is the network delay divided by this.
+const MIN_DELAY_DIVISOR: u32 = 6;
+/// A late push counts for this many network delays.
+const LATE_PUSH_DELAY_COUNT: u32 = 60;
 
 #[derive(Default)]
 struct MissingBatch {
@@ -32,10 +37,12 @@ struct MissingBatch {
 #[derive(Default)]
 pub(super) struct Puller {
     missing_batches: BTreeMap<Position, MissingBatch>,
-    /// Requested batches that have not arrived twice.
-    requested_positions: BTreeSet<Position>,
+    /// The last request for each batch that has not arrived twice.
+    last_requests: BTreeMap<Position, (ValidatorId, Duration)>,
     /// Smoothed response times. A timeout doubles one, so it is also the peer's record.
     response_times: BTreeMap<ValidatorId, Duration>,
+    /// When each neighbour last pushed a batch that the node had already pulled.
+    late_push_times: BTreeMap<ValidatorId, Duration>,
     /// Zero stands for the minimum.
     delay: Duration,
 }
@@ -43,7 +50,7 @@ pub(super) struct Puller {
 impl Puller {
     /// Returns how long a push may trail the first tip that names its batch.
     pub fn get_delay(&self, env: &Environment) -> Duration {
-        self.delay.clamp(env.limits.delay / 6, MAX_DELAY_COUNT * env.limits.delay)
+        self.delay.clamp(env.limits.delay / MIN_DELAY_DIVISOR, MAX_DELAY_COUNT * env.limits.delay)
     }
 
     /// Records that `peer` holds the batch at `position`, and may be asked `extra_delay` later than
@@ -64,29 +71,65 @@ impl Puller {
     pub fn record_arrival(&mut self, env: &Environment, position: Position, peer: ValidatorId) {
         self.delay = self.get_delay(env).mul_f64(DELAY_DECAY);
         let request = self.missing_batches.remove(&position).and_then(|missing| missing.request);
-        if let Some((_, request_time)) = request.filter(|&(asked_peer, _)| asked_peer == peer) {
-            let estimate = estimate_response_time(&self.response_times, env, peer);
-            self.response_times.insert(peer, (estimate + (env.get_time() - request_time)) / 2);
+        if let Some(request) = request {
+            self.measure_response(env, request, peer);
         }
     }
 
-    /// Records a further copy. Only one that a request caused counts, so peers cannot add others.
-    pub fn record_duplicate(&mut self, env: &Environment, position: Position) {
-        if self.requested_positions.remove(&position) {
+    /// Records a further copy from `peer`. At most one counts for each requested batch.
+    pub fn record_duplicate(
+        &mut self,
+        env: &Environment,
+        position: Position,
+        peer: ValidatorId,
+        delivery: Delivery,
+    ) {
+        if let Some(request) = self.last_requests.remove(&position) {
             self.delay = self.get_delay(env).mul_f64(DELAY_GROWTH);
+            if delivery == Delivery::Response {
+                self.measure_response(env, request, peer);
+            } else if env.is_neighbour(peer) {
+                self.late_push_times.insert(peer, env.get_time());
+            }
+        }
+    }
+
+    /// Rises geometrically from the least delay, while at most a quarter of the neighbours have
+    /// pushed late, to the greatest at three quarters.
+    fn compute_confirmed_delay(&self, env: &Environment) -> Duration {
+        let neighbour_count = env.mesh_peers.len().max(env.sources.len()).max(1);
+        let fraction = self.late_push_times.len() as f64 / neighbour_count as f64;
+        let exponent = (2.0 * fraction - 0.5).clamp(0.0, 1.0);
+        let max_factor = f64::from(MIN_DELAY_DIVISOR * MAX_DELAY_COUNT);
+        (env.limits.delay / MIN_DELAY_DIVISOR).mul_f64(max_factor.powf(exponent))
+    }
+
+    fn measure_response(
+        &mut self,
+        env: &Environment,
+        (asked_peer, request_time): (ValidatorId, Duration),
+        peer: ValidatorId,
+    ) {
+        if asked_peer == peer {
+            let estimate = estimate_response_time(&self.response_times, env, peer);
+            self.response_times.insert(peer, (estimate + (env.get_time() - request_time)) / 2);
         }
     }
 
     /// Returns the requests that are due.
     pub fn poll_requests(&mut self, env: &mut Environment) -> Vec<(ValidatorId, Position)> {
         let (delay, now) = (self.get_delay(env), env.get_time());
+        // Faulty peers can cause duplicates at will, so the delay applies only as far as many
+        // neighbours or the holder's own response time confirm it.
+        let confirmed_delay = self.compute_confirmed_delay(env);
+        let limit_delay = |response_time: Duration| delay.min(confirmed_delay.max(response_time));
         let mut requests = Vec::new();
         for (&position, missing) in &mut self.missing_batches {
             missing.holders.retain(|&peer, _| env.is_reachable(peer));
             let mut best = None;
             for (&peer, &start_time) in &missing.holders {
                 let estimate = estimate_response_time(&self.response_times, env, peer);
-                if env.clock.has_reached(start_time + delay) {
+                if env.clock.has_reached(start_time + limit_delay(estimate)) {
                     let request_count = missing.request_counts.get(&peer).copied();
                     best = best.into_iter().chain([(request_count, estimate, peer)]).min();
                 }
@@ -95,7 +138,7 @@ impl Puller {
                 // A peer with a bad record cannot make the node wait for longer than a good one.
                 let estimate = estimate_response_time(&self.response_times, env, peer);
                 let expected_time = best.map_or(estimate, |(_, other, _)| estimate.min(2 * other));
-                let deadline = request_time + 2 * expected_time + delay;
+                let deadline = request_time + 2 * expected_time + limit_delay(expected_time);
                 if env.is_reachable(peer) && !env.clock.has_reached(deadline) {
                     continue;
                 }
@@ -106,7 +149,7 @@ impl Puller {
             if let Some((.., peer)) = best {
                 *missing.request_counts.entry(peer).or_default() += 1;
                 missing.holders.remove(&peer);
-                self.requested_positions.insert(position);
+                self.last_requests.insert(position, (peer, now));
                 requests.push((peer, position));
             }
         }
@@ -116,7 +159,9 @@ impl Puller {
     /// Forgets the positions that fail `is_pending`, and the peers that are not connected.
     pub fn retain_positions(&mut self, env: &Environment, is_pending: impl Fn(&Position) -> bool) {
         self.missing_batches.retain(|position, _| is_pending(position));
-        self.requested_positions.retain(is_pending);
+        self.last_requests.retain(|position, _| is_pending(position));
+        let max_age = LATE_PUSH_DELAY_COUNT * env.limits.delay;
+        self.late_push_times.retain(|_, time| env.get_time() - *time < max_age);
         self.response_times.retain(|&peer, _| env.is_neighbour(peer) || env.is_reachable(peer));
     }
 }

@@ -63,7 +63,7 @@ impl Dissemination {
             self.logs.get(&stripe.term).is_some_and(|log| log.term.producer == peer);
         if !is_from_producer
             || !is_well_formed(&stripe)
-            || !self.charge_peer(env, peer, stripe.data.len())
+            || !self.budget.charge_peer(env, peer, stripe.data.len())
         {
             return;
         }
@@ -93,7 +93,7 @@ impl Dissemination {
             && log.needs_sequence(env, stripe.sequence)
             && stripe.sequence - log.get_announced_count() < MAX_LOOKAHEAD_COUNT
             && is_well_formed(&stripe)
-            && self.charge_peer(env, peer, 0)
+            && self.budget.charge_peer(env, peer, 0)
             && let Some(batch) = self.stripes.add_stripe(env, producer, stripe)
         {
             self.handle_batch(env, producer, Arc::new(batch), Delivery::Push);

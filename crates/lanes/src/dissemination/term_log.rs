@@ -3,19 +3,21 @@
 //! A batch is *stored* once its signature is checked, *announced* once it extends the main branch,
 //! and *reported* once its entries and those of its predecessors are verified.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, Term, TransactionId};
+use dervanta_types::{LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, Term, TransactionId};
 
-use super::Report;
+use super::{MAX_LOOKAHEAD_COUNT, Report};
 use crate::environment::Environment;
 use crate::limits::{ACCEPTED_WINDOW_COUNT, WINDOW_BATCH_COUNT};
 use crate::{Action, Tip};
 
 /// A node announces a lane at up to this multiple of a correct producer's rate.
 const RATE_FACTOR: u32 = 2;
+/// A node announces this many batches in a batch interval, which pulls can keep up with.
+const BATCH_COUNT_FACTOR: u32 = 8;
 
 enum Verification {
     Due,
@@ -36,7 +38,23 @@ pub(super) enum Trace {
     /// The IDs of all batches, ascending.
     Complete(Vec<LaneBatchId>),
     /// The newest batch that is not stored.
-    Missing { id: LaneBatchId, sequence: u32 },
+    Missing(Link),
+    /// A stored batch contradicts the segment.
+    Invalid,
+}
+
+/// What a segment requires of one of its batches.
+pub(super) struct Link {
+    pub id: LaneBatchId,
+    pub sequence: u32,
+    /// The segment's size, less that of the later batches.
+    max_size_bytes: u32,
+}
+
+impl Link {
+    pub fn permits_header(&self, header: &LaneBatchHeader) -> bool {
+        header.sequence == self.sequence && header.get_size_bytes() <= self.max_size_bytes
+    }
 }
 
 pub(super) struct TermLog {
@@ -108,12 +126,15 @@ impl TermLog {
     /// Returns whether the main branch lacks `sequence`, and the window has room for it.
     pub fn needs_sequence(&self, env: &Environment, sequence: u32) -> bool {
         // Batches beyond a gap must not use up the room of those that fill it.
-        let fills_gap =
-            sequence == self.announced.0 && self.main_branch.range(sequence..).next().is_some();
-        let window_count = ACCEPTED_WINDOW_COUNT * if fills_gap { 2 } else { 1 };
+        let fills_gap = self.main_branch.range(sequence..).next().is_some();
+        let window_count = match sequence.checked_sub(self.announced.0) {
+            None => return false,
+            Some(0) if fills_gap => ACCEPTED_WINDOW_COUNT + 2,
+            Some(..MAX_LOOKAHEAD_COUNT) if fills_gap => ACCEPTED_WINDOW_COUNT + 1,
+            Some(_) => ACCEPTED_WINDOW_COUNT,
+        };
         let max_bytes = window_count as usize * env.limits.window_bytes;
         !self.has_equivocated
-            && sequence >= self.announced.0
             && sequence - self.term.final_batch_count < ACCEPTED_WINDOW_COUNT * WINDOW_BATCH_COUNT
             && self.pending_bytes < max_bytes
             && !self.main_branch.contains_key(&sequence)
@@ -146,16 +167,23 @@ impl TermLog {
     }
 
     /// Returns the next batch of the main branch, if it is stored and the lane's rate allows it.
+    ///
+    /// Members expect of a proposal what they have announced. The allowed burst is thus small, so
+    /// that one which only they receive reaches the proposer in time. It grows during a pause, whose
+    /// backlog arrives at once.
     pub fn announce_batch(&mut self, env: &mut Environment) -> Option<Arc<LaneBatch>> {
         let id = self.get_main_id(self.announced.0).filter(|_| !self.has_equivocated)?;
         let batch = self.batches[&id].batch.clone();
+        let burst_duration =
+            env.limits.delay / 2 + env.get_pause_duration().min(env.limits.round_interval);
         if batch.header.previous_id != self.announced.1
-            || !env.clock.has_reached(self.rate_debt.saturating_sub(env.limits.round_interval))
+            || !env.clock.has_reached(self.rate_debt.saturating_sub(burst_duration))
         {
             return None;
         }
         let cost = env.limits.compute_lane_time(batch.header.get_size_bytes() as usize);
-        self.rate_debt = self.rate_debt.max(env.get_time()) + cost / RATE_FACTOR;
+        let cost = (cost / RATE_FACTOR).max(env.limits.batch_interval / BATCH_COUNT_FACTOR);
+        self.rate_debt = self.rate_debt.max(env.get_time()) + cost;
         self.announced = (self.announced.0 + 1, id);
         self.queue_report(id);
         Some(batch)
@@ -163,9 +191,15 @@ impl TermLog {
 
     /// Follows the hashes from the tip of `segment` down to the final batches.
     pub fn trace_segment(&self, segment: &LaneSegment) -> Trace {
-        let (mut ids, mut id) = (Vec::new(), segment.tip_id);
+        let (mut ids, mut id, mut max_size_bytes) =
+            (Vec::new(), segment.tip_id, segment.size_bytes);
         for sequence in (self.term.final_batch_count..segment.get_end_sequence()).rev() {
-            let Some(batch) = self.get_batch(&id) else { return Trace::Missing { id, sequence } };
+            let link = Link { id, sequence, max_size_bytes };
+            let Some(batch) = self.get_batch(&id) else { return Trace::Missing(link) };
+            if !link.permits_header(&batch.header) {
+                return Trace::Invalid;
+            }
+            max_size_bytes -= batch.header.get_size_bytes();
             ids.push(std::mem::replace(&mut id, batch.header.previous_id));
         }
         ids.reverse();
@@ -216,7 +250,10 @@ impl TermLog {
     }
 
     /// Applies a new final position. The newest block's batches stay, for peers that lack them.
-    pub fn advance_term(&mut self, term: Term) {
+    pub fn advance_term(&mut self, env: &Environment, term: Term) {
+        if self.pending_bytes > ACCEPTED_WINDOW_COUNT as usize * env.limits.window_bytes {
+            self.remove_unconnected_batches();
+        }
         let first_retained = std::mem::replace(&mut self.term, term).final_batch_count;
         self.batches.retain(|_, stored| stored.batch.header.sequence >= first_retained);
         self.main_branch = self.main_branch.split_off(&first_retained);
@@ -233,6 +270,15 @@ impl TermLog {
                 stored.verification = Verification::Due;
             }
         }
+    }
+
+    /// Drops the batches that are neither announced nor part of a complete segment.
+    fn remove_unconnected_batches(&mut self) {
+        let unreported_ids = BTreeSet::from_iter(&self.unreported_ids);
+        self.batches.retain(|id, stored| {
+            !matches!(stored.verification, Verification::Due) || unreported_ids.contains(id)
+        });
+        self.main_branch.retain(|_, id| self.batches.contains_key(id));
     }
 
     /// Returns whether a final block holds another batch than the main branch does.

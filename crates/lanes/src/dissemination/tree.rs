@@ -41,6 +41,10 @@ impl Trees {
         Self { feeds: [Feed::DETACHED; LANE_COUNT] }
     }
 
+    pub fn is_parent(&self, lane: u8, peer: ValidatorId) -> bool {
+        self.feeds[usize::from(lane)].parent == Some(peer)
+    }
+
     /// Records that the first copy of a batch came from its producer, whole or in stripes.
     pub fn record_direct_delivery(
         &mut self,
@@ -48,7 +52,7 @@ impl Trees {
         lane: u8,
         producer: ValidatorId,
     ) {
-        if self.feeds[usize::from(lane)].parent == Some(producer) {
+        if self.is_parent(lane, producer) {
             return self.record_push(env, lane, producer, true);
         }
         self.set_feed(env, lane, Feed { miss_count: 0, ..Feed::DETACHED });

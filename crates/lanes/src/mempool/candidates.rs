@@ -150,6 +150,8 @@ impl Candidates {
                 class.published_bytes += size_bytes;
                 return Some((size_bytes, id, entry));
             }
+            // If the other lane fails, a retry must not be ignored as a repeat.
+            self.remove_entry(&id);
         }
     }
 

@@ -59,7 +59,6 @@ impl Coverage {
         if progress.has_equivocated {
             return;
         }
-        progress.last_batch_time = env.get_time();
         progress.last_batch_bytes = header.get_size_bytes() as usize;
         progress.end_offset += u64::from(header.get_size_bytes());
         progress.batches.push_back((header.sequence, progress.end_offset));
@@ -71,6 +70,11 @@ impl Coverage {
                 self.locations.insert(id, earlier);
             }
         }
+    }
+
+    /// Records the arrival of a batch. A lagging node verifies only old ones, perhaps of ended terms.
+    pub fn record_activity(&mut self, env: &Environment, term: TermId) {
+        self.terms.entry(term).or_default().last_batch_time = env.get_time();
     }
 
     pub fn record_equivocation(&mut self, term: TermId) {
@@ -121,10 +125,12 @@ impl Coverage {
         self.locations.shrink_to(8 * self.locations.len());
     }
 
-    /// A faulty producer could otherwise hide an entry behind padding or an equivocation.
+    /// A faulty producer could otherwise hide an entry behind padding or an equivocation, or in a
+    /// term that the next block may not name.
     fn is_reliable(&self, env: &Environment, location: &Location) -> bool {
         let progress = &self.terms[&location.term];
         !progress.has_equivocated
+            && location.term.start_height <= env.tip.height
             && location.end_offset - progress.final_offset <= env.limits.window_bytes as u64
             && env.tip.height.0 < location.height.0 + COVERED_HEIGHT_COUNT
     }

@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use dervanta_overlay::{FIRST_GUEST_ID, is_guest};
+use dervanta_overlay::is_guest;
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Entry, TransactionId, ValidatorId};
 
@@ -17,6 +18,8 @@ pub(super) const MAX_RELAY_COUNT: u8 = 3;
 /// Size at which a message, or a check, takes no further entry.
 const MAX_CHUNK_BYTES: usize = 64 * 1024;
 const MAX_UNCHECKED_BYTES: usize = 1024 * 1024;
+/// The node relays for all validators at the rate of this many lanes, and so it serves all guests.
+const RELAY_LANE_COUNT: u32 = 2;
 
 /// Where an entry goes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,37 +89,77 @@ pub(super) struct Origin {
     pub route: Route,
 }
 
-/// The entries that wait for the host's check. Peers take turns, and all guests share one turn.
+/// Unchecked entries, whose peers take turns.
+#[derive(Default)]
+struct IntakeQueue {
+    entries: FairQueue<ValidatorId, (Origin, (TransactionId, Entry))>,
+    /// When the checked bytes are paid off at the queue's rate.
+    rate_debt: Duration,
+}
+
+/// The entries that wait for the host's check.
 #[derive(Default)]
 pub(super) struct Intake {
-    queue: FairQueue<ValidatorId, (Origin, (TransactionId, Entry))>,
+    /// From validators, for the local producer or proposer. Only this queue has no rate limit.
+    local_queue: IntakeQueue,
+    /// From validators, for other targets.
+    relay_queue: IntakeQueue,
+    guest_queue: IntakeQueue,
     /// The entries of the check in progress, and their origins.
     checked_entries: Arc<Vec<(TransactionId, Entry)>>,
     checked_origins: Vec<Origin>,
 }
 
 impl Intake {
-    pub fn add_entry(&mut self, origin: Origin, id: TransactionId, entry: Entry) {
-        let party = origin.peer.min(FIRST_GUEST_ID);
-        self.queue.push_value(party, 0, get_encoded_size(&entry), (origin, (id, entry)));
-        while self.queue.evict_value(MAX_UNCHECKED_BYTES).is_some() {}
+    pub fn add_entry(
+        &mut self,
+        env: &Environment,
+        origin: Origin,
+        id: TransactionId,
+        entry: Entry,
+    ) {
+        let IntakeQueue { entries, .. } = if is_guest(origin.peer) {
+            &mut self.guest_queue
+        } else if origin.route.target == env.tip.local_id {
+            &mut self.local_queue
+        } else {
+            &mut self.relay_queue
+        };
+        entries.push_value(origin.peer, 0, get_encoded_size(&entry), (origin, (id, entry)));
+        while entries.evict_value(MAX_UNCHECKED_BYTES).is_some() {}
     }
 
     /// Starts a check, unless one is in progress. Under load, checks thus grow and get cheaper.
     pub fn start_check(&mut self, env: &mut Environment) {
-        if !self.checked_origins.is_empty() || self.queue.get_size_bytes() == 0 {
+        if !self.checked_origins.is_empty() {
             return;
         }
-        let (mut entries, mut total_bytes) = (Vec::new(), 0);
-        while total_bytes < MAX_CHUNK_BYTES
-            && let Some((size_bytes, (origin, entry))) = self.queue.pop_value()
-        {
-            total_bytes += size_bytes;
-            self.checked_origins.push(origin);
-            entries.push(entry);
+        let mut entries = Vec::new();
+        for (queue, is_limited) in [
+            (&mut self.local_queue, false),
+            (&mut self.relay_queue, true),
+            (&mut self.guest_queue, true),
+        ] {
+            if !env.clock.has_reached(queue.rate_debt.saturating_sub(env.limits.delay)) {
+                continue;
+            }
+            let mut total_bytes = 0;
+            while total_bytes < MAX_CHUNK_BYTES
+                && let Some((size_bytes, (origin, entry))) = queue.entries.pop_value()
+            {
+                total_bytes += size_bytes;
+                self.checked_origins.push(origin);
+                entries.push(entry);
+            }
+            if is_limited && total_bytes > 0 {
+                let cost = env.limits.compute_lane_time(total_bytes) / RELAY_LANE_COUNT;
+                queue.rate_debt = queue.rate_debt.max(env.get_time()) + cost;
+            }
         }
-        self.checked_entries = Arc::new(entries);
-        env.actions.push(Action::CheckEntries(self.checked_entries.clone()));
+        if !entries.is_empty() {
+            self.checked_entries = Arc::new(entries);
+            env.actions.push(Action::CheckEntries(self.checked_entries.clone()));
+        }
     }
 
     /// Returns the entries of the check that has ended.

@@ -63,7 +63,7 @@ impl Mempool {
     pub fn submit_entries(&mut self, env: &Environment, entries: Vec<(TransactionId, Entry)>) {
         for (id, entry) in entries {
             if entry.get_expiry() > env.tip.height {
-                self.router.hold_entry(env.get_time(), id, entry);
+                self.router.hold_entry(env, id, entry);
             }
         }
     }
@@ -105,6 +105,10 @@ impl Mempool {
         self.router.record_batch(env, header.term, &ids);
     }
 
+    pub fn record_activity(&mut self, env: &Environment, term: TermId) {
+        self.coverage.record_activity(env, term);
+    }
+
     pub fn record_equivocation(&mut self, term: TermId) {
         self.coverage.record_equivocation(term);
     }
@@ -137,12 +141,14 @@ impl Mempool {
         }
         let relay_count = relay_count.min(MAX_RELAY_COUNT).saturating_sub(1);
         let origin = Origin { peer, route: Route { target, relay_count, path_count: 1 } };
-        for entry in entries {
+        // A larger entry would stay at the head of its queue, and would never cost its signer a bond.
+        let max_bytes = env.limits.max_payload_bytes.saturating_sub(LIST_PREFIX_BYTES);
+        for entry in entries.into_iter().filter(|entry| get_encoded_size(entry) <= max_bytes) {
             // Retries peak when the node is slowest, so a repeat costs only a hash and a lookup.
             let id = entry.compute_id(&env.chain_id);
             let is_queued = is_local && self.candidates.contains_entry(&id);
             if !is_queued && !self.coverage.covers_entry(env, &id) {
-                self.intake.add_entry(origin, id, entry);
+                self.intake.add_entry(env, origin, id, entry);
             }
         }
     }
@@ -180,7 +186,7 @@ impl Mempool {
         let proposers = if *height > env.tip.height { proposers.as_slice() } else { &[] };
         for (route, id, entry) in self.router.poll_attempts(env, &self.coverage, proposers) {
             if route.target == local_id {
-                self.intake.add_entry(Origin { peer: local_id, route }, id, entry);
+                self.intake.add_entry(env, Origin { peer: local_id, route }, id, entry);
             } else {
                 self.outbox.add_entry(route, entry);
             }

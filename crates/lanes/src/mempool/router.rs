@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{Entry, MAX_TRANSACTION_BYTES, TermId, TransactionId, ValidatorId};
+use dervanta_types::{Entry, Height, MAX_TRANSACTION_BYTES, TermId, TransactionId, ValidatorId};
 
 use super::attempts::{Attempts, Destinations};
 use super::coverage::Coverage;
@@ -35,6 +35,8 @@ fn queue_entry(queue: &mut FairQueue<u32, TransactionId>, id: TransactionId, ent
 struct HeldEntry {
     entry: Entry,
     hold_time: Duration,
+    /// At most its expiry. Admission, which bounds the held entries, counts one only until then.
+    last_height: Height,
     attempts: Attempts,
     /// Whether a verified batch has held it.
     is_seen: bool,
@@ -57,17 +59,23 @@ pub(super) struct Router {
 }
 
 impl Router {
-    pub fn hold_entry(&mut self, hold_time: Duration, id: TransactionId, entry: Entry) {
-        self.entries.entry(id).or_insert_with(|| {
-            queue_entry(&mut self.new_ids, id, &entry);
-            HeldEntry {
-                entry,
-                hold_time,
-                attempts: Attempts::default(),
-                is_seen: false,
-                deadline: None,
-            }
-        });
+    pub fn hold_entry(&mut self, env: &Environment, id: TransactionId, entry: Entry) {
+        let max_height =
+            env.tip.height.get_next().0 + env.tip.parameters.get_free_expiry_distance();
+        let last_height = entry.get_expiry().min(Height(max_height));
+        self.entries.entry(id).and_modify(|held| held.last_height = last_height).or_insert_with(
+            || {
+                queue_entry(&mut self.new_ids, id, &entry);
+                HeldEntry {
+                    entry,
+                    hold_time: env.get_time(),
+                    last_height,
+                    attempts: Attempts::default(),
+                    is_seen: false,
+                    deadline: None,
+                }
+            },
+        );
     }
 
     pub fn remove_entries(&mut self, ids: &[TransactionId]) {
@@ -79,8 +87,7 @@ impl Router {
     }
 
     pub fn remove_expired_entries(&mut self, env: &Environment) {
-        let expired =
-            self.entries.iter().filter(|(_, held)| held.entry.get_expiry() <= env.tip.height);
+        let expired = self.entries.iter().filter(|(_, held)| held.last_height <= env.tip.height);
         self.remove_entries(&expired.map(|(&id, _)| id).collect::<Vec<_>>());
     }
 

@@ -138,7 +138,11 @@ fn proves_an_equivocation_and_fetches_either_branch() {
             network.connect_nodes(id, holder);
             network.send_request(
                 id,
-                LaneRequest::FetchSegments { segments: vec![segment], holders: vec![holder] },
+                LaneRequest::FetchSegments {
+                    segments: vec![segment],
+                    holders: vec![holder],
+                    is_chosen: false,
+                },
             );
         }
         network.run_for(SECOND / 2);
@@ -194,7 +198,7 @@ fn asks_every_holder_after_a_long_outage() {
     network.inject_message(term.producer, holder, Content::Push(batch));
     network.send_request(
         requester,
-        LaneRequest::FetchSegments { segments, holders: vec![liar, holder] },
+        LaneRequest::FetchSegments { segments, holders: vec![liar, holder], is_chosen: false },
     );
     network.run_for(200 * SECOND);
 

@@ -1,6 +1,9 @@
 //! Runs data paths on a virtual network, with a model in place of consensus.
 
+mod budgets;
 mod dissemination;
+mod faulty_producers;
+mod incidents;
 mod mempool;
 mod network;
 mod node;

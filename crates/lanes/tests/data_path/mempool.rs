@@ -40,6 +40,18 @@ fn routes_around_silent_relays_and_producers() {
 }
 
 #[test]
+fn includes_the_heartbeats_of_a_validator_that_stays_four_heights_behind() {
+    let mut network = Network::start(20);
+    let node = network.list_non_producers()[0];
+    network.nodes.get_mut(&node).unwrap().execution_delay = 4 * ROUND_INTERVAL;
+    for index in 0..16 {
+        let id = network.submit_entry(node, FIRST_VALIDATOR_SENDER, 80);
+        network.run_for(2 * ROUND_INTERVAL);
+        assert!(network.latencies.contains_key(&id), "heartbeat {index}");
+    }
+}
+
+#[test]
 fn carries_the_whole_load_of_one_entry_node() {
     let mut network = Network::start(40);
     let mut ids = Vec::new();

@@ -42,13 +42,15 @@ pub struct Network {
     pub is_paused: bool,
     /// Added to the delay of each pushed batch.
     pub push_delay: Duration,
+    /// Added to the delay of every message but those that forward entries.
+    pub batch_delay: Duration,
     /// Number of bytes and of entries in final blocks, duplicates included.
     pub final_bytes: usize,
     pub final_entry_count: usize,
     /// For each final entry, the time from its submission to the block's seal.
     pub latencies: HashMap<TransactionId, Duration>,
     submit_times: HashMap<TransactionId, Duration>,
-    parameters: Parameters,
+    pub parameters: Parameters,
     sampler: Sampler,
     events: BTreeMap<(Duration, u64), Event>,
     event_count: u64,
@@ -69,6 +71,7 @@ impl Network {
             hedge_count: 0,
             is_paused: false,
             push_delay: Duration::ZERO,
+            batch_delay: Duration::ZERO,
             final_bytes: 0,
             final_entry_count: 0,
             latencies: HashMap::new(),
@@ -138,6 +141,12 @@ impl Network {
         }
     }
 
+    /// Returns the validators that have no term.
+    pub fn list_non_producers(&self) -> Vec<ValidatorId> {
+        let ids = self.topology.get_members().iter().map(|&(id, _)| id);
+        ids.filter(|&id| self.schedule.get_terms().iter().all(|term| term.producer != id)).collect()
+    }
+
     pub fn send_request(&mut self, id: ValidatorId, request: LaneRequest) {
         self.schedule_event(self.time, Event::Input(id, Input::Request(request)));
     }
@@ -150,6 +159,12 @@ impl Network {
         content: Content,
     ) {
         let input = Input::Message(sender, Message { tips: Vec::new(), content });
+        self.schedule_event(self.time, Event::Input(recipient, input));
+    }
+
+    /// Delivers a status with `tips` to `recipient` as if `sender` had sent it.
+    pub fn inject_tips(&mut self, sender: ValidatorId, recipient: ValidatorId, tips: Vec<Tip>) {
+        let input = Input::Message(sender, Message { tips, content: Content::Status });
         self.schedule_event(self.time, Event::Input(recipient, input));
     }
 
@@ -259,7 +274,10 @@ impl Network {
                 tip: Box::new(self.create_tip(id)),
                 included_ids: included_ids.clone(),
             };
-            self.schedule_event(self.time, Event::Input(id, input));
+            self.schedule_event(
+                self.time + self.nodes[&id].execution_delay,
+                Event::Input(id, input),
+            );
         }
     }
 
@@ -329,9 +347,11 @@ impl Network {
         }
         *uplink = self.time.max(*uplink)
             + Duration::from_micros(8 * size_bytes as u64) / self.uplink_mbit_per_second;
+        let send_time = *uplink;
+        self.nodes.get_mut(&sender).unwrap().sent_bytes += size_bytes;
         // The regions lie on a circle: 10 ms within one, and up to 138 ms between two.
         let distance = (sender.0 % 8).abs_diff(recipient.0 % 8);
-        let mut arrival_time = *uplink + SECOND / 1000 * (10 + 32 * distance.min(8 - distance));
+        let mut arrival_time = send_time + SECOND / 1000 * (10 + 32 * distance.min(8 - distance));
         if matches!(message.content, Content::Push(_)) {
             arrival_time += self.push_delay;
         }
@@ -339,6 +359,7 @@ impl Network {
             self.forwarded_bytes += size_bytes;
         } else {
             self.nodes.get_mut(&recipient).unwrap().received_bytes += size_bytes;
+            arrival_time += self.batch_delay;
         }
         self.schedule_event(
             arrival_time,

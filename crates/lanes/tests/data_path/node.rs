@@ -35,7 +35,7 @@ impl LaneKeys for PlainKeys {
 
 /// Returns an entry of about `size_bytes`. The data path does not look at its operation.
 pub fn create_entry(sender: u32, salt: usize, size_bytes: usize) -> Entry {
-    let padding = format!("{salt:0width$}", width = size_bytes - 70);
+    let padding = format!("{salt:010}") + &"0".repeat(size_bytes - 80);
     if sender < FIRST_VALIDATOR_SENDER {
         let operation = Operation::MintItem { name: padding };
         let body = TransactionBody::new(
@@ -61,9 +61,11 @@ pub fn create_forged_entry() -> Entry {
     Entry::Account(Transaction::new(transaction.body, FORGED_SIGNATURE))
 }
 
+/// This sender has spent its balance since its entries were admitted.
+pub const INSOLVENT_SENDER: u32 = 999_999;
 /// This sender can pay for one entry.
 pub const POOR_SENDER: u32 = 1_000_000;
-/// From this one on, each million senders form a further class.
+/// From this one on, each million senders form a further class, which is served in order of sender.
 pub const FIRST_VALIDATOR_SENDER: u32 = 2_000_000;
 
 /// Entries of the senders from this one need a verification, in order of sender. Only the first
@@ -78,11 +80,14 @@ pub fn check_entry(entry: &Entry) -> EntryVerdict {
         Entry::Account(transaction) => transaction.body.sender.0,
         Entry::Validator(transaction) => transaction.body.validator.0,
     };
+    if index == INSOLVENT_SENDER {
+        return EntryVerdict::Unusable;
+    }
     let class = (index / 1_000_000).saturating_sub(1) as u8;
     let payer = Payer { class, index, group_id: None };
     let allowance = if index >= POOR_SENDER { 1 } else { u64::MAX };
     let needs_verification = index >= FIRST_COSTLY_SENDER;
-    let priority = if needs_verification { index.into() } else { 0 };
+    let priority = if class > 0 { index.into() } else { 0 };
     EntryVerdict::Valid(Admission { payer, cost: 1, allowance, priority, needs_verification })
 }
 
@@ -105,13 +110,33 @@ pub fn sign_batch(
     Arc::new(LaneBatch { header, signature, payload })
 }
 
+/// Returns the first `batch_count` batches of `term`, each with one entry of `sender`.
+pub fn sign_chain(
+    term: &Term,
+    sender: u32,
+    batch_count: u32,
+    entry_bytes: usize,
+) -> Vec<Arc<LaneBatch>> {
+    let mut previous_id = LaneBatchId::ZERO;
+    let sign_next = |sequence| {
+        let entries = vec![create_entry(sender, sequence as usize, entry_bytes)];
+        let batch = sign_batch(term, sequence, previous_id, entries);
+        previous_id = batch.header.compute_id();
+        batch
+    };
+    (0..batch_count).map(sign_next).collect()
+}
+
 pub struct Node {
     pub data_path: DataPath,
     /// Whether the node keeps its connections and sends nothing.
     pub is_silent: bool,
+    /// Time by which the node learns late of each final block.
+    pub execution_delay: Duration,
     pub deadline: Option<Duration>,
     pub uplink_free_time: Duration,
     pub received_bytes: usize,
+    pub sent_bytes: usize,
     pub checked_entry_count: usize,
     /// Each verified batch, with the time of its report.
     pub batches: BTreeMap<LaneBatchId, (Duration, Arc<LaneBatch>)>,
@@ -128,9 +153,11 @@ impl Node {
         Self {
             data_path: DataPath::new(CHAIN_ID, tip, seed),
             is_silent: false,
+            execution_delay: Duration::ZERO,
             deadline: None,
             uplink_free_time: Duration::ZERO,
             received_bytes: 0,
+            sent_bytes: 0,
             checked_entry_count: 0,
             batches: BTreeMap::new(),
             equivocated_terms: BTreeSet::new(),

@@ -64,6 +64,16 @@ fn space_price_rises_above_three_quarters_and_falls_back_to_the_base() {
 }
 
 #[test]
+fn duplicates_that_fill_a_block_do_not_raise_the_price() {
+    let mut fixture = create_fixture();
+    let transfer = build_next_transaction(&fixture, 5, build_transfer(5, 0));
+    let balance = fixture.get_balance(FEE_RECIPIENT);
+    fixture.execute_block(&vec![transfer; 2 * FULL_LENGTH as usize]);
+    assert_eq!(fixture.get_balance(FEE_RECIPIENT) - balance, FEE);
+    assert_eq!(fixture.ledger.get_summary().congestion, 0);
+}
+
+#[test]
 fn full_blocks_that_offer_less_than_the_price_lower_it_like_empty_ones() {
     let mut fixture = create_fixture();
     raise_space_price(&mut fixture, 4);
