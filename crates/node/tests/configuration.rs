@@ -48,6 +48,8 @@ fn example_has_every_option_with_its_default() {
         seeds: Vec::new(),
         threads: None,
         index_retention: None,
+        snapshot_interval: None,
+        retained_blocks: None,
         checkpoint: None,
         checkpoint_file: None,
         checkpoint_urls: Vec::new(),
