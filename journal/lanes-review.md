@@ -11,7 +11,7 @@ The assumption was that 30% of the validators collude, and that guests and accou
 4. For each rule that suppresses a retry: ask whether the next block really must hold the entry.
 5. Write a test for each suspected fault, and see it fail before the fix.
 
-All figures are simulated, on the virtual network of `crates/lanes/tests`: eight regions, 100 Mbit/s uplinks, one seed, no TCP and
+All figures are simulated. Unless stated, they are from the virtual network of `crates/lanes/tests`: eight regions, 100 Mbit/s uplinks, one seed, no TCP and
 no CPU time. No real network was run.
 
 ## Faults
@@ -47,7 +47,8 @@ has the longest time until 96% of the correct nodes hold one. Nothing here is sl
 | 100 small batches, while the others hold 5 MiB that follow them | Over 10 s | 1.11 s |
 | One batch, after 30% have advertised false tips and sent duplicates | Over 10 s | 1.49 s |
 
-The last row has almost no margin, and the attacks were not combined.
+The last row has almost no margin, and the attacks were not combined. The tests first required every node instead of 96%. An early
+version of the fixes took 1.6 to 2.2 s by that measure, which was not repeated.
 
 A node now announces a burst no faster than pulls spread it, and tells 12 neighbours of a push from outside its tree. The last
 row came from the pull delay, which any neighbour or guest could raise to 4 s with duplicates.
@@ -62,6 +63,25 @@ row came from the pull delay, which any neighbour or guest could raise to 4 s wi
 
 The first guess was that congestion always shows in response times. Pushes can be slow while responses are fast, and one node
 cannot tell that from a faulty parent. Only the number of distinct late peers differs.
+
+### Cost of the fixes
+
+The small burst slowed the recovery from a partition of 35 s at 30 validators: the backlog took 8.7 s, and its test failed. The
+allowed burst therefore grows during a pause.
+
+From `dervanta-simulate study`, with 100 validators and one seed. The studies of receipts have 20 heights of 500 ms rounds.
+
+| | Before | After |
+| --- | --- | --- |
+| Receipt p99, healthy | 1.62 s | 1.60 s |
+| 30% crashed | 2.77 s | 2.93 s |
+| 30% `censor` | 3.77 s | 3.66 s |
+| 30% `withhold-batches` | 1.98 s | 2.08 s |
+| Drain time of `Pause` | 2.99 s | 2.95 s |
+| Drain time of `LongPause` | 22.9 s | **27.9 s**, one block more; the cause was not found |
+| p99 of new transactions in `LongPause` | 16.6 s | 12.6 s |
+
+The ignored test with 10,000 validators did not finish within 15 minutes on a loaded machine, so the changes are untested at that size.
 
 ## Two penalties that were not built
 
