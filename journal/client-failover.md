@@ -1,5 +1,7 @@
 # What a client believes, and when it changes node
 
+The rules for sending have since changed; see [resending.md](resending.md).
+
 ## Problem
 
 Up to 30% of nodes lie, stall or are dead. Receipts, expiries and records have proofs, but three answers do

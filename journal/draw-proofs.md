@@ -1,5 +1,7 @@
 # Draw proofs
 
+This is format 1. Its root of trust let retired groups forge proofs; see [roots-of-trust.md](roots-of-trust.md).
+
 A winner must be able to show the result to somebody who has no node, years later. Online verification relied
 on two things that such a reader lacks: nodes that serve key updates, and a clock by which the keys are recent.
 

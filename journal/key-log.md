@@ -1,5 +1,7 @@
 # Following group keys
 
+This is the design of protocol version 1. Key paths replaced its key updates; see [roots-of-trust.md](roots-of-trust.md).
+
 ## Problem
 
 Every group retires within its lifetime. A client that holds only the chain ID, and a node that holds

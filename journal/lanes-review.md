@@ -1,6 +1,6 @@
 # Review of the lanes
 
-The reviewer wrote none of the code under review: `crates/lanes`, the replica's use of it, `crates/transfer` and `node/src/lanes`.
+A model that had written none of this code reviewed `crates/lanes`, the replica's use of it, `crates/transfer` and `node/src/lanes`.
 The assumption was that 30% of the validators collude, and that guests and accounts cost nothing.
 
 ## Method

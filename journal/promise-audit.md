@@ -9,7 +9,7 @@ lists the promises.
 ## Method
 
 A model that had not written the system wrote a client in Python, outside this repository. It uses PyNaCl
-for Ed25519 and arkworks for BLS, and no code of the project. Where the docs were insufficient, its author
+for Ed25519 and arkworks for BLS, and no code of the project. Where the docs were insufficient, the model
 read the type definitions, the Merkle path check and the sampler, so those encodings are implemented
 independently but not derived independently.
 
@@ -80,7 +80,7 @@ No promise was violated. The docs had these gaps:
 | After a loss of data, a node's status height goes back: 9 times in run 2. | Stated as a limit |
 | In run 2 a block became final as the 50/50 partition began. Proofs at its height got 503 `unavailable`, because it had no state certificate. | Stated as a limit |
 
-Two rehearsals failed through the auditor's wrong guesses:
+Two rehearsals failed through the model's wrong guesses:
 
 - With groups of 6 among 10 nodes, killing 3 paused the chain until the test ended. The selected group held
   all three, and its threshold is 4. The 30% bound gives progress only with large groups.
@@ -251,14 +251,14 @@ empty or old data directories voted again after 29.2 s (138). Of the eight trans
 backlog, five had receipts in 5.4 to 9.3 s and **three were lost** in the restart of all nodes: two had missed one block in
 12 s, and one had missed three in 53.7 s, which include the next pause.
 
-After the [fix of block repair](block-repair.md), the author of that fix ran the unchanged audit once at `741a943`: **no
+After the [fix of block repair](block-repair.md), the model that wrote that fix ran the unchanged audit once at `741a943`: **no
 violation**, and all 48 planted ones were detected. A new receipt came 11.3 s after the restart of 34, 13.8 s after the
 group member continued, 17.9 s after the restart of all, and 6.0 and 6.4 s after the two heals, at load averages of 22 to 33;
 nodes with empty or old data directories voted again after 23.8 s (62). Of the eight transactions sent once, five had
 receipts in 5.8 to 10.9 s, one after 53.3 s, which include the next pause, and **two were lost** in the restart of all nodes.
 The audit damages no block, so it does not exercise the repair.
 
-An auditor who did not write the fix ran it again on the same executables: **no violation**, and all 48 planted ones were
+A model that did not write the fix ran it again on the same executables: **no violation**, and all 48 planted ones were
 detected. The five times to a new receipt were 9.2, 7.9, 18.7, 5.6 and 6.3 s, at load averages of 19 to 67, and nodes with
 empty or old data directories voted again after 38.1 s (58). Of the eight transactions sent once, six had receipts in 5.5 to
 9.0 s and **two were lost** in the restart of all nodes, and later proven expired: one had missed one block in 10.9 s, and
@@ -315,7 +315,8 @@ the check followed it. The later runs used 15 s, although their builds still pro
   cancelled draw 50, but the cancellation's event came first. The guess that the node derives events from a block's final
   records, and so loses the `open` of a draw that is cancelled in the same block, was wrong: a workload for that case got both
   events. The changes that transactions make ascend by draw ID, on every node. The docs and the model now state that
-  order, and the four records with violations pass.
+  order, and the four records with violations pass. Release `5491069` did report execution order, so this is a change of
+  behaviour in version 2, and the changelog lists it.
 - **The docs did not define the order in which a block executes.** Segment after segment gave another receipt root. So did
   six ways to interleave them from the first segment. The indices in receipt proofs showed a round robin that starts at
   `height mod n`, with the proposer's batch last. `encoding.md` now has that, the body's format, the batch hashes and

@@ -1,5 +1,7 @@
 # Racing proposals
 
+This is the design of protocol version 1. Lanes replaced its streams; see [lane-proposals.md](lane-proposals.md).
+
 ## Problem
 
 A group member signs the best eligible proposal that it holds, and signs again if a better one arrives before a notarization. When rank 0 is late, a view can thus have two notarizations. Each validator prepares only one block in a view, so the votes may split and the view may time out. Large blocks and slow gossip widen that window. The target is that 99% of heights with honest proposers are final in view 0.

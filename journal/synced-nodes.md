@@ -1,5 +1,7 @@
 # When a node's state is current
 
+The limit on the age of the newest block is now at least 15 s; see [short-round-defaults.md](short-round-defaults.md).
+
 ## Problem
 
 A node that has just restarted, or is cut off, holds a final but old state. It must not serve that as the current one, and it cannot ask anybody whom it trusts.

@@ -1,6 +1,6 @@
 # Review of protocol version 2
 
-The reviewer wrote none of the code under review. The assumptions were that 30% of the validators collude, and that every key
+A model that had written none of the code reviewed it. The assumptions were that 30% of the validators collude, and that every key
 whose bond has unlocked is public.
 
 ## Method
@@ -105,11 +105,13 @@ clocks of real processes; [node-clock.md](node-clock.md) has one manual run.
 | `three_crashed_ranks_cost_one_network_delay` | One crashed rank cost under half a delay; three may cost one and a half | **Weaker by design:** no stream reveals a crashed rank during the round. |
 | `closes_one_draw_of_the_maximum_purchase_count_in_each_block` | Deleted | Restored |
 | `settles_4_200_draws_…` | 45,000 to 4,200 draws | Its size limit had lost most of its margin, so it now also bounds the draws of each block. |
-| `node_receives_a_body_about_once` | The expected block is 100 KB larger | As strict: lane batches have headers, and the ratio is unchanged. |
+| `node_receives_a_body_about_once` | The expected block is 100 KB larger | The ratio is unchanged, but blocks may hold 9% more overhead. Batch headers explain about 30 KB. |
 | `every_operation_and_status_matches_the_document` | Three 410 statuses are exempt | Other tests check all three, though not against the document. |
 | `becomes_stale_by_either_clock` | A block 900 ms ahead instead of an hour | As strict: an hour now fails the check of the local clock first. |
-| `finalizes_every_transaction_and_bans_only_the_faulty_validator` | One devnet for each list of behaviours | As strict |
+| `finalizes_every_transaction_and_bans_only_the_faulty_validator` | One devnet for each list of behaviours | The same assertions. No node changes from one list to another any more. |
 | `bounds_memory_of_snapshots`; the replay cases of `rejects_inconsistent_records` | Deleted | Only authenticated bytes are decoded now, which new tests check. |
 | `snapshot_matches_its_specification`, `replay_set_hash_matches_its_specification` | Deleted with their formats | **Not replaced.** No test fixes the bytes of the new formats, so a release needs a fixture of version 2. |
+
+Commit `be233b9` restored the 5,000 seeds, the 5,000 views without a baseline, and the p99 of 7 s.
 
 The other deleted tests were renamed, or covered code that version 2 removed. The TypeScript tests were compared by name only.
