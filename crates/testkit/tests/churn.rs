@@ -28,7 +28,9 @@ fn run_simulation(config: ChurnConfig) -> ChurnReport {
 }
 
 fn run_attacks(attacks: Vec<Attack>) -> ChurnReport {
-    run_simulation(ChurnConfig { faulty_percent: 30, attacks, ..create_config() })
+    let report = run_simulation(ChurnConfig { faulty_percent: 30, attacks, ..create_config() });
+    assert!(report.started_dkg_count > (2 * GROUP_COUNT).into(), "{report}");
+    report
 }
 
 #[test]

@@ -14,6 +14,7 @@ const TRANSFER = { type: 'transfer', recipient: 2, amount: 5n } as const;
 const TRANSACTION = new Signer(1, new Uint8Array(32)).signOperation(CHAIN_ID, 50, TRANSFER);
 
 type Fault =
+  | 'none'
   | 'silent'
   | 'lagging'
   | 'overloaded'
@@ -150,6 +151,9 @@ test('limits the redundant attempts of one send and of a client', async () => {
   const many = simulateNetwork(Array<Fault>(12).fill('silent'));
   await many.sendUntilTimeout(2000, 150);
   expect(many.submissions.length).toBe(150 + 512);
+  const accepted = simulateNetwork(['none', ...Array<Fault>(11).fill('silent')]);
+  await accepted.sendUntilTimeout(2000, 150);
+  expect(accepted.submissions.length).toBe(150 + 384);
 });
 
 test('holds three connections to a node for any number of polls', async () => {

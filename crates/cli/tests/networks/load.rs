@@ -4,6 +4,7 @@ use std::fs;
 
 use dervanta_crypto::Hash;
 use dervanta_testkit::devnet::find_free_base_port;
+use dervanta_testkit::history::OutcomeKind;
 use dervanta_testkit::testnet::{LoadRecord, LoadStep};
 use dervanta_types::clock::get_unix_time_ms;
 use serde_json::Value;
@@ -11,15 +12,15 @@ use serde_json::Value;
 use crate::support::{Workspace, wait_until};
 
 const REPORT_COMMAND: &str = "testnet report --directory net --output-directory report records";
+/// The load buys until 500 ms before a close, and nodes admit purchases until 300 ms after it.
+const REFUSAL_DELAY_MS: u32 = 800;
 
-/// Prepares one host with four nodes, and a plan with one phase of `duration`. The network delay
-/// lets a loaded machine admit a purchase up to 6 s after its close time.
+/// Prepares one host with four nodes, and a plan with one phase of `duration`.
 fn prepare_workspace(duration: &str) -> Workspace {
     let workspace = Workspace::new();
     workspace.run_command(&format!(
         "testnet prepare --hosts 127.0.0.8 --nodes-per-host 4 --accounts 200 --items 200 \
-         --group-count 2 --round-interval 500ms --network-delay 2s --seed load --directory net \
-         --base-port {}",
+         --group-count 2 --round-interval 500ms --seed load --directory net --base-port {}",
         find_free_base_port(4).unwrap()
     ));
     let plan = format!(r#"phases = [{{ name = "healthy", duration = "{duration}" }}]"#);
@@ -38,6 +39,18 @@ fn format_load_command(index: u32, start_time: u64) -> String {
 fn read_record(workspace: &Workspace, index: u32) -> Option<LoadRecord> {
     let bytes = fs::read(workspace.get_path(&format!("records/load-{index}.bin"))).ok()?;
     Some(LoadRecord::decode_record(&bytes).unwrap())
+}
+
+/// Counts the refusals at times when a nearby receipt also took [`REFUSAL_DELAY_MS`].
+fn count_delayed_refusals(record: &LoadRecord) -> u64 {
+    let is_slow_at = |time_ms: u64| {
+        record.transactions.iter().any(|other| {
+            other.scheduled_ms.abs_diff(time_ms) <= 100
+                && other.receipt.is_some_and(|receipt| receipt.latency_ms >= REFUSAL_DELAY_MS)
+        })
+    };
+    let refusals = record.transactions.iter().filter(|sent| sent.outcome == OutcomeKind::Refused);
+    refusals.filter(|sent| is_slow_at(sent.scheduled_ms)).count() as u64
 }
 
 fn read_report(workspace: &Workspace) -> Value {
@@ -63,10 +76,12 @@ fn merges_two_shards_and_detects_planted_conflict() {
     let report = workspace.run_command(REPORT_COMMAND);
     let get_count = |value: &Value, name: &str| value[name].as_u64().unwrap();
     let (phase, offered) =
-        (&report["phases"][0], summaries.iter().map(|s| get_count(s, "offered")).sum());
+        (&report["phases"][0], summaries.iter().map(|s| get_count(s, "offered")).sum::<u64>());
     assert_eq!((get_count(phase, "offered"), get_count(&report, "violations")), (offered, 0));
-    assert_eq!(get_count(phase, "applied") + get_count(phase, "failed"), offered, "{phase}");
-    assert!(get_count(phase, "applied") * 10 > offered * 9 && offered <= 1010, "{phase}");
+    let records = [0, 1].map(|index| read_record(&workspace, index).unwrap());
+    let expected_count = offered - records.iter().map(count_delayed_refusals).sum::<u64>();
+    assert_eq!(get_count(phase, "applied") + get_count(phase, "failed"), expected_count, "{phase}");
+    assert!(get_count(phase, "applied") * 10 > expected_count * 9 && offered <= 1010, "{phase}");
     assert_eq!(report["gaps"][0], "hosts without a record: 0");
 
     let mut record = read_record(&workspace, 1).unwrap();

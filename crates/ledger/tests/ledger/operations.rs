@@ -143,7 +143,7 @@ fn transfer_escrow_and_cancellation_clear_listing() {
 #[test]
 fn ids_far_beyond_the_tables_are_unknown_to_reads_and_operations() {
     let mut fixture = Fixture::new();
-    for index in (11..=53).map(|bit_count| u64::MAX >> (64 - bit_count)) {
+    for index in (11..=64).map(|bit_count| u64::MAX >> (64 - bit_count)) {
         let (account, item, draw) = (AccountId(index as u32), ItemId(index), DrawId(index));
         let (ledger, price) = (&fixture.ledger, Amount(1));
         assert_eq!((ledger.get_account(account), ledger.prove_account(account)), (None, None));
@@ -169,7 +169,9 @@ fn ids_far_beyond_the_tables_are_unknown_to_reads_and_operations() {
         let transactions = Vec::from_iter(cases.iter().flat_map(|(operation, _)| {
             [0, account.0].map(|sender| build_transaction(sender, 60, salt, operation.clone()))
         }));
-        let expected = cases.map(|(_, failure)| Outcome::Failed(failure));
+        // An item or draw ID above 53 bits is malformed, so its operation has no receipt.
+        let receipt_count = if index >> 53 == 0 { cases.len() } else { 2 };
+        let expected = &cases.map(|(_, failure)| Outcome::Failed(failure))[..receipt_count];
         assert_eq!(fixture.execute_transactions(&transactions), expected, "index {index}");
     }
 }
