@@ -23,3 +23,14 @@ A first version extrapolated over pruned blocks. One liar that claimed to retain
 ## History records
 
 A record holds the frontier of all earlier entries, so the next record authenticates it, and the state's window ends that chain. Recomputing one locally would need the group keys of its height, which have left the state.
+
+## Runs on 8 Mbit/s
+
+Both used `scripts/measure-slow-sync.sh` with a release build of the change that added it, 2 s rounds and 1,000 tx/s, on four shared cores. A first attempt with 1 s rounds, beside two other runs, overloaded those cores and was abandoned.
+
+| Run | Result |
+| --- | --- |
+| Two correct archives, snapshots every 18 heights, flooders from the start | The download of height 90, which has no reserved lease, was discarded after 73 of 192 chunks. The flooders probably held both shared leases, since the servers still retained height 33. Blocks from the archives then took 25 s; 135 s in all. |
+| No archive, snapshots every 36 heights, flooders from just before the observer | Download 216 s, which is 93% of the link and outlasted the snapshot's replacement; verification 23 s; catch-up 29 s; 274 s in all |
+
+The first run shows the cost of distrusting blocks that most peers have pruned: they were a tenth of the snapshot's size. A restart that ends on a reserved lease is tested only in components.
