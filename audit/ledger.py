@@ -78,9 +78,7 @@ class Ledger:
         self._remove_finished_draws()
         for draw_id in self._find_draws("closed"):
             self._settle_draw(draw_id, randomness)
-        changes, settled_count = self.results.draw_changes, len(self.results.draw_changes)
         proposer_share = sum(map(self._execute_transaction, transactions))
-        changes[settled_count:] = sorted(changes[settled_count:], key=lambda each: each["draw"])
         self._close_draws()
         self._credit_account(block["fee_recipient"], proposer_share)
         self.burned -= proposer_share

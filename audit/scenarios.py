@@ -210,7 +210,7 @@ async def run_crash_schedule(driver: Driver) -> None:
     await driver.restart_all_with_backup()
     await driver.stop_group()
     await driver.restart_producers(2, "old", "current")
-    await driver.partition_nodes(3, FAULT_DURATION_S)
+    await driver.partition_nodes(3, LONG_PARTITION_S)
     await driver.partition_nodes(5, LONG_PARTITION_S)
 
     killed = driver.choose_pruning_nodes(4)
@@ -232,7 +232,7 @@ async def run_crash_schedule(driver: Driver) -> None:
         await asyncio.sleep(driver.random.random())
         cluster.start_node(node)
     await driver.recover_nodes("Rolling restart")
-    await driver.inject_random_faults(30)
+    await driver.inject_random_faults(35)
 
     cluster.kill_nodes(cluster.all_nodes)
     empty_node, old_node = driver.choose_pruning_nodes(2)

@@ -314,9 +314,9 @@ the check followed it. The later runs used 15 s, although their builds still pro
 - **Draw events were not in execution order**, as `api.md` claimed. In one block, receipt 20 created draw 54 and receipt 24
   cancelled draw 50, but the cancellation's event came first. The guess that the node derives events from a block's final
   records, and so loses the `open` of a draw that is cancelled in the same block, was wrong: a workload for that case got both
-  events. The changes that transactions make ascend by draw ID, on every node. The docs and the model now state that
-  order, and the four records with violations pass. Release `5491069` did report execution order, so this is a change of
-  behaviour in version 2, and the changelog lists it.
+  events. The changes that transactions make ascend by draw ID, on every node. The first response changed the docs and
+  the model to that order, which was wrong: release `5491069` did report execution order, so the audit had found a
+  regression. The ledger now restores the order, and the model requires it again.
 - **The docs did not define the order in which a block executes.** Segment after segment gave another receipt root. So did
   six ways to interleave them from the first segment. The indices in receipt proofs showed a round robin that starts at
   `height mod n`, with the proposer's batch last. `encoding.md` now has that, the body's format, the batch hashes and

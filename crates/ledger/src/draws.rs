@@ -161,12 +161,15 @@ impl Draws {
 
     /// Brings the queues, the ticket lists and `results` up to date with the block's operations.
     pub fn apply_events(&mut self, results: &mut BlockResults) {
-        let mut events = std::mem::take(&mut self.events);
-        events.sort_by_key(|&(id, _)| id);
+        let events = std::mem::take(&mut self.events).into_iter().zip(0_u32..);
+        let mut events: Vec<_> = events.map(|((id, event), index)| (id, index, event)).collect();
+        events.sort_by_key(|&(id, ..)| id);
+        let (first_change_index, mut event_indices) = (results.draw_changes.len(), Vec::new());
         for events in events.chunk_by(|left, right| left.0 == right.0) {
             let id = events[0].0;
             let (mut purchases, mut statuses) = (Vec::new(), Vec::new());
-            for &(_, event) in events {
+            for &(_, index, event) in events {
+                event_indices.extend((!matches!(event, DrawEvent::Sale(_))).then_some(index));
                 match event {
                     DrawEvent::Opening => statuses.push(DrawStatus::Open),
                     DrawEvent::Sale(purchase) => purchases.push(purchase),
@@ -187,6 +190,11 @@ impl Draws {
                 }
             });
         }
+        // Clients get the changes in execution order.
+        let changes = results.draw_changes.drain(first_change_index..);
+        let mut changes: Vec<_> = event_indices.into_iter().zip(changes).collect();
+        changes.sort_by_key(|&(index, _)| index);
+        results.draw_changes.extend(changes.into_iter().map(|(_, change)| change));
     }
 
     /// Closes the draws of `queue` whose key is at most `max_key`, while `budget` lasts.

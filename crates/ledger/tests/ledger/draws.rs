@@ -69,6 +69,19 @@ fn cancelled_draw_returns_prizes_and_never_closes() {
 }
 
 #[test]
+fn reports_creations_and_cancellations_in_execution_order() {
+    let mut fixture = Fixture::new();
+    let creation = (0, build_draw(0, 1, 10, &[COIN_PRIZE]));
+    fixture.execute_operations(std::slice::from_ref(&creation));
+    let operations = [creation, (0, Operation::CancelDraw { draw: DrawId(0) })];
+    let transactions =
+        operations.map(|(sender, operation)| build_transaction(sender, 10, 1000, operation));
+    let changes = fixture.execute_block(&transactions).results.draw_changes;
+    let changes: Vec<_> = changes.into_iter().map(|change| (change.draw, change.status)).collect();
+    assert_eq!(changes, [(DrawId(1), DrawStatus::Open), (DrawId(0), DrawStatus::Cancelled)]);
+}
+
+#[test]
 fn settles_in_order_of_id_and_not_of_closing() {
     let mut fixture = Fixture::new();
     let creation = (0, build_draw(0, 1, 2, &[COIN_PRIZE]));
