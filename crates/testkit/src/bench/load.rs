@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use dervanta_types::clock::get_unix_time_ms;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::sleep_until;
 use tokio_util::sync::CancellationToken;
 
 use super::sender::Sender;
@@ -17,6 +17,8 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// this many more are pending, which bounds the connections and leaves the offered rate unchanged.
 const PENDING_BATCHES_PER_DOUBLING: usize = 800;
 const MAX_DOUBLING_COUNT: usize = 10;
+/// Upper bound on the time by which a request is generated before it is sent.
+const MAX_LOOKAHEAD: Duration = Duration::from_secs(4);
 
 /// The workload, once the replay has caught up. It is locked after the model.
 pub(super) type SharedWorkload = Arc<Mutex<Option<Workload>>>;
@@ -40,13 +42,13 @@ impl Schedule {
         }
     }
 
-    fn create_request(&self, index: u64, session: &Session) -> Request {
+    fn create_request(&self, index: u64, session: &Session, send_time_ms: u64) -> Request {
         match self {
             Self::Generated(_) => {
                 let model = session.history.read_model();
                 let mut workload = session.workload.lock();
                 let workload = workload.as_mut().expect("the setup creates the workload");
-                workload.generate_request(&model, get_unix_time_ms())
+                workload.generate_request(&model, send_time_ms)
             }
             Self::Trace(entries) => entries[index as usize].request.clone(),
         }
@@ -60,21 +62,31 @@ impl Schedule {
         stop: &CancellationToken,
     ) {
         let start = sender.get_start_time();
-        let mut index = 0;
+        let (mut index, mut lookahead, mut horizon) = (0, Duration::ZERO, Duration::ZERO);
+        let mut interval = BATCH_INTERVAL;
         loop {
             let elapsed = start.elapsed();
+            horizon = elapsed.max((horizon + interval).min(elapsed + lookahead));
             let mut requests = Vec::new();
-            while let Some(offset) = self.get_offset(index).filter(|&offset| offset <= elapsed) {
-                requests.push((start + offset, self.create_request(index, session)));
+            while let Some(offset) = self.get_offset(index).filter(|&offset| offset <= horizon) {
+                let lead_ms = offset.saturating_sub(start.elapsed()).as_millis() as u64;
+                let request = self.create_request(index, session, get_unix_time_ms() + lead_ms);
+                requests.push((start + offset, request));
                 index += 1;
             }
             sender.send_requests(requests);
             if stop.is_cancelled() || self.get_offset(index).is_none() {
                 return;
             }
+            // The replay of a large block locks the model for a second or more. Players do not
+            // wait for each other, so their requests for that time are generated before it.
+            if sender.has_new_players() {
+                lookahead = lookahead.max(start.elapsed() - elapsed).min(MAX_LOOKAHEAD);
+            }
             let doubling_count = sender.count_pending_batches() / PENDING_BATCHES_PER_DOUBLING;
-            let interval = BATCH_INTERVAL * (1 << doubling_count.min(MAX_DOUBLING_COUNT));
-            stop.run_until_cancelled(sleep(interval)).await;
+            interval = BATCH_INTERVAL * (1 << doubling_count.min(MAX_DOUBLING_COUNT));
+            let next_time = start + (horizon + interval).saturating_sub(lookahead);
+            stop.run_until_cancelled(sleep_until(next_time)).await;
         }
     }
 }

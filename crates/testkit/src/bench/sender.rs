@@ -51,14 +51,18 @@ impl<'a> Sender<'a> {
         self.clock_origin.0
     }
 
+    pub(super) fn has_new_players(&self) -> bool {
+        self.players.new_players
+    }
+
     /// Returns the number of batches that still lack an outcome.
     pub(super) fn count_pending_batches(&mut self) -> usize {
         while self.batches.try_join_next().is_some() {}
         self.batches.len()
     }
 
-    /// Sends `requests`, each with its scheduled send time, without waiting. The keyring must hold
-    /// the key of every sender.
+    /// Sends `requests` in the background, none before its scheduled send time. The keyring must
+    /// hold the key of every sender.
     pub(super) fn send_requests(&mut self, requests: Vec<(Instant, Request)>) {
         let batch_length = self.players.batch_length.map_or(usize::MAX, usize::from);
         let batch_length = batch_length.min(MAX_REQUEST_ENTRY_COUNT);
@@ -107,6 +111,9 @@ impl<'a> Sender<'a> {
         let (client, records) = (self.client.clone(), self.records.clone());
         let is_new_player = self.players.new_players;
         self.batches.spawn(async move {
+            if let Some(&time) = scheduled_times.last().filter(|&&time| time > Instant::now()) {
+                tokio::time::sleep_until(time).await;
+            }
             let client = if is_new_player { client.reset_endpoints() } else { client };
             let transactions: Vec<_> = (bodies.into_iter())
                 .map(|(body, seed)| body.sign(&chain_id, &SigningKey::from_seed(&seed)))
