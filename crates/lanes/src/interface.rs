@@ -47,13 +47,20 @@ pub struct ChainTip {
 /// The party whose entries share one allowance and one turn at a producer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Payer {
-    /// 0 for ordinary account transactions. Bond requests, accounts' evidence and each kind of
-    /// validator transaction have another value, and their own, limited share of a lane.
+    /// Each class has its own share of a lane. Bond requests, accounts' evidence and each kind of
+    /// validator transaction have a value besides the two constants, and a limited share.
     pub class: u8,
     /// Index of the account or validator.
     pub index: u32,
     /// The group of a key-setup transaction.
     pub group_id: Option<GroupId>,
+}
+
+impl Payer {
+    /// Purchases, trades and transfers.
+    pub const PLAIN_CLASS: u8 = 0;
+    /// Larger account transactions, so that a flood of them leaves half of a lane to the plain ones.
+    pub const LARGE_CLASS: u8 = u8::MAX;
 }
 
 /// The terms on which a producer takes a valid entry.

@@ -29,7 +29,7 @@ pub(crate) struct Limits {
     pub window_bytes: usize,
     /// Maximum size of a batch's payload.
     pub max_payload_bytes: usize,
-    /// Bytes after which a lane takes no more of a class other than 0, until the next block.
+    /// Bytes after which a lane takes no more of a class with a limited share, until the next block.
     pub class_bytes: usize,
 }
 

@@ -66,8 +66,8 @@ pub struct NodeOptions {
     /// Minimum number of recent blocks to keep; by default 640 s of rounds, and at least 128.
     #[arg(long, value_name = "COUNT")]
     pub retained_blocks: Option<u64>,
-    /// A trusted checkpoint, or HEIGHT:BLOCK_ID. The node stops if the chain contradicts it. Snapshot
-    /// sync needs a current checkpoint if the node's own state is older than the evidence period.
+    /// A trusted checkpoint, or HEIGHT:BLOCK_ID. The node stops if the chain contradicts it. It needs
+    /// a current checkpoint to start if its own state is older than the evidence period.
     #[arg(long, value_name = "CHECKPOINT")]
     pub checkpoint: Option<CheckpointOption>,
     /// A file that holds the trusted checkpoint, such as the output of `dervanta checkpoint --json`.

@@ -37,7 +37,7 @@ pub struct Parameters {
     pub activation_delay: u64,
     /// Length of the deal phase and of the report phase.
     pub dkg_phase_length: u64,
-    /// Maximum total size of the dealings, reports and late complaints that one block executes.
+    /// Maximum total size of the dealings that one block executes.
     pub max_key_setup_bytes: u32,
     /// Coins that each validator bonds.
     pub bond: Amount,

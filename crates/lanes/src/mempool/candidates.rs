@@ -76,7 +76,7 @@ impl Candidates {
         };
         self.costs.insert(payer, total_cost);
         let class = self.classes.entry(payer.class).or_default();
-        class.has_limited_share = payer.class != 0;
+        class.has_limited_share = !matches!(payer.class, Payer::PLAIN_CLASS | Payer::LARGE_CLASS);
         let queue = class.get_queue(&admission);
         let ticket = queue.push_value(payer, priority, get_encoded_size(&entry), (id, entry));
         self.records.insert(id, Record { admission, ticket, check_height: env.tip.height });

@@ -219,3 +219,21 @@ fn recovers_from_slow_uplinks_under_load() {
     // Producers that cannot see each other publish copies, but fewer than one for each entry node.
     assert!(forward_ratio <= 3 && copy_ratio < 2.5);
 }
+
+/// A shop sends more bytes than an equal share among the flooding accounts.
+#[test]
+fn serves_a_busy_account_while_1000_accounts_send_large_transactions() {
+    let mut network = Network::start(20);
+    let mut ids = Vec::new();
+    for step in 0..2000 {
+        for index in 0..20 {
+            network.submit_entry(ValidatorId(index), 900_000 + (20 * step + index) % 1000, 3000);
+        }
+        ids.push(network.submit_entry(ValidatorId(step % 20), 1, 80));
+        network.run_for(SECOND / 100);
+    }
+    network.run_for(2 * ROUND_INTERVAL);
+    let latency = network.compute_p99_latency(&ids);
+    assert!(network.final_bytes > 3 * BLOCK_BYTES, "final_bytes {}", network.final_bytes);
+    assert!(latency < ROUND_INTERVAL + SECOND * 3 / 2, "latency {latency:?}");
+}

@@ -84,10 +84,13 @@ pub fn check_entry(entry: &Entry) -> EntryVerdict {
         return EntryVerdict::Unusable;
     }
     let class = (index / 1_000_000).saturating_sub(1) as u8;
-    let payer = Payer { class, index, group_id: None };
     let allowance = if index >= POOR_SENDER { 1 } else { u64::MAX };
     let needs_verification = index >= FIRST_COSTLY_SENDER;
     let priority = if class > 0 { index.into() } else { 0 };
+    let is_large =
+        class == Payer::PLAIN_CLASS && encoding::get_encoded_size(entry) as u64 > SPACE_UNIT_BYTES;
+    let payer =
+        Payer { class: if is_large { Payer::LARGE_CLASS } else { class }, index, group_id: None };
     EntryVerdict::Valid(Admission { payer, cost: 1, allowance, priority, needs_verification })
 }
 

@@ -170,7 +170,7 @@ impl Chain {
             return Err(self.create_state_error(ErrorCode::InsufficientFee, message));
         }
         if self.is_overloaded.load(Ordering::Relaxed) {
-            let message = "every lane is full, and the node has a backlog".to_owned();
+            let message = "most lanes are full, and the node has a backlog".to_owned();
             return Err(self.create_error(ErrorCode::Overloaded, message));
         }
         if !pending.insert_transaction(id, transaction, charge, last_height) {

@@ -10,7 +10,7 @@ pub const MAX_PENDING_COUNT: usize = 65_536;
 /// Maximum total encoded size of the pending transactions.
 pub const MAX_PENDING_BYTES: usize = 16 << 20;
 
-/// Consensus holds the transaction itself; this is only what admission accounts for.
+/// The data path holds the transaction itself; this is only what admission accounts for.
 struct PendingEntry {
     payer: AccountId,
     fee: Amount,

@@ -6,10 +6,9 @@ use dervanta_crypto::Hash;
 use dervanta_lanes::{Admission, Payer};
 use dervanta_ledger::Charge;
 use dervanta_state::State;
-use dervanta_types::encoding::hash_value;
+use dervanta_types::encoding::{get_encoded_size, hash_value};
 use dervanta_types::*;
 
-const ACCOUNT_CLASS: u8 = 0;
 const BOND_CLASS: u8 = 1;
 const ACCOUNT_EVIDENCE_CLASS: u8 = 2;
 const FIRST_VALIDATOR_CLASS: u8 = 3;
@@ -29,14 +28,14 @@ pub(crate) fn find_admission(
         Entry::Account(transaction) => {
             let charge =
                 state.ledger.check_transaction(state.get_parameters(), id, transaction, now_ms);
-            Some(create_account_admission(state, &transaction.body, charge.ok()?))
+            Some(create_account_admission(state, transaction, charge.ok()?))
         }
         Entry::Validator(transaction) => (state.membership.is_useful(transaction))
             .then(|| create_validator_admission(state, &transaction.body)),
     }
 }
 
-fn create_account_admission(state: &State, body: &TransactionBody, charge: Charge) -> Admission {
+fn create_account_admission(state: &State, transaction: &Transaction, charge: Charge) -> Admission {
     let Charge { payer, fee: Amount(fee), balance: Amount(balance) } = charge;
     let bond_cost = fee.saturating_add(state.get_parameters().bond.0);
     let compute_priority = |urgency| {
@@ -44,14 +43,17 @@ fn create_account_admission(state: &State, body: &TransactionBody, charge: Charg
     };
     // An entry that fails its verification pays no fee, so its cost limits the number queued: one
     // request for each bond that the payer's balance covers, or else one entry.
-    let (class, cost, priority) = match body.operation {
+    let (class, cost, priority) = match transaction.body.operation {
         Operation::Bond(_) if bond_cost <= balance => (BOND_CLASS, bond_cost, compute_priority(0)),
         Operation::Bond(_) => (BOND_CLASS, balance, compute_priority(1)),
         Operation::SubmitEvidence(_) => (ACCOUNT_EVIDENCE_CLASS, balance, compute_priority(0)),
-        _ => (ACCOUNT_CLASS, fee, 0),
+        _ if get_encoded_size(transaction) as u64 > SPACE_UNIT_BYTES => {
+            (Payer::LARGE_CLASS, fee, 0)
+        }
+        _ => (Payer::PLAIN_CLASS, fee, 0),
     };
     let payer = Payer { class, index: payer.0, group_id: None };
-    let needs_verification = class != ACCOUNT_CLASS;
+    let needs_verification = matches!(class, BOND_CLASS | ACCOUNT_EVIDENCE_CLASS);
     Admission { payer, cost, allowance: balance, priority, needs_verification }
 }
 

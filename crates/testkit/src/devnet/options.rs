@@ -141,7 +141,7 @@ pub struct ChainFlags {
     #[arg(long, value_name = "N")]
     pub dkg_phase_length: Option<u64>,
 
-    /// Bytes of dealings, reports and late complaints in each block [default: 60000 for each second of a round, at least 131072]
+    /// Bytes of dealings in each block [default: 60000 for each second of a round, at least 131072]
     #[arg(long, value_name = "N")]
     pub max_key_setup_bytes: Option<u32>,
 
