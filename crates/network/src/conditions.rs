@@ -27,7 +27,7 @@ const ROUND_TRIP_MS: [[u64; REGION_COUNT]; REGION_COUNT] = [
 ];
 const MAX_JITTER_FRACTION: f64 = 0.1;
 const UPLINK_BYTES_PER_SECOND: u32 = 100_000_000 / 8;
-/// One round trip for QUIC and one for Noise.
+/// One round trip for TCP and one for Noise.
 const HANDSHAKE_ROUND_TRIPS: u32 = 2;
 /// How far ahead a connection reserves the uplink, so that a late timer does not leave it idle.
 const RESERVATION_HORIZON: Duration = Duration::from_millis(10);
@@ -100,7 +100,7 @@ impl Emulator {
     }
 }
 
-/// The frames of one connection that are in the emulated uplink or in flight. They are written
+/// The frames of one connection that are in the emulated uplink or in flight. They are encrypted
 /// only on release, so a higher priority can overtake them.
 #[derive(Default)]
 pub(crate) struct DelayLine {
@@ -145,10 +145,10 @@ impl DelayLine {
         Some(frame)
     }
 
-    /// Returns `None` only if the first frame of each priority is due, or there is none.
-    pub fn get_next_deadline(&self, now: Instant) -> Option<Instant> {
+    /// Returns `None` only if no frame is in flight.
+    pub fn get_next_deadline(&self) -> Option<Instant> {
         let arrivals = self.frames.iter().filter_map(|frames| Some(frames.front()?.0));
-        arrivals.chain(self.paused_until.into_iter().flatten()).filter(|&time| time > now).min()
+        arrivals.chain(self.paused_until.into_iter().flatten()).min()
     }
 }
 

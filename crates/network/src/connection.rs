@@ -18,10 +18,10 @@ use crate::{
     error::ConnectionError,
     frame::Frame,
     handshake::{Remote, Session},
-    liveness::{AcknowledgementTimer, Liveness},
+    liveness::Liveness,
     rate_limit::RateLimiter,
     reassembly::{Progress, Reassembler},
-    record::Streams,
+    record::RecordStream,
     round_trip::RoundTrip,
     shared::{Inbox, Shared},
 };
@@ -53,8 +53,7 @@ impl PollState<'_> {
 
 pub(crate) struct Connection {
     shared: Arc<Shared>,
-    streams: Streams,
-    acknowledgement_timer: AcknowledgementTimer,
+    stream: RecordStream,
     reassembler: Reassembler,
     delay_line: DelayLine,
     liveness: Liveness,
@@ -76,11 +75,10 @@ impl Connection {
         let emulated_delay =
             shared.emulator.as_ref().map(|emulator| emulator.sample_round_trip(session.remote.id));
         let round_trip = session.round_trip + emulated_delay.unwrap_or_default();
-        session.streams.open_receive_window();
+        session.stream.set_round_trip(round_trip);
         Self {
             shared,
-            streams: session.streams,
-            acknowledgement_timer: AcknowledgementTimer::default(),
+            stream: session.stream,
             reassembler: Reassembler::default(),
             delay_line: DelayLine::default(),
             liveness: Liveness::new(now),
@@ -116,7 +114,7 @@ impl Connection {
         }
         self.check_timeouts(state)?;
         self.write_frames(context, state)?;
-        if self.streams.has_output() {
+        if self.stream.has_output() {
             self.liveness.record_send(state.now);
         }
         // Writing can start the keepalive timer.
@@ -140,13 +138,6 @@ impl Connection {
             }
             return Ok(());
         }
-        let count_acknowledgements = || self.streams.connection.stats().frame_rx.acks;
-        let round_trip = self.round_trip.get_estimate();
-        state.add_deadline(self.acknowledgement_timer.handle_time(
-            count_acknowledgements,
-            round_trip,
-            state.now,
-        )?);
         let is_initiator = !self.remote.is_initiator;
         let probe_factor = state.is_persistent.then(|| self.shared.probe_factor.load(Relaxed));
         let deadline =
@@ -179,7 +170,7 @@ impl Connection {
             }
             let Shared { counters, handler, reassembly_budget, .. } = &*self.shared;
             let (mut frame_count, old_round_trip) = (0, self.round_trip.get_estimate());
-            let result = self.streams.poll_read(context, |frame| {
+            let result = self.stream.poll_read(context, |frame| {
                 frame_count += 1;
                 match frame {
                     Frame::Pong => {
@@ -211,6 +202,7 @@ impl Connection {
             self.liveness.record_receive(now);
             let round_trip = self.round_trip.get_estimate();
             if round_trip != old_round_trip && !self.is_closing() {
+                self.stream.set_round_trip(round_trip);
                 state.inbox.lock().round_trip = Some(round_trip);
             }
             if byte_count == 0 {
@@ -227,51 +219,39 @@ impl Connection {
         state: &mut PollState<'_>,
     ) -> Result<(), ConnectionError> {
         loop {
-            self.fill_batches(state);
-            if state.is_blocked || !self.write_batches(context, state.now)? {
+            if !self.stream.has_output() {
+                let is_congested = self.stream.poll_drained(context)?.is_pending();
+                self.fill_batch(state, is_congested)?;
+            }
+            if !self.stream.has_output() {
                 break;
             }
+            if state.is_blocked {
+                return Ok(());
+            }
+            let Poll::Ready(byte_count) = self.stream.poll_write(context)? else { return Ok(()) };
+            self.shared.counters.bytes_sent.add(byte_count);
         }
-        // A frame that is due behind a blocked stream waits for the stream, not for the timer.
-        let delay_deadline = self.delay_line.get_next_deadline(state.now);
+        let delay_deadline = self.delay_line.get_next_deadline();
         state.add_deadline(delay_deadline);
-        let is_flushed = delay_deadline.is_none() && !self.streams.has_output();
+        let is_flushed = delay_deadline.is_none();
         if self.is_closing() && is_flushed && !self.is_write_closed && !state.is_blocked {
-            self.is_write_closed = self.streams.poll_shutdown(context).is_ready();
+            self.is_write_closed = self.stream.poll_shutdown(context)?.is_ready();
         }
         Ok(())
     }
 
-    /// Writes once to each stream that has output, and returns whether any accepted bytes.
-    fn write_batches(
+    /// Moves frames from the send queue to the stream, through the delay line under emulation.
+    /// While the socket `is_congested`, only `Control` frames join the bytes that it holds.
+    fn fill_batch(
         &mut self,
-        context: &mut Context<'_>,
-        now: Instant,
-    ) -> Result<bool, ConnectionError> {
-        if !self.streams.has_output() {
-            return Ok(false);
-        }
-        let acknowledgement_count = self.streams.connection.stats().frame_rx.acks;
-        let mut has_written = false;
-        for priority in Priority::ALL {
-            let stream = self.streams.get_stream(priority);
-            if stream.has_output()
-                && let Poll::Ready(byte_count) = stream.poll_write(context)?
-            {
-                self.shared.counters.bytes_sent.add(byte_count);
-                self.acknowledgement_timer.record_write(acknowledgement_count, now);
-                has_written = true;
-            }
-        }
-        Ok(has_written)
-    }
-
-    /// Moves frames from the send queue to the streams, through the delay line under emulation.
-    fn fill_batches(&mut self, state: &mut PollState<'_>) {
+        state: &mut PollState<'_>,
+        is_congested: bool,
+    ) -> Result<(), ConnectionError> {
         let now = state.now;
         let is_closing = self.is_closing();
         let mut pop_frame = |priority| {
-            if is_closing {
+            if is_closing || (is_congested && priority != Priority::Control) {
                 return None;
             }
             if priority == Priority::Control && take(&mut self.liveness.is_ping_due) {
@@ -304,23 +284,12 @@ impl Connection {
             self.last_used_at = now;
             Some(Frame::Fragment(fragment))
         };
-        let emulator = self.shared.emulator.as_ref();
-        if let Some(emulator) = emulator {
-            let pop_unblocked_frame = |priority| {
-                if self.streams.get_stream(priority).has_output() {
-                    None
-                } else {
-                    pop_frame(priority)
-                }
-            };
-            self.delay_line.admit_frames(emulator, self.remote.id, now, pop_unblocked_frame);
-        }
-        for priority in Priority::ALL {
-            self.streams.get_stream(priority).fill_batch(|| match emulator {
-                Some(_) => self.delay_line.pop_due_frame(priority, now),
-                None => pop_frame(priority),
-            });
-        }
+        let Some(emulator) = &self.shared.emulator else {
+            return self.stream.fill_batch(|| Priority::ALL.into_iter().find_map(&mut pop_frame));
+        };
+        self.delay_line.admit_frames(emulator, self.remote.id, now, pop_frame);
+        let mut pop_due_frame = |priority| self.delay_line.pop_due_frame(priority, now);
+        self.stream.fill_batch(|| Priority::ALL.into_iter().find_map(&mut pop_due_frame))
     }
 }
 

@@ -13,8 +13,6 @@ pub(crate) enum ConnectionError {
     Noise(snow::Error),
     #[error("{operation} exceeded its timeout of {timeout:?}")]
     Timeout { operation: &'static str, timeout: Duration },
-    #[error("the network is shut down")]
-    ShutDown,
     #[error("{0:?} is not in the address book")]
     UnknownPeer(PeerId),
     #[error("{0:?} resolves to no public address")]

@@ -1,10 +1,10 @@
-//! The content of a record after the handshake.
+//! The plaintext of a record after the handshake.
 
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::{Priority, error::ConnectionError};
 
-/// The largest payload of one frame.
+/// The largest payload of one frame. It bounds how long a lower priority occupies the stream.
 pub(crate) const MAX_FRAGMENT_BYTES: usize = 16 << 10;
 /// The type, message length and offset of a fragment.
 const FRAGMENT_HEADER_BYTES: usize = 1 + 4 + 4;

@@ -1,21 +1,30 @@
-//! The Noise IK handshake inside a QUIC connection, followed by a confirmation from the initiator.
+//! The Noise IK handshake, followed by a key confirmation from the initiator.
 //!
-//! Its prologue holds a secret of the TLS session. It therefore authenticates that session, and
-//! fails if it is relayed or replayed into another. Noise encrypts nothing after the confirmation.
+//! The first IK message can be replayed. The confirmation depends on the responder's ephemeral
+//! key, so a connection reaches its link only if the initiator is live.
 
-use std::{io, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{net::IpAddr, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use rand::seq::SliceRandom;
 use snow::{
-    Builder, HandshakeState,
+    Builder,
     params::DHChoice,
     resolvers::{CryptoResolver, DefaultResolver},
 };
-use tokio::time::Instant;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::Instant,
+};
 use zeroize::Zeroizing;
 
 use crate::{
-    PeerId, PeerKey, address::resolve_peer, error::ConnectionError, record::Streams, shared::Shared,
+    PeerId, PeerKey,
+    address::resolve_peer,
+    error::ConnectionError,
+    record::{RecordStream, TAG_BYTES},
+    shared::Shared,
+    socket::{configure_stream, connect_socket},
 };
 
 /// The version of the handshake itself. Whatever follows it has a negotiated wire version.
@@ -23,9 +32,6 @@ const HANDSHAKE_VERSION: u16 = 2;
 const NOISE_PROTOCOL: &str = "Noise_IK_25519_AESGCM_SHA256";
 const PROLOGUE_DOMAIN: &[u8] = b"dervanta-transport";
 const KEY_BYTES: usize = 32;
-const TAG_BYTES: usize = 16;
-/// The channel binding of RFC 9266.
-const EXPORTER_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
 const RESPONSE_BYTES: usize = KEY_BYTES + size_of::<Payload>() + TAG_BYTES;
 const REQUEST_BYTES: usize = RESPONSE_BYTES + KEY_BYTES + TAG_BYTES;
 
@@ -80,24 +86,10 @@ impl Identity {
         Ok((incarnation, wire_version))
     }
 
-    /// Returns the state of the initiator if `responder_key` is present, and else of the responder.
-    fn start_handshake(
-        &self,
-        connection: &quinn::Connection,
-        responder_key: Option<&PeerKey>,
-    ) -> Result<HandshakeState, snow::Error> {
-        let mut channel_binding = [0; 32];
-        connection
-            .export_keying_material(&mut channel_binding, EXPORTER_LABEL, &[])
-            .map_err(|_| snow::Error::Input)?;
-        let prologue = [&self.prologue[..], &channel_binding].concat();
-        let builder = Builder::new(NOISE_PROTOCOL.parse()?)
+    fn create_builder(&self) -> Result<Builder<'_>, snow::Error> {
+        Builder::new(NOISE_PROTOCOL.parse()?)
             .local_private_key(&*self.secret_key)?
-            .prologue(&prologue)?;
-        match responder_key {
-            Some(key) => builder.remote_public_key(&key.0)?.build_initiator(),
-            None => builder.build_responder(),
-        }
+            .prologue(&self.prologue)
     }
 }
 
@@ -113,7 +105,7 @@ pub(crate) struct Remote {
 
 /// The result of a successful handshake.
 pub(crate) struct Session {
-    pub streams: Streams,
+    pub stream: RecordStream,
     pub remote: Remote,
     /// Time from this end's handshake message to the peer's next one.
     pub round_trip: Duration,
@@ -136,17 +128,18 @@ pub(crate) async fn dial_peer(
         if failure_count > 0 {
             addresses.shuffle(&mut rand::rng());
         }
-        let endpoints = shared.endpoints.lock().clone().ok_or(ConnectionError::ShutDown)?;
-        let mut streams = Streams::open(endpoints.open_connection(addresses).await?).await?;
+        let mut socket = connect_socket(addresses).await?;
+        configure_stream(&socket)?;
 
-        let mut noise = shared.identity.start_handshake(&streams.connection, Some(&peer.key))?;
+        let builder = shared.identity.create_builder()?;
+        let mut noise = builder.remote_public_key(&peer.key.0)?.build_initiator()?;
         let mut request = [0; REQUEST_BYTES];
         noise.write_message(&shared.identity.payload, &mut request)?;
         let start_time = Instant::now();
-        streams.write_handshake_message(&request).await?;
+        socket.write_all(&request).await?;
 
         let mut response = [0; RESPONSE_BYTES];
-        streams.read_handshake_message(&mut response).await?;
+        socket.read_exact(&mut response).await?;
         let round_trip = start_time.elapsed();
         let mut payload = Payload::default();
         noise.read_message(&response, &mut payload)?;
@@ -155,25 +148,24 @@ pub(crate) async fn dial_peer(
         let mut cipher = noise.into_transport_mode()?;
         let mut confirmation = [0; TAG_BYTES];
         cipher.write_message(&[], &mut confirmation)?;
-        streams.write_handshake_message(&confirmation).await?;
+        socket.write_all(&confirmation).await?;
 
         let remote = Remote { id, key: peer.key, incarnation, wire_version, is_initiator: false };
-        Ok(Session { streams, remote, round_trip })
+        Ok(Session { stream: RecordStream::new(socket, cipher), remote, round_trip })
     })
     .await
 }
 
-/// Runs the handshake of an inbound connection, and passes it to its link.
+/// Runs the handshake of an inbound connection from `address`, and passes it to its link.
 pub(crate) async fn accept_peer(
     shared: &Arc<Shared>,
-    incoming: quinn::Incoming,
+    mut socket: TcpStream,
+    address: IpAddr,
 ) -> Result<(), ConnectionError> {
     apply_timeout(shared, async {
-        let address = incoming.remote_address().ip();
-        let mut streams = Streams::open(incoming.await.map_err(io::Error::from)?).await?;
         let mut request = [0; REQUEST_BYTES];
-        streams.read_handshake_message(&mut request).await?;
-        let mut noise = shared.identity.start_handshake(&streams.connection, None)?;
+        socket.read_exact(&mut request).await?;
+        let mut noise = shared.identity.create_builder()?.build_responder()?;
         let mut payload = Payload::default();
         noise.read_message(&request, &mut payload)?;
 
@@ -183,20 +175,21 @@ pub(crate) async fn accept_peer(
             shared.wait_until_unblocked(id).await;
         }
 
+        configure_stream(&socket)?;
         let mut response = [0; RESPONSE_BYTES];
         noise.write_message(&shared.identity.payload, &mut response)?;
         let start_time = Instant::now();
-        streams.write_handshake_message(&response).await?;
-
-        let mut confirmation = [0; TAG_BYTES];
-        let read_result = streams.read_handshake_message(&mut confirmation).await;
-        // The response has arrived by now, so the initiator also learns why the connection fails.
+        socket.write_all(&response).await?;
+        // The response comes first, so that the initiator also learns why the connection fails.
         let (incarnation, wire_version) = shared.identity.negotiate_version(payload)?;
-        read_result?;
-        noise.into_transport_mode()?.read_message(&confirmation, &mut [])?;
+
+        let mut cipher = noise.into_transport_mode()?;
+        let mut confirmation = [0; TAG_BYTES];
+        socket.read_exact(&mut confirmation).await?;
+        cipher.read_message(&confirmation, &mut [])?;
 
         shared.add_inbound_session(key, address, |id| Session {
-            streams,
+            stream: RecordStream::new(socket, cipher),
             remote: Remote { id, key, incarnation, wire_version, is_initiator: true },
             round_trip: start_time.elapsed(),
         })

@@ -1,20 +1,18 @@
-//! Authenticated, encrypted and prioritized peer connections over QUIC and Noise IK.
+//! Authenticated, encrypted and prioritized peer connections over TCP and Noise IK.
 //!
 //! The transport moves opaque messages between registered peers, seeds and a bounded number of
 //! inbound guests. Routing and retransmission belong to the caller. Delivery is at most once, and
 //! messages of one [`Priority`] arrive in order unless the connection is replaced between them.
 //!
 //! A *link* is the state for one peer: its send queue and the task that dials it. A *connection*
-//! is one authenticated QUIC connection of a link. See `docs/transport.md` for the wire format.
+//! is one authenticated TCP stream of a link. See `docs/transport.md` for the wire format.
 
 mod address;
 mod address_book;
 mod budget;
 mod conditions;
 mod config;
-mod congestion;
 mod connection;
-mod endpoint;
 mod error;
 mod frame;
 mod guests;
@@ -31,8 +29,8 @@ mod reassembly;
 mod record;
 mod round_trip;
 mod shared;
+mod socket;
 mod statistics;
-mod tls;
 
 pub use address::{AddressError, parse_address};
 pub use conditions::LinkConditions;

@@ -1,36 +1,39 @@
 //! The task that accepts inbound connections.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque, future::poll_fn, net::SocketAddr, sync::Arc, task::Poll, time::Duration,
+};
 
-use quinn::{Endpoint, Incoming};
-use tokio::task::JoinSet;
-use tracing::debug;
+use tokio::{net::TcpStream, task::JoinSet};
+use tracing::{debug, warn};
 
 use crate::{handshake::accept_peer, shared::Shared};
 
 /// A handshake is aborted once this many later connections were accepted. Refusing the newest
-/// instead would let idle unauthenticated connections exclude every peer.
+/// instead would let idle unauthenticated sockets exclude every peer.
 const MAX_PENDING_HANDSHAKES: usize = 4096;
-/// Above this many pending handshakes, an initiator must first prove its source address.
-const MAX_UNVALIDATED_HANDSHAKES: usize = 512;
+/// Prevents a busy loop while the process has no free file descriptor.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Runs until it is aborted, which also aborts the pending handshakes.
-pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: Endpoint) {
+pub(crate) async fn accept_connections(shared: Arc<Shared>) {
     let mut handshakes = JoinSet::new();
     let mut abort_handles = VecDeque::new();
     loop {
+        let accept = poll_fn(|context| match &*shared.listener.lock() {
+            Some(listener) => listener.poll_accept(context),
+            None => Poll::Pending,
+        });
         tokio::select! {
-            incoming = listener.accept() => match incoming {
-                Some(incoming)
-                    if handshakes.len() >= MAX_UNVALIDATED_HANDSHAKES && incoming.may_retry() =>
-                {
-                    let _ = incoming.retry();
-                }
-                Some(incoming) => {
-                    let handshake = run_handshake(Arc::clone(&shared), incoming);
+            result = accept => match result {
+                Ok((socket, address)) => {
+                    let handshake = run_handshake(Arc::clone(&shared), socket, address);
                     abort_handles.push_back(handshakes.spawn(handshake));
                 }
-                None => return,
+                Err(error) => {
+                    warn!(%error, "accepting a connection failed");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
             },
             Some(_) = handshakes.join_next() => {}
         }
@@ -43,9 +46,8 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>, listener: Endpoint) 
     }
 }
 
-async fn run_handshake(shared: Arc<Shared>, incoming: Incoming) {
-    let address = incoming.remote_address();
-    if let Err(error) = accept_peer(&shared, incoming).await {
+async fn run_handshake(shared: Arc<Shared>, socket: TcpStream, address: SocketAddr) {
+    if let Err(error) = accept_peer(&shared, socket, address.ip()).await {
         debug!(%address, %error, "inbound handshake failed");
     }
 }

@@ -3,8 +3,6 @@
 //! A connection is pinged only if it is persistent or has sent a message since it last received
 //! anything. An unused non-persistent connection therefore causes no traffic.
 
-use std::time::Duration;
-
 use tokio::time::Instant;
 
 use crate::{Timeouts, error::ConnectionError};
@@ -71,62 +69,9 @@ impl Liveness {
     }
 }
 
-/// Detects a dead peer between rare pings, by a write that no acknowledgement follows.
-#[derive(Default)]
-pub(crate) struct AcknowledgementTimer {
-    /// The time of the monitored write, and the number of acknowledgements before it.
-    monitored_write: Option<(Instant, u64)>,
-}
-
-impl AcknowledgementTimer {
-    const BASE_TIMEOUT: Duration = Duration::from_secs(2);
-    const ROUND_TRIP_COUNT: u32 = 10;
-    const MAX_TIMEOUT: Duration = Duration::from_secs(10);
-
-    /// `acknowledgement_count` must have been read before the write.
-    pub fn record_write(&mut self, acknowledgement_count: u64, now: Instant) {
-        self.monitored_write.take_if(|(_, count)| *count != acknowledgement_count);
-        self.monitored_write.get_or_insert((now, acknowledgement_count));
-    }
-
-    /// Reports a timeout, or returns the next deadline.
-    pub fn handle_time(
-        &mut self,
-        count_acknowledgements: impl FnOnce() -> u64,
-        round_trip: Duration,
-        now: Instant,
-    ) -> Result<Option<Instant>, ConnectionError> {
-        let Some((written_at, count)) = self.monitored_write else { return Ok(None) };
-        let timeout =
-            Self::MAX_TIMEOUT.min(Self::BASE_TIMEOUT + round_trip * Self::ROUND_TRIP_COUNT);
-        if now < written_at + timeout {
-            return Ok(Some(written_at + timeout));
-        }
-        self.monitored_write = None;
-        if count_acknowledgements() == count {
-            return Err(ConnectionError::Timeout { operation: "acknowledgement", timeout });
-        }
-        Ok(None)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn times_out_from_the_first_unacknowledged_write() {
-        let (mut timer, start) = (AcknowledgementTimer::default(), Instant::now());
-        let get_time = |seconds| start + Duration::from_secs(seconds);
-        for (count, seconds) in [(0, 0), (1, 1), (1, 2)] {
-            timer.record_write(count, get_time(seconds));
-        }
-        let round_trip = Duration::from_millis(100);
-        assert_eq!(timer.handle_time(|| 1, round_trip, get_time(3)).unwrap(), Some(get_time(4)));
-        assert!(timer.handle_time(|| 1, round_trip, get_time(4)).is_err());
-        timer.record_write(1, get_time(5));
-        assert_eq!(timer.handle_time(|| 2, round_trip, get_time(9)).unwrap(), None);
-    }
 
     #[test]
     fn stretches_keepalive_with_persistent_peer_count() {

@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use tokio::{task::AbortHandle, time::Instant};
 
 use crate::{
-    Config, Handler, Peer, PeerId, Priority, Statistics, Timeouts, endpoint::Endpoints,
-    listener::accept_connections, liveness::compute_probe_factor, shared::Shared,
+    Config, Handler, Peer, PeerId, Priority, Statistics, Timeouts, listener::accept_connections,
+    liveness::compute_probe_factor, shared::Shared, socket::bind_listener,
 };
 
 /// Longer bans are shortened to this, so that their end is a representable time.
@@ -45,12 +45,10 @@ impl Network {
         timeouts: Timeouts,
         handler: Arc<dyn Handler>,
     ) -> io::Result<Self> {
-        let endpoints = Endpoints::bind_sockets(config.listen_address, &config.secret_key)?;
-        let listener = endpoints.listener.clone();
+        let listener = bind_listener(config.listen_address)?;
         let local_address = listener.local_addr()?;
-        let shared = Arc::new(Shared::new(config, timeouts, handler, endpoints));
-        let accept_task =
-            tokio::spawn(accept_connections(Arc::clone(&shared), listener)).abort_handle();
+        let shared = Arc::new(Shared::new(config, timeouts, handler, listener));
+        let accept_task = tokio::spawn(accept_connections(Arc::clone(&shared))).abort_handle();
         Ok(Self { shared, persistent_peers: Arc::default(), local_address, accept_task })
     }
 
@@ -184,12 +182,9 @@ impl Network {
         self.shared.counters.take_snapshot()
     }
 
-    /// Tells every link to drop its connections and messages. The listen address is free once the
-    /// closed connections have drained, which takes a few round trips.
+    /// Frees the listen address, and tells every link to drop its connections and messages.
     pub fn shutdown(&self) {
-        if let Some(endpoints) = self.shared.endpoints.lock().take() {
-            endpoints.close_connections();
-        }
+        self.shared.listener.lock().take();
         self.accept_task.abort();
         self.shared.update_all_links(|_, inbox| inbox.is_shut_down = true);
     }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use tokio::{runtime::Handle, sync::watch, time::Instant};
+use tokio::{net::TcpListener, runtime::Handle, sync::watch, time::Instant};
 
 use crate::{
     Config, Handler, Peer, PeerId, PeerKey, Timeouts,
@@ -20,7 +20,6 @@ use crate::{
     address_book::AddressBook,
     budget::ReassemblyBudget,
     conditions::Emulator,
-    endpoint::Endpoints,
     error::ConnectionError,
     guests::Vacancy,
     handshake::{Identity, Session},
@@ -111,8 +110,8 @@ pub(crate) struct Shared {
     pub address_book: RwLock<AddressBook>,
     pub private_chain_check: PrivateChainCheck,
     pub blocked_peers: watch::Sender<HashSet<PeerId>>,
-    /// `None` after shutdown.
-    pub endpoints: Mutex<Option<Endpoints>>,
+    /// `None` after shutdown. It is outside the accept task so that shutdown frees the port at once.
+    pub listener: Mutex<Option<TcpListener>>,
     /// An entry exists exactly while its task runs, and is updated only under this lock, so no
     /// update is lost when a task exits.
     links: RwLock<Links>,
@@ -124,7 +123,7 @@ impl Shared {
         config: Config,
         timeouts: Timeouts,
         handler: Arc<dyn Handler>,
-        endpoints: Endpoints,
+        listener: TcpListener,
     ) -> Self {
         let queue_budget = QueueBudget::for_registered_peers();
         let shared = Self {
@@ -142,7 +141,7 @@ impl Shared {
             address_book: RwLock::new(AddressBook::new(config.seeds)),
             private_chain_check: PrivateChainCheck::default(),
             blocked_peers: watch::Sender::default(),
-            endpoints: Mutex::new(Some(endpoints)),
+            listener: Mutex::new(Some(listener)),
             links: RwLock::default(),
             runtime: Handle::current(),
         };
@@ -224,7 +223,7 @@ impl Shared {
         update: impl FnOnce(&mut Inbox) -> T,
     ) -> Option<T> {
         let key = self.address_book.read().get_key(peer);
-        if key.is_none_or(|key| key == self.identity.key) || self.endpoints.lock().is_none() {
+        if key.is_none_or(|key| key == self.identity.key) || self.listener.lock().is_none() {
             return None;
         }
         let inbox = links.entry(peer).or_insert_with(|| {

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 /// A snapshot of the counters of a [`Network`](crate::Network).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
-    /// Bytes written to streams, with framing and without handshakes or packet headers.
+    /// Bytes written to sockets, with framing and without handshakes.
     pub bytes_sent: u64,
-    /// Bytes read from streams, with framing and without handshakes or packet headers.
+    /// Bytes read from sockets, with framing and without handshakes.
     pub bytes_received: u64,
     /// Messages that were passed to a connection in full.
     pub messages_sent: u64,

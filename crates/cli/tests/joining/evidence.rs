@@ -41,12 +41,9 @@ async fn evidence_slashes_only_its_signer_and_only_once_and_makes_it_a_guest() {
     // Nobody dials a guest, whereas the dial to a registered neighbour repeats within 5 rounds.
     let address = manifest.nodes[3].seed.split_once('@').unwrap().1.to_owned();
     network.devnet.kill_node(3);
-    let listener = std::net::UdpSocket::bind(address).unwrap();
+    let listener = std::net::TcpListener::bind(address).unwrap();
     listener.set_nonblocking(true).unwrap();
     let height = node.get_status().await.unwrap().height;
     wait_for_status(&node, |status| status.height.0 >= height.0 + 6).await;
-    let mut first_byte = [0];
-    while listener.recv(&mut first_byte).is_ok() {
-        assert_eq!(first_byte[0] & 0x80, 0, "a QUIC long header starts a dial");
-    }
+    assert!(listener.accept().is_err());
 }

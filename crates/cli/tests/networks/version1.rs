@@ -1,6 +1,6 @@
 //! Resumes the devnet that the release of protocol version 1 stored in `fixtures/version-1`.
 
-use std::net::UdpSocket;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::Range;
 use std::process::Command;
 use std::time::Duration;
@@ -32,8 +32,7 @@ impl StoredDevnet {
     async fn open_fixture() -> Self {
         let mut port_locks = Vec::new();
         wait_until("the fixture's ports are free", || {
-            let sockets = PORTS
-                .map(|port| UdpSocket::bind((dervanta_testkit::devnet::PORT_LOCK_ADDRESS, port)));
+            let sockets = PORTS.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)));
             sockets.collect::<io::Result<_>>().map(|sockets| port_locks = sockets).is_ok()
         });
         let workspace = Workspace::new();

@@ -25,10 +25,7 @@ async fn delivers_every_size_in_order_from_non_runtime_thread() {
             }
         });
     });
-    let mut messages = receiver.wait_for_messages(expected.len()).await;
-    // The sort is stable, so it keeps the order within each priority.
-    messages.sort_by_key(|entry| entry.1);
-    assert!(messages == expected);
+    assert!(receiver.wait_for_messages(expected.len()).await == expected);
 
     let received = receiver.network.get_statistics();
     assert_eq!(received.messages_received, 21);

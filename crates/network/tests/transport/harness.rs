@@ -1,12 +1,6 @@
 //! Test nodes that record their events.
 
-use std::{
-    collections::BTreeMap,
-    net::{SocketAddr, UdpSocket},
-    ops::Range,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dervanta_network::*;
@@ -49,8 +43,6 @@ pub struct Node {
 impl Node {
     pub async fn start(config: Config, timeouts: Timeouts) -> Self {
         let id = PeerId(u32::from(config.secret_key[0]) - 1);
-        // The previous node on this port may still be draining its connections.
-        wait_until(|| UdpSocket::bind(config.listen_address).is_ok()).await;
         let recorder = Arc::new(Recorder::default());
         let network = Network::start_with_timeouts(config, timeouts, recorder.clone()).await;
         Self { id, network: network.unwrap(), recorder }
@@ -97,18 +89,6 @@ pub fn create_secret_key(index: u32) -> [u8; 32] {
     [index as u8 + 1; 32]
 }
 
-/// Returns a TCP socket as the lock on the free UDP port with the same number. The port is below
-/// the ephemeral range, from which the nodes' other sockets take theirs.
-fn reserve_port() -> TcpSocket {
-    static UNUSED_PORTS: Mutex<Range<u16>> = Mutex::new(4000..7000);
-    let socket = UNUSED_PORTS.lock().find_map(|port| {
-        let address = SocketAddr::from(([127, 0, 0, 1], port));
-        let socket = TcpSocket::new_v4().unwrap();
-        (socket.bind(address).is_ok() && UdpSocket::bind(address).is_ok()).then_some(socket)
-    });
-    socket.expect("UNUSED_PORTS has no free port")
-}
-
 pub struct Cluster {
     pub peers: Vec<Peer>,
     /// Bound sockets that never listen. They keep other tests off the port of a stopped node.
@@ -119,7 +99,9 @@ impl Cluster {
     pub fn new(node_count: u32) -> Self {
         let mut cluster = Self { peers: Vec::new(), reserved_ports: Vec::new() };
         for index in 0..node_count {
-            let socket = reserve_port();
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_reuseaddr(true).unwrap();
+            socket.bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
             let address = socket.local_addr().unwrap().to_string();
             cluster.peers.push(Peer { key: derive_peer_key(&create_secret_key(index)), address });
             cluster.reserved_ports.push(socket);

@@ -6,7 +6,4 @@ mod emulation;
 mod guests;
 mod harness;
 mod lifecycle;
-#[path = "../../src/tls.rs"]
-#[expect(dead_code, reason = "the tests use only the client configuration")]
-mod tls;
 mod wire;

@@ -24,7 +24,7 @@ pub use self::creation::derive_account_seed;
 pub use self::handle::Devnet;
 pub use self::manifest::{DevnetManifest, NodeManifest};
 pub use self::options::{ChainFlags, DevnetOptions};
-pub use self::ports::{PORT_LOCK_ADDRESS, find_free_base_port};
+pub use self::ports::find_free_base_port;
 use self::site::{MISSING_EXPLORER_HINT, bind_site, find_explorer, serve_site};
 use crate::demo::{print_commands, run_demo};
 

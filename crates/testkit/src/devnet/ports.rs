@@ -21,8 +21,6 @@ pub(crate) const PORTS_PER_NODE: u16 = 3;
 /// Below the ephemeral range, from which an outgoing connection could take a node's port. That
 /// range starts at 32768 by default, and at 16384 on some machines.
 const DEFAULT_PORT_RANGE: Range<u16> = 10_000..16_384;
-/// The address of the UDP sockets that lock ports. No node listens on it.
-pub const PORT_LOCK_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 255, 255, 254);
 const PORT_RANGE_VARIABLE: &str = "DERVANTA_TEST_BASE_PORTS";
 
 /// Reserves the ports of `node_count` nodes until this process exits, and returns `--base-port`.
@@ -41,7 +39,7 @@ pub fn find_free_base_port(node_count: u16) -> Result<u16> {
     {
         let base_port = first_port + 1;
         let sockets = (first_port..first_port + port_count)
-            .map(|port| UdpSocket::bind((PORT_LOCK_ADDRESS, port)))
+            .map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)))
             .collect::<io::Result<Vec<_>>>();
         if let Ok(sockets) = sockets
             && check_ports_available(base_port, node_count.into()).is_ok()

@@ -21,7 +21,7 @@ export async function reservePorts(portCount: number, portRange = PORT_RANGE) {
       for (let port = firstPort; port < firstPort + portCount; port++) {
         const lock = createSocket('udp4').unref();
         locks.push(lock);
-        await once(lock.bind(port, '127.255.255.254'), 'listening');
+        await once(lock.bind(port, '127.0.0.1'), 'listening');
         await probePort(port);
       }
       return { firstPort, releasePorts };
