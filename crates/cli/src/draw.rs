@@ -149,11 +149,12 @@ async fn check_ticket_sales(client: &Client, id: DrawId) -> Result<()> {
         Err(ClientError::NotFound { .. }) => return Ok(()),
         result => result?.value,
     };
-    let state = client.get_state().await?;
+    // The quote reuses the state that proved the draw.
+    let quote = client.get_quote().await?;
     ensure!(
-        draw.is_active(&client.get_genesis().parameters, state.value.get_statement().timestamp_ms),
+        draw.is_active(&quote.parameters, quote.timestamp_ms),
         "draw {id} is sold out, cancelled or past its close time at height {}; nothing was sent",
-        state.height
+        quote.height
     );
     Ok(())
 }

@@ -4,9 +4,11 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use dervanta_types::api::ErrorCode;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::{ClientConfig, ClientError, NodeClient, NodeError};
 
@@ -21,6 +23,10 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds on the number of attempts of one read, which is otherwise three for each endpoint.
 const MIN_READ_ATTEMPT_COUNT: usize = 6;
 const MAX_READ_ATTEMPT_COUNT: usize = 32;
+/// Time without a response after which a read also starts at another node.
+const HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// Five random nodes are all faulty with probability `0.3^5`, or 0.24%.
+const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 5;
 /// Maximum number of nodes that must repeat an unverifiable answer. Eight random nodes are all
 /// faulty with probability `0.3^8`, below `10^-4`.
 const MAX_CONFIRMATION_COUNT: usize = 8;
@@ -30,8 +36,16 @@ struct Health {
     failure_count: u32,
     avoided_until: Instant,
     retry_time: Instant,
+    /// Until this time, a read prefers to start at another node.
+    unresponsive_until: Instant,
     /// Whether the node has answered `not_indexed`.
     lacks_index: bool,
+}
+
+/// A running attempt of a read.
+struct ReadAttempt {
+    endpoint_index: usize,
+    start_time: Instant,
 }
 
 /// The configured nodes, which share one connection pool.
@@ -56,8 +70,13 @@ impl Endpoints {
             .map(|node| node.with_observer(config.observer.clone()))
             .collect();
         let now = Instant::now();
-        let health =
-            Health { failure_count: 0, avoided_until: now, retry_time: now, lacks_index: false };
+        let health = Health {
+            failure_count: 0,
+            avoided_until: now,
+            retry_time: now,
+            unresponsive_until: now,
+            lacks_index: false,
+        };
         let health = Mutex::new(vec![health; nodes.len()]);
         Ok(Self {
             nodes,
@@ -119,26 +138,36 @@ impl Endpoints {
             first_index: first_endpoint_index.map(|index| index % self.nodes.len()),
             is_tried: vec![false; self.nodes.len()],
             is_excluded: vec![false; self.nodes.len()],
+            is_hedged: true,
             attempt_count: 0,
             next_attempt_time: Instant::now(),
         }
     }
 
-    /// Calls `read` on one node after another, and returns the first success.
+    fn start_read_rotation(&self) -> Rotation<'_> {
+        let (now, health) = (Instant::now(), self.health.lock());
+        let indices = (0..health.len()).filter(|&index| health[index].unresponsive_until <= now);
+        self.start_rotation(indices.choose(&mut rand::rng()))
+    }
+
+    /// Calls `read` on one node after another, and returns the first success. While no
+    /// running attempt has a response, another starts after each [`HEDGE_DELAY`].
     pub async fn read_with_failover<'a, T, F: Future<Output = Result<T, NodeError>>>(
         &'a self,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
-        self.read_within(self.read_timeout, read).await
+        self.read_in_rotation(self.start_read_rotation(), self.read_timeout, read).await
     }
 
     /// Performs [`Self::read_with_failover`] with `read_timeout` instead of the configured one.
+    /// It does not hedge, which would duplicate a long download.
     pub async fn read_within<'a, T, F: Future<Output = Result<T, NodeError>>>(
         &'a self,
         read_timeout: Duration,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
-        self.read_in_rotation(self.start_rotation(None), read_timeout, read).await
+        let rotation = Rotation { is_hedged: false, ..self.start_read_rotation() };
+        self.read_in_rotation(rotation, read_timeout, read).await
     }
 
     /// Like [`Self::read_with_failover`], but tries the nodes that had no index last.
@@ -160,13 +189,31 @@ impl Endpoints {
         let mut request_count = 0;
         let mut reported: Option<(usize, NodeError)> = None;
         let mut missing_count = 0;
+        let read = &read;
+        let run_attempt = |endpoint_index: usize, start_time| async move {
+            wait_until(start_time).await;
+            (endpoint_index, read(&self.nodes[endpoint_index]).await)
+        };
         let attempts = async {
-            while rotation.has_read_attempts() && missing_count < MAX_CONFIRMATION_COUNT {
-                let (endpoint_index, start_time) = rotation.schedule_attempt(&[]);
-                wait_until(start_time).await;
-                request_count += 1;
-                let error = match read(&self.nodes[endpoint_index]).await {
+            let (mut running_attempts, mut results) = (Vec::new(), FuturesUnordered::new());
+            loop {
+                let mut hedge_time = Instant::now() + HEDGE_DELAY;
+                if rotation.has_read_attempts()
+                    && missing_count < MAX_CONFIRMATION_COUNT
+                    && (running_attempts.is_empty() || rotation.can_hedge(&running_attempts))
+                {
+                    let (endpoint_index, start_time) = rotation.schedule_attempt(&[]);
+                    running_attempts.push(ReadAttempt { endpoint_index, start_time });
+                    results.push(run_attempt(endpoint_index, start_time));
+                    request_count += 1;
+                    hedge_time = start_time + HEDGE_DELAY;
+                }
+                let Ok(completion) = timeout_at(hedge_time, results.next()).await else { continue };
+                let (endpoint_index, result) = completion?;
+                running_attempts.retain(|attempt| attempt.endpoint_index != endpoint_index);
+                let error = match result {
                     Ok(value) => {
+                        self.record_unresponsive_nodes(&running_attempts);
                         *self.connected_index.lock() = Some(endpoint_index);
                         return Some(value);
                     }
@@ -186,7 +233,6 @@ impl Endpoints {
                     reported = Some((endpoint_index, error));
                 }
             }
-            None
         };
         match (timeout(read_timeout, attempts).await, reported) {
             (Ok(Some(value)), _) => Ok(value),
@@ -198,6 +244,22 @@ impl Endpoints {
             }),
         }
     }
+
+    fn is_unresponsive(&self, attempt: &ReadAttempt) -> bool {
+        !self.nodes[attempt.endpoint_index].has_responded_since(attempt.start_time)
+    }
+
+    /// Such a node may only be distant. Sends ignore the record, so that faulty nodes cannot attract
+    /// their resends by answering quickly.
+    fn record_unresponsive_nodes(&self, cancelled_attempts: &[ReadAttempt]) {
+        let now = Instant::now();
+        for attempt in cancelled_attempts {
+            if attempt.start_time + HEDGE_DELAY <= now && self.is_unresponsive(attempt) {
+                let health = &mut self.health.lock()[attempt.endpoint_index];
+                health.unresponsive_until = now + MIN_AVOIDANCE_TIME;
+            }
+        }
+    }
 }
 
 /// The order and pace in which one operation tries endpoints.
@@ -206,6 +268,7 @@ pub(crate) struct Rotation<'a> {
     first_index: Option<usize>,
     is_tried: Vec<bool>,
     is_excluded: Vec<bool>,
+    is_hedged: bool,
     attempt_count: u32,
     next_attempt_time: Instant,
 }
@@ -241,6 +304,14 @@ impl Rotation<'_> {
         let max_attempt_count =
             (3 * endpoint_count).clamp(MIN_READ_ATTEMPT_COUNT, MAX_READ_ATTEMPT_COUNT);
         endpoint_count > 0 && (self.attempt_count as usize) < max_attempt_count
+    }
+
+    /// Returns whether a read may start an attempt in addition to `running_attempts`.
+    fn can_hedge(&self, running_attempts: &[ReadAttempt]) -> bool {
+        self.is_hedged
+            && running_attempts.len() < MAX_CONCURRENT_ATTEMPT_COUNT
+            && self.is_tried.contains(&false)
+            && running_attempts.iter().all(|attempt| self.endpoints.is_unresponsive(attempt))
     }
 
     /// Drops an endpoint that does not serve the operation. Its attempt costs no backoff and does

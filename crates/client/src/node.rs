@@ -6,10 +6,12 @@ use std::time::{Duration, SystemTime};
 use bytes::{Bytes, BytesMut};
 use dervanta_types::api::*;
 use dervanta_types::*;
+use parking_lot::Mutex;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Method, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use crate::{EndpointError, EndpointUrl, NodeError, create_http_client_builder};
 
@@ -63,6 +65,8 @@ pub struct NodeClient {
     url: Result<Arc<EndpointUrl>, EndpointError>,
     request_timeout: Duration,
     observer: Option<Observer>,
+    /// Time at which the headers of the last response arrived.
+    last_response_time: Arc<Mutex<Option<Instant>>>,
 }
 
 struct Response {
@@ -97,12 +101,17 @@ impl NodeClient {
             url: EndpointUrl::parse_text(endpoint).map(Arc::new),
             request_timeout: DEFAULT_REQUEST_TIMEOUT,
             observer: None,
+            last_response_time: Arc::default(),
         }
     }
 
     /// Returns a client for another node that shares this one's connection pool and settings.
     pub fn with_endpoint(&self, endpoint: &str) -> Self {
-        Self { url: EndpointUrl::parse_text(endpoint).map(Arc::new), ..self.clone() }
+        Self {
+            url: EndpointUrl::parse_text(endpoint).map(Arc::new),
+            last_response_time: Arc::default(),
+            ..self.clone()
+        }
     }
 
     /// Sets the timeout of a request, to which its long-poll time is added.
@@ -281,6 +290,11 @@ impl NodeClient {
         self.get_bounded_json(&path, MAX_RECORD_BYTES).await
     }
 
+    /// Returns whether the headers of any response have arrived since `time`.
+    pub(crate) fn has_responded_since(&self, time: Instant) -> bool {
+        *self.last_response_time.lock() >= Some(time)
+    }
+
     async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, NodeError> {
         self.get_bounded_json(path, MAX_JSON_BYTES).await
     }
@@ -320,7 +334,13 @@ impl NodeClient {
             request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
         }
         let start_time = SystemTime::now();
-        let result = read_response(request, max_response_bytes).await;
+        let result = match request.send().await {
+            Ok(response) => {
+                *self.last_response_time.lock() = Some(Instant::now());
+                read_response(response, max_response_bytes).await
+            }
+            Err(error) => Err(convert_error(error)),
+        };
         if let Some(observer) = &self.observer {
             let response = result.as_ref();
             observer(&Exchange {
@@ -365,8 +385,8 @@ impl RemoteRecord for Draw {
 /// Returns the body at the complete `url`, which need not be a node's.
 pub(crate) async fn download_document(url: &str, max_bytes: usize) -> Result<Bytes, NodeError> {
     let client = create_http_client_builder().timeout(DEFAULT_REQUEST_TIMEOUT).build();
-    let Response { status, body, .. } =
-        read_response(client.map_err(convert_error)?.get(url), max_bytes).await?;
+    let response = client.map_err(convert_error)?.get(url).send().await.map_err(convert_error)?;
+    let Response { status, body, .. } = read_response(response, max_bytes).await?;
     if status.is_success() {
         Ok(body)
     } else {
@@ -375,10 +395,9 @@ pub(crate) async fn download_document(url: &str, max_bytes: usize) -> Result<Byt
 }
 
 async fn read_response(
-    request: reqwest::RequestBuilder,
+    mut response: reqwest::Response,
     max_bytes: usize,
 ) -> Result<Response, NodeError> {
-    let mut response = request.send().await.map_err(convert_error)?;
     let retry_after = (response.headers().get(RETRY_AFTER))
         .and_then(|value| parse_retry_after(value.to_str().ok()?));
     let mut body = BytesMut::new();

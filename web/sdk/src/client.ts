@@ -236,6 +236,7 @@ export class Client {
       {
         signal,
         timeoutMs: this.#endpoints.readTimeoutMs + PURCHASE_TIMEOUT_MS * draw.purchaseCount,
+        isHedged: false,
       },
     );
     onProgress?.({ stage: 'winners' });
@@ -365,7 +366,7 @@ export class Client {
     const hasVersion1Blocks = this.genesis.version === 1;
     return this.#read(read, {
       signal,
-      ...(hasVersion1Blocks && { timeoutMs: HEADER_CHAIN_TIMEOUT_MS }),
+      ...(hasVersion1Blocks && { timeoutMs: HEADER_CHAIN_TIMEOUT_MS, isHedged: false }),
     });
   }
 

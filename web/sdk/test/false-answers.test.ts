@@ -33,6 +33,8 @@ async function connectThroughProxy(
 ) {
   const errorCodes: string[] = [];
   const client = await connectClient({
+    // On a loaded machine, a hedged read could cancel the proxy's attempt before its false answer.
+    hedgeDelayMs: Infinity,
     ...options,
     endpoints: [await startProxy(nodeUrl, pattern, handler), ...(options.endpoints ?? [])],
     onEndpointError: (_endpoint, error) => errorCodes.push(error.code),

@@ -7,6 +7,7 @@ use dervanta_client::{Client, ClientConfig, ClientError, NodeError};
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_types::api::{ErrorCode, MAX_PAGE_SIZE};
 use dervanta_types::*;
+use futures::future::join_all;
 
 use crate::mock::Fault::*;
 use crate::mock::*;
@@ -50,6 +51,29 @@ async fn reads_from_the_only_honest_node() {
         let record = client.get_account(account).await.unwrap();
         assert_eq!(record.height, Height(1));
         assert_eq!(Some(record.value), chain.lock().ledger.get_account(account));
+    }
+}
+
+/// `request_timeout` exceeds `read_timeout`, so only a concurrent attempt can succeed.
+#[tokio::test]
+async fn hedges_reads_of_unresponsive_nodes() {
+    let chain = create_chain(5000);
+    let config = create_config(&chain, &[Stall, Stall, Stall, ForgedContent, Honest]).await;
+    let config = ClientConfig { request_timeout: 2 * config.read_timeout, ..config };
+    let client = Client::connect(config).await.unwrap();
+    let results = join_all((0..16).map(|_| client.get_account(AccountId(3)))).await;
+    for result in results {
+        assert_eq!(Some(result.unwrap().value), chain.lock().ledger.get_account(AccountId(3)));
+    }
+}
+
+#[tokio::test]
+async fn hedging_does_not_cancel_a_slow_honest_node() {
+    let config = create_config(&create_chain(5000), &[SlowResponse, Stall, Overloaded]).await;
+    let config = ClientConfig { request_timeout: 2 * config.read_timeout, ..config };
+    let client = Client::connect(config).await.unwrap();
+    for result in join_all((0..16).map(|_| client.get_state())).await {
+        assert_eq!(result.unwrap().height, Height(1));
     }
 }
 

@@ -11,6 +11,7 @@ import {
 import { NODE_STATUS } from '../schema/views.js';
 import { checkDuration, Deadline, waitUntil } from '../timing.js';
 import { NodeClient, requireNodeFault } from './node-client.js';
+import { ReadAttempts } from './read-attempts.js';
 import { isDataAbsent, isNodeIncapable, ReadFailures } from './read-failures.js';
 import { ReceiptPoller } from './receipt-poller.js';
 
@@ -40,6 +41,8 @@ export interface EndpointOptions {
   requestTimeoutMs?: number;
   /** Time for each read, over all endpoints. Default: 30 s. */
   readTimeoutMs?: number;
+  /** Time without a response after which a read also starts at another node. Default: 300 ms. */
+  hedgeDelayMs?: number;
   /** Called for each failure, delay or false answer of an endpoint, before the failover. */
   onEndpointError?: (endpoint: string, error: DervantaError) => void;
 }
@@ -50,6 +53,8 @@ export class Endpoint extends NodeClient {
   failureCount = 0;
   avoidedUntilMs = 0;
   retryTimeMs = 0;
+  /** Until this time, a read prefers to start at another node. */
+  unresponsiveUntilMs = 0;
   unindexedUntilMs = 0;
   #isIndexed = false;
 
@@ -65,6 +70,8 @@ export interface ReadOptions {
   signal?: AbortSignal | undefined;
   /** Replaces `readTimeoutMs`. */
   timeoutMs?: number;
+  /** Whether attempts may overlap, which would duplicate a long download. Default: `true`. */
+  isHedged?: boolean;
   /** Whether only indexed nodes serve the route. */
   needsIndex?: boolean;
   /** Nodes that the read does not ask. At least one other must remain. */
@@ -76,6 +83,7 @@ export class Endpoints {
   readonly nodes: readonly Endpoint[];
   readonly requestTimeoutMs: number;
   readonly readTimeoutMs: number;
+  readonly #hedgeDelayMs: number;
   readonly #onEndpointError: EndpointOptions['onEndpointError'];
   #connectedNode: Endpoint | undefined;
 
@@ -86,6 +94,7 @@ export class Endpoints {
     this.nodes = [...new Map(nodes.map((node) => [node.endpoint, node])).values()];
     if (nodes.length === 0) throw new FormatError('expected at least one URL', ['endpoints']);
     this.readTimeoutMs = checkDuration('readTimeoutMs', options.readTimeoutMs ?? 30_000);
+    this.#hedgeDelayMs = checkDuration('hedgeDelayMs', options.hedgeDelayMs ?? 300);
     this.#onEndpointError = options.onEndpointError;
   }
 
@@ -124,10 +133,19 @@ export class Endpoints {
     this.#onEndpointError?.(node.endpoint, error);
   }
 
-  /** Calls `read` on one node after another, and returns the first success. */
+  /**
+   * Calls `read` on one node after another, and returns the first success. While no running
+   * attempt has a response, another starts after each `hedgeDelayMs`.
+   */
   async readWithFailover<T>(
     read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
-    { signal, timeoutMs = this.readTimeoutMs, needsIndex = false, excludedNodes = [] }: ReadOptions,
+    {
+      signal,
+      timeoutMs = this.readTimeoutMs,
+      isHedged = true,
+      needsIndex = false,
+      excludedNodes = [],
+    }: ReadOptions,
   ): Promise<T> {
     const maxAttemptCount = clampNumber(
       3 * this.nodes.length,
@@ -137,21 +155,43 @@ export class Endpoints {
     const nodes = this.nodes.filter((node) => !excludedNodes.includes(node));
     const rotation = needsIndex
       ? new Rotation(preferNodes(nodes, (node) => node.unindexedUntilMs <= performance.now()))
-      : new Rotation(nodes);
+      : new Rotation(
+          nodes,
+          sampleNode(nodes.filter((node) => node.unresponsiveUntilMs <= performance.now())),
+        );
     const deadline = new Deadline(timeoutMs, signal);
     const failures = new ReadFailures<Endpoint>();
     let isTimedOut = false;
     let missingCount = 0;
+    const attempts = new ReadAttempts(
+      isHedged ? this.#hedgeDelayMs : Infinity,
+      deadline.signal,
+      async (node: Endpoint) => {
+        if (needsIndex) await node.checkIndex(deadline.signal);
+        return read(node, deadline.signal);
+      },
+    );
     try {
-      while (
-        rotation.hasNodes &&
-        rotation.attemptCount < maxAttemptCount &&
-        missingCount < MAX_CONFIRMATION_COUNT
-      ) {
-        const node = await rotation.selectNode(deadline.signal);
+      for (;;) {
+        if (
+          rotation.hasNodes &&
+          rotation.attemptCount < maxAttemptCount &&
+          missingCount < MAX_CONFIRMATION_COUNT &&
+          (attempts.isEmpty || (attempts.canHedge && rotation.hasUntriedNodes))
+        ) {
+          attempts.startAttempt(rotation.scheduleAttempt([]));
+        }
+        if (attempts.isEmpty) break;
+        const attempt = await attempts.waitForCompletion();
+        if (!attempt) continue;
+        const { node } = attempt;
         try {
-          if (needsIndex) await node.checkIndex(deadline.signal);
-          const result = await read(node, deadline.signal);
+          const result = await attempt.result;
+          // Such a node may only be distant, so this is not a failure. Sends ignore it, so that
+          // faulty nodes cannot attract their resends by answering quickly.
+          for (const other of attempts.listOverdueNodes()) {
+            other.unresponsiveUntilMs = performance.now() + MIN_AVOIDANCE_MS;
+          }
           this.#connectedNode = node;
           return result;
         } catch (thrown) {
@@ -196,6 +236,8 @@ export class Endpoints {
       try {
         await this.readWithFailover(recordResult, {
           ...options,
+          // The sample must not favor the nodes that answer first.
+          isHedged: false,
           excludedNodes: [...results.keys()],
         });
       } catch (error) {
@@ -225,6 +267,10 @@ export class Rotation {
 
   get hasNodes(): boolean {
     return this.#nodes.length > 0;
+  }
+
+  get hasUntriedNodes(): boolean {
+    return this.#untriedNodes.length > 0;
   }
 
   /** Removes the selected `node`, which cannot serve the call. Its attempt does not count. */
@@ -264,9 +310,8 @@ export class Rotation {
 
   #sampleNode(untriedNodes: readonly Endpoint[]): Endpoint {
     const isHealthy = (node: Endpoint) => node.avoidedUntilMs <= performance.now();
-    if (this.attemptCount === 0 && this.firstNode && isHealthy(this.firstNode)) {
-      return this.firstNode;
-    }
+    const firstNode = untriedNodes.find((node) => node === this.firstNode);
+    if (this.attemptCount === 0 && firstNode && isHealthy(firstNode)) return firstNode;
     // A node that keeps failing is probed by first attempts only. After an outage all are
     // avoided, and the failure count alone separates the faulty ones.
     const minFailureCount = Math.min(...untriedNodes.map((node) => node.failureCount));
@@ -276,7 +321,7 @@ export class Rotation {
       ),
       isHealthy,
     );
-    const node = candidates[Math.floor(Math.random() * candidates.length)];
+    const node = sampleNode(candidates);
     if (!node) throw new RangeError('the rotation has no node');
     return node;
   }
@@ -291,6 +336,10 @@ export function createExhaustedError(node: Endpoint, cause: DervantaError): Clie
 /** Returns the `nodes` that satisfy `isPreferred`, or all of them if none does. */
 function preferNodes(nodes: readonly Endpoint[], isPreferred: (node: Endpoint) => boolean) {
   return nodes.some(isPreferred) ? nodes.filter(isPreferred) : nodes;
+}
+
+function sampleNode(nodes: readonly Endpoint[]): Endpoint | undefined {
+  return nodes[Math.floor(Math.random() * nodes.length)];
 }
 
 function clampNumber(value: number, minimum: number, maximum: number): number {

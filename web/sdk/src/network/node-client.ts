@@ -22,6 +22,8 @@ export interface NodeRequest {
 export class NodeClient {
   /** Base URL, without a trailing slash. */
   readonly endpoint: string;
+  /** Value of `performance.now()` when the headers of the last response arrived. */
+  lastResponseTimeMs = -Infinity;
 
   constructor(
     endpoint: string,
@@ -72,6 +74,7 @@ export class NodeClient {
       redirect: 'error',
       signal,
     }).catch(throwTransportError);
+    this.lastResponseTimeMs = performance.now();
     if (response.ok) return response;
     const retryAfterMs = parseRetryAfter(response.headers.get('retry-after') ?? '');
     const error = await readJson(API_ERROR, response).catch((cause: unknown) => {

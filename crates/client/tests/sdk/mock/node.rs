@@ -26,6 +26,8 @@ pub enum Fault {
     WrongGenesis,
     // The following faults leave `/v1/genesis` intact.
     Stall,
+    /// Answers correctly after 1 s.
+    SlowResponse,
     Overloaded,
     /// As `Overloaded`, with a `Retry-After` of 1 s.
     RetryLater,
@@ -131,6 +133,10 @@ async fn inject_transport_fault(
 ) -> Response {
     match fault {
         Fault::Stall => std::future::pending().await,
+        Fault::SlowResponse => {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            next.run(request).await
+        }
         Fault::Overloaded => {
             ([("retry-after", "0")], create_error(429, ErrorCode::Overloaded)).into_response()
         }
