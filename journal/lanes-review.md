@@ -132,8 +132,8 @@ entry that can become final with a wrong signature is that of a validator whose 
 
 These follow from reading, and were not measured.
 
-- A faulty producer and faulty proposers can still make a node hold 40 MiB of one term. Entries with many prizes take up to eight
-  times their size when decoded, so that can exceed the 300 MiB of a validator. Storing batches encoded would remove the factor.
+- A faulty producer and faulty proposers could make a node hold 40 MiB of one term; that limit is now five windows, or 12.5 MiB. Entries with many prizes take up to eight
+  times their size when decoded, so several such terms can still exceed the 300 MiB of a validator. Storing batches encoded would remove the factor.
 - Validators can keep one verification job busy at any node with valid entries that name it as their target.
 - The limits on subscriptions, pulls and relaying are separate. With full lanes and all of them exhausted, they sum to over 100 Mbit/s.
 - With as many accounts as a lane holds entries, an attacker competes with players in every lane for an eighth of the fees.

@@ -140,9 +140,10 @@ impl TermLog {
             && !self.main_branch.contains_key(&sequence)
     }
 
-    /// Returns whether there is room for a batch that a proposal names. Any one block fits.
+    /// Returns whether there is room for a batch that a proposal names: what a correct proposer
+    /// accepts of one branch fits beside what the node has accepted of another.
     pub fn can_store_fetched_batch(&self, env: &Environment) -> bool {
-        self.pending_bytes < 2 * env.tip.parameters.max_block_bytes as usize
+        self.pending_bytes < (2 * ACCEPTED_WINDOW_COUNT + 1) as usize * env.limits.window_bytes
     }
 
     /// Stores a signed batch. `entry_ids` are present if its entries are verified already.

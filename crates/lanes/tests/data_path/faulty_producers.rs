@@ -158,7 +158,7 @@ fn fetches_a_chosen_block_after_other_proposals_have_used_up_the_capacity() {
     for (sender, is_chosen, is_expected) in
         [(1, false, true), (2, false, true), (3, false, false), (3, true, true)]
     {
-        let batches = sign_chain(&term, sender, 160, 125_000);
+        let batches = sign_chain(&term, sender, if is_chosen { 160 } else { 40 }, 125_000);
         let segment = LaneSegment::from_batches(&batches).unwrap();
         deliver_segment(&mut network, node, segment, is_chosen, &batches);
         assert_eq!(network.nodes[&node].batches.contains_key(&segment.tip_id), is_expected);
