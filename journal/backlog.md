@@ -88,7 +88,7 @@ The order was kept, because without it the time to resume grows with the length 
 
 ## The schedule
 
-Three alternating runs of `b0cc6c9` and `af9a650` on an idle machine are in [benchmarks.md](../docs/benchmarks.md#one-large-machine). The resume times with 32 cores were 26.8, 5.1 and 17.6 s before, and 4.5, 5.0 and 4.8 s after. With 9 cores the old code missed the limit twice and the new code never, but every run ended with transactions still waiting. One run of the new code then timed out on a later transaction. On 8 cores of another machine, `819160c` resumed after 18.7, 10.8 and 7.6 s, and the first of those runs failed for waiting transactions.
+Three alternating runs of `b0cc6c9` and `af9a650` on an idle machine are in [version-1-measurements.md](version-1-measurements.md#one-large-machine). The resume times with 32 cores were 26.8, 5.1 and 17.6 s before, and 4.5, 5.0 and 4.8 s after. With 9 cores the old code missed the limit twice and the new code never, but every run ended with transactions still waiting. One run of the new code then timed out on a later transaction. On 8 cores of another machine, `819160c` resumed after 18.7, 10.8 and 7.6 s, and the first of those runs failed for waiting transactions.
 
 ## Wrong guesses
 

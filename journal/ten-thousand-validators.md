@@ -2,7 +2,7 @@
 
 ## Problem
 
-Nothing had run above 2,000 processes. A run of the reference network costs 34 core-hours a minute, which paid for one. [benchmarks.md](../docs/benchmarks.md#the-reference-network) has its results.
+Nothing had run above 2,000 processes. A run of the reference network costs 34 core-hours a minute, which paid for one. [version-1-measurements.md](version-1-measurements.md#the-reference-network) has its results.
 
 | Step | Size | Purpose |
 | --- | --- | --- |
