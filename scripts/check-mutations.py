@@ -21,7 +21,7 @@ TEST_COMMAND = shlex.split(
     " --skip studies --skip receipts_arrive"
 )
 
-# Name: (file in crates/consensus/src, original text, replacement).
+# Name: (file in crates/protocol/consensus/src, original text, replacement).
 MUTATIONS = {
     "commit-after-skip": (
         "finality.rs",
@@ -103,7 +103,7 @@ def find_failures(source_directory: Path) -> list[tuple[str, str]]:
 def check_mutation(source_directory: Path, name: str) -> bool:
     """Returns whether some test fails with the mutation `name`."""
     file_name, original, replacement = MUTATIONS[name]
-    path = source_directory / "crates/consensus/src" / file_name
+    path = source_directory / "crates/protocol/consensus/src" / file_name
     text = path.read_text()
     if text.count(original) != 1:
         sys.exit(f"{name}: {file_name} holds {text.count(original)} of {original!r}; expected 1")

@@ -175,7 +175,7 @@ fn parses_text_json_and_the_file_of_version_1() {
         assert_eq!(parse_checkpoint(text), Err(ParseCheckpointError), "{text}");
     }
 
-    let text = include_str!("../../../../fixtures/version-1/checkpoint.json");
+    let text = include_str!("../../../../../fixtures/version-1/checkpoint.json");
     let (checkpoint, object) =
         (parse_checkpoint(text).unwrap(), text.parse::<serde_json::Value>().unwrap());
     let keys: Vec<GroupKey> = serde_json::from_value(object["group_keys"].clone()).unwrap();

@@ -4,10 +4,10 @@ mod chain;
 mod damage;
 mod expectations;
 #[allow(dead_code, reason = "the ledger's own tests use the rest")]
-#[path = "../../../ledger/tests/ledger/fixture.rs"]
+#[path = "../../../../protocol/ledger/tests/ledger/fixture.rs"]
 mod fixture;
 mod queries;
 mod retention;
 mod support;
-#[path = "../../../ledger/tests/ledger/workload.rs"]
+#[path = "../../../../protocol/ledger/tests/ledger/workload.rs"]
 mod workload;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 fn main() -> io::Result<()> {
-    let corpus_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/corpus");
+    let corpus_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../fuzz/corpus");
     for target in dervanta_testkit::fuzz::TARGETS {
         let target_directory = corpus_directory.join(target.name);
         fs::create_dir_all(&target_directory)?;

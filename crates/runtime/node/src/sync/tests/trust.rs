@@ -300,7 +300,7 @@ fn refuses_a_certified_block_that_its_stored_child_does_not_name() {
 #[test]
 fn does_not_blame_a_peer_for_a_true_block_of_version_1_above_the_tip() {
     let archive_path =
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/version-1/devnet.tar.gz");
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures/version-1/devnet.tar.gz");
     let directory = tempfile::tempdir().unwrap();
     let status = Command::new("tar").args(["-xf", archive_path]).current_dir(&directory).status();
     assert!(status.unwrap().success());

@@ -17,7 +17,7 @@ use dervanta_types::*;
 use serde_json::Value;
 use tempfile::TempDir;
 
-const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/version-1");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures/version-1");
 const TIP_HEIGHT: u64 = 55;
 
 struct StoredChain(TempDir);

@@ -7,7 +7,7 @@ use clap::{Args, Command, Parser};
 use dervanta_node::{LogFormat, NodeArguments, NodeOptions};
 use tempfile::TempDir;
 
-const EXAMPLE: &str = include_str!("../../../deploy/node.toml");
+const EXAMPLE: &str = include_str!("../../../../deploy/node.toml");
 const REQUIRED_KEYS: &str = "genesis = 'g'\nkey_directory = '/k'\ndata_directory = '../d'\n";
 
 #[derive(Parser)]

@@ -35,7 +35,7 @@ pub fn list_trust_cases() -> Value {
         chain.rotate_groups(group_count);
     }
     chain.produce_block(&[]);
-    let version1_file = include_str!("../../../../../fixtures/version-1/checkpoint.json");
+    let version1_file = include_str!("../../../../../../fixtures/version-1/checkpoint.json");
     json!({
         "genesis": chain.genesis,
         "genesis_checkpoint": Checkpoint::from_genesis(&chain.genesis).to_string(),

@@ -11,7 +11,8 @@ use std::{env, fs};
 
 use serde_json::json;
 
-const VECTORS_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../web/sdk/test/vectors.json");
+const VECTORS_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../../web/sdk/test/vectors.json");
 
 #[test]
 fn matches_committed_vectors() {

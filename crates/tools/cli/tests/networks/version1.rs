@@ -13,7 +13,7 @@ use serde_json::Value;
 
 use crate::support::{Workspace, wait_until};
 
-const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/version-1");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures/version-1");
 /// The stored state holds the validators' addresses, so the ports cannot be chosen.
 const PORTS: Range<u16> = 13_000..13_012;
 const DEVNET: &str = "--devnet devnet/devnet.json";
