@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Read;
 
 use anyhow::{Context, Result, bail, ensure};
-use dervanta_client::{Client, ClientError, Signer, Wallet, WalletFile};
+use dervanta_client::{Client, ClientError, Signer, Wallet, WalletError, WalletFile};
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_testkit::devnet::derive_account_seed;
 use dervanta_types::AccountId;
@@ -103,11 +103,15 @@ fn create_wallet(
         return Ok(Wallet::generate().save(path)?);
     }
     let password = read_password(options, "New password: ")?;
-    ensure!(!password.is_empty(), "the password is empty; pass --no-password for no encryption");
     if options.password_file.is_none() {
         ensure!(password == read_password(options, "Repeat password: ")?, "the passwords differ");
     }
-    Ok(Wallet::generate().save_encrypted(path, &password)?)
+    match Wallet::generate().save_encrypted(path, &password) {
+        Err(error @ WalletError::EmptyPassword) => {
+            bail!("{error}; pass --no-password for no encryption")
+        }
+        result => Ok(result?),
+    }
 }
 
 async fn link_account(

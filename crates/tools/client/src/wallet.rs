@@ -10,6 +10,7 @@ use chacha20poly1305::{ChaCha20Poly1305, Nonce};
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{Ed25519PublicKey, serde_array};
 use dervanta_types::AccountId;
+use icu_normalizer::ComposingNormalizerBorrowed;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
@@ -17,6 +18,7 @@ use crate::Signer;
 
 const WALLET_VERSION: u32 = 1;
 const MAX_WALLET_BYTES: usize = 4096;
+const BYTE_ORDER_MARK: &str = "\u{feff}";
 /// Argon2id costs. They are fixed by [`WALLET_VERSION`], so a file cannot demand unbounded work.
 const ARGON2_MEMORY_KIB: u32 = 64 * 1024;
 const ARGON2_PASS_COUNT: u32 = 3;
@@ -36,6 +38,8 @@ pub enum WalletError {
     WouldOverwrite(PathBuf),
     #[error("the wallet is encrypted and needs a password")]
     PasswordRequired,
+    #[error("the password is empty, so it would not protect the key")]
+    EmptyPassword,
     #[error("the password is incorrect, or the ciphertext is corrupt")]
     IncorrectPassword,
     #[error("the wallet's seed does not match its public_key {0}")]
@@ -72,10 +76,15 @@ impl Wallet {
         self.build_file(Secret::Seed(*self.seed)).write(path)
     }
 
-    /// Writes the wallet with its seed encrypted under `password`; see [`WalletFile::write`].
+    /// Writes the wallet with its seed encrypted under `password`, which must not be empty; see
+    /// [`WalletFile::write`].
     pub fn save_encrypted(&self, path: &Path, password: &str) -> Result<(), WalletError> {
+        let password = normalize_password(password);
+        if password.is_empty() {
+            return Err(WalletError::EmptyPassword);
+        }
         let salt = rand::random();
-        let ciphertext = (derive_cipher(password, &salt)
+        let ciphertext = (derive_cipher(&password, &salt)
             .encrypt(&Nonce::default(), &self.seed[..]))
         .ok()
         .and_then(|ciphertext| ciphertext.try_into().ok())
@@ -144,13 +153,14 @@ impl WalletFile {
         File::open(path)
             .and_then(|file| file.take(MAX_WALLET_BYTES as u64).read_to_end(&mut bytes))
             .map_err(|error| WalletError::Io { path: path.into(), error })?;
+        let bytes = bytes.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(&bytes);
         let convert_error = |error: serde_json::Error| WalletError::Malformed {
             path: path.into(),
             line: error.line(),
             column: error.column(),
         };
-        match serde_json::from_slice::<Versioned>(&bytes).map_err(convert_error)?.version {
-            WALLET_VERSION => serde_json::from_slice(&bytes).map_err(convert_error),
+        match serde_json::from_slice::<Versioned>(bytes).map_err(convert_error)?.version {
+            WALLET_VERSION => serde_json::from_slice(bytes).map_err(convert_error),
             version => Err(WalletError::UnsupportedVersion { path: path.into(), version }),
         }
     }
@@ -179,8 +189,13 @@ impl WalletFile {
         let seed = match &self.secret {
             Secret::Seed(seed) => *seed,
             Secret::Encrypted { salt, ciphertext } => {
-                let cipher = derive_cipher(password.ok_or(WalletError::PasswordRequired)?, salt);
-                (cipher.decrypt(&Nonce::default(), &ciphertext[..]).ok())
+                let password = password.ok_or(WalletError::PasswordRequired)?;
+                let normalized_password = normalize_password(password);
+                // The first release derived the key from the password as it was given.
+                let mut candidates = vec![normalized_password.as_str(), password];
+                candidates.dedup();
+                (candidates.into_iter().map(|candidate| derive_cipher(candidate, salt)))
+                    .find_map(|cipher| cipher.decrypt(&Nonce::default(), &ciphertext[..]).ok())
                     .and_then(|seed| Zeroizing::new(seed)[..].try_into().ok())
                     .ok_or(WalletError::IncorrectPassword)?
             }
@@ -203,6 +218,12 @@ impl WalletFile {
         if is_update { file.persist(&path) } else { file.persist_noclobber(&path) }?;
         File::open(directory)?.sync_all()
     }
+}
+
+/// Returns `password` in NFKC and without a byte order mark, which depend on the keyboard and editor.
+fn normalize_password(password: &str) -> Zeroizing<String> {
+    let text = password.strip_prefix(BYTE_ORDER_MARK).unwrap_or(password);
+    Zeroizing::new(ComposingNormalizerBorrowed::new_nfkc().normalize(text).into_owned())
 }
 
 fn derive_cipher(password: &str, salt: &[u8; 16]) -> ChaCha20Poly1305 {

@@ -36,6 +36,21 @@ fn refuses_the_wallet_of_another_chain() {
 }
 
 #[test]
+fn normalizes_the_password_file_and_refuses_an_empty_one() {
+    let fixture = Fixture::new();
+    let wallet = "--wallet encrypted.json --password-file password";
+    fixture.write_file("password", "\u{feff}\r\n");
+    let message = read_error(&fixture, &format!("wallet new {wallet}"), 1);
+    assert!(message.contains("the password is empty"), "{message}");
+
+    fixture.write_file("password", "\u{feff}contrasen\u{303}a\r\n");
+    let key = fixture.run_json(&format!("wallet new {wallet}"), 0)["public_key"].clone();
+    fixture.run_json(&format!("account create {} --amount 100", key.as_str().unwrap()), 0);
+    fixture.write_file("password", "contrase\u{f1}a");
+    assert_eq!(fixture.run_json(&format!("transfer 1 5 {wallet}"), 0)["status"], "applied");
+}
+
+#[test]
 fn counts_a_duration_from_the_time_of_the_chain() {
     let fixture = Fixture::new();
     let chain_time_ms = get_unix_time_ms() + 300_000;

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 
 use dervanta_client::{Wallet, WalletError, WalletFile};
 use dervanta_types::{AccountId, ChainId, Height};
@@ -53,6 +54,33 @@ fn unlocks_encrypted_wallet_only_with_its_password() {
     let file = WalletFile::read(&path).unwrap();
     assert!(matches!(file.unlock(Some("incorrect")), Err(WalletError::IncorrectPassword)));
     assert_eq!(file.unlock(Some("correct")).unwrap().get_public_key(), wallet.get_public_key());
+}
+
+#[test]
+fn unlocks_wallet_with_any_unicode_form_and_byte_order_mark() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("wallet.json");
+    Wallet::generate().save_encrypted(&path, "\u{feff}contrasen\u{303}a\u{ff11}").unwrap();
+    fs::write(&path, format!("\u{feff}{}", fs::read_to_string(&path).unwrap())).unwrap();
+    assert!(WalletFile::read(&path).unwrap().unlock(Some("contrase\u{f1}a1")).is_ok());
+}
+
+#[test]
+fn unlocks_released_wallet_with_unnormalized_password() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../fixtures/version-1");
+    let password = fs::read_to_string(directory.join("unnormalized-password.txt")).unwrap();
+    let file = WalletFile::read(&directory.join("unnormalized-wallet.json")).unwrap();
+    assert!(file.unlock(password.lines().next()).is_ok());
+}
+
+#[test]
+fn refuses_to_encrypt_with_empty_password() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("wallet.json");
+    for password in ["", "\u{feff}"] {
+        let result = Wallet::generate().save_encrypted(&path, password);
+        assert!(matches!(result, Err(WalletError::EmptyPassword)) && !path.exists());
+    }
 }
 
 #[test]
