@@ -170,3 +170,11 @@ pub struct SnapshotProgress {
     /// Size of all chunks.
     pub size_bytes: u64,
 }
+
+impl SnapshotProgress {
+    /// Counts a received chunk of `size_bytes`.
+    pub fn record_chunk(&mut self, size_bytes: usize) {
+        self.received_chunk_count += 1;
+        self.received_bytes += size_bytes as u64;
+    }
+}

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use dervanta_chain::Chain;
+use dervanta_chain::genesis::{Genesis, GenesisError};
 use dervanta_consensus::{Group, HeightContext, ParentBlock};
 use dervanta_membership::{self as membership, Identity, Membership};
 use dervanta_types::{GroupId, ValidatorId};
 
-use crate::chain::Chain;
-use crate::genesis::{Genesis, GenesisError};
 use crate::key_setup::KeySetup;
 use crate::keyring::BlsGroupKeys;
 use crate::registry::{find_local_id, get_next_epoch_height};

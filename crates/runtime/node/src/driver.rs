@@ -2,30 +2,26 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;
+use dervanta_chain::Chain;
 use dervanta_consensus::{Action, Input, Message, Replica, SafetyRecord};
+use dervanta_diagnosis::{HostStatus, Monitor};
 use dervanta_network::Priority;
 use dervanta_types::{ValidatorId, Vote};
 use rayon::ThreadPool;
 use tracing::{info, warn};
 
-use crate::chain::Chain;
-use crate::diagnosis::Monitor;
 use crate::duties::ValidatorDuties;
 use crate::executor::ExecutorJob;
 use crate::key_setup::KeySetup;
-use crate::lanes::LaneMailbox;
-use crate::mailbox::{Event, Mailbox};
+use crate::mailbox::{Event, LaneMailbox, MAX_WAIT, Mailbox};
 use crate::peers::{LinkOwner, Peers};
 use crate::safety_log::SafetyJournal;
 use crate::stages::StageTimer;
 use crate::wire::PeerMessage;
-
-/// Upper bound on a wait, in case a state machine names no deadline.
-pub(crate) const MAX_WAIT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Driver {
     pub replica: Replica,
@@ -57,7 +53,7 @@ impl Driver {
             stage_timer.observe_poll(now.unix_ms, &status, &actions, &self.peers.metrics);
             self.perform_actions(self.peers.extension.filter_actions(&self.replica, now, actions))?;
             self.journal.compact_records(self.replica.get_safety_state())?;
-            self.monitor.observe_replica(now.monotonic, &self.replica);
+            self.publish_diagnosis();
             self.peers.metrics.height.set(self.replica.get_height().0 as i64);
             self.peers.metrics.view.set(self.replica.get_view().0.into());
             match (was_voting, self.replica.is_voting()) {
@@ -98,6 +94,28 @@ impl Driver {
         }
     }
 
+    /// Publishes a new diagnosis if one is due.
+    fn publish_diagnosis(&mut self) {
+        let (now, shared) = (self.origin.elapsed(), self.chain.get_shared_diagnosis());
+        if !self.monitor.is_update_due(now) {
+            return;
+        }
+        let state = self.chain.read_state();
+        let validators = state.membership.get_validator_set(state.tip.height.get_next());
+        let status = HostStatus {
+            is_synced: self.chain.is_synced(),
+            validator_count: validators.len() as u32,
+            clock: self.chain.get_clock().read_clock(),
+            snapshot: shared.get_snapshot_progress(),
+            demand: shared.take_demand(),
+        };
+        let update = self.monitor.update_diagnosis(now, &self.replica, &status);
+        if let Some((collectors, query)) = update.query {
+            self.peers.send_message(&collectors, &PeerMessage::Diagnosis(query));
+        }
+        shared.publish_diagnosis(update.diagnosis, update.needs_query);
+    }
+
     /// Returns the replica's input, and passes on what concerns synchronization or diagnosis.
     fn route_frame(
         &mut self,
@@ -112,7 +130,11 @@ impl Driver {
             PeerMessage::Lane(_) => {}
             PeerMessage::Sync(_) => pass_to_sync(),
             PeerMessage::Diagnosis(message) => {
-                self.monitor.handle_message(self.origin.elapsed(), peer, message);
+                if let Some(response) =
+                    self.monitor.handle_message(self.origin.elapsed(), peer, message)
+                {
+                    self.peers.send_message(&[peer], &PeerMessage::Diagnosis(response));
+                }
             }
             PeerMessage::Consensus(message) => {
                 if let Message::Status(status) = &message {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use dervanta_chain::Chain;
 use dervanta_lanes::LaneRequest;
 use dervanta_membership::{Identity, Membership};
 use dervanta_types::{
@@ -13,8 +14,7 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tracing::warn;
 
-use crate::chain::Chain;
-use crate::lanes::LaneMailbox;
+use crate::mailbox::LaneMailbox;
 use crate::registry::find_local_id;
 
 const MAX_HELD_EVIDENCE_COUNT: usize = 64;

@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
+use dervanta_chain::{Chain, ChainWriter, VerifiedSnapshot};
 use dervanta_consensus::Input;
 use dervanta_types::{Block, FinalBlock, TransactionId};
 use parking_lot::Mutex;
 use tracing::info;
 
-use crate::chain::{Chain, ChainWriter, VerifiedSnapshot};
 use crate::context::ContextBuilder;
 use crate::duties::ValidatorDuties;
 use crate::key_setup::KeySetup;
-use crate::lanes::{LaneMailbox, TipBuilder};
-use crate::mailbox::Mailbox;
+use crate::lanes::TipBuilder;
+use crate::mailbox::{LaneMailbox, Mailbox};
 use crate::registry::RegistryFollower;
 use crate::sync::{PinnedBlock, RequiredCheckpoints};
 

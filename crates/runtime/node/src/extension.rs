@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_api::Backend;
+use dervanta_chain::Rules;
 use dervanta_consensus::{Action, HeightContext, Input, Now, Replica, ReplicaConfig};
 use dervanta_lanes::{self as lanes, ChainTip, DataPath};
 use dervanta_membership::Membership;
 use dervanta_types::{ChainId, FinalBlock, ValidatorTransaction};
 
-use crate::chain::Rules;
 use crate::wire::PeerMessage;
 
 /// Stores and executes the next final block, without a check of its certificate or its body.

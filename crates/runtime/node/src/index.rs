@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use dervanta_api::{Backend, IndexBackend};
+use dervanta_chain::Chain;
+use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use dervanta_index::Indexer;
 use tokio::runtime::Runtime;
 
 use crate::NodeOptions;
-use crate::chain::Chain;
-use crate::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 
 /// Follows `chain` until `runtime` shuts down.
 pub(crate) fn start_index(

@@ -1,16 +1,13 @@
 //! Wiring of the state machines to sockets, disks and clocks.
 
 mod allocator;
-pub mod chain;
-pub mod clock;
 mod configuration;
 mod context;
-mod diagnosis;
+mod diagnosis_metrics;
 mod driver;
 mod duties;
 mod executor;
 mod extension;
-pub mod genesis;
 mod index;
 pub mod json_file;
 mod key_setup;
@@ -22,7 +19,6 @@ mod mailbox;
 mod metrics;
 mod options;
 mod peers;
-mod priority;
 mod process_metrics;
 mod protocol_metrics;
 mod registry;
@@ -33,9 +29,10 @@ mod sync;
 mod validator_sets;
 mod wire;
 
-pub use configuration::{ConfigurationError, NodeArguments};
+pub use dervanta_chain::{self as chain, genesis};
 pub use dervanta_network::parse_address;
-pub use diagnosis::DiagnosisMessage;
+
+pub use configuration::{ConfigurationError, NodeArguments};
 pub use extension::{BlockExecutor, Extension};
 pub use keyring::IdentitySigner;
 pub use logging::{LogFormat, LogQueue, start_logging, start_node_logging};

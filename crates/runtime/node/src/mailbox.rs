@@ -2,13 +2,17 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use dervanta_consensus::{Input, is_guest};
+use dervanta_lanes::LaneRequest;
 use dervanta_network::Priority;
 use dervanta_types::ValidatorId;
 use parking_lot::{Condvar, Mutex};
+
+/// Upper bound on a wait, in case a state machine names no deadline.
+pub(crate) const MAX_WAIT: Duration = Duration::from_secs(1);
 
 const MIB: usize = 1024 * 1024;
 /// Charged for each message on top of its length.
@@ -156,6 +160,15 @@ impl<I> Mailbox<I> {
         frames[priority as usize].push_frame(peer, bytes);
         drop(queues);
         self.is_not_empty.notify_one();
+    }
+}
+
+/// The input queue of the lanes thread.
+pub(crate) type LaneMailbox = Mailbox<dervanta_lanes::Input>;
+
+impl LaneMailbox {
+    pub fn post_request(&self, request: LaneRequest) {
+        self.post_input(dervanta_lanes::Input::Request(request));
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::routing::get;
 use dervanta_api::serve_router;
+use dervanta_chain::Chain;
 use dervanta_network::Network;
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::Counter;
@@ -16,8 +17,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use tokio::net::TcpListener;
 
-use crate::chain::Chain;
-use crate::diagnosis::read_diagnosis_metrics;
+use crate::diagnosis_metrics::read_diagnosis_metrics;
 use crate::process_metrics::{read_process_metrics, record_start_time};
 use crate::protocol_metrics::read_protocol_metrics;
 

@@ -12,8 +12,7 @@ use parking_lot::Mutex;
 use tracing::{info, warn};
 
 use crate::extension::Extension;
-use crate::lanes::LaneMailbox;
-use crate::mailbox::Mailbox;
+use crate::mailbox::{LaneMailbox, Mailbox};
 use crate::metrics::Metrics;
 use crate::wire::PeerMessage;
 

@@ -3,7 +3,7 @@
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
-use crate::chain::Chain;
+use dervanta_chain::Chain;
 
 pub(crate) fn read_protocol_metrics(chain: &Chain) -> Registry {
     let status = chain.get_protocol_status();

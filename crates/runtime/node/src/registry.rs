@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use dervanta_chain::Chain;
 use dervanta_consensus::{FIRST_GUEST_ID, Input, Overlay, UNREGISTERED_ID};
 use dervanta_crypto::Hash;
 use dervanta_membership::{Identity, Membership, Validator, ValidatorStage};
@@ -10,7 +11,6 @@ use dervanta_network::{Peer, PeerId, PeerKey};
 use dervanta_types::{Height, ValidatorId};
 use tracing::info;
 
-use crate::chain::Chain;
 use crate::mailbox::Mailbox;
 use crate::peers::Peers;
 

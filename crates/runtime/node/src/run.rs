@@ -8,8 +8,12 @@ use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use dervanta_chain::genesis::Genesis;
+use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
+use dervanta_chain::{ChainOptions, SubmitCallback, open_chain};
 use dervanta_consensus::{Replica, ReplicaConfig, UNREGISTERED_ID};
 use dervanta_crypto::Hash;
+use dervanta_diagnosis::Monitor;
 use dervanta_lanes::LaneRequest;
 use dervanta_network::{Config, LinkConditions, Network};
 use dervanta_types::{Entry, Region};
@@ -23,22 +27,18 @@ use tracing::info;
 
 use crate::NodeOptions;
 use crate::allocator::release_free_pages_periodically;
-use crate::chain::{ChainOptions, SubmitCallback, open_chain};
 use crate::context::ContextBuilder;
-use crate::diagnosis::Monitor;
 use crate::driver::Driver;
 use crate::duties::ValidatorDuties;
 use crate::executor::Executor;
 use crate::extension::{Extension, NoExtension};
-use crate::genesis::Genesis;
 use crate::index::start_index;
 use crate::key_setup::KeySetup;
 use crate::keyring::IdentitySigner;
 use crate::keys::KeyDirectory;
-use crate::lanes::{LaneDriver, LaneMailbox, TipBuilder};
-use crate::mailbox::{Event, Mailbox};
+use crate::lanes::{LaneDriver, TipBuilder};
+use crate::mailbox::{Event, LaneMailbox, Mailbox};
 use crate::peers::{FrameRouter, Peers};
-use crate::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use crate::registry::{RegistryFollower, find_local_id, list_peers};
 use crate::safety_log::SafetyJournal;
 use crate::sync::start_sync;
@@ -194,7 +194,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         mailbox,
         lanes,
         sync_inbox,
-        monitor: Monitor::new(chain.clone(), peers.clone(), &genesis.header.parameters),
+        monitor: Monitor::new(&genesis.header.parameters, Hash(rand::random())),
         peers,
         chain,
         duties,

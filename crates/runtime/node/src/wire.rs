@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use dervanta_consensus::{Artifact, Message};
+use dervanta_diagnosis::DiagnosisMessage;
 use dervanta_network::Priority;
 use dervanta_types::encoding::{DecodeError, Versioned, decode_versioned, encode_versioned};
 use serde::{Deserialize, Serialize};
 
-use crate::diagnosis::DiagnosisMessage;
 use crate::sync::SyncMessage;
 
 /// The formats of [`PeerMessage`] that this release can send and receive.

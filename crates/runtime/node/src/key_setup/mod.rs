@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 
+use dervanta_chain::Chain;
 use dervanta_consensus::Group;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_membership::{Identity, Membership};
@@ -19,8 +20,7 @@ pub(crate) use self::fetcher::DealingId;
 use self::inbox::Inbox;
 pub(crate) use self::seats::{Seat, Seats};
 pub(crate) use self::store::FileStore;
-use crate::chain::Chain;
-use crate::lanes::LaneMailbox;
+use crate::mailbox::LaneMailbox;
 use crate::peers::Peers;
 
 /// What the key-setup thread shares with the other threads.

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use dervanta_chain::Chain;
+use dervanta_chain::priority::{KEY_SETUP_NICE_INCREMENT, lower_thread_priority};
 use dervanta_crypto::Hash;
 use dervanta_lanes::LaneRequest;
 use dervanta_membership::Membership;
@@ -14,10 +16,8 @@ use tracing::{info, warn};
 use super::fetcher::{Download, Fetcher, REQUEST_TIMEOUT};
 use super::inbox::Updates;
 use super::{FileStore, KeySetup};
-use crate::chain::Chain;
-use crate::lanes::LaneMailbox;
+use crate::mailbox::LaneMailbox;
 use crate::peers::Peers;
-use crate::priority::{KEY_SETUP_NICE_INCREMENT, lower_thread_priority};
 use crate::sync::{Request, SyncMessage};
 use crate::wire::PeerMessage;
 

@@ -1,33 +1,21 @@
 //! The lanes thread: feeds the data path and carries out its actions.
 
-mod admission;
 mod tip;
 
 use std::sync::Arc;
 use std::time::Instant;
 
+use dervanta_chain::Chain;
 use dervanta_crypto::Hash;
-use dervanta_lanes::{Action, ChainTip, DataPath, Input, LaneEvent, LaneRequest};
+use dervanta_lanes::{Action, ChainTip, DataPath, Input, LaneEvent};
 use rayon::ThreadPool;
 use tracing::info;
 
-pub(crate) use self::admission::find_admission;
 pub(crate) use self::tip::TipBuilder;
-use crate::chain::Chain;
-use crate::driver::MAX_WAIT;
 use crate::duties::ValidatorDuties;
-use crate::mailbox::{Event, Mailbox};
+use crate::mailbox::{Event, LaneMailbox, MAX_WAIT, Mailbox};
 use crate::peers::{BAN_DURATION, LinkOwner, Peers};
 use crate::wire::PeerMessage;
-
-/// The input queue of the lanes thread.
-pub(crate) type LaneMailbox = Mailbox<Input>;
-
-impl LaneMailbox {
-    pub fn post_request(&self, request: LaneRequest) {
-        self.post_input(Input::Request(request));
-    }
-}
 
 pub(crate) struct LaneDriver {
     pub origin: Instant,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use dervanta_transfer::{BlockRequest, BlockResponse, MAX_HEIGHT_COUNT, ServedBlock};
 use dervanta_types::Height;
 
-use crate::chain::Chain;
+use dervanta_chain::Chain;
 
 const MAX_CACHED_BYTES: usize = 48 << 20;
 const MAX_CACHED_BLOCK_COUNT: usize = 4 * MAX_HEIGHT_COUNT;

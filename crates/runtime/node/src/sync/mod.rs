@@ -28,6 +28,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use dervanta_chain::Chain;
+use dervanta_chain::genesis::Genesis;
 use dervanta_crypto::Hash;
 use dervanta_membership::Identity;
 use parking_lot::Mutex;
@@ -45,9 +47,7 @@ use self::server::Server;
 use self::trust::TrustRoot;
 use self::worker::Worker;
 use crate::NodeOptions;
-use crate::chain::Chain;
 use crate::executor::Executor;
-use crate::genesis::Genesis;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 use crate::registry::find_local_id;

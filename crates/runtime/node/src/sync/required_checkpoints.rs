@@ -4,12 +4,12 @@
 //! node detects their chain by its timestamps, or else at the height of a checkpoint.
 
 use dervanta_api::Access;
+use dervanta_chain::Chain;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::{ChainId, Checkpoint, GenesisHeader, Header, Height};
 use parking_lot::Mutex;
 
 use super::CheckpointError;
-use crate::chain::Chain;
 
 /// Shared by the executor and the synchronization thread. Any error stops the node.
 #[derive(Default)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use dervanta_types::Height;
 
-use crate::chain::Chain;
+use dervanta_chain::Chain;
 
 const BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// Charged for a smaller read, so that the byte rate also bounds the operation rate.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_api::Access;
+use dervanta_chain::{Chain, SnapshotLeases};
 use dervanta_consensus::Message;
 use dervanta_membership::participant::GroupStore;
 use dervanta_transfer::BlockRequest;
@@ -13,7 +14,6 @@ use dervanta_types::{Certification, Height};
 
 use super::block_cache::BlockCache;
 use super::message::{BlockProof, MAX_OFFER_COUNT, Offer, Offers, Request, SyncMessage};
-use crate::chain::{Chain, SnapshotLeases};
 use crate::key_setup::{DealingId, FileStore};
 use crate::wire::PeerMessage;
 

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use dervanta_chain::{Chain, ChainState};
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_membership::Membership;
 pub(super) use dervanta_transfer::Finality;
@@ -15,7 +16,6 @@ use tracing::{debug, warn};
 use super::RequiredCheckpoints;
 use super::checkpoint::CheckpointSources;
 use super::message::BlockProof;
-use crate::chain::{Chain, ChainState};
 use crate::validator_sets::ValidatorSetCache;
 
 /// Checks proofs of finality. It is a trait so that tests need no BLS keys.

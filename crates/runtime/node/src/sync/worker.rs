@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use dervanta_chain::{Chain, ChainError};
 use dervanta_consensus::Message;
 use dervanta_membership::Identity;
 use dervanta_storage::SnapshotDownload;
@@ -18,7 +19,6 @@ use super::message::{Offer, Request, SyncMessage};
 use super::request_queue::RequestQueue;
 use super::server::{DiskRequest, Server};
 use super::trust::{TrustRoot, verify_tip_certificate};
-use crate::chain::{Chain, ChainError};
 use crate::executor::Executor;
 use crate::key_setup::KeySetup;
 use crate::mailbox::{Event, Mailbox};

@@ -4,6 +4,8 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
+use dervanta_chain::genesis::Genesis;
+use dervanta_chain::{Chain, ChainOptions, ChainWriter, open_chain};
 use dervanta_consensus::Signer;
 use dervanta_crypto::Hash;
 use dervanta_crypto::bls::aggregate_signatures;
@@ -18,8 +20,6 @@ use dervanta_types::*;
 use tempfile::TempDir;
 
 use super::simulation::create_block;
-use crate::chain::{Chain, ChainOptions, ChainWriter, open_chain};
-use crate::genesis::Genesis;
 use crate::keyring::IdentitySigner;
 use crate::keys::{KeyDirectory, KeyHistory};
 use crate::sync::RequiredCheckpoints;

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use dervanta_consensus::Now;
+use dervanta_types::clock::ClockReading;
 
 const NANOSECONDS_PER_MS: i128 = 1_000_000;
 /// The time to finality hides an error up to this size, so the chain cannot confirm its correction.
@@ -14,19 +15,6 @@ const SLEW_DIVISOR: i128 = 100;
 /// The chain's time is extrapolated 0.1% slower than the monotonic clock, so that it remains a
 /// lower bound when that clock drifts.
 const DRIFT_DIVISOR: i128 = 1000;
-
-/// The node's time, and how it relates to the other clocks.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct ClockReading {
-    /// Milliseconds since the Unix epoch.
-    pub unix_ms: u64,
-    /// Age of the newest block at its arrival: the clock's error plus the block's delay.
-    pub arrival_age_ms: i64,
-    /// Whether that block proves that `unix_ms` is behind by more than the tolerance.
-    pub is_behind: bool,
-    /// The wall clock minus `unix_ms`, or 0 if that is within the tolerance.
-    pub ignored_step_ms: i64,
-}
 
 pub(super) struct StepFilter {
     /// How far a final block's timestamp can be ahead of a correct clock.

@@ -8,19 +8,22 @@ use dervanta_types::{Height, ValidatorId};
 
 use super::explanation::STUCK_SYNC_ADVICE;
 
+/// The connections and reported heights of a node's neighbours.
 #[derive(Default)]
-pub(crate) struct Neighbours {
+pub struct Neighbours {
     /// The final height that each neighbour has reported. Other peers are ignored.
     heights: BTreeMap<ValidatorId, Height>,
     connected_peers: BTreeSet<ValidatorId>,
 }
 
 impl Neighbours {
+    /// Replaces the set of neighbours.
     pub fn set_peers(&mut self, neighbours: &[ValidatorId]) {
         let get_height = |peer| self.heights.get(peer).copied().unwrap_or_default();
         self.heights = neighbours.iter().map(|peer| (*peer, get_height(peer))).collect();
     }
 
+    /// Records whether `peer` is connected.
     pub fn handle_link_change(&mut self, peer: ValidatorId, is_connected: bool) {
         if is_connected {
             self.connected_peers.insert(peer);

@@ -25,7 +25,7 @@ impl Chain {
     }
 
     /// Fails if the node lacks the rules of the next block, and warns if it lacks scheduled ones.
-    pub(crate) fn check_protocol_support(&self) -> Result<(), ChainError> {
+    pub fn check_protocol_support(&self) -> Result<(), ChainError> {
         let (state, rules) = (self.read_state(), &self.options.rules);
         rules.check_next_block(&state)?;
         if let Err(error) = rules.check_schedule(&state) {

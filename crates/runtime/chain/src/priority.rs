@@ -2,14 +2,14 @@
 
 /// Under contention, a thread that serves clients gets a third of the CPU time of a consensus
 /// thread. It is not lower, because such a thread briefly holds locks that the executor needs.
-pub(crate) const CLIENT_NICE_INCREMENT: i32 = 5;
+pub const CLIENT_NICE_INCREMENT: i32 = 5;
 /// Under contention, the key-setup thread gets a tenth of the CPU time of a consensus thread.
-pub(crate) const KEY_SETUP_NICE_INCREMENT: i32 = 10;
+pub const KEY_SETUP_NICE_INCREMENT: i32 = 10;
 
 /// Sets the calling thread's nice value to that of the main thread plus `nice_increment`, whatever
 /// value it inherited.
 #[cfg(target_os = "linux")]
-pub(crate) fn lower_thread_priority(nice_increment: i32) {
+pub fn lower_thread_priority(nice_increment: i32) {
     use rustix::process::{getpid, getpriority_process, setpriority_process};
 
     let result = getpriority_process(Some(getpid()))
@@ -21,7 +21,7 @@ pub(crate) fn lower_thread_priority(nice_increment: i32) {
 
 /// Does nothing, because outside Linux the nice value belongs to the whole process.
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn lower_thread_priority(_nice_increment: i32) {}
+pub fn lower_thread_priority(_nice_increment: i32) {}
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {

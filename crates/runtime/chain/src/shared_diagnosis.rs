@@ -5,19 +5,10 @@ use std::time::{Duration, Instant};
 use dervanta_types::api::{DiagnosisResponse, NodeState, PauseReason, SnapshotProgress};
 use parking_lot::Mutex;
 
-use super::explanation::add_explanation;
+use dervanta_diagnosis::{Demand, add_explanation};
 
 /// The consensus thread publishes at least once a second, unless a disk write blocks it.
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Who has read the diagnosis of a pause. Without a reader, a node asks no collector.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Demand {
-    /// A metrics scrape, which every validator of a network may get all the time.
-    Scrape,
-    /// An API request.
-    Request,
-}
 
 #[derive(Default)]
 struct Content {
@@ -28,8 +19,9 @@ struct Content {
     snapshot: Option<SnapshotProgress>,
 }
 
+/// The consensus and synchronization threads write it, and the API and the metrics read it.
 #[derive(Default)]
-pub(crate) struct SharedDiagnosis(Mutex<Content>);
+pub struct SharedDiagnosis(Mutex<Content>);
 
 impl SharedDiagnosis {
     /// Returns the newest diagnosis, and asks for new tallies if they are due.
@@ -54,23 +46,25 @@ impl SharedDiagnosis {
         self.0.lock().snapshot = snapshot;
     }
 
+    /// Counts a received chunk of `size_bytes`.
     pub fn record_snapshot_chunk(&self, size_bytes: usize) {
         if let Some(snapshot) = &mut self.0.lock().snapshot {
-            snapshot.received_chunk_count += 1;
-            snapshot.received_bytes += size_bytes as u64;
+            snapshot.record_chunk(size_bytes);
         }
     }
 
-    pub(super) fn get_snapshot_progress(&self) -> Option<SnapshotProgress> {
+    /// Returns the progress of the current snapshot download.
+    pub fn get_snapshot_progress(&self) -> Option<SnapshotProgress> {
         self.0.lock().snapshot
     }
 
-    pub(super) fn take_demand(&self) -> Option<Demand> {
+    /// Returns the highest demand since the last call.
+    pub fn take_demand(&self) -> Option<Demand> {
         self.0.lock().demand.take()
     }
 
     /// `needs_query` says that the tallies are old, and that the rate limit allows a query.
-    pub(super) fn publish_diagnosis(&self, diagnosis: DiagnosisResponse, needs_query: bool) {
+    pub fn publish_diagnosis(&self, diagnosis: DiagnosisResponse, needs_query: bool) {
         let mut content = self.0.lock();
         (content.diagnosis, content.needs_query) = (diagnosis, needs_query);
         content.publication_time = Some(Instant::now());

@@ -9,8 +9,8 @@ use dervanta_membership::Rejection;
 use dervanta_types::*;
 use rayon::prelude::*;
 
+use super::lane_admission::find_admission;
 use super::{Chain, ChainState};
-use crate::lanes::find_admission;
 
 /// Number of signatures that one thread verifies as a batch.
 const VERIFICATION_CHUNK_LENGTH: usize = 512;

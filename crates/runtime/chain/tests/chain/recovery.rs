@@ -6,8 +6,8 @@ use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use dervanta_chain::ChainError;
 use dervanta_crypto::Hash;
-use dervanta_node::chain::ChainError;
 use dervanta_state::State;
 use dervanta_storage::{HeightLog, SnapshotStore, StorageError};
 use dervanta_types::api::ErrorCode::*;

@@ -1,15 +1,14 @@
 //! The gauges that an operator alerts on. Each scrape derives them from the current diagnosis.
 
 use dervanta_api::Backend;
+use dervanta_chain::Chain;
+use dervanta_diagnosis::{Demand, get_label};
 use dervanta_types::api::{NodeState, Participation, Shortfall};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-use super::explanation::get_label;
-use super::shared::Demand;
-use crate::chain::Chain;
 use crate::logging::count_dropped_lines;
 
 /// Returns the current values. It never waits, so the counts of a pause appear in a later scrape.

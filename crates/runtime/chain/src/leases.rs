@@ -58,7 +58,7 @@ impl SnapshotLeases {
 
 impl Chain {
     /// Asks the next pruning to keep the blocks from `height`, which a peer is fetching.
-    pub(crate) fn defer_pruning(&self, height: Height) {
+    pub fn defer_pruning(&self, height: Height) {
         self.store.lowest_requested_height.fetch_min(height.0, Ordering::Relaxed);
     }
 

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_api::{ApiLimits, serve_api_with_limits};
+use dervanta_chain::genesis::Genesis;
+use dervanta_chain::*;
 use dervanta_crypto::BlsSignature;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_ledger::LedgerBuilder;
 use dervanta_membership::Identity;
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::local_ceremony::run_local_ceremony;
-use dervanta_node::chain::*;
-use dervanta_node::genesis::Genesis;
 use dervanta_types::api::*;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use dervanta_types::Height;
 use dervanta_types::api::{DiagnosisResponse, NodeState};
 
-use crate::clock::ClockReading;
+use dervanta_types::clock::ClockReading;
 
 /// A node that follows the chain starts a height at most this long after its proposer.
 const MAX_LAG_MS: i64 = 5000;

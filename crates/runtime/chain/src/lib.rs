@@ -10,9 +10,11 @@
 
 mod admission;
 mod backend;
+pub mod clock;
 mod error;
 mod events;
 mod finished_draws;
+pub mod genesis;
 mod head;
 mod history;
 mod history_proofs;
@@ -20,11 +22,14 @@ mod history_repair;
 mod history_store;
 mod index_source;
 mod key_paths;
+mod lane_admission;
 mod leases;
 mod pending;
+pub mod priority;
 mod receipts;
 mod recent;
 mod recovery;
+mod shared_diagnosis;
 mod state;
 mod store;
 mod tickets;
@@ -44,21 +49,21 @@ pub use dervanta_state::{Rules, Tip};
 use dervanta_types::{Height, StateCertificate, Transaction, TransactionId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
+use self::clock::NodeClock;
 pub use self::error::ChainError;
+use self::genesis::Genesis;
 use self::head::Head;
 pub use self::history_proofs::HistoryReader;
 pub use self::leases::SnapshotLeases;
 use self::pending::PendingSet;
 pub use self::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT};
+pub use self::shared_diagnosis::SharedDiagnosis;
 pub use self::state::{AppliedBlock, ChainState};
 use self::store::Store;
 use self::tickets::TicketListCache;
 pub use self::transfer::VerifiedSnapshot;
 use self::version1_keys::Version1Keys;
 pub use self::writer::ChainWriter;
-use crate::clock::NodeClock;
-use crate::diagnosis::SharedDiagnosis;
-use crate::genesis::Genesis;
 
 /// Settings of a [`Chain`].
 #[derive(Debug, Clone)]
@@ -190,7 +195,8 @@ impl Chain {
         &self.clock
     }
 
-    pub(crate) fn get_shared_diagnosis(&self) -> &SharedDiagnosis {
+    /// Returns the diagnosis that the API serves.
+    pub fn get_shared_diagnosis(&self) -> &SharedDiagnosis {
         &self.diagnosis
     }
 

@@ -6,8 +6,8 @@ use dervanta_membership::local_ceremony::run_local_ceremony;
 use dervanta_types::*;
 
 use super::*;
-use crate::chain::{ChainOptions, open_chain};
 use crate::genesis::Genesis;
+use crate::{ChainOptions, open_chain};
 
 fn write_genesis(directory: &std::path::Path) -> Genesis {
     let identity = Identity::from_seed(&[1; 32]);

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
 use dervanta_consensus::Now;
+use dervanta_types::clock::ClockReading;
 
-use super::filter::{ClockReading, StepFilter};
+use super::filter::StepFilter;
 
 const START_TIME_MS: i64 = 1_800_000_000_000;
 const HOUR_MS: i64 = 3_600_000;

@@ -1,11 +1,11 @@
-//! Publishes the node's diagnosis, and during a pause asks collectors on demand.
+//! Derives the node's diagnosis, and during a pause asks collectors on demand.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_api::Backend;
 use dervanta_consensus::{Replica, RoundProgress, StepRoles};
+use dervanta_crypto::{Hash, Sampler};
 use dervanta_types::api::*;
+use dervanta_types::clock::ClockReading;
 use dervanta_types::{Height, Parameters, ValidatorId};
 
 use super::clock::ClockCheck;
@@ -14,10 +14,6 @@ use super::message::{DiagnosisMessage, Report};
 use super::neighbours::Neighbours;
 use super::query::Query;
 use super::responder::{Responder, WINDOW_DURATION};
-use super::shared::Demand;
-use crate::chain::Chain;
-use crate::peers::Peers;
-use crate::wire::PeerMessage;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// Upper bound on the wait for answers, which includes a dial. An API request waits for it.
@@ -25,6 +21,39 @@ const MAX_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval between queries for metrics is this times the number of validators, so a collector
 /// gets about 10 a second if every validator is scraped, whatever the size of the network.
 const SCRAPE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(100);
+
+/// Who has read the diagnosis of a pause. Without a reader, a node asks no collector.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Demand {
+    /// A metrics scrape, which every validator of a network may get all the time.
+    Scrape,
+    /// An API request.
+    Request,
+}
+
+/// What a diagnosis needs besides the replica.
+pub struct HostStatus {
+    /// Whether the tip is recent.
+    pub is_synced: bool,
+    /// Size of the validator set.
+    pub validator_count: u32,
+    /// The node's clock.
+    pub clock: ClockReading,
+    /// The current snapshot download.
+    pub snapshot: Option<SnapshotProgress>,
+    /// The highest demand since the last update.
+    pub demand: Option<Demand>,
+}
+
+/// The result of [`Monitor::update_diagnosis`].
+pub struct DiagnosisUpdate {
+    /// It lacks the text that [`add_explanation`](crate::add_explanation) adds.
+    pub diagnosis: DiagnosisResponse,
+    /// Whether the tallies are old, and a [`Demand`] would start a query.
+    pub needs_query: bool,
+    /// A query that the host sends, with its recipients.
+    pub query: Option<(Vec<ValidatorId>, DiagnosisMessage)>,
+}
 
 /// What the monitor remembers about the height that is stalled.
 struct Stall {
@@ -36,10 +65,11 @@ struct Stall {
     next_scrape_time: Duration,
 }
 
-pub(crate) struct Monitor {
+/// The state machine that diagnoses a node.
+pub struct Monitor {
+    /// The host keeps it current.
     pub neighbours: Neighbours,
-    chain: Arc<Chain>,
-    peers: Peers,
+    sampler: Sampler,
     query_timeout: Duration,
     query_interval: Duration,
     next_update_time: Duration,
@@ -50,12 +80,12 @@ pub(crate) struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(chain: Arc<Chain>, peers: Peers, parameters: &Parameters) -> Self {
+    /// `seed` spreads the queries of different nodes over time.
+    pub fn new(parameters: &Parameters, seed: Hash) -> Self {
         let network_delay = Duration::from_millis(parameters.network_delay_ms);
         Self {
             neighbours: Neighbours::default(),
-            chain,
-            peers,
+            sampler: Sampler::new(seed),
             query_timeout: (4 * network_delay).clamp(WINDOW_DURATION / 2, MAX_QUERY_TIMEOUT),
             query_interval: (10 * network_delay).max(2 * WINDOW_DURATION),
             next_update_time: Duration::ZERO,
@@ -66,28 +96,36 @@ impl Monitor {
         }
     }
 
-    pub fn handle_message(&mut self, now: Duration, peer: ValidatorId, message: DiagnosisMessage) {
+    /// Handles `message`, and returns the response to send to `peer`.
+    pub fn handle_message(
+        &mut self,
+        now: Duration,
+        peer: ValidatorId,
+        message: DiagnosisMessage,
+    ) -> Option<DiagnosisMessage> {
         match message {
             DiagnosisMessage::Query(height) => {
-                if let Some(report) = self.responder.answer_query(now, peer, height) {
-                    let answer = PeerMessage::Diagnosis(DiagnosisMessage::Report(report));
-                    self.peers.send_message(&[peer], &answer);
-                }
+                self.responder.answer_query(now, peer, height).map(DiagnosisMessage::Report)
             }
             DiagnosisMessage::Report(report) => {
-                if let Some(query) = self.stall.as_mut().and_then(|stall| stall.open_query.as_mut())
-                {
-                    query.add_report(peer, report);
-                }
+                self.stall.as_mut()?.open_query.as_mut()?.add_report(peer, report);
+                None
             }
         }
     }
 
-    /// Publishes a new diagnosis if one is due. Call it after each poll of `replica`.
-    pub fn observe_replica(&mut self, now: Duration, replica: &Replica) {
-        if now < self.next_update_time {
-            return;
-        }
+    /// Returns whether [`Self::update_diagnosis`] is due. Check it after each poll of the replica.
+    pub fn is_update_due(&self, now: Duration) -> bool {
+        now >= self.next_update_time
+    }
+
+    /// Derives a new diagnosis from `replica` and `host`.
+    pub fn update_diagnosis(
+        &mut self,
+        now: Duration,
+        replica: &Replica,
+        host: &HostStatus,
+    ) -> DiagnosisUpdate {
         self.next_update_time = now + UPDATE_INTERVAL;
         let progress = replica.get_progress();
         self.responder.set_report(progress.is_stalled.then(|| Report {
@@ -95,31 +133,29 @@ impl Monitor {
             view: progress.view,
             signatures: replica.list_held_signatures(),
         }));
-        let snapshot = self.chain.get_shared_diagnosis().get_snapshot_progress();
-        let is_synced = self.chain.is_synced();
-        let mut diagnosis = self.neighbours.classify_progress(&progress, is_synced, snapshot);
-        let clock = self.chain.get_clock().read_clock();
-        self.clock_check.add_faults(now, &mut diagnosis, clock, is_synced);
-        let needs_query = if diagnosis.state == NodeState::Paused {
-            self.investigate_stall(now, replica, &progress, &mut diagnosis)
+        let mut diagnosis =
+            self.neighbours.classify_progress(&progress, host.is_synced, host.snapshot);
+        self.clock_check.add_faults(now, &mut diagnosis, host.clock, host.is_synced);
+        let update = if diagnosis.state == NodeState::Paused {
+            self.investigate_stall(now, replica, &progress, host, diagnosis)
         } else {
             self.stall = None;
-            false
+            DiagnosisUpdate { diagnosis, needs_query: false, query: None }
         };
-        self.event_log.record_diagnosis(now, &diagnosis);
-        self.chain.get_shared_diagnosis().publish_diagnosis(diagnosis, needs_query);
+        self.event_log.record_diagnosis(now, &update.diagnosis);
+        update
     }
 
-    /// Adds the reason and the shortfalls to `diagnosis`, and returns whether a query is due.
+    /// Adds the reason and the shortfalls to `diagnosis`, and starts a query if one is due.
     fn investigate_stall(
         &mut self,
         now: Duration,
         replica: &Replica,
         progress: &RoundProgress,
-        diagnosis: &mut DiagnosisResponse,
-    ) -> bool {
-        let scrape_interval =
-            SCRAPE_INTERVAL_PER_VALIDATOR * self.chain.get_status().validator_count;
+        host: &HostStatus,
+        mut diagnosis: DiagnosisResponse,
+    ) -> DiagnosisUpdate {
+        let scrape_interval = SCRAPE_INTERVAL_PER_VALIDATOR * host.validator_count;
         let mut stall = (self.stall.take().filter(|stall| stall.height == progress.height))
             .unwrap_or_else(|| Stall {
                 height: progress.height,
@@ -127,7 +163,10 @@ impl Monitor {
                 open_query: None,
                 last_query: None,
                 next_query_time: now,
-                next_scrape_time: now + scrape_interval.mul_f64(rand::random()),
+                next_scrape_time: now
+                    + Duration::from_millis(
+                        self.sampler.sample_below(scrape_interval.as_millis() as u64 + 1),
+                    ),
             });
         // A group below its threshold lets views time out, and each starts without a proposal.
         let is_between_proposals = progress.step == PauseReason::Proposal && progress.is_view_new;
@@ -156,19 +195,20 @@ impl Monitor {
         diagnosis.reason = Some(stall.reason);
 
         let is_allowed = !steps.is_empty() && now >= stall.next_query_time;
-        let is_demanded = match self.chain.get_shared_diagnosis().take_demand() {
+        let is_demanded = match host.demand {
             Some(Demand::Request) => true,
             Some(Demand::Scrape) => now >= stall.next_scrape_time,
             None => false,
         };
-        if is_allowed && is_demanded {
-            stall.open_query = Some(self.start_query(now, progress, steps));
+        let query = (is_allowed && is_demanded).then(|| {
+            let query = stall.open_query.insert(self.start_query(now, progress, steps));
             stall.next_query_time = now + self.query_interval;
             stall.next_scrape_time = now + scrape_interval;
-        }
+            (query.list_pending_collectors(), DiagnosisMessage::Query(progress.height))
+        });
         diagnosis.querying = stall.open_query.is_some();
         self.stall = Some(stall);
-        is_allowed && !is_demanded
+        DiagnosisUpdate { diagnosis, needs_query: is_allowed && !is_demanded, query }
     }
 
     fn start_query(
@@ -181,8 +221,6 @@ impl Monitor {
         if let Some(report) = self.responder.get_report() {
             query.add_report(progress.local_id, report.clone());
         }
-        let message = PeerMessage::Diagnosis(DiagnosisMessage::Query(progress.height));
-        self.peers.send_message(&query.list_pending_collectors(), &message);
         query
     }
 }

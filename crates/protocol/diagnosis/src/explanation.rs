@@ -11,13 +11,13 @@ pub(super) const STUCK_SYNC_ADVICE: &str = "No block or snapshot has arrived rec
     --archive needs an archive node as --seed.";
 
 /// Returns the name that the unit variant `value` has in JSON, for logs and metrics.
-pub(super) fn get_label(value: impl Serialize) -> String {
+pub fn get_label(value: impl Serialize) -> String {
     let json = serde_json::to_value(value).unwrap_or_default();
     json.as_str().unwrap_or("none").to_owned()
 }
 
 /// Sets `message` and `advice` from the other fields.
-pub(super) fn add_explanation(diagnosis: DiagnosisResponse) -> DiagnosisResponse {
+pub fn add_explanation(diagnosis: DiagnosisResponse) -> DiagnosisResponse {
     let sentences = [
         Some(describe_state(&diagnosis)),
         describe_participation(&diagnosis),

@@ -1,7 +1,7 @@
 //! Submission of transactions, and the checks that consensus calls.
 
+use dervanta_chain::MAX_PENDING_BYTES;
 use dervanta_lanes::EntryVerdict;
-use dervanta_node::chain::MAX_PENDING_BYTES;
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::TransactionStatus::*;
 use dervanta_types::api::*;

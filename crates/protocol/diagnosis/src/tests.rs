@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use dervanta_consensus::{FIRST_GUEST_ID, HeldSignatures, RoundProgress, StepRoles};
 use dervanta_types::api::*;
+use dervanta_types::clock::ClockReading;
 use dervanta_types::{GroupId, Height, ValidatorId, View};
 
 use super::clock::ClockCheck;
@@ -10,8 +11,6 @@ use super::message::Report;
 use super::neighbours::Neighbours;
 use super::query::Query;
 use super::responder::{MAX_ANSWERS_PER_WINDOW, Responder, WINDOW_DURATION};
-use super::shared::SharedDiagnosis;
-use crate::clock::ClockReading;
 
 const HEIGHT: Height = Height(9);
 
@@ -127,13 +126,11 @@ fn only_a_majority_of_neighbours_turns_a_pause_into_syncing() {
 
 #[test]
 fn reports_the_download_and_then_the_verification_of_a_snapshot() {
-    let diagnosis = SharedDiagnosis::default();
     let (height, chunk_count, size_bytes) = (Height(40), 2, 1500);
-    let snapshot = SnapshotProgress { height, chunk_count, size_bytes, ..Default::default() };
-    diagnosis.set_snapshot_progress(Some(snapshot));
+    let mut snapshot = SnapshotProgress { height, chunk_count, size_bytes, ..Default::default() };
     let messages = [1000, 500].map(|chunk_bytes| {
-        diagnosis.record_snapshot_chunk(chunk_bytes);
-        classify_stall(&[51], diagnosis.get_snapshot_progress()).message
+        snapshot.record_chunk(chunk_bytes);
+        classify_stall(&[51], Some(snapshot)).message
     });
     let expected = [
         "downloads the snapshot of height 40: 1 of 2 chunks, 1000 of 1500 bytes",

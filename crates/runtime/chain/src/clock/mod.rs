@@ -8,11 +8,10 @@ use std::time::{Duration, Instant};
 
 use dervanta_consensus::Now;
 use dervanta_types::Parameters;
-use dervanta_types::clock::get_unix_time_ms;
+use dervanta_types::clock::{ClockReading, get_unix_time_ms};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-pub use self::filter::ClockReading;
 use self::filter::StepFilter;
 
 /// A monotonic clock that includes suspension, which would otherwise look like a step.

@@ -1,6 +1,6 @@
 //! What a node retains for a peer on a slow link.
 
-use dervanta_node::chain::SnapshotLeases;
+use dervanta_chain::SnapshotLeases;
 use dervanta_types::{Amount, Height, Operation};
 
 use crate::support::*;

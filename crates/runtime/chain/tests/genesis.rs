@@ -3,12 +3,12 @@
 use std::fs;
 use std::path::Path;
 
+use dervanta_chain::genesis::{Genesis, GenesisError};
 use dervanta_ledger::LedgerBuilder;
 use dervanta_membership::Identity;
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::local_ceremony::run_local_ceremony;
 use dervanta_network::derive_peer_key;
-use dervanta_node::genesis::{Genesis, GenesisError};
 use dervanta_state::State;
 use dervanta_types::{Account, AccountId, Amount, GroupId, Parameters};
 use tempfile::tempdir;

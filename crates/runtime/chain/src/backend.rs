@@ -3,13 +3,13 @@
 use std::fmt::Display;
 
 use dervanta_api::{Access, Backend, Progress, ReadError, ReadResult};
+use dervanta_diagnosis::Demand;
 use dervanta_ledger::Ledger;
 use dervanta_types::api::*;
 use dervanta_types::*;
 use tokio::sync::watch;
 
 use super::{Chain, ChainState, views};
-use crate::diagnosis::Demand;
 
 impl Backend for Chain {
     fn get_status(&self) -> StatusResponse {

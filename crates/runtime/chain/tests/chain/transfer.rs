@@ -2,8 +2,8 @@
 
 use std::fs;
 
+use dervanta_chain::{ChainError, VerifiedSnapshot};
 use dervanta_crypto::{Hash, hash_bytes};
-use dervanta_node::chain::{ChainError, VerifiedSnapshot};
 use dervanta_state::{SnapshotError, State};
 use dervanta_storage::{HeightLog, SnapshotManifest, SnapshotStore};
 use dervanta_types::*;
