@@ -1,6 +1,6 @@
 #![no_main]
 
-use dervanta_testkit::fuzz::MESSAGE;
+use dervanta_fuzz_support::MESSAGE;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     (MESSAGE.check_input)(input);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
-use dervanta_testkit::devnet::ChainFlags;
+use dervanta_devnet::ChainFlags;
 
 use crate::support::FaultyDevnet;
 

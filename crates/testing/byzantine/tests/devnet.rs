@@ -5,7 +5,7 @@ mod support;
 use std::path::Path;
 use std::time::Duration;
 
-use dervanta_testkit::devnet::{ChainFlags, find_free_base_port};
+use dervanta_devnet::{ChainFlags, find_free_base_port};
 
 use crate::support::FaultyDevnet;
 

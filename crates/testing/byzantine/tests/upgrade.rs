@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dervanta_client::{Client, NodeClient, SendOutcome, Wallet};
-use dervanta_testkit::devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
+use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
 use dervanta_types::api::StatusResponse;
 use dervanta_types::*;
 use tokio::task::JoinSet;

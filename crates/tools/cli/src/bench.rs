@@ -3,8 +3,8 @@
 use std::io::Write;
 
 use anyhow::Result;
-use dervanta_testkit::bench::{BenchOptions, run_bench};
-use dervanta_testkit::faults::{FaultOptions, ScheduleReport, run_faults};
+use dervanta_faults::{FaultOptions, ScheduleReport, run_faults};
+use dervanta_load::{BenchOptions, run_bench};
 
 use crate::exit::Failure;
 use crate::options::GlobalOptions;

@@ -27,12 +27,12 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
-use dervanta_node::{LogFormat, start_logging};
-use dervanta_testkit::bench::{
+use dervanta_devnet::{DevnetOptions, run_devnet};
+use dervanta_faults::FaultOptions;
+use dervanta_load::{
     BenchOptions, LargeDrawOptions, ReadBenchOptions, create_large_draw, run_read_bench,
 };
-use dervanta_testkit::devnet::{DevnetOptions, run_devnet};
-use dervanta_testkit::faults::FaultOptions;
+use dervanta_node::{LogFormat, start_logging};
 
 use crate::options::GlobalOptions;
 use crate::runtime::{run_async, run_parallel};

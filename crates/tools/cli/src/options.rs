@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use dervanta_client::{Client, ClientConfig, EndpointUrl, get_default_checkpoint_directory};
+use dervanta_devnet::DevnetManifest;
 use dervanta_node::json_file::read_json_file;
 use dervanta_node::{CheckpointOption, read_checkpoint_file};
-use dervanta_testkit::devnet::DevnetManifest;
 use dervanta_types::{ChainId, Checkpoint, ParseCheckpointError};
 use serde_json::Value;
 

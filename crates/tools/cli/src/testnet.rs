@@ -1,12 +1,12 @@
 //! Commands for a test network over several machines.
 
 use anyhow::{Result, anyhow, ensure};
-use dervanta_testkit::testnet::{
+use dervanta_testnet::{
     ChurnOptions, LoadOptions, PrepareOptions, ReportOptions, StartOptions, StatusOptions,
     TestnetReport, check_status, prepare_testnet, run_churn, run_host, run_load, write_report,
 };
 #[cfg(target_os = "linux")]
-use dervanta_testkit::testnet::{EmulateOptions, run_emulation};
+use dervanta_testnet::{EmulateOptions, run_emulation};
 use serde_json::json;
 
 use crate::exit::Failure;

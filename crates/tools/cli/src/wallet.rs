@@ -6,7 +6,7 @@ use std::io::Read;
 use anyhow::{Context, Result, bail, ensure};
 use dervanta_client::{Client, ClientError, Signer, Wallet, WalletError, WalletFile};
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_testkit::devnet::derive_account_seed;
+use dervanta_devnet::derive_account_seed;
 use dervanta_types::AccountId;
 use serde_json::json;
 use zeroize::Zeroizing;

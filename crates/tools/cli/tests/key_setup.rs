@@ -7,7 +7,7 @@ use std::fs;
 use std::time::Duration;
 
 use dervanta_client::NodeClient;
-use dervanta_testkit::devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
+use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
 use dervanta_types::{GroupId, Height};
 
 use crate::polling::{WAIT_TIMEOUT, wait_until};

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use dervanta_devnet::NodeManifest;
 use dervanta_network::{Config, Handler, Network, PeerId, Priority};
-use dervanta_testkit::devnet::NodeManifest;
 use dervanta_types::api::{MAX_WAIT_MS, ReceiptQuery, ReceiptsRequest};
 use dervanta_types::{ChainId, Height, TransactionId};
 use tokio::io::AsyncWriteExt;

@@ -9,10 +9,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use dervanta_client::{Client, ClientConfig, NodeClient, SendOptions, SendOutcome};
+use dervanta_devnet::{ChainFlags, Devnet, DevnetManifest, DevnetOptions, find_free_base_port};
 use dervanta_node::keys::KeyDirectory;
-use dervanta_testkit::devnet::{
-    ChainFlags, Devnet, DevnetManifest, DevnetOptions, find_free_base_port,
-};
 use dervanta_types::*;
 use tokio::time::{sleep, timeout};
 

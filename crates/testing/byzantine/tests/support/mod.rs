@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use dervanta_testkit::bench::{BenchOptions, BenchReport, run_bench};
-use dervanta_testkit::devnet::{ChainFlags, Devnet, DevnetOptions};
+use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions};
+use dervanta_load::{BenchOptions, BenchReport, run_bench};
 use tempfile::TempDir;
 
 pub struct FaultyDevnet {

@@ -7,8 +7,8 @@ use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use dervanta_client::{Client, ClientConfig, NodeClient, SendOutcome, Signer, Wallet};
-use dervanta_testkit::devnet::{Devnet, DevnetOptions, derive_account_seed, find_free_base_port};
-use dervanta_testkit::read_log_tail;
+use dervanta_devnet::files::read_log_tail;
+use dervanta_devnet::{Devnet, DevnetOptions, derive_account_seed, find_free_base_port};
 use dervanta_types::api::StatusResponse;
 use dervanta_types::{AccountId, Amount, BondRequest, Created, Operation, Outcome};
 use serde_json::Value;

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 
-use dervanta_testkit::devnet::{DevnetManifest, find_free_base_port};
+use dervanta_devnet::{DevnetManifest, find_free_base_port};
 use serde_json::{Value, json};
 
 use crate::support::{BackgroundCommand, Workspace};

@@ -4,8 +4,8 @@ use std::fs;
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::dkg::Dealing;
+use dervanta_devnet::find_free_base_port;
 use dervanta_node::keys::KeyDirectory;
-use dervanta_testkit::devnet::find_free_base_port;
 use dervanta_types::encoding::encode;
 use serde_json::{Value, json};
 

@@ -3,9 +3,9 @@
 use std::fs;
 
 use dervanta_crypto::Hash;
-use dervanta_testkit::devnet::find_free_base_port;
-use dervanta_testkit::history::OutcomeKind;
-use dervanta_testkit::testnet::{LoadRecord, LoadStep};
+use dervanta_devnet::find_free_base_port;
+use dervanta_history::OutcomeKind;
+use dervanta_testnet::{LoadRecord, LoadStep};
 use dervanta_types::clock::get_unix_time_ms;
 use serde_json::Value;
 

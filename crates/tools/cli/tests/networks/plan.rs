@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
-use dervanta_testkit::devnet::find_free_base_port;
-use dervanta_testkit::testnet::{ChurnOutcome, ChurnRecord, HostRecord, Plan, StartCause};
+use dervanta_devnet::find_free_base_port;
+use dervanta_testnet::{ChurnOutcome, ChurnRecord, HostRecord, Plan, StartCause};
 use dervanta_types::clock::get_unix_time_ms;
 use serde::de::DeserializeOwned;
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use dervanta_testkit::devnet::find_free_base_port;
+use dervanta_devnet::find_free_base_port;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 

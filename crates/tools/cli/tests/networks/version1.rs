@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use dervanta_client::{NodeClient, WalletFile};
-use dervanta_testkit::devnet::{Devnet, DevnetOptions};
+use dervanta_devnet::{Devnet, DevnetOptions};
 use dervanta_types::Height;
 use serde_json::Value;
 

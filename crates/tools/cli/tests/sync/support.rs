@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use dervanta_client::NodeClient;
-use dervanta_testkit::devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
+use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
 use dervanta_types::Height;
 use dervanta_types::api::StatusResponse;
 use tempfile::TempDir;

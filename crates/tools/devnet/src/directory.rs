@@ -1,0 +1,95 @@
+//! A locked devnet directory, created or resumed.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use dervanta_storage::DirectoryLock;
+
+use super::command::{CommandBuilder, MAX_DEVNET_THREAD_COUNT, compute_thread_count};
+use super::configuration::Configuration;
+use super::creation::create_devnet;
+use super::layout::Layout;
+use super::ports::check_ports_available;
+use super::{DevnetManifest, DevnetOptions, NodeManifest};
+use crate::files::ignore_missing;
+
+/// A complete devnet directory that no other devnet can use.
+#[derive(Debug)]
+pub struct DevnetDirectory {
+    pub layout: Layout,
+    pub configuration: Configuration,
+    _lock: DirectoryLock,
+}
+
+impl DevnetDirectory {
+    /// Locks the directory, removes what described the previous run, and creates the chain unless
+    /// it exists.
+    pub fn open(options: &DevnetOptions) -> Result<Self> {
+        let lock = DirectoryLock::acquire(&options.directory)
+            .context("cannot get exclusive use of the devnet directory")?;
+        let layout = Layout(fs::canonicalize(&options.directory)?);
+        let manifest_path = layout.get_manifest_path();
+        ignore_missing(&manifest_path, fs::remove_file(&manifest_path))?;
+
+        let path = layout.get_configuration_path();
+        let is_resumed = path.exists();
+        let configuration = if is_resumed {
+            let configuration = Configuration::read(&path)?;
+            ensure!(
+                configuration.hosts.is_empty(),
+                "{} describes a testnet; run `dervanta testnet start`",
+                path.display()
+            );
+            configuration.check_flags(&options.chain)?;
+            configuration
+        } else {
+            Configuration::resolve_flags(&options.chain, Vec::new())?
+        };
+        // Genesis fixes the ports, so they are checked before it is created.
+        let total_count = configuration.get_node_count() + options.spare_node_count;
+        check_ports_available(configuration.base_port, total_count)?;
+        for index in 0..configuration.get_node_count() {
+            let partition_path = layout.get_partition_path(index);
+            ignore_missing(&partition_path, fs::remove_file(&partition_path))?;
+        }
+        if is_resumed {
+            eprintln!("Resuming the devnet in {}", layout.0.display());
+        } else {
+            create_devnet(&layout, &configuration)?;
+        }
+        Ok(Self { layout, configuration, _lock: lock })
+    }
+
+    /// Describes the chain and the nodes, none of which has a process yet.
+    pub fn build_manifest(&self, options: &DevnetOptions) -> Result<DevnetManifest> {
+        let Self { layout, configuration, .. } = self;
+        let node_count = configuration.get_node_count();
+        if let Some(&index) = options.node_executable_overrides.keys().next_back() {
+            ensure!(
+                index < node_count,
+                "node index {index} is out of range for {node_count} nodes"
+            );
+        }
+        let mut manifest = DevnetManifest::describe_chain(layout, configuration)?;
+        let total_count = node_count + options.spare_node_count;
+        let describe_spare = |index| NodeManifest::describe_endpoints(configuration, index);
+        manifest.nodes.extend((node_count..total_count).map(describe_spare));
+        let builder = CommandBuilder {
+            configuration,
+            layout,
+            genesis_directory: &manifest.genesis_directory,
+            thread_count: compute_thread_count(total_count)?.min(MAX_DEVNET_THREAD_COUNT),
+            snapshot_interval: options.snapshot_interval,
+            retained_blocks: options.retained_blocks,
+            has_partition_files: options.has_partition_files,
+        };
+        for node in &mut manifest.nodes {
+            let executable = (options.node_executable_overrides.get(&node.index))
+                .or(options.node_executable.as_ref());
+            node.data_directory = layout.get_data_directory(node.index);
+            node.key_directory = layout.get_key_directory(node.index);
+            node.command = builder.build_command(node.index, executable.map(AsRef::as_ref))?;
+        }
+        Ok(manifest)
+    }
+}

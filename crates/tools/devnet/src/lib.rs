@@ -1,0 +1,31 @@
+//! A local network: one node process for each validator, on loopback.
+//!
+//! [`run_devnet`] is the `devnet` command. Tests and fault runners use the [`Devnet`] handle.
+//! `docs/devnet.md` describes the directory and the flags.
+
+pub mod command;
+pub mod configuration;
+pub mod creation;
+mod demo;
+mod directory;
+pub mod exposition;
+mod faucet;
+pub mod files;
+mod handle;
+pub mod layout;
+pub mod manifest;
+mod options;
+pub mod ports;
+pub mod process;
+mod site;
+mod supervisor;
+pub mod views;
+
+pub use self::command::ARCHIVE_NODE_COUNT;
+pub use self::creation::derive_account_seed;
+pub use self::handle::Devnet;
+pub use self::manifest::{DevnetManifest, NodeManifest};
+pub use self::options::{ChainFlags, DevnetOptions};
+pub use self::ports::find_free_base_port;
+pub use self::process::run_until_signal;
+pub use self::supervisor::run_devnet;

@@ -1,0 +1,238 @@
+//! A devnet, together with what the schedule has done to each node.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use dervanta_client::NodeClient;
+use dervanta_devnet::files::read_log;
+use dervanta_devnet::{Devnet, NodeManifest};
+use dervanta_types::Height;
+use dervanta_types::api::StatusResponse;
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep};
+
+use super::node_log::{Event, parse_events};
+use super::step::Nodes;
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A poll may query every node, so the interval grows to keep the request rate bounded.
+const POLL_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
+/// A node that does not answer within this time after a signal counts as stopped.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum ProcessState {
+    /// Not started yet, or stopped permanently. The final checks ignore it.
+    Absent,
+    Down,
+    Running,
+    Paused,
+}
+
+pub(super) struct Cluster {
+    pub devnet: Devnet,
+    pub liars: Nodes,
+    /// Correct nodes that never bond, and therefore never vote.
+    pub observers: Nodes,
+    clients: Vec<NodeClient>,
+    states: Vec<ProcessState>,
+    /// Length of each node's log at its last start.
+    start_offsets: Vec<u64>,
+    peak_memory_kib: Option<u64>,
+}
+
+impl Cluster {
+    /// No node of `devnet` is running yet.
+    pub fn new(devnet: Devnet, liars: Nodes) -> Self {
+        let urls = devnet.get_manifest().list_api_urls();
+
+        Self {
+            clients: NodeClient::create_clients(&urls),
+            states: vec![ProcessState::Absent; urls.len()],
+            start_offsets: vec![0; urls.len()],
+            peak_memory_kib: None,
+            devnet,
+            liars,
+            observers: Nodes::new(),
+        }
+    }
+
+    pub fn get_node(&self, index: usize) -> &NodeManifest {
+        &self.devnet.get_manifest().nodes[index]
+    }
+
+    pub fn get_client(&self, index: usize) -> &NodeClient {
+        &self.clients[index]
+    }
+
+    pub fn list_correct_nodes(&self) -> Nodes {
+        (0..self.states.len()).filter(|index| !self.liars.contains(index)).collect()
+    }
+
+    /// Returns the correct nodes that have started and are not stopped permanently.
+    pub fn list_present_nodes(&self) -> Nodes {
+        let mut nodes = self.list_correct_nodes();
+        nodes.retain(|&index| self.states[index] != ProcessState::Absent);
+        nodes
+    }
+
+    /// Returns the nodes that are correct, running and not paused.
+    pub fn list_serving_nodes(&self) -> Nodes {
+        let mut nodes = self.list_correct_nodes();
+        nodes.retain(|&index| self.states[index] == ProcessState::Running);
+        nodes
+    }
+
+    pub fn start_nodes(&mut self, nodes: &[usize]) -> Result<()> {
+        for &index in nodes {
+            let is_down = matches!(self.states[index], ProcessState::Absent | ProcessState::Down);
+            ensure!(is_down, "node {index} is not down");
+            self.start_offsets[index] = self.get_log_length(index);
+            self.devnet.restart_node(index)?;
+            self.states[index] = ProcessState::Running;
+        }
+        Ok(())
+    }
+
+    pub async fn kill_nodes(&mut self, nodes: &[usize]) -> Result<()> {
+        self.check_processes()?;
+        self.sample_peak_memory();
+        // Each kill waits for the exit. Stopping all nodes first makes the crash simultaneous.
+        nodes.iter().try_for_each(|&index| self.devnet.pause_node(index))?;
+        for &index in nodes {
+            self.devnet.kill_node(index);
+            self.states[index] = ProcessState::Down;
+        }
+        self.wait_until_unresponsive(nodes).await
+    }
+
+    /// Kills `nodes` permanently.
+    pub async fn remove_nodes(&mut self, nodes: &[usize]) -> Result<()> {
+        self.kill_nodes(nodes).await?;
+        nodes.iter().for_each(|&index| self.states[index] = ProcessState::Absent);
+        Ok(())
+    }
+
+    pub async fn pause_nodes(&mut self, nodes: &[usize]) -> Result<()> {
+        for &index in nodes {
+            self.devnet.pause_node(index)?;
+            self.states[index] = ProcessState::Paused;
+        }
+        self.wait_until_unresponsive(nodes).await
+    }
+
+    pub fn continue_nodes(&mut self, nodes: &[usize]) -> Result<()> {
+        for &index in nodes {
+            self.devnet.resume_node(index)?;
+            self.states[index] = ProcessState::Running;
+        }
+        Ok(())
+    }
+
+    /// Fails if a process has exited by itself. A Byzantine node that exits no longer lies.
+    pub fn check_processes(&mut self) -> Result<()> {
+        match self.devnet.reap_nodes().first() {
+            Some(&(index, status)) => bail!(
+                "node {index} exited with {status}; its log is {}",
+                self.devnet.get_log_path(index).display()
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Repeats `check` until it succeeds. Fails with its last error once `timeout` has passed, and
+    /// at once if a process exits.
+    pub async fn wait_until<T>(
+        &mut self,
+        timeout: Duration,
+        mut check: impl AsyncFnMut(&Self) -> Result<T>,
+    ) -> Result<T> {
+        let deadline = Instant::now() + timeout;
+        let poll_interval =
+            MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_NODE * self.states.len() as u32);
+        loop {
+            self.check_processes()?;
+            match check(self).await {
+                Ok(value) => return Ok(value),
+                Err(error) if Instant::now() >= deadline => {
+                    return Err(error.context(format!("timeout after {timeout:?}")));
+                }
+                Err(_) => sleep(poll_interval).await,
+            }
+        }
+    }
+
+    /// Returns the status of each of `nodes`, in order. Fails if one does not answer.
+    pub async fn read_statuses(&self, nodes: &[usize]) -> Result<Vec<(usize, StatusResponse)>> {
+        let results = self.query_nodes(nodes, async |client| client.get_status().await).await;
+        let convert_result = |(index, result)| match result {
+            Ok(status) => Ok((index, status)),
+            Err(error) => bail!("node {index} has no status: {error}"),
+        };
+        results.into_iter().map(convert_result).collect()
+    }
+
+    /// Returns the highest final height among the serving nodes, all of which must answer.
+    pub async fn read_height(&self) -> Result<Height> {
+        let statuses = self.read_statuses(&self.list_serving_nodes()).await?;
+        Ok(statuses.iter().map(|(_, status)| status.height).max().unwrap_or_default())
+    }
+
+    /// Runs `query` concurrently against each of `nodes`, and returns the results in order.
+    pub async fn query_nodes<T>(
+        &self,
+        nodes: &[usize],
+        query: impl AsyncFn(&NodeClient) -> T,
+    ) -> Vec<(usize, T)> {
+        stream::iter(nodes)
+            .map(async |&index| (index, query(&self.clients[index]).await))
+            .buffered(MAX_CONCURRENT_REQUEST_COUNT)
+            .collect()
+            .await
+    }
+
+    pub fn get_log_length(&self, index: usize) -> u64 {
+        fs::metadata(self.devnet.get_log_path(index)).map_or(0, |metadata| metadata.len())
+    }
+
+    /// Returns the length of the log of node `index` at its last start.
+    pub fn get_start_offset(&self, index: usize) -> u64 {
+        self.start_offsets[index]
+    }
+
+    pub fn read_log(&self, index: usize, offset: u64) -> Result<String> {
+        read_log(&self.devnet.get_log_path(index), offset)
+    }
+
+    pub fn read_events(&self, index: usize, offset: u64) -> Result<Vec<Event>> {
+        Ok(parse_events(&self.read_log(index, offset)?))
+    }
+
+    /// Returns the highest resident memory, in KiB, that a correct node has had. It is `None`
+    /// without `/proc`.
+    pub fn sample_peak_memory(&mut self) -> Option<u64> {
+        let read_peak = |index: usize| {
+            let status = fs::read_to_string(format!("/proc/{}/status", self.get_node(index).pid));
+            status.ok()?.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
+        };
+        let peak = self.list_serving_nodes().into_iter().filter_map(read_peak).max();
+        self.peak_memory_kib = self.peak_memory_kib.max(peak);
+        self.peak_memory_kib
+    }
+
+    /// Waits until no node of `nodes` answers, since the delivery of a signal is asynchronous.
+    async fn wait_until_unresponsive(&mut self, nodes: &[usize]) -> Result<()> {
+        let is_answering = async |client: &NodeClient| {
+            matches!(tokio::time::timeout(RESPONSE_TIMEOUT, client.get_status()).await, Ok(Ok(_)))
+        };
+        let check = async |cluster: &Self| {
+            for (index, is_answering) in cluster.query_nodes(nodes, is_answering).await {
+                ensure!(!is_answering, "node {index} still answers");
+            }
+            Ok(())
+        };
+        self.wait_until(10 * RESPONSE_TIMEOUT, check).await
+    }
+}

@@ -1,0 +1,136 @@
+//! The flags of the `faults` command.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::value_parser;
+use dervanta_devnet::command::resolve_byzantine_executable;
+use dervanta_devnet::{ChainFlags, DevnetOptions, find_free_base_port};
+
+use super::schedules::{Schedule, Setup, format_schedule_help, select_schedules};
+use super::turnover::{apply_turnover_defaults, count_spare_nodes};
+
+/// The smallest network that tolerates a fault.
+const MIN_NODE_COUNT: u32 = 4;
+const MAX_RATE: i64 = 20_000;
+
+/// The settings of a run of fault schedules.
+#[derive(Debug, Clone, clap::Args)]
+#[command(after_help = format_schedule_help())]
+pub struct FaultOptions {
+    /// Schedules to run in turn, separated by commas, or `all`
+    #[arg(long, required = true, value_name = "NAME", value_delimiter = ',')]
+    pub schedule: Vec<String>,
+    /// Only print the names of the selected schedules, one on each line
+    #[arg(long)]
+    pub list: bool,
+    /// Transactions to offer each second
+    #[arg(long, default_value_t = 300, value_parser = value_parser!(u32).range(1..=MAX_RATE))]
+    pub rate: u32,
+    /// The settings of each devnet. Without `base_port`, free ports are reserved.
+    #[command(flatten)]
+    pub chain: ChainFlags,
+    /// Heights between each node's snapshots [default: depends on the schedule]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    pub snapshot_interval: Option<u64>,
+    /// Blocks that each non-archive node keeps [default: depends on the schedule]
+    #[arg(long, value_name = "N")]
+    pub retained_blocks: Option<u64>,
+    /// The Byzantine node [default: dervanta-byzantine beside this program]
+    #[arg(long, value_name = "PATH")]
+    pub byzantine_executable: Option<PathBuf>,
+    /// Parent of each schedule's devnet directory, which is removed if the schedule passes
+    #[arg(long, value_name = "D", default_value = "faults")]
+    pub directory: PathBuf,
+    /// Keep every devnet directory, with each request and response in its history.jsonl
+    #[arg(long)]
+    pub keep: bool,
+    /// Seed of the workload and of the choice of faulty nodes; each schedule adds 1 [default: random]
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Fail a schedule whose p99 latency is above this
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub max_p99: Option<Duration>,
+    /// Multiplies every time limit, for a machine that is short of cores
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..=100))]
+    pub timeout_factor: u32,
+}
+
+impl FaultOptions {
+    /// Returns the names in `schedule`, with `all` and `liars:all` expanded.
+    pub fn list_schedule_names(&self) -> Result<Vec<String>> {
+        Ok(select_schedules(&self.schedule)?.into_iter().map(|schedule| schedule.name).collect())
+    }
+
+    /// Finds errors before the first schedule takes any time.
+    pub(super) fn check_values(&self, schedules: &[Schedule]) -> Result<()> {
+        let node_count = self.chain.nodes.unwrap_or(MIN_NODE_COUNT);
+        ensure!(
+            node_count >= MIN_NODE_COUNT,
+            "--nodes is {node_count}; expected at least {MIN_NODE_COUNT}"
+        );
+        if schedules.iter().any(|schedule| schedule.setup == Setup::Liars) {
+            let path = self.resolve_byzantine_executable()?;
+            ensure!(
+                path.is_file(),
+                "{} does not exist; build it or pass --byzantine-executable",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns these options with a `base_port`. The schedules run in turn, so they share it.
+    pub(super) fn resolve_base_port(&self, schedules: &[Schedule]) -> Result<Self> {
+        let mut options = self.clone();
+        if options.chain.base_port.is_none() {
+            let count_nodes = |schedule: &Schedule| {
+                let node_count = self.get_node_count(schedule) as usize;
+                let is_turnover = schedule.setup == Setup::Turnover;
+                node_count + if is_turnover { count_spare_nodes(node_count) } else { 0 }
+            };
+            let node_count = schedules.iter().map(count_nodes).max().unwrap_or_default();
+            options.chain.base_port = Some(find_free_base_port(node_count.try_into()?)?);
+        }
+        Ok(options)
+    }
+
+    pub(super) fn get_node_count(&self, schedule: &Schedule) -> u32 {
+        self.chain.nodes.or(schedule.select_node_count()).unwrap_or(MIN_NODE_COUNT)
+    }
+
+    pub(super) fn resolve_byzantine_executable(&self) -> Result<PathBuf> {
+        resolve_byzantine_executable(self.byzantine_executable.as_deref())
+    }
+
+    /// Combines the flags with the defaults of `schedule`.
+    pub(super) fn build_devnet_options(
+        &self,
+        schedule: &Schedule,
+        directory: &Path,
+    ) -> DevnetOptions {
+        let node_count = self.get_node_count(schedule);
+        let default_group_size = schedule.setup.select_group_size(node_count as usize);
+        let is_turnover = schedule.setup == Setup::Turnover;
+        let spare_node_count = if is_turnover { count_spare_nodes(node_count as usize) } else { 0 };
+        let mut options = DevnetOptions {
+            directory: directory.to_owned(),
+            chain: ChainFlags {
+                nodes: Some(node_count),
+                group_size: self.chain.group_size.or(default_group_size),
+                round_interval: self.chain.round_interval.or(schedule.select_round_interval()),
+                ..self.chain.clone()
+            },
+            snapshot_interval: self.snapshot_interval.or(schedule.select_retention()),
+            retained_blocks: self.retained_blocks.or(schedule.select_retention()),
+            has_partition_files: true,
+            spare_node_count,
+            ..DevnetOptions::default()
+        };
+        if is_turnover {
+            apply_turnover_defaults(&mut options, node_count);
+        }
+        options
+    }
+}

@@ -1,0 +1,54 @@
+//! Which nodes the replay asks for a block.
+
+use axum::Router;
+use axum::extract::Path;
+use axum::http::StatusCode;
+use axum::routing::get;
+use dervanta_client::NodeClient;
+use dervanta_crypto::bls::SecretKey;
+use dervanta_history::replay::{BlockSource, BlockVerifier};
+use dervanta_types::api::{ApiError, ErrorCode};
+use dervanta_types::{ChainId, Height};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+
+/// High enough that a random choice almost never selects an archive.
+const NODE_COUNT: usize = 200_000;
+const REQUEST_COUNT: usize = 16;
+
+/// Returns the number of requests to archives among the first [`REQUEST_COUNT`], when node 0 never
+/// responds and every other node answers with `code`.
+async fn count_archive_requests(status: StatusCode, code: ErrorCode) -> [usize; 2] {
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let handle_request = async move |Path(index): Path<usize>| {
+        let _ = sender.send(index);
+        if index == 0 {
+            std::future::pending::<()>().await;
+        }
+        (status, axum::Json(ApiError { code, message: String::new(), height: Height(0) }))
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let router = Router::new().route("/{index}/v1/blocks/1", get(handle_request));
+    tokio::spawn(async { axum::serve(listener, router).await });
+
+    let urls: Vec<_> = (0..NODE_COUNT).map(|index| format!("http://{address}/{index}")).collect();
+    let keys = [SecretKey::from_seed(&[1; 32]).get_public_key()];
+    let verifier = BlockVerifier::new(ChainId([0; 32]), &keys, [].into()).unwrap();
+    let mut source = BlockSource::new(NodeClient::create_clients(&urls), verifier);
+    tokio::spawn(async move { source.fetch_block(Height(1), |_, _| {}).await });
+    let mut counts = [0; 2];
+    for _ in 0..REQUEST_COUNT {
+        if let Some(count) = counts.get_mut(receiver.recv().await.unwrap()) {
+            *count += 1;
+        }
+    }
+    counts
+}
+
+#[tokio::test]
+async fn prefers_archives_only_for_pruned_block() {
+    assert_eq!(count_archive_requests(StatusCode::NOT_FOUND, ErrorCode::NotFound).await, [1, 0]);
+    let counts = count_archive_requests(StatusCode::GONE, ErrorCode::Pruned).await;
+    assert!(counts[0] == 1 && counts[1] > 0, "{counts:?}");
+}

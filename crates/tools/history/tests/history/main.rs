@@ -1,0 +1,9 @@
+//! Tests of the replay and the history checker.
+
+mod block_source;
+mod block_verifier;
+mod bonds;
+mod checker;
+mod closing;
+mod differential;
+mod exchange_log;

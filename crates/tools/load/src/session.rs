@@ -1,0 +1,174 @@
+//! The steps that every load has: replay, connect, set up, offer load and check.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use dervanta_client::{Client, ClientConfig, NodeClient, Observer, Quote};
+use dervanta_devnet::DevnetManifest;
+use dervanta_devnet::creation::open_genesis;
+use dervanta_devnet::process::raise_open_file_limit;
+use dervanta_history::replay::{BlockSource, Model};
+use dervanta_history::{History, MAX_FINAL_READ_COUNT};
+use dervanta_types::Parameters;
+use dervanta_types::clock::get_unix_time_ms;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use super::load::SharedWorkload;
+use super::sender::Sender;
+use super::{Keyring, PlayerOptions, RecordLog, Schedule, Shard, Workload};
+
+/// One generator's replay of a chain, and what it has sent. Dropping it aborts the replay.
+pub struct Session {
+    /// The network.
+    pub manifest: DevnetManifest,
+    /// The parameters in genesis.
+    pub parameters: Parameters,
+    /// The replay and the checker.
+    pub history: Arc<History>,
+    /// The transactions of the setup.
+    pub setup_records: Arc<RecordLog>,
+    /// The transactions of the load.
+    pub load_records: Arc<RecordLog>,
+    pub(super) keyring: Arc<Keyring>,
+    pub(super) workload: SharedWorkload,
+    nodes: Vec<NodeClient>,
+    observer: Option<Observer>,
+    _replay_task: JoinSet<()>,
+}
+
+impl Session {
+    /// Loads the genesis of the `devnet.json` at `path` and starts the replay. No node has to run.
+    pub fn start_replay(
+        path: &Path,
+        shard: Shard,
+        untrusted_nodes: BTreeSet<usize>,
+        observer: Option<Observer>,
+    ) -> Result<Self> {
+        raise_open_file_limit();
+        let manifest = DevnetManifest::read(path)?;
+        let DevnetManifest { chain_id, account_seed, account_count, .. } = manifest;
+        ensure!(!manifest.nodes.is_empty(), "{} lists no nodes", path.display());
+        ensure!(
+            account_count >= shard.get_count(),
+            "{} has account_count {account_count}; expected at least {}",
+            path.display(),
+            shard.get_count()
+        );
+        let genesis = open_genesis(&manifest.genesis_directory)?;
+        ensure!(genesis.chain_id == chain_id, "genesis is not that of chain {chain_id}");
+        let (history, verifier) = History::load_genesis(&genesis, untrusted_nodes)?;
+
+        let nodes = NodeClient::create_clients(&manifest.list_api_urls());
+        let nodes: Vec<_> =
+            nodes.into_iter().map(|node| node.with_observer(observer.clone())).collect();
+        let workload = SharedWorkload::default();
+        let (source, replay_workload) =
+            (BlockSource::new(nodes.clone(), verifier), workload.clone());
+        let mut replay_task = JoinSet::new();
+        replay_task.spawn(history.clone().follow_blocks(source, move |model, block| {
+            if let Some(workload) = replay_workload.lock().as_mut() {
+                workload.observe_block(model, block);
+            }
+        }));
+        Ok(Self {
+            manifest,
+            parameters: genesis.header.parameters.clone(),
+            history,
+            setup_records: Arc::default(),
+            load_records: Arc::default(),
+            keyring: Arc::new(Keyring::new(account_seed, account_count).restrict_to_shard(shard)),
+            workload,
+            nodes,
+            observer,
+            _replay_task: replay_task,
+        })
+    }
+
+    /// Connects to the nodes, and waits until the replay has caught up.
+    pub async fn connect_client(&self, timeout: Duration) -> Result<Client> {
+        let config = ClientConfig {
+            observer: self.observer.clone(),
+            ..self.manifest.create_client_config()
+        };
+        let client = Client::connect(config).await.context("cannot connect to the devnet")?;
+        self.history.catch_up_replay(&client, timeout).await?;
+        Ok(client)
+    }
+
+    /// Returns the height and the prices with which to sign after the replayed state `model`.
+    pub fn create_quote(&self, model: &Model) -> Quote {
+        let height = model.get_height();
+        let timestamp_ms = model.get_timestamp_ms(height).expect("the height is replayed");
+        Quote { height, timestamp_ms, prices: model.prices, parameters: self.parameters.clone() }
+    }
+
+    /// Monitors the nodes of the shard until the returned set is dropped.
+    pub fn start_monitor(&self) -> JoinSet<()> {
+        let shard = self.keyring.get_shard();
+        let nodes = self.nodes.iter().cloned().enumerate();
+        let nodes = nodes.filter(|&(index, _)| shard.contains_index(index as u32)).collect();
+        let mut tasks = JoinSet::new();
+        tasks.spawn(self.history.clone().monitor_nodes(nodes));
+        tasks
+    }
+
+    /// Creates the workload, and its first draws and listings. Fails if the replay stalls before it
+    /// has them; the workload is usable even then.
+    pub async fn set_up_workload(
+        &self,
+        client: &Client,
+        seed: u64,
+        rate: u32,
+        timeout: Duration,
+    ) -> Result<()> {
+        let requests = {
+            let model = self.history.read_model();
+            let workload = Workload::new(seed, self.keyring.clone(), &model, &self.parameters);
+            self.workload.lock().insert(workload).generate_setup(&model, rate, get_unix_time_ms())
+        };
+        eprintln!("seed {seed}: sending {} setup transactions", requests.len());
+        let mut sender =
+            Sender::new(self, client, PlayerOptions::default(), self.setup_records.clone());
+        let now = sender.get_start_time();
+        sender.send_requests(requests.into_iter().map(|request| (now, request)).collect());
+        sender.drain_batches(timeout).await;
+        let counts = self.setup_records.get_counts();
+        if counts.applied < counts.offered {
+            eprintln!("warning: the setup is incomplete ({counts}), which changes the mix");
+        }
+        self.history.wait_for_height(client.get_highest_height(), timeout).await
+    }
+
+    /// Sends every request of `schedule` at its time from now, or until `stop` is cancelled.
+    /// Returns the sender, whose batches are still pending.
+    pub async fn offer_load<'a>(
+        &'a self,
+        client: &'a Client,
+        players: PlayerOptions,
+        schedule: &Schedule,
+        stop: &CancellationToken,
+    ) -> Sender<'a> {
+        let mut sender = Sender::new(self, client, players, self.load_records.clone());
+        schedule.send_requests(&mut sender, self, stop).await;
+        sender
+    }
+
+    /// Compares verified reads with the replay. The monitor must have stopped.
+    pub async fn check_final_state(&self, client: &Client, timeout: Duration) -> Result<()> {
+        let read_count = self.keyring.get_shard().compute_share(MAX_FINAL_READ_COUNT as u32);
+        let result = self.history.check_final_state(client, read_count as usize, timeout).await;
+        result.context("the history checks cannot be completed")
+    }
+
+    /// Compares every sent transaction with the replay. `is_caught_up` is whether
+    /// [`Self::check_final_state`] succeeded; otherwise receipts above the replay are omitted.
+    pub fn check_transactions(&self, is_caught_up: bool) {
+        for log in [&self.setup_records, &self.load_records] {
+            log.read_records(|records| self.history.check_transactions(records, is_caught_up));
+        }
+    }
+}

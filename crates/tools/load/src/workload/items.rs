@@ -1,0 +1,83 @@
+//! The items that no request in flight uses.
+
+use std::collections::HashSet;
+
+use dervanta_history::replay::Model;
+use dervanta_types::{AccountId, Amount, ItemId, Owner};
+use rand_chacha::ChaCha8Rng;
+
+use super::sample_zipf_rank;
+use crate::Keyring;
+
+/// Maximum number of items that enter the pools at the start.
+const MAX_INITIAL_ITEM_COUNT: usize = 200_000;
+
+/// An item that was removed from its pool for one request.
+#[derive(Clone, Copy)]
+pub(super) struct ReservedItem {
+    pub id: ItemId,
+    pub owner: AccountId,
+    pub price: Option<Amount>,
+}
+
+/// Each pool has its most recently traded items last, and those are the likeliest to be taken.
+#[derive(Default)]
+pub(super) struct ItemPools {
+    listed: Vec<ItemId>,
+    unlisted: Vec<ItemId>,
+    /// The items of both pools.
+    members: HashSet<ItemId>,
+}
+
+impl ItemPools {
+    pub fn new(keyring: &Keyring, model: &Model) -> Self {
+        let mut pools = Self::default();
+        let items = model.items.get_records();
+        let is_owned = |index: &usize| matches!(items[*index].owner, Owner::Account(owner) if keyring.has_account(model, owner));
+        let owned_indices = (0..items.len()).filter(is_owned);
+        let stride = owned_indices.clone().count().div_ceil(MAX_INITIAL_ITEM_COUNT).max(1);
+        for index in owned_indices.step_by(stride) {
+            pools.add_item(keyring, model, index);
+        }
+        pools
+    }
+
+    pub fn get_unlisted_count(&self) -> usize {
+        self.unlisted.len()
+    }
+
+    /// Adds the item at `index`, if `keyring` can sign for its owner.
+    pub fn add_item(&mut self, keyring: &Keyring, model: &Model, index: usize) {
+        let Some(item) = read_item(model, ItemId(index as u64)) else { return };
+        if keyring.has_account(model, item.owner) && self.members.insert(item.id) {
+            if item.price.is_some() { &mut self.listed } else { &mut self.unlisted }.push(item.id);
+        }
+    }
+
+    pub fn take_listed(&mut self, rng: &mut ChaCha8Rng, model: &Model) -> Option<ReservedItem> {
+        take_item(&mut self.listed, &mut self.members, rng, model)
+    }
+
+    pub fn take_unlisted(&mut self, rng: &mut ChaCha8Rng, model: &Model) -> Option<ReservedItem> {
+        take_item(&mut self.unlisted, &mut self.members, rng, model)
+    }
+}
+
+fn take_item(
+    pool: &mut Vec<ItemId>,
+    members: &mut HashSet<ItemId>,
+    rng: &mut ChaCha8Rng,
+    model: &Model,
+) -> Option<ReservedItem> {
+    let last_index = pool.len().checked_sub(1)?;
+    let id = pool.swap_remove(last_index - sample_zipf_rank(rng, pool.len()));
+    members.remove(&id);
+    read_item(model, id)
+}
+
+/// Returns `None` for an item in escrow.
+fn read_item(model: &Model, id: ItemId) -> Option<ReservedItem> {
+    let item = model.items.get_record(id.to_index())?;
+    let Owner::Account(owner) = item.owner else { return None };
+    Some(ReservedItem { id, owner, price: item.price })
+}

@@ -1,0 +1,5 @@
+//! Tests of the load generator and its report.
+
+mod report;
+mod trace;
+mod workload;
