@@ -92,7 +92,7 @@ impl Fence {
         let header = &block.header;
         let mut is_rolled_back =
             header.proposer == local_id && self.is_rollback_evidence(header.height);
-        let bodies = block.iter_validator_transactions().map(|transaction| &transaction.body);
+        let bodies = block.iter_validator_transactions().map(|transaction| transaction.body);
         for body in bodies.filter(|body| body.validator == local_id) {
             if body.operation == self.get_heartbeat() {
                 self.is_final = true;

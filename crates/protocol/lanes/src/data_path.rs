@@ -56,8 +56,8 @@ impl DataPath {
                 mempool.remove_peer(peer);
             }
             Input::Request(request) => self.handle_request(request),
-            Input::BatchVerified { term, id, entry_ids } => {
-                dissemination.finish_verification(term, id, entry_ids);
+            Input::BatchVerified { term, id, is_valid } => {
+                dissemination.finish_verification(term, id, is_valid);
             }
             Input::EntriesChecked(verdicts) => mempool.finish_check(env, verdicts),
             Input::CandidateVerified { is_valid } => mempool.finish_verification(is_valid),
@@ -76,13 +76,13 @@ impl DataPath {
         let Self { env, mempool, dissemination, .. } = self;
         env.clock.set_time(now);
         env.clock.clear_deadlines();
-        for (batch, entry_ids) in mempool.produce_batches(env) {
-            dissemination.publish_batch(env, batch, entry_ids);
+        for batch in mempool.produce_batches(env) {
+            dissemination.publish_batch(env, batch);
         }
         for report in dissemination.poll_reports(env) {
             let event = match report {
-                Report::Verified { id, batch, entry_ids } => {
-                    mempool.record_batch(env, &batch.header, entry_ids);
+                Report::Verified { id, batch } => {
+                    mempool.record_batch(env, &batch);
                     LaneEvent::BatchVerified(id, batch)
                 }
                 Report::Announced(term) => {

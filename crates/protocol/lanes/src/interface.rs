@@ -108,8 +108,8 @@ pub enum Input {
         term: TermId,
         /// The batch.
         id: LaneBatchId,
-        /// IDs of its entries, or `None` if it is invalid.
-        entry_ids: Option<Vec<TransactionId>>,
+        /// Whether all of its entries are valid.
+        is_valid: bool,
     },
     /// Answers [`Action::CheckEntries`], with one verdict for each entry.
     EntriesChecked(Vec<EntryVerdict>),

@@ -4,7 +4,7 @@ use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
     AccountId, Amount, BlockResults, ChainId, Created, Draw, DrawStatus, Failure, Height,
-    Operation, Outcome, Parameters, Prize, Receipt, Transaction, TransactionBody,
+    Operation, Outcome, Parameters, Prize, Receipt, Transaction, TransactionBody, TransactionId,
     ValidatorRegistry,
 };
 
@@ -34,6 +34,18 @@ pub struct BlockContext<'a> {
     pub fee_recipient: AccountId,
     /// The parameters that apply to the block.
     pub parameters: &'a Parameters,
+}
+
+impl BlockContext<'_> {
+    /// Returns `transactions` with their IDs, for a caller that holds them outside a block.
+    pub fn identify_transactions(
+        &self,
+        transactions: &[Transaction],
+    ) -> impl ExactSizeIterator<Item = (TransactionId, Transaction)> {
+        let ids =
+            transactions.iter().map(|transaction| transaction.body.compute_id(&self.chain_id));
+        ids.zip(transactions.iter().cloned())
+    }
 }
 
 /// A block's results, with the trees from which their proofs are built.
@@ -69,10 +81,10 @@ impl Ledger {
     ///
     /// Panics if `context.height` is not the next height, or if `context.fee_recipient` does not
     /// exist when a fee is due to it. No transaction causes a panic.
-    pub fn execute_block<'a>(
+    pub fn execute_block(
         &mut self,
         context: &BlockContext,
-        transactions: impl Iterator<Item = &'a Transaction>,
+        mut transactions: impl ExactSizeIterator<Item = (TransactionId, Transaction)>,
         registry: &mut dyn ValidatorRegistry,
     ) -> ExecutedBlock {
         let BlockContext { height, parameters, .. } = *context;
@@ -87,14 +99,16 @@ impl Ledger {
 
         let (cancellation_budget, created_bytes, fees) = Default::default();
         let mut scope = BlockScope { context, registry, cancellation_budget, created_bytes, fees };
-        let transactions = Vec::from_iter(transactions);
+
         self.accounts.reserve_rows(transactions.len() / 2);
         self.items.reserve_rows(transactions.len() / 4);
         results.receipts.reserve_exact(transactions.len());
-        for transactions in transactions.chunks(PREFETCH_LENGTH) {
-            self.prefetch_records(transactions);
-            for Transaction { body, .. } in transactions {
-                results.receipts.extend(self.execute_transaction(&mut scope, body));
+        let mut chunk = Vec::with_capacity(PREFETCH_LENGTH);
+        while transactions.len() > 0 {
+            chunk.extend(transactions.by_ref().take(PREFETCH_LENGTH));
+            self.prefetch_records(&chunk);
+            for (id, Transaction { body, .. }) in chunk.drain(..) {
+                results.receipts.extend(self.execute_transaction(&mut scope, id, &body));
             }
         }
 
@@ -145,10 +159,10 @@ impl Ledger {
         self.draws.commit_changes();
     }
 
-    fn prefetch_records(&self, transactions: &[&Transaction]) {
+    fn prefetch_records(&self, transactions: &[(TransactionId, Transaction)]) {
         let [mut accounts, mut items] =
             [2, 1].map(|count| Vec::with_capacity(count * PREFETCH_LENGTH));
-        for Transaction { body, .. } in transactions {
+        for (_, Transaction { body, .. }) in transactions {
             accounts.push(body.sender.0.into());
             match body.operation {
                 Operation::Transfer { recipient, .. } => accounts.push(recipient.0.into()),
@@ -167,10 +181,10 @@ impl Ledger {
     fn execute_transaction(
         &mut self,
         scope: &mut BlockScope,
+        transaction_id: TransactionId,
         body: &TransactionBody,
     ) -> Option<Receipt> {
-        let BlockContext { chain_id, parameters, .. } = scope.context;
-        let transaction_id = body.compute_id(chain_id);
+        let parameters = scope.context.parameters;
         let offer = self.read_offer(parameters, &transaction_id, body).ok()?;
         offer.check_prices(&parameters.get_base_prices()).ok()?;
         self.replay_set.insert_id(transaction_id, body.expiry);

@@ -98,9 +98,10 @@ impl State {
         // The signature on the last state of version 1 does not enter the key log.
         membership_context.is_parent_certified &= self.summary.is_some();
         let mut execution = self.membership.begin_block(&membership_context);
-        let executed_block =
-            self.ledger.execute_block(&context, block.iter_transactions(), &mut execution);
-        let events = execution.finish_block(block.iter_validator_transactions());
+        let transactions = block.iter_identified_transactions(&self.chain_id);
+        let executed_block = self.ledger.execute_block(&context, transactions, &mut execution);
+        let events =
+            execution.finish_block(Vec::from_iter(block.iter_validator_transactions()).iter());
         self.ledger.forfeit_bonds(sum_penalties(&events));
         let key_log = self.membership.get_key_log();
         let entry = build_history_entry(record, &executed_block, key_log);

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use dervanta_types::encoding::decode;
 use dervanta_types::*;
 
 use crate::message::{BlockOutline, split_into_parts};
@@ -55,7 +54,8 @@ impl Assembly {
     pub fn add_part(&mut self, part_index: u16, mut bytes: &[u8]) -> bool {
         let Some(indices) = self.missing_parts.get(&part_index).cloned() else { return true };
         let payloads = self.references[indices.clone()].iter().map(|reference| {
-            let payload: Batch = decode(bytes.split_off(..reference.size_bytes as usize)?).ok()?;
+            let payload =
+                Batch::from_bytes(bytes.split_off(..reference.size_bytes as usize)?).ok()?;
             (payload.compute_reference() == *reference).then_some(payload)
         });
         let Some(payloads) = payloads.collect::<Option<Vec<_>>>().filter(|_| bytes.is_empty())

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use dervanta_types::encoding::{Versioned, decode_versioned, encode};
-use dervanta_types::{BatchReference, FinalBlock, Header, LaneBatchHeader};
+use dervanta_types::{FinalBlock, Header};
 use serde::de::DeserializeOwned;
 
 use crate::message::{BlockOutline, BlockRequest, BlockResponse, split_into_parts};
@@ -57,13 +57,12 @@ impl ServedBlock {
     fn split_encoding(mut bytes: Bytes) -> Option<Self> {
         let (bytes, mut payloads, mut lane_headers) = (&mut bytes, Vec::new(), Vec::new());
         let header: Header = take_value(bytes)?;
-        for index in 0..take_value::<usize>(bytes)? {
-            payloads.push(take_payload(bytes, header.batches.get(index)?)?);
+        for _ in 0..take_value::<usize>(bytes)? {
+            payloads.push(take_payload(bytes)?);
         }
         for _ in 0..take_value::<usize>(bytes)? {
-            let lane_header: LaneBatchHeader = take_value(bytes)?;
-            lane_headers.push((lane_header, take_value(bytes)?));
-            payloads.push(take_payload(bytes, &lane_header.payload)?);
+            lane_headers.push(take_value(bytes)?);
+            payloads.push(take_payload(bytes)?);
         }
         let outline =
             BlockOutline { header: header.into(), certificate: take_value(bytes)?, lane_headers };
@@ -86,7 +85,7 @@ fn take_value<T: DeserializeOwned>(bytes: &mut Bytes) -> Option<T> {
     Some(value)
 }
 
-fn take_payload(bytes: &mut Bytes, reference: &BatchReference) -> Option<Bytes> {
-    let size_bytes = reference.size_bytes as usize;
+fn take_payload(bytes: &mut Bytes) -> Option<Bytes> {
+    let size_bytes: usize = take_value(bytes)?;
     (size_bytes <= bytes.len()).then(|| bytes.split_to(size_bytes))
 }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use dervanta_crypto::merkle::MerkleRoot;
-use dervanta_crypto::{BlsSignature, Hash, hash_parts};
+use dervanta_crypto::{BlsSignature, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::encoding::{deserialize_bounded_list, encode, hash_value};
+use crate::encoding::{deserialize_bounded_list, hash_value};
 use crate::{
-    BatchId, BlockId, Certificate, ChainId, Height, LaneBatch, LaneSegment, Transaction,
+    Batch, BatchId, BlockId, Certificate, ChainId, Height, LaneBatch, LaneSegment, Transaction,
     TransactionId, ValidatorId, ValidatorTransaction,
 };
 
@@ -38,29 +38,19 @@ impl Entry {
         }
     }
 
+    /// Returns the account transaction, if the entry is one.
+    pub fn into_transaction(self) -> Option<Transaction> {
+        match self {
+            Self::Account(transaction) => Some(transaction),
+            Self::Validator(_) => None,
+        }
+    }
+
     /// Returns the last height at which the transaction may execute.
     pub fn get_expiry(&self) -> Height {
         match self {
             Self::Account(transaction) => transaction.body.expiry,
             Self::Validator(transaction) => transaction.body.get_expiry(),
-        }
-    }
-}
-
-/// The unit in which a body is published, fetched and verified.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Batch {
-    /// Transactions, in execution order.
-    pub entries: Vec<Entry>,
-}
-
-impl Batch {
-    /// Returns the hash and size of the batch.
-    pub fn compute_reference(&self) -> BatchReference {
-        let bytes = encode(self);
-        BatchReference {
-            id: BatchId(hash_parts("dervanta/batch", &[&bytes]).0),
-            size_bytes: u32::try_from(bytes.len()).unwrap_or(u32::MAX),
         }
     }
 }
@@ -189,24 +179,38 @@ impl Block {
             .chain(self.batches.iter().map(move |batch| (parent_height, &**batch)))
     }
 
-    /// Returns every entry, in execution order.
-    pub fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.iter_batches().flat_map(|(_, batch)| &batch.entries)
+    /// Decodes every entry, in execution order.
+    pub fn iter_entries(&self) -> impl Iterator<Item = Entry> {
+        self.iter_batches().flat_map(|(_, batch)| batch.iter_entries())
     }
 
-    /// Returns the account transactions, in execution order.
-    pub fn iter_transactions(&self) -> impl Iterator<Item = &Transaction> {
-        self.iter_entries().filter_map(|entry| match entry {
-            Entry::Account(transaction) => Some(transaction),
-            Entry::Validator(_) => None,
-        })
+    /// Returns the number of account transactions.
+    pub fn count_transactions(&self) -> usize {
+        self.iter_batches().map(|(_, batch)| batch.count_transactions()).sum()
     }
 
-    /// Returns the validator transactions, in execution order.
-    pub fn iter_validator_transactions(&self) -> impl Iterator<Item = &ValidatorTransaction> {
-        self.iter_entries().filter_map(|entry| match entry {
+    /// Decodes the account transactions, in execution order.
+    pub fn iter_transactions(&self) -> impl Iterator<Item = Transaction> {
+        self.iter_entries().filter_map(Entry::into_transaction)
+    }
+
+    /// Performs [`Self::iter_transactions`], and returns each transaction with its ID.
+    pub fn iter_identified_transactions(
+        &self,
+        chain_id: &ChainId,
+    ) -> impl ExactSizeIterator<Item = (TransactionId, Transaction)> {
+        let mut transactions =
+            self.iter_batches().flat_map(|(_, batch)| batch.iter_identified_transactions(chain_id));
+        (0..self.count_transactions())
+            .map(move |_| transactions.next().expect("each batch has counted its transactions"))
+    }
+
+    /// Decodes the validator transactions, in execution order.
+    pub fn iter_validator_transactions(&self) -> impl Iterator<Item = ValidatorTransaction> {
+        let entries = self.iter_batches().flat_map(|(_, batch)| batch.iter_membership_entries());
+        entries.filter_map(|entry| match entry {
             Entry::Account(_) => None,
-            Entry::Validator(transaction) => Some(&**transaction),
+            Entry::Validator(transaction) => Some(*transaction),
         })
     }
 }

@@ -1,7 +1,8 @@
 //! The binary encoding: the postcard 1 wire format.
 //!
 //! A decoder may accept an over-long varint. That is harmless, because hashes and signatures always
-//! cover a value's re-encoded form and never the bytes as received.
+//! cover a value's re-encoded form and never the bytes as received. The exception is a batch, which
+//! is stored and passed on as the bytes that its producer hashed.
 
 use std::fmt;
 use std::marker::PhantomData;

@@ -4,6 +4,7 @@
 //! hashed, signed, stored and sent between nodes, and the JSON form of the HTTP API.
 
 pub mod api;
+mod batch;
 mod block;
 mod bond;
 mod certificate;
@@ -34,6 +35,7 @@ mod validator_transaction;
 pub mod version1;
 mod views;
 
+pub use batch::*;
 pub use block::*;
 pub use bond::*;
 pub use certificate::*;

@@ -10,7 +10,8 @@ use utoipa::ToSchema;
 
 use crate::encoding::{deserialize_bounded_list, hash_value};
 use crate::{
-    Amount, Batch, BatchReference, BlockId, Certificate, Height, MAX_BATCH_COUNT, ValidatorId,
+    Amount, Batch, BatchReference, BlockId, Certificate, Entry, Height, MAX_BATCH_COUNT,
+    ValidatorId,
 };
 
 /// The fields of [`crate::Parameters`] that version 1 has.
@@ -188,11 +189,12 @@ impl From<Header> for crate::Header {
 pub struct Block {
     header: Box<Header>,
     #[serde(deserialize_with = "deserialize_bounded_list::<MAX_BATCH_COUNT, _, _>")]
-    batches: Vec<Arc<Batch>>,
+    batches: Vec<Vec<Entry>>,
 }
 
 impl From<Block> for crate::Block {
     fn from(Block { header, batches }: Block) -> Self {
+        let batches = batches.iter().map(|entries| Batch::from_entries(entries).into()).collect();
         Self { header: Arc::new((*header).into()), batches, lane_batches: Vec::new() }
     }
 }

@@ -121,7 +121,7 @@ impl State {
 /// No correct validator has voted for a block of version 1 with any other entry.
 fn decode_entries(block: &Block) -> (Vec<Transaction>, Vec<ValidatorTransaction>) {
     let (mut transactions, mut validator_transactions) = (Vec::new(), Vec::new());
-    for entry in block.iter_entries().filter_map(|entry| decode(&encode(entry)).ok()) {
+    for entry in block.iter_entries().filter_map(|entry| decode(&encode(&entry)).ok()) {
         match entry {
             Entry::Account(transaction) => transactions.push(transaction),
             Entry::Validator(transaction) => validator_transactions.push(*transaction),

@@ -48,7 +48,7 @@ impl ChainSource for Chain {
         let recent = self.read_state().recent.clone();
         let results = self.load_results(&recent, height, Access::Disk).ok().flatten();
         let results = results.ok_or(BlockAbsence::Lost)?.results.clone();
-        Ok((block.block.iter_transactions().cloned().collect(), results))
+        Ok((block.block.iter_transactions().collect(), results))
     }
 
     fn load_base_ledger(&self, min_height: Height) -> Option<Ledger> {

@@ -73,7 +73,7 @@ impl ChainState {
             block_id: header.compute_id(),
             parent_id: header.parent_id,
             timestamp_ms: header.timestamp_ms,
-            transaction_count: block.iter_transactions().count() as u32,
+            transaction_count: block.count_transactions() as u32,
             fee_recipient: self.get_fee_recipient(header),
             header: Some(header.clone()),
         }

@@ -35,27 +35,21 @@ impl SignedEntry<'_> {
 }
 
 impl Chain {
-    /// Returns the IDs of the entries, if every entry is well formed, has a signer that exists at
-    /// the tip, and has a valid signature.
-    pub fn verify_batch(&self, batch: &Batch) -> Option<Vec<TransactionId>> {
-        let (mut ids, mut messages) = (Vec::new(), Vec::new());
-        let signed_entries = self.resolve_signers(&batch.entries);
-        for (entry, signed_entry) in batch.entries.iter().zip(&signed_entries) {
-            messages.extend(signed_entry.as_ref().map(SignedEntry::get_message));
-            ids.push(match signed_entry {
-                Some(signed_entry) => signed_entry.id,
-                None if self.has_removed_signer(entry) => entry.compute_id(&self.genesis.chain_id),
-                None => return None,
-            });
+    /// Returns whether every entry is well formed, has a signer that exists at the tip, and has a
+    /// valid signature.
+    pub fn verify_batch(&self, batch: &Batch) -> bool {
+        let (entries, mut signed_entries) = (Vec::from_iter(batch.iter_entries()), Vec::new());
+        let (ids, state) = (batch.get_entry_ids(&self.genesis.chain_id), self.read_state());
+        for (&id, entry) in ids.iter().zip(&entries) {
+            match get_signer_key(&state, entry) {
+                Some(public_key) => signed_entries.push(SignedEntry { id, public_key, entry }),
+                None if has_removed_signer(&state, entry) => {}
+                None => return false,
+            }
         }
-        messages.par_chunks(VERIFICATION_CHUNK_LENGTH).all(ed25519::verify_batch).then_some(ids)
-    }
-
-    /// Such an entry is a no-op. It counts as valid, since other nodes may have verified its batch
-    /// while the signer's key was in the state.
-    fn has_removed_signer(&self, entry: &Entry) -> bool {
-        let Entry::Validator(transaction) = entry else { return false };
-        self.read_state().membership.is_removed_validator(transaction.body.validator)
+        drop(state);
+        let messages = Vec::from_iter(signed_entries.iter().map(SignedEntry::get_message));
+        messages.par_chunks(VERIFICATION_CHUNK_LENGTH).all(ed25519::verify_batch)
     }
 
     /// Verifies a bond request, evidence or a late complaint, which can take milliseconds.
@@ -123,6 +117,13 @@ fn verify_chunk(entries: &[Option<SignedEntry<'_>>]) -> Vec<Option<TransactionId
         ids[indices[message_index]] = None;
     }
     ids
+}
+
+/// Such an entry is a no-op. It counts as valid, since other nodes may have verified its batch while
+/// the signer's key was in the state.
+fn has_removed_signer(state: &ChainState, entry: &Entry) -> bool {
+    let Entry::Validator(transaction) = entry else { return false };
+    state.membership.is_removed_validator(transaction.body.validator)
 }
 
 fn get_signer_key(state: &ChainState, entry: &Entry) -> Option<Ed25519PublicKey> {

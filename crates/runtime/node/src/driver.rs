@@ -193,13 +193,9 @@ impl Driver {
             Action::BanPeer { peer, duration, cause } => self.peers.ban_peer(peer, duration, cause),
             Action::AppendSafetyRecord(record) => self.journal.append_record(&record)?,
             Action::SyncSafetyLog => self.journal.sync_records()?,
-            Action::VerifyBatch { height, reference, batch } => {
-                self.spawn_job(move |chain| Input::BatchVerified {
-                    height,
-                    reference,
-                    is_valid: chain.verify_batch(&batch).is_some(),
-                })
-            }
+            Action::VerifyBatch { height, reference, batch } => self.spawn_job(move |chain| {
+                Input::BatchVerified { height, reference, is_valid: chain.verify_batch(&batch) }
+            }),
             Action::Lane(request) => self.lanes.post_request(request),
             Action::CombineShares(job) => {
                 self.spawn_job(|_| Input::SharesCombined(job.combine_shares()));

@@ -165,9 +165,9 @@ mod tests {
             operation,
         };
         let signature = dervanta_crypto::Ed25519Signature([0; 64]);
-        let batch = Batch {
-            entries: vec![Entry::Validator(ValidatorTransaction { body, signature }.into())],
-        };
+        let batch = Batch::from_entries(&[Entry::Validator(
+            ValidatorTransaction { body, signature }.into(),
+        )]);
         let header = Header {
             version: PROTOCOL_VERSION,
             height: Height(1),

@@ -96,14 +96,14 @@ impl TestNetwork {
     }
 }
 
-fn list_bodies(block: &FinalBlock) -> impl Iterator<Item = &ValidatorTransactionBody> {
-    block.block.iter_validator_transactions().map(|transaction| &transaction.body)
+fn list_bodies(block: &FinalBlock) -> impl Iterator<Item = ValidatorTransactionBody> {
+    block.block.iter_validator_transactions().map(|transaction| transaction.body)
 }
 
 #[tokio::test]
 async fn slashes_equivocating_validator_from_evidence_of_correct_nodes() {
     let mut network = TestNetwork::start("equivocate", ChainFlags::default()).await;
-    let has_evidence = |body: &ValidatorTransactionBody| {
+    let has_evidence = |body: ValidatorTransactionBody| {
         let ValidatorOperation::SubmitEvidence(evidence) = &body.operation else { return false };
         evidence.offender == FAULTY_VALIDATOR && body.validator != FAULTY_VALIDATOR
     };

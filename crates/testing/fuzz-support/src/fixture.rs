@@ -137,7 +137,7 @@ pub(super) fn execute_next_block(
         fee_recipient: AccountId(1),
         parameters: &Parameters::default(),
     };
-    ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry)
+    ledger.execute_block(&context, context.identify_transactions(transactions), &mut EmptyRegistry)
 }
 
 /// Leaves a listed item, a closed draw and an open draw.

@@ -103,9 +103,8 @@ impl Host {
                 self.outbox.extend(recipients.into_iter().map(|peer| (peer, message.clone())));
             }
             lanes::Action::VerifyBatch(id, batch) => {
-                let ids = batch.payload.entries.iter().map(|entry| entry.compute_id(&CHAIN_ID));
-                let (term, entry_ids) = (batch.header.term, Some(ids.collect()));
-                self.deliver_lane_input(lanes::Input::BatchVerified { term, id, entry_ids });
+                let term = batch.header.term;
+                self.deliver_lane_input(lanes::Input::BatchVerified { term, id, is_valid: true });
             }
             lanes::Action::CheckEntries(entries) => {
                 let payer = Payer { class: 0, index: 0, group_id: None };

@@ -47,29 +47,49 @@ fn create_final_block(batch_count: usize) -> FinalBlock {
     final_block
 }
 
-fn create_forward(operation: Operation, entry_count: usize) -> PeerMessage {
+fn create_draw(prize_count: usize) -> Operation {
+    Operation::CreateDraw(Box::new(DrawTerms {
+        name: String::new(),
+        ticket_price: Amount(0),
+        ticket_cap: 0,
+        close_time_ms: 0,
+        prizes: vec![Prize::Coins(Amount(0)); prize_count],
+    }))
+}
+
+fn create_entry(operation: Operation) -> Entry {
     let body = TransactionBody::new(AccountId(0), Height(0), 0, Amount(10_000), operation);
-    let signature = dervanta_crypto::Ed25519Signature([0; 64]);
-    let entries = vec![Entry::Account(Transaction::new(body, signature)); entry_count];
+    Entry::Account(Transaction::new(body, dervanta_crypto::Ed25519Signature([0; 64])))
+}
+
+fn create_forward(operation: Operation, entry_count: usize) -> PeerMessage {
+    let entries = vec![create_entry(operation); entry_count];
     let content = Content::Forward { target: ValidatorId(0), relay_count: 0, entries };
     PeerMessage::Lane(dervanta_lanes::Message { tips: Vec::new(), content })
 }
 
 #[test]
 fn bounds_memory_of_peer_messages() {
-    let create_draw = |prize_count| {
-        Operation::CreateDraw(Box::new(DrawTerms {
-            name: String::new(),
-            ticket_price: Amount(0),
-            ticket_cap: 0,
-            close_time_ms: 0,
-            prizes: vec![Prize::Coins(Amount(0)); prize_count],
-        }))
-    };
     let cancel_draw = Operation::CancelDraw { draw: DrawId(0) };
     assert_message_ratio("entries", &create_forward(cancel_draw, ELEMENT_COUNT));
     assert_message_ratio("prizes", &create_forward(create_draw(ELEMENT_COUNT), 1));
     assert_message_ratio("draws", &create_forward(create_draw(MAX_TRANSACTION_BYTES / 2), 129));
+}
+
+#[test]
+fn holds_a_batch_and_its_ids_in_little_more_than_its_encoding() {
+    let smallest_entry = create_entry(Operation::CancelDraw { draw: DrawId(0) });
+    let largest_decoded_entry = create_entry(create_draw(MAX_TRANSACTION_BYTES / 2));
+    for entry in [smallest_entry, largest_decoded_entry] {
+        let entry_count = MAX_BATCH_BYTES / encoding::get_encoded_size(&entry);
+        let bytes = encoding::encode(&Batch::from_entries(&vec![entry; entry_count]));
+        let mut batch = None::<Batch>;
+        let allocations = allocation_counter::measure(|| {
+            batch.insert(encoding::decode(&bytes).unwrap()).get_entry_ids(&ChainId([0; 32]));
+        });
+        let ratio = allocations.bytes_current as f64 / bytes.len() as f64;
+        assert!(ratio < 1.6, "a batch of {entry_count} entries has ratio {ratio:.1}");
+    }
 }
 
 #[test]

@@ -319,7 +319,7 @@ impl Checker {
             })
         });
         check_field("lanes", is_continuous)?;
-        let is_signed = |entry| workload.verify_entry(membership, entry).is_some();
+        let is_signed = |entry| workload.verify_entry(membership, &entry).is_some();
         check_field("entry signature", block.iter_entries().all(is_signed))?;
 
         let total_coins = self.chain.state.ledger.compute_total_coins();

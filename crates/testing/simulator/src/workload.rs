@@ -83,13 +83,9 @@ impl Workload {
         transaction
     }
 
-    /// Returns the IDs of the entries if every signature is valid.
-    pub fn verify_batch(
-        &self,
-        membership: &Membership,
-        batch: &Batch,
-    ) -> Option<Vec<TransactionId>> {
-        batch.entries.iter().map(|entry| self.verify_entry(membership, entry)).collect()
+    /// Returns whether every signature is valid.
+    pub fn verify_batch(&self, membership: &Membership, batch: &Batch) -> bool {
+        batch.iter_entries().all(|entry| self.verify_entry(membership, &entry).is_some())
     }
 
     /// Returns the ID of `entry` if its signature is valid.

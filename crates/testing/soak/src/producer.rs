@@ -77,7 +77,7 @@ impl Producer {
         let block = FinalBlock { block, certificate };
         let applied_block = writer.apply_block(&block)?;
 
-        let transaction_count = block.block.iter_transactions().count();
+        let transaction_count = block.block.count_transactions();
         let receipts = &applied_block.results.receipts;
         let failure =
             receipts.iter().find(|receipt| !matches!(receipt.outcome, Outcome::Applied(_)));
@@ -112,8 +112,10 @@ fn build_batches(
             Entry::Account(Transaction::new(body, Ed25519Signature([0; 64])))
         });
     let mut entries = transactions.chain(key_setup.into_iter().map(Box::new).map(Entry::Validator));
-    std::iter::repeat_with(|| Batch { entries: entries.by_ref().take(BATCH_LENGTH).collect() })
-        .take_while(|batch| !batch.entries.is_empty())
-        .map(Arc::new)
-        .collect()
+    std::iter::repeat_with(|| {
+        Batch::from_entries(&Vec::from_iter(entries.by_ref().take(BATCH_LENGTH)))
+    })
+    .take_while(|batch| !batch.is_empty())
+    .map(Arc::new)
+    .collect()
 }

@@ -85,8 +85,14 @@ impl TestChain {
             fee_recipient,
         };
         let transactions: Vec<_> = bodies.iter().cloned().map(add_signature).collect();
-        let results =
-            self.ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry).results;
+        let results = self
+            .ledger
+            .execute_block(
+                &context,
+                context.identify_transactions(&transactions),
+                &mut EmptyRegistry,
+            )
+            .results;
         self.receipt_roots.push(results.build_receipt_tree().get_root());
         let expected_receipts = results.receipts;
         let block = self.model.apply_block(

@@ -150,7 +150,9 @@ impl History {
         on_block: &impl Fn(&Model, &ReplayedBlock<'_>),
     ) -> Option<BlockVerifier> {
         let (header, now_ms) = (&final_block.block.header, get_unix_time_ms());
-        let bodies = final_block.block.iter_transactions().map(|transaction| &transaction.body);
+        let bodies = Vec::from_iter(
+            final_block.block.iter_transactions().map(|transaction| transaction.body),
+        );
         let mut membership = self.membership.lock();
         // The parent's group signs the beacon.
         let signer = membership.get_tip_group().cloned();
@@ -159,10 +161,11 @@ impl History {
             membership.begin_block(&BlockContext::from_block(self.chain_id, &final_block.block));
         // The load waits while the model is written, so the work of key setup is outside the lock.
         let mut model = self.model.write();
-        let block = model.apply_block(input, bodies, &mut execution);
+        let block = model.apply_block(input, &bodies, &mut execution);
         on_block(&model, &block);
         drop(model);
-        let events = execution.finish_block(final_block.block.iter_validator_transactions());
+        let events = execution
+            .finish_block(Vec::from_iter(final_block.block.iter_validator_transactions()).iter());
         self.model.write().forfeit_bonds(sum_penalties(&events));
 
         let group_keys = membership.get_group_keys();
@@ -193,7 +196,7 @@ impl History {
             view: final_block.certificate.vote.view,
             key_setup_bytes: (final_block.block.iter_validator_transactions())
                 .filter(|transaction| transaction.body.operation.is_key_setup())
-                .map(|transaction| encoding::get_encoded_size(transaction) as u64)
+                .map(|transaction| encoding::get_encoded_size(&transaction) as u64)
                 .sum(),
             signer: signer.as_ref().map(|group| group.id),
             is_signer_on_chain: signer.is_some_and(|group| group.polynomial_hash.is_none()),

@@ -54,12 +54,12 @@ impl Replica {
         let mut own_batch = round.own_batch.clone().unwrap_or_default();
         // The group must fetch this batch first, which delays every lane's transactions.
         if has_lanes && 2 * self.lanes.select_segments(0).len() >= LANE_COUNT {
-            Arc::make_mut(&mut own_batch)
-                .entries
-                .retain(|entry| matches!(entry, Entry::Validator(_)));
+            let mut entries = Vec::from_iter(own_batch.iter_membership_entries());
+            entries.retain(|entry| matches!(entry, Entry::Validator(_)));
+            own_batch = Arc::new(dervanta_types::Batch::from_entries(&entries));
         }
-        let own_batch = (!own_batch.entries.is_empty())
-            .then(|| round.proposer_batches.publish_batch(env, own_batch));
+        let own_batch =
+            (!own_batch.is_empty()).then(|| round.proposer_batches.publish_batch(env, own_batch));
         let own_batch_bytes = own_batch.map_or(0, |batch| batch.size_bytes);
         Some(Arc::new(Header {
             version: round.context.version,

@@ -70,7 +70,7 @@ fn own_batch_holds_account_transactions_only_while_most_lanes_are_silent() {
     for (lane_count, expected_batch_count) in [(3, 1), (4, 0)] {
         let mut host = Host::new(get_proposer(0));
         (0..lane_count).for_each(|lane| host.deliver_batches(&create_batches(lane, 1, 1)));
-        let batch = Arc::new(Batch { entries: vec![entry.clone()] });
+        let batch = Arc::new(Batch::from_entries(std::slice::from_ref(&entry)));
         host.deliver_input(Input::Lane(LaneEvent::ProposerBatch(Height(1), batch)));
         assert_eq!(run_until_proposal(&mut host).batches.len(), expected_batch_count);
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_overlay::{Retry, is_guest};
-use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId, TransactionId, ValidatorId};
+use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId, ValidatorId};
 
 use self::branches::Fetch;
 use self::pull::{Position, Puller};
@@ -41,7 +41,6 @@ pub(crate) enum Report {
     Verified {
         id: LaneBatchId,
         batch: Arc<LaneBatch>,
-        entry_ids: Vec<TransactionId>,
     },
     /// A batch has extended the term's main branch. Its verification may be much later.
     Announced(TermId),
@@ -116,27 +115,17 @@ impl Dissemination {
     }
 
     /// Spreads a batch of the local producer, which has verified the entries.
-    pub fn publish_batch(
-        &mut self,
-        env: &mut Environment,
-        batch: Arc<LaneBatch>,
-        entry_ids: Vec<TransactionId>,
-    ) {
+    pub fn publish_batch(&mut self, env: &mut Environment, batch: Arc<LaneBatch>) {
         let header = batch.header;
         if let Some(log) = self.logs.get_mut(&header.term) {
-            log.insert_batch(header.compute_id(), batch, Some(entry_ids));
+            log.insert_batch(header.compute_id(), batch, true);
             self.announce_batches(env, header.term, None);
         }
     }
 
-    pub fn finish_verification(
-        &mut self,
-        term: TermId,
-        id: LaneBatchId,
-        entry_ids: Option<Vec<TransactionId>>,
-    ) {
+    pub fn finish_verification(&mut self, term: TermId, id: LaneBatchId, is_valid: bool) {
         if let Some(log) = self.logs.get_mut(&term) {
-            log.finish_verification(id, entry_ids);
+            log.finish_verification(id, is_valid);
         }
     }
 
@@ -305,7 +294,7 @@ impl Dissemination {
     ) {
         let position @ (term, _) = (batch.header.term, batch.header.sequence);
         let Some(log) = self.logs.get_mut(&term) else { return };
-        log.insert_batch(id, batch, None);
+        log.insert_batch(id, batch, false);
         self.puller.record_arrival(env, position, peer);
         self.stripes.remove_position(&position);
         self.announce_batches(env, term, Some(peer));

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_types::{LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, Term, TransactionId};
+use dervanta_types::{LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, Term};
 
 use super::{MAX_LOOKAHEAD_COUNT, Report};
 use crate::environment::Environment;
@@ -24,7 +24,7 @@ enum Verification {
     InProgress,
     /// The verdict can change with the state, so the next block makes it due again.
     Failed,
-    Passed(Vec<TransactionId>),
+    Passed,
     Reported,
 }
 
@@ -146,17 +146,12 @@ impl TermLog {
         self.pending_bytes < (2 * ACCEPTED_WINDOW_COUNT + 1) as usize * env.limits.window_bytes
     }
 
-    /// Stores a signed batch. `entry_ids` are present if its entries are verified already.
-    pub fn insert_batch(
-        &mut self,
-        id: LaneBatchId,
-        batch: Arc<LaneBatch>,
-        entry_ids: Option<Vec<TransactionId>>,
-    ) {
+    /// Stores a signed batch. `is_verified` states that its entries need no verification.
+    pub fn insert_batch(&mut self, id: LaneBatchId, batch: Arc<LaneBatch>, is_verified: bool) {
         if batch.header.sequence >= self.term.final_batch_count && !self.batches.contains_key(&id) {
             self.main_branch.entry(batch.header.sequence).or_insert(id);
             self.pending_bytes += batch.header.get_size_bytes() as usize;
-            let verification = entry_ids.map_or(Verification::Due, Verification::Passed);
+            let verification = if is_verified { Verification::Passed } else { Verification::Due };
             self.batches.insert(id, StoredBatch { batch, verification });
         }
     }
@@ -215,9 +210,10 @@ impl TermLog {
         }
     }
 
-    pub fn finish_verification(&mut self, id: LaneBatchId, entry_ids: Option<Vec<TransactionId>>) {
+    pub fn finish_verification(&mut self, id: LaneBatchId, is_valid: bool) {
         if let Some(stored) = self.batches.get_mut(&id) {
-            stored.verification = entry_ids.map_or(Verification::Failed, Verification::Passed);
+            stored.verification =
+                if is_valid { Verification::Passed } else { Verification::Failed };
         }
     }
 
@@ -234,18 +230,18 @@ impl TermLog {
             }
             let StoredBatch { batch, verification } =
                 batches.get_mut(&id).expect("an unreported batch is stored");
-            let entry_ids = match verification {
-                Verification::Passed(entry_ids) => std::mem::take(entry_ids),
-                Verification::Due if batch.payload.entries.is_empty() => Vec::new(),
+            match verification {
+                Verification::Passed => {}
+                Verification::Due if batch.payload.is_empty() => {}
                 Verification::Due => {
                     *verification = Verification::InProgress;
                     env.actions.push(Action::VerifyBatch(id, batch.clone()));
                     return true;
                 }
                 _ => return true,
-            };
+            }
             *verification = Verification::Reported;
-            reports.push(Report::Verified { id, batch: batch.clone(), entry_ids });
+            reports.push(Report::Verified { id, batch: batch.clone() });
             false
         });
     }

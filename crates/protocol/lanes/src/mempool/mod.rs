@@ -17,12 +17,12 @@ use std::time::Duration;
 
 use dervanta_overlay::{RequestBudget, is_guest};
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{Batch, Entry, Height, LaneBatchHeader, TermId, TransactionId, ValidatorId};
+use dervanta_types::{Batch, Entry, Height, LaneBatch, TermId, TransactionId, ValidatorId};
 
 use self::candidates::Candidates;
 use self::coverage::Coverage;
 use self::forwarding::{Intake, MAX_RELAY_COUNT, Origin, Outbox, Route};
-use self::producer::{ProducedBatch, Producer};
+use self::producer::Producer;
 use self::router::Router;
 use crate::environment::Environment;
 use crate::{Action, EntryVerdict, LaneEvent};
@@ -95,14 +95,10 @@ impl Mempool {
         }
     }
 
-    pub fn record_batch(
-        &mut self,
-        env: &Environment,
-        header: &LaneBatchHeader,
-        ids: Vec<TransactionId>,
-    ) {
-        self.coverage.record_batch(env, header, &ids);
-        self.router.record_batch(env, header.term, &ids);
+    pub fn record_batch(&mut self, env: &Environment, batch: &LaneBatch) {
+        let ids = batch.payload.get_entry_ids(&env.chain_id);
+        self.coverage.record_batch(env, &batch.header, ids);
+        self.router.record_batch(env, batch.header.term, ids);
     }
 
     pub fn record_activity(&mut self, env: &Environment, term: TermId) {
@@ -175,7 +171,7 @@ impl Mempool {
     }
 
     /// Returns the batches that the local producer signs now.
-    pub fn produce_batches(&mut self, env: &mut Environment) -> Vec<ProducedBatch> {
+    pub fn produce_batches(&mut self, env: &mut Environment) -> Vec<Arc<LaneBatch>> {
         self.producer.poll_batches(env, &mut self.candidates, &self.coverage)
     }
 
@@ -222,7 +218,8 @@ impl Mempool {
         let entries = self.candidates.list_entries(env, &self.coverage, max_bytes);
         if !entries.is_empty() {
             self.next_proposer_batch_time = env.get_time() + env.limits.batch_interval / 4;
-            let event = LaneEvent::ProposerBatch(self.proposers.0, Arc::new(Batch { entries }));
+            let event =
+                LaneEvent::ProposerBatch(self.proposers.0, Arc::new(Batch::from_entries(&entries)));
             env.actions.push(Action::Notify(event));
         }
     }

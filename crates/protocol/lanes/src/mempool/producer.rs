@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dervanta_types::{
     Batch, Height, LANE_BATCH_NAMESPACE, LANE_BATCH_OVERHEAD_BYTES, LaneBatch, LaneBatchHeader,
-    LaneBatchId, Term, TermId, TransactionId, ValidatorId,
+    LaneBatchId, Term, TermId, ValidatorId,
 };
 
 use super::LIST_PREFIX_BYTES;
@@ -14,9 +14,6 @@ use super::candidates::Candidates;
 use super::coverage::Coverage;
 use crate::environment::Environment;
 use crate::limits::WINDOW_BATCH_COUNT;
-
-/// A signed batch with the IDs of its entries.
-pub(crate) type ProducedBatch = (Arc<LaneBatch>, Vec<TransactionId>);
 
 /// One term in progress.
 struct Lane {
@@ -58,7 +55,7 @@ impl Lane {
         term: &Term,
         candidates: &mut Candidates,
         coverage: &Coverage,
-    ) -> Option<ProducedBatch> {
+    ) -> Option<Arc<LaneBatch>> {
         let pending_count = self.batch_count.checked_sub(term.final_batch_count)? as usize;
         self.pending_sizes.drain(..self.pending_sizes.len() - pending_count);
         let used_bytes =
@@ -69,12 +66,12 @@ impl Lane {
         if !self.poll_interval(env, candidates.has_entries(env)) {
             return None;
         }
-        let (mut payload, mut entry_ids) = (Batch::default(), Vec::new());
-        while let Some((size_bytes, id, entry)) = candidates.take_entry(env, coverage, free_bytes) {
+        let mut entries = Vec::new();
+        while let Some((size_bytes, _, entry)) = candidates.take_entry(env, coverage, free_bytes) {
             free_bytes -= size_bytes;
-            entry_ids.push(id);
-            payload.entries.push(entry);
+            entries.push(entry);
         }
+        let payload = Batch::from_entries(&entries);
         let header = LaneBatchHeader {
             term: term.id,
             sequence: self.batch_count,
@@ -90,7 +87,7 @@ impl Lane {
             .tip
             .keys
             .sign_payload(LANE_BATCH_NAMESPACE, &self.tip_id.compute_payload(&env.chain_id));
-        Some((Arc::new(LaneBatch { header, signature, payload }), entry_ids))
+        Some(Arc::new(LaneBatch { header, signature, payload }))
     }
 }
 
@@ -119,7 +116,7 @@ impl Producer {
         env: &mut Environment,
         candidates: &mut Candidates,
         coverage: &Coverage,
-    ) -> Vec<ProducedBatch> {
+    ) -> Vec<Arc<LaneBatch>> {
         let terms: Vec<_> =
             self.iter_terms(env).filter(|term| term.is_active(env.tip.height)).collect();
         self.lanes.retain(|&id, _| terms.iter().any(|term| term.id == id));

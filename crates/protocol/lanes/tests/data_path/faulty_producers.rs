@@ -209,7 +209,7 @@ fn batch_of_a_term_that_has_not_started_keeps_no_entry_out_of_the_next_block() {
     let id = network.submit_entry(node, 1, 80);
     network.run_for(SECOND);
     let batches = network.nodes[&node].batches.values().map(|(_, batch)| batch);
-    let entries = batches.flat_map(|batch| &batch.payload.entries);
+    let entries = batches.flat_map(|batch| batch.payload.iter_entries());
     assert_eq!(entries.filter(|entry| entry.compute_id(&CHAIN_ID) == id).count(), 2);
 }
 
@@ -217,7 +217,7 @@ fn batch_of_a_term_that_has_not_started_keeps_no_entry_out_of_the_next_block() {
 fn producer_takes_an_entry_again_after_the_lane_that_covered_it_equivocates() {
     let (mut network, term, node) = prepare_faulty_term(20);
     let (target, batches) = (network.schedule.get_terms()[1].producer, sign_chain(&term, 1, 1, 80));
-    let entries = batches[0].payload.entries.clone();
+    let entries = Vec::from_iter(batches[0].payload.iter_entries());
     let forward = Content::Forward { target, relay_count: 0, entries: entries.clone() };
     network.send_request(target, LaneRequest::SetFenceHeight(Height(1)));
     network.inject_message(node, target, forward.clone());
@@ -227,7 +227,7 @@ fn producer_takes_an_entry_again_after_the_lane_that_covered_it_equivocates() {
     network.inject_message(node, target, forward);
     network.run_for(SECOND);
     let published = network.nodes[&target].list_pending_batches(&network.schedule.get_terms()[1]);
-    assert!(published.iter().any(|batch| batch.payload.entries == entries));
+    assert!(published.iter().any(|batch| batch.payload.iter_entries().eq(entries.clone())));
 }
 
 #[test]

@@ -192,7 +192,9 @@ fn sends_entries_to_proposers_while_no_producer_may_publish() {
     network.run_for(SECOND / 2);
     assert!(network.nodes.values().all(|node| node.batches.is_empty()));
     for proposer in proposers {
-        let entries = &network.nodes[&proposer].proposer_batch.as_ref().unwrap().entries;
+        let entries = &Vec::from_iter(
+            network.nodes[&proposer].proposer_batch.as_ref().unwrap().iter_entries(),
+        );
         assert!(entries.iter().map(|entry| entry.compute_id(&CHAIN_ID)).eq([id]));
     }
 }

@@ -251,7 +251,7 @@ impl Network {
     fn execute_block(&mut self, batches: Vec<Vec<Arc<LaneBatch>>>) {
         let segments: Vec<_> =
             batches.iter().filter_map(|list| LaneSegment::from_batches(list)).collect();
-        let entries = batches.iter().flatten().flat_map(|batch| &batch.payload.entries);
+        let entries = batches.iter().flatten().flat_map(|batch| batch.payload.iter_entries());
         let included_ids: Vec<_> = entries.map(|entry| entry.compute_id(&CHAIN_ID)).collect();
         self.final_bytes +=
             segments.iter().map(|segment| segment.size_bytes as usize).sum::<usize>();
@@ -307,13 +307,10 @@ impl Network {
             }
             Action::BanPeer { peer, .. } => _ = node.banned_peers.insert(peer),
             Action::VerifyBatch(batch_id, batch) => {
-                let verify_entry = |entry| {
-                    (check_entry(entry) != EntryVerdict::Forged)
-                        .then(|| entry.compute_id(&CHAIN_ID))
-                };
-                let entry_ids = batch.payload.entries.iter().map(verify_entry).collect();
+                let verify_entry = |entry| check_entry(&entry) != EntryVerdict::Forged;
+                let is_valid = batch.payload.iter_entries().all(verify_entry);
                 let input =
-                    Input::BatchVerified { term: batch.header.term, id: batch_id, entry_ids };
+                    Input::BatchVerified { term: batch.header.term, id: batch_id, is_valid };
                 self.schedule_event(answer_time, Event::Input(id, input));
             }
             Action::CheckEntries(entries) => {

@@ -100,7 +100,7 @@ pub fn sign_batch(
     previous_id: LaneBatchId,
     entries: Vec<Entry>,
 ) -> Arc<LaneBatch> {
-    let payload = Batch { entries };
+    let payload = Batch::from_entries(&entries);
     let header = LaneBatchHeader {
         term: term.id,
         sequence,

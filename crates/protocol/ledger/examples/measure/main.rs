@@ -87,7 +87,7 @@ fn execute_next_block(ledger: &mut Ledger, transactions: &[Transaction]) -> Exec
         fee_recipient: AccountId(0),
         parameters: &build_parameters(),
     };
-    ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry)
+    ledger.execute_block(&context, context.identify_transactions(transactions), &mut EmptyRegistry)
 }
 
 fn print_duration<T>(label: &str, run_step: impl FnOnce() -> T) -> T {

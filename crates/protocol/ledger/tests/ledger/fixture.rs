@@ -140,7 +140,11 @@ impl Fixture {
             fee_recipient: AccountId(FEE_RECIPIENT),
             parameters: &self.parameters,
         };
-        self.ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry)
+        self.ledger.execute_block(
+            &context,
+            context.identify_transactions(transactions),
+            &mut EmptyRegistry,
+        )
     }
 
     /// Executes one block of senders' operations, and returns their outcomes.

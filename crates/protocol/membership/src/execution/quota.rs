@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use dervanta_crypto::Hash;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{Block, Entry, LANE_COUNT, Operation, Parameters};
+use dervanta_types::{Batch, Block, Entry, LANE_COUNT, Operation, Parameters};
 use serde::Serialize;
 
 /// Number of bond requests that one block verifies, besides those reserved for each lane.
@@ -94,17 +94,17 @@ impl Quotas {
         };
         if let Some(Block { batches, lane_batches, .. }) = block {
             for batch in lane_batches {
-                quotas.record_entries(&batch.payload.entries, batch.header.term.lane.into());
+                quotas.record_entries(&batch.payload, batch.header.term.lane.into());
             }
             for batch in batches {
-                quotas.record_entries(&batch.entries, PROPOSER_SOURCE_INDEX);
+                quotas.record_entries(batch, PROPOSER_SOURCE_INDEX);
             }
         }
         quotas
     }
 
-    fn record_entries(&mut self, entries: &[Entry], source_index: usize) {
-        for entry in entries {
+    fn record_entries(&mut self, batch: &Batch, source_index: usize) {
+        for entry in batch.iter_membership_entries() {
             let Entry::Account(transaction) = entry else { continue };
             let (sender, operation) = (transaction.body.sender, &transaction.body.operation);
             match operation {

@@ -238,8 +238,11 @@ impl TestChain {
             block: self.next_block.as_ref(),
             timestamp_ms: self.timestamp_ms,
         });
-        let block =
-            self.ledger.execute_block(&context, account_transactions.iter(), &mut execution);
+        let block = self.ledger.execute_block(
+            &context,
+            context.identify_transactions(&account_transactions),
+            &mut execution,
+        );
         let events = execution.finish_block(transactions.iter());
         self.ledger.forfeit_bonds(sum_penalties(&events));
         self.events.extend(events);

@@ -15,7 +15,7 @@ fn create_batch(height: Height, size_bytes: usize) -> Batch {
     let body =
         ValidatorTransactionBody { validator: ValidatorId(0), signed_height: height, operation };
     let transaction = ValidatorTransaction { body, signature: SIGNATURE };
-    Batch { entries: vec![Entry::Validator(transaction.into())] }
+    Batch::from_entries(&[Entry::Validator(transaction.into())])
 }
 
 fn create_lane(height: Height, lane: u8, batch_bytes: usize) -> Vec<Arc<LaneBatch>> {

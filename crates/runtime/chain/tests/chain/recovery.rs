@@ -50,7 +50,7 @@ async fn check_recovery(fixture: &Fixture, history: &History, expected_height: u
 
 async fn check_receipts(fixture: &Fixture, node: &Node, blocks: &[FinalBlock]) {
     let transactions = blocks.iter().flat_map(|block| block.block.iter_transactions());
-    let queries: Vec<_> = transactions.map(|entry| fixture.create_query(entry)).collect();
+    let queries: Vec<_> = transactions.map(|entry| fixture.create_query(&entry)).collect();
     let response = node.api.get_receipts(&queries, 0).await;
     assert!(response.results.iter().all(|result| result.status == TransactionStatus::Applied));
 }

@@ -134,7 +134,8 @@ pub struct Node {
 impl Node {
     pub fn build_block(&self, transactions: &[Transaction], timestamp_ms: u64) -> FinalBlock {
         let tip = &self.chain.read_state().tip;
-        let batch = Batch { entries: transactions.iter().cloned().map(Entry::Account).collect() };
+        let batch =
+            Batch::from_entries(&Vec::from_iter(transactions.iter().cloned().map(Entry::Account)));
         let height = tip.height.get_next();
         let header = Header {
             version: dervanta_types::PROTOCOL_VERSION,

@@ -76,8 +76,8 @@ impl LaneDriver {
             Action::SetLinks(peers) => self.peers.set_persistent_peers(LinkOwner::DataPath, &peers),
             Action::BanPeer { peer, cause } => self.peers.ban_peer(peer, BAN_DURATION, cause),
             Action::VerifyBatch(id, batch) => self.spawn_job(&self.workers, move |chain| {
-                let entry_ids = chain.verify_batch(&batch.payload);
-                Input::BatchVerified { term: batch.header.term, id, entry_ids }
+                let is_valid = chain.verify_batch(&batch.payload);
+                Input::BatchVerified { term: batch.header.term, id, is_valid }
             }),
             Action::CheckEntries(entries) => self.spawn_job(&self.workers, move |chain| {
                 Input::EntriesChecked(chain.check_entries(&entries))

@@ -11,7 +11,8 @@ use dervanta_types::{
 };
 
 use super::Environment;
-use crate::{Behaviour, create_invalid_batch};
+use crate::Behaviour;
+use crate::forgery::create_invalid_entry;
 
 /// `forge-transactions` adds this many entries to each message that it forwards.
 const FORGERY_COUNT: u64 = 1000;
@@ -88,7 +89,7 @@ impl EntryFaults {
             let entry_count = (share_bytes * round_fraction / HEARTBEAT_BYTES) as usize;
             (0..entry_count).map(|_| self.sign_padding(env)).collect()
         } else {
-            create_invalid_batch(Height(tip.height.0 + 2)).entries
+            vec![create_invalid_entry(Height(tip.height.0 + 2))]
         };
         self.injected_ids = entries.iter().map(|entry| entry.compute_id(&env.chain_id)).collect();
         Some(create_local_forward(env, entries))
@@ -133,6 +134,6 @@ fn trigger_drop(env: &Environment, entry: &Entry) -> bool {
 pub fn append_forgeries(env: &Environment, entries: &mut Vec<Entry>) {
     if env.control.trigger_action(Behaviour::ForgeTransactions) {
         let expiries = (0..FORGERY_COUNT).map(|index| Height(env.tip.height.0 + 2 + index % 8));
-        entries.extend(expiries.flat_map(|expiry| create_invalid_batch(expiry).entries));
+        entries.extend(expiries.map(create_invalid_entry));
     }
 }

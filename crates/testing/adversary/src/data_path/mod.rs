@@ -135,9 +135,9 @@ impl DataPathAdversary {
     fn filter_message(&mut self, recipients: &mut Vec<ValidatorId>, message: &mut Message) -> bool {
         let env = &mut self.env;
         message.tips.retain(|tip| !self.producer.is_withheld((tip.term, tip.sequence)));
-        let (position, entries) = match &mut message.content {
+        let (position, payload) = match &mut message.content {
             Content::Push(batch) | Content::Response(batch) => {
-                ((batch.header.term, batch.header.sequence), Some(&batch.payload.entries))
+                ((batch.header.term, batch.header.sequence), Some(&batch.payload))
             }
             Content::Stripe(stripe) | Content::RelayedStripe(stripe) => {
                 ((stripe.term, stripe.sequence), None)
@@ -154,7 +154,8 @@ impl DataPathAdversary {
             return !recipients.is_empty();
         }
         // A gateway cannot read a stripe, so a censor drops them all.
-        let may_be_censored = entries.is_none_or(|entries| env.control.is_any_censored(entries));
+        let may_be_censored = payload
+            .is_none_or(|batch| env.control.is_any_censored(&Vec::from_iter(batch.iter_entries())));
         if (may_be_censored && env.control.trigger_action(Behaviour::Censor))
             || env.control.trigger_action(Behaviour::WithholdBatches)
             || env.control.trigger_action(Behaviour::DropRelay)

@@ -23,7 +23,9 @@ impl BatchHistory {
     pub fn add_batch(&mut self, env: &Environment, id: LaneBatchId, batch: &LaneBatch) {
         self.0.entry((batch.header.term, batch.header.sequence)).or_insert(BatchRecord {
             verification_time: env.clock.get_time(),
-            has_censored_entry: env.control.is_any_censored(&batch.payload.entries),
+            has_censored_entry: env
+                .control
+                .is_any_censored(&Vec::from_iter(batch.payload.iter_entries())),
             id,
             size_bytes: batch.header.get_size_bytes(),
         });

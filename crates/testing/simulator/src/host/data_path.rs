@@ -40,10 +40,10 @@ impl Simulation {
             }
             Action::SetLinks(peers) => self.set_persistent_peers(index, Machine::DataPath, peers),
             Action::VerifyBatch(id, batch) => {
-                let entry_ids = self.workload.verify_batch(&self.membership, &batch.payload);
+                let is_valid = self.workload.verify_batch(&self.membership, &batch.payload);
                 self.push_lane_answer(
                     index,
-                    Input::BatchVerified { term: batch.header.term, id, entry_ids },
+                    Input::BatchVerified { term: batch.header.term, id, is_valid },
                 );
             }
             Action::CheckEntries(entries) => {

@@ -91,7 +91,7 @@ impl Simulation {
             }
             Action::SyncSafetyLog => self.nodes[index].safety_log.sync_records(),
             Action::VerifyBatch { height, reference, batch } => {
-                let is_valid = self.workload.verify_batch(&self.membership, &batch).is_some();
+                let is_valid = self.workload.verify_batch(&self.membership, &batch);
                 self.push_answer(index, Input::BatchVerified { height, reference, is_valid });
             }
             Action::Lane(request) => self.deliver_lane_input(index, lanes::Input::Request(request)),

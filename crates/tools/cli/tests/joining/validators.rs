@@ -30,9 +30,9 @@ async fn wait_for_block(
     panic!("none of the 20 epochs from height {height} has the expected block");
 }
 
-fn list_operations(block: &FinalBlock, validator: ValidatorId) -> Vec<&ValidatorOperation> {
-    let bodies = block.block.iter_validator_transactions().map(|transaction| &transaction.body);
-    bodies.filter(|body| body.validator == validator).map(|body| &body.operation).collect()
+fn list_operations(block: &FinalBlock, validator: ValidatorId) -> Vec<ValidatorOperation> {
+    let bodies = block.block.iter_validator_transactions().map(|transaction| transaction.body);
+    bodies.filter(|body| body.validator == validator).map(|body| body.operation).collect()
 }
 
 #[tokio::test]
@@ -73,7 +73,7 @@ async fn node_bonds_votes_changes_address_and_exits() {
     node.address.clone_from(&address);
     node.start_process(&["--advertise", &address]);
     let change = ValidatorOperation::SetAddress { address };
-    wait_for_block(&archive, height, |block| list_operations(block, validator).contains(&&change))
+    wait_for_block(&archive, height, |block| list_operations(block, validator).contains(&change))
         .await;
     wait_for_status(&node.api, |status| status.voting).await;
 

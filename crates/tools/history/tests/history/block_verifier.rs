@@ -17,7 +17,7 @@ fn rejects_each_defect_of_final_block() {
         BlockVerifier::new(chain_id, &public_keys, [(ValidatorId(0), AccountId(7))].into())
             .unwrap();
 
-    let batch = Batch { entries: vec![Entry::Account(add_signature(create_transfer(0)))] };
+    let batch = Batch::from_entries(&[Entry::Account(add_signature(create_transfer(0)))]);
     let batches = vec![batch.compute_reference()];
     let header = Header { batches, ..create_first_header(&genesis, keys[0].sign(b"beacon")) };
     let block_id = header.compute_id();

@@ -73,8 +73,10 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
             parameters: &header.parameters,
         };
         let transactions: Vec<_> = bodies.iter().cloned().map(add_signature).collect();
-        let receipts =
-            ledger.execute_block(&context, transactions.iter(), &mut execution).results.receipts;
+        let receipts = ledger
+            .execute_block(&context, context.identify_transactions(&transactions), &mut execution)
+            .results
+            .receipts;
         ledger.forfeit_bonds(sum_penalties(&execution.finish_block([].iter())));
 
         assert!(replayed_block.executions.iter().map(|execution| &execution.1).eq(&receipts));

@@ -300,7 +300,11 @@ impl MockChain {
             fee_recipient: AccountId(0),
             parameters: &self.genesis.parameters,
         };
-        let block = self.ledger.execute_block(&context, transactions.iter(), &mut EmptyRegistry);
+        let block = self.ledger.execute_block(
+            &context,
+            context.identify_transactions(transactions),
+            &mut EmptyRegistry,
+        );
         for (index, receipt) in block.results.receipts.iter().enumerate() {
             self.receipt_positions.insert(receipt.transaction_id, (height, index));
         }

@@ -1,0 +1,157 @@
+//! Batches of entries. They are held encoded, since decoded entries can be 8 times as large.
+
+use std::fmt;
+use std::sync::OnceLock;
+
+use dervanta_crypto::hash_parts;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::encoding::{DecodeError, encode};
+use crate::{BatchId, BatchReference, ChainId, Entry, Operation, Transaction, TransactionId};
+
+/// The unit in which a body is published, fetched and verified: the encoding of a list of entries.
+///
+/// Iteration decodes the entries again. Their IDs are computed once, on first use.
+#[derive(Clone)]
+pub struct Batch {
+    bytes: Box<[u8]>,
+    /// The offset of each entry in `bytes`.
+    offsets: Box<[u32]>,
+    /// The offsets of the entries that [`Self::iter_membership_entries`] returns.
+    membership_offsets: Box<[u32]>,
+    transaction_count: usize,
+    entry_ids: OnceLock<(ChainId, Box<[TransactionId]>)>,
+}
+
+impl Batch {
+    /// Encodes `entries`, which are in execution order.
+    pub fn from_entries(entries: &[Entry]) -> Self {
+        Self::from_bytes(&encode(entries)).expect("encoded entries can be decoded")
+    }
+
+    /// Copies `bytes` if they are the encoding of a list of entries.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let (entry_count, mut remainder) = postcard::take_from_bytes::<usize>(bytes)?;
+        let (mut offsets, mut membership_offsets, mut transaction_count) = (vec![], vec![], 0);
+        for _ in 0..entry_count {
+            let offset = (bytes.len() - remainder.len()) as u32;
+            let entry: Entry;
+            (entry, remainder) = postcard::take_from_bytes(remainder)?;
+            offsets.push(offset);
+            membership_offsets.extend(concerns_membership(&entry).then_some(offset));
+            transaction_count += usize::from(matches!(entry, Entry::Account(_)));
+        }
+        if !remainder.is_empty() {
+            return Err(DecodeError::TrailingBytes(remainder.len()));
+        }
+        Ok(Self {
+            bytes: bytes.into(),
+            offsets: offsets.into(),
+            membership_offsets: membership_offsets.into(),
+            transaction_count,
+            entry_ids: OnceLock::new(),
+        })
+    }
+
+    /// Returns the encoded list of entries.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Returns whether the batch has no entry.
+    pub fn is_empty(&self) -> bool {
+        self.offsets.is_empty()
+    }
+
+    /// Returns the number of entries.
+    pub fn count_entries(&self) -> usize {
+        self.offsets.len()
+    }
+
+    /// Returns the number of account transactions.
+    pub fn count_transactions(&self) -> usize {
+        self.transaction_count
+    }
+
+    /// Returns the hash and size of the batch.
+    pub fn compute_reference(&self) -> BatchReference {
+        BatchReference {
+            id: BatchId(hash_parts("dervanta/batch", &[&self.bytes]).0),
+            size_bytes: u32::try_from(self.bytes.len()).unwrap_or(u32::MAX),
+        }
+    }
+
+    /// Returns the ID of each entry.
+    ///
+    /// # Panics
+    ///
+    /// Panics if an earlier call had another `chain_id`.
+    pub fn get_entry_ids(&self, chain_id: &ChainId) -> &[TransactionId] {
+        let (cached_chain_id, ids) = self.entry_ids.get_or_init(|| {
+            (*chain_id, self.iter_entries().map(|entry| entry.compute_id(chain_id)).collect())
+        });
+        assert_eq!(cached_chain_id, chain_id, "a batch belongs to one chain");
+        ids
+    }
+
+    /// Decodes the entries, in execution order.
+    pub fn iter_entries(&self) -> impl ExactSizeIterator<Item = Entry> {
+        self.offsets.iter().map(|&offset| self.decode_entry(offset))
+    }
+
+    /// Decodes only the validator transactions, bond requests and evidence.
+    pub fn iter_membership_entries(&self) -> impl Iterator<Item = Entry> {
+        self.membership_offsets.iter().map(|&offset| self.decode_entry(offset))
+    }
+
+    /// Decodes the account transactions, and returns each with its ID.
+    pub fn iter_identified_transactions(
+        &self,
+        chain_id: &ChainId,
+    ) -> impl Iterator<Item = (TransactionId, Transaction)> {
+        let entries = self.get_entry_ids(chain_id).iter().zip(self.iter_entries());
+        entries.filter_map(|(&id, entry)| Some((id, entry.into_transaction()?)))
+    }
+
+    fn decode_entry(&self, offset: u32) -> Entry {
+        postcard::from_bytes(&self.bytes[offset as usize..]).expect("from_bytes decoded the entry")
+    }
+}
+
+fn concerns_membership(entry: &Entry) -> bool {
+    let Entry::Account(transaction) = entry else { return true };
+    matches!(transaction.body.operation, Operation::Bond(_) | Operation::SubmitEvidence(_))
+}
+
+impl Default for Batch {
+    fn default() -> Self {
+        Self::from_entries(&[])
+    }
+}
+
+impl PartialEq for Batch {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
+}
+
+impl Eq for Batch {}
+
+impl fmt::Debug for Batch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.iter_entries()).finish()
+    }
+}
+
+impl Serialize for Batch {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.bytes)
+    }
+}
+
+impl<'de> Deserialize<'de> for Batch {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::from_bytes(<&[u8]>::deserialize(deserializer)?).map_err(Error::custom)
+    }
+}
