@@ -1,12 +1,12 @@
 //! The account table, and balance arithmetic on it.
 
-use std::hint::black_box;
 use std::sync::Arc;
 
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_types::encoding::append_encoding;
+use dervanta_types::encoding::{append_encoding, append_varint};
 use dervanta_types::{ACCOUNT_STATE_BYTES, Account, AccountId, Amount, Failure, Record};
 
+use crate::prefetch::prefetch_value;
 use crate::table::{Layout, Table};
 use crate::tree::FANOUT;
 
@@ -43,33 +43,32 @@ impl Layout for AccountLayout {
         account.balance
     }
 
+    #[inline]
     fn encode_record(&self, index: u64, balance: &Amount, buffer: &mut Vec<u8>) {
         let Account { public_key, balance, key_change } =
             Account::new(self.get_key(index as usize), *balance);
         // Serde would append the key one byte at a time.
         buffer.extend_from_slice(&public_key.0);
-        append_encoding(&(balance, key_change), buffer);
+        append_varint(balance.0, buffer);
+        append_encoding(&key_change, buffer);
     }
 
     fn measure_row(&self, _: &Amount) -> u64 {
         ACCOUNT_STATE_BYTES
     }
 
-    fn pack_leaf(balances: &[Amount]) -> Balances {
-        std::array::from_fn(|index| balances.get(index).copied().unwrap_or_default())
+    fn write_row(leaves: &mut Self::Leaves, child: usize, offset: usize, balance: Amount) {
+        leaves[child][offset] = balance;
     }
 
     fn unpack_leaf(leaf: &Balances) -> impl Iterator<Item = Amount> {
         leaf.iter().copied()
     }
 
-    fn prefetch_leaf(&[first, .., last]: &Balances) {
-        black_box((first, last));
-    }
-
     fn prefetch_encoding(&self, leaf_index: u64) {
         let start = leaf_index as usize * Account::RECORDS_PER_LEAF;
-        black_box([0, 2, 4, 6, 7].map(|offset| self.get_key(start + offset).0[16]));
+        let keys = &self.key_chunks[start / KEYS_PER_CHUNK][start % KEYS_PER_CHUNK..];
+        prefetch_value(&keys[..Account::RECORDS_PER_LEAF]);
     }
 }
 

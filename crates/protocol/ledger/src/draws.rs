@@ -70,8 +70,8 @@ impl Layout for DrawLayout {
         record.terms.get_record_bytes() + list_bytes
     }
 
-    fn pack_leaf(rows: &[Self::Row]) -> Self::Row {
-        rows[0].clone()
+    fn write_row(leaves: &mut Self::Leaves, child: usize, _: usize, row: Self::Row) {
+        leaves[child] = row;
     }
 
     fn unpack_leaf(leaf: &Self::Row) -> impl Iterator<Item = Self::Row> {

@@ -1,23 +1,27 @@
 //! The item table, in 6 to 9 bytes for each unlisted item at millions of accounts.
 
-use std::hash::RandomState;
+use std::ops::Range;
 use std::sync::Arc;
 
-use dervanta_types::encoding::append_encoding;
+use dervanta_types::encoding::{append_encoding, append_varint};
 use dervanta_types::{AccountId, Amount, Edition, Failure, ITEM_STATE_BYTES, Item, ItemId, Owner};
+use foldhash::fast::RandomState;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use string_interner::backend::StringBackend;
 use string_interner::{DefaultSymbol, StringInterner, Symbol};
 
+use crate::item_packing::{
+    BURNED_HEADER, PackedRow, PlainItem, iter_packed_rows, locate_row, pack_row,
+};
 use crate::table::{Layout, Table};
-use crate::tree::ByteStrings;
+use crate::tree::{ByteStrings, LeafArray};
 
 /// The dictionary never drops a name, so it is bounded. Further names are stored with their items.
 const MAX_INTERNED_NAME_COUNT: usize = 1 << 17;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-enum Name {
+pub(crate) enum Name {
     #[default]
     Empty,
     Interned(u32),
@@ -35,8 +39,22 @@ pub(crate) struct ItemRow {
 }
 
 impl ItemRow {
-    fn create_unlisted(owner: Owner, issuer: AccountId, name: Name) -> Self {
+    pub fn create_unlisted(owner: Owner, issuer: AccountId, name: Name) -> Self {
         Self { owner, issuer, price: None, listing_sequence: 0, name }
+    }
+
+    /// Returns the fields of the item, if [`PlainItem`] has all that are set.
+    pub fn get_plain_item(&self) -> Option<PlainItem> {
+        match *self {
+            Self {
+                owner: Owner::Account(owner),
+                issuer,
+                price: None,
+                listing_sequence: 0,
+                name: Name::Interned(name_index),
+            } => Some(PlainItem { owner, issuer, name_index }),
+            _ => None,
+        }
     }
 
     /// Gives the item to `owner` and clears its listing. Sequence numbers order the listings of one
@@ -56,42 +74,11 @@ impl Default for ItemRow {
     }
 }
 
-/// The stored form of a row, with shorter variants for items that have no listing data.
-#[derive(Serialize, Deserialize)]
-enum PackedRow {
-    HeldByIssuer { issuer: AccountId, name_index: u32 },
-    HeldByOther { owner: AccountId, issuer: AccountId, name_index: u32 },
-    Burned,
-    Full(ItemRow),
-}
+type Dictionary = StringInterner<StringBackend, RandomState>;
 
-impl From<&ItemRow> for PackedRow {
-    fn from(row: &ItemRow) -> Self {
-        let issuer = row.issuer;
-        match (row.owner, row.price, row.listing_sequence, &row.name) {
-            (Owner::Account(owner), None, 0, &Name::Interned(name_index)) if owner == issuer => {
-                Self::HeldByIssuer { issuer, name_index }
-            }
-            (Owner::Account(owner), None, 0, &Name::Interned(name_index)) => {
-                Self::HeldByOther { owner, issuer, name_index }
-            }
-            (Owner::Burned, ..) => Self::Burned,
-            _ => Self::Full(row.clone()),
-        }
-    }
-}
-
-impl From<PackedRow> for ItemRow {
-    fn from(row: PackedRow) -> Self {
-        match row {
-            PackedRow::HeldByIssuer { issuer: owner @ issuer, name_index }
-            | PackedRow::HeldByOther { owner, issuer, name_index } => {
-                Self::create_unlisted(Owner::Account(owner), issuer, Name::Interned(name_index))
-            }
-            PackedRow::Burned => Self::default(),
-            PackedRow::Full(row) => row,
-        }
-    }
+fn resolve_name(names: &Dictionary, index: u32) -> &str {
+    let symbol = DefaultSymbol::try_from_usize(index as usize);
+    symbol.and_then(|symbol| names.resolve(symbol)).expect("the name is interned")
 }
 
 /// Games mint many items with one name, so names are interned.
@@ -99,7 +86,7 @@ impl From<PackedRow> for ItemRow {
 /// All clones of a ledger append to one dictionary. No commitment or size depends on its content.
 #[derive(Clone)]
 pub(crate) struct ItemLayout {
-    names: Arc<RwLock<StringInterner<StringBackend, RandomState>>>,
+    names: Arc<RwLock<Dictionary>>,
 }
 
 impl Default for ItemLayout {
@@ -113,11 +100,8 @@ impl ItemLayout {
         match &row.name {
             Name::Empty => read(""),
             Name::Inline(name) => read(name),
-            &Name::Interned(index) => {
-                let (names, symbol) =
-                    (self.names.read(), DefaultSymbol::try_from_usize(index as usize));
-                read(symbol.and_then(|symbol| names.resolve(symbol)).expect("the name is interned"))
-            }
+            // The caller may be `encode_records`, which holds the lock.
+            &Name::Interned(index) => read(resolve_name(&self.names.read_recursive(), index)),
         }
     }
 
@@ -134,7 +118,6 @@ impl ItemLayout {
 impl Layout for ItemLayout {
     type Record = Item;
     type Row = ItemRow;
-    /// A leaf is the concatenated encodings of [`PackedRow`] values.
     type Leaves = ByteStrings;
 
     fn create_row(&mut self, _: u64, item: Item) -> ItemRow {
@@ -158,25 +141,47 @@ impl Layout for ItemLayout {
         }
     }
 
-    fn pack_leaf(rows: &[ItemRow]) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(512);
-        rows.iter().for_each(|row| append_encoding(&PackedRow::from(row), &mut bytes));
-        bytes
+    fn write_row(leaves: &mut ByteStrings, child: usize, offset: usize, row: ItemRow) {
+        let (range, missing_row_count) = locate_row(leaves.get_leaf(child), offset);
+        let mut bytes = Vec::with_capacity(64);
+        bytes.resize(missing_row_count, BURNED_HEADER);
+        pack_row(&row, &mut bytes);
+        leaves.replace_range(child, range, &bytes);
     }
 
     fn unpack_leaf(leaf: &[u8]) -> impl Iterator<Item = ItemRow> {
-        let mut bytes = leaf;
-        std::iter::from_fn(move || {
-            let row: PackedRow;
-            (row, bytes) = postcard::take_from_bytes(bytes).ok()?;
-            Some(row.into())
-        })
+        iter_packed_rows(leaf).map(PackedRow::unpack_row)
     }
 
-    fn prefetch_leaf(leaf: &[u8]) {
-        std::hint::black_box(
-            [leaf.first(), leaf.get(leaf.len() / 2), leaf.last()].map(|byte| byte.copied()),
-        );
+    fn read_row(leaf: &[u8], offset: usize) -> Option<ItemRow> {
+        iter_packed_rows(leaf).nth(offset).map(PackedRow::unpack_row)
+    }
+
+    fn is_leaf_empty(&self, leaf: &[u8]) -> bool {
+        iter_packed_rows(leaf).all(PackedRow::is_burned)
+    }
+
+    /// A change of one item hashes 15 others, nearly all plain, so those bypass serde.
+    fn encode_records(&self, indices: Range<u64>, leaf: &[u8], buffer: &mut Vec<u8>) {
+        const ACCOUNT_VARIANT: u8 = 0;
+        const NONE: u8 = 0;
+        let (names, mut rows) = (self.names.read(), iter_packed_rows(leaf));
+        for index in indices {
+            let row = rows.next();
+            let Some(item) = row.and_then(PackedRow::read_plain_item) else {
+                let row = row.map(PackedRow::unpack_row).unwrap_or_default();
+                self.encode_record(index, &row, buffer);
+                continue;
+            };
+            let (name, listing_sequence) = (resolve_name(&names, item.name_index), 0);
+            buffer.push(ACCOUNT_VARIANT);
+            append_varint(item.owner.0.into(), buffer);
+            append_varint(item.issuer.0.into(), buffer);
+            buffer.push(NONE);
+            append_varint(name.len() as u64, buffer);
+            buffer.extend_from_slice(name.as_bytes());
+            buffer.extend_from_slice(&[listing_sequence, NONE]);
+        }
     }
 }
 

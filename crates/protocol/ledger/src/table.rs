@@ -1,19 +1,20 @@
 //! A table of records: a write set over a copy-on-write Merkle tree.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::{MerkleRoot, hash_leaves};
-use dervanta_types::encoding::{append_encoding, decode};
+use dervanta_types::encoding::{append_varint, decode};
 use dervanta_types::{Failure, LeafProof, Record, RecordProof};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use crate::tree::{Children, EMPTY_LEAF, LeafArray, LeafUpdate, MAX_LEAF_COUNT, NodePool, Tree};
+use crate::tree::{Children, EMPTY_LEAF, LeafArray, MAX_LEAF_COUNT, NodePool, Tree};
 use crate::write_set::{Extent, WriteSet};
 
-/// Number of leaves that are committed together. Their nodes stay in the processor's cache meanwhile.
-const COMMIT_BATCH_LENGTH: usize = 256;
+/// Number of leaves by which [`Layout::prefetch_encoding`] precedes the encoding.
+const PREFETCH_DISTANCE: usize = 6;
 
 type Leaf<L> = <<L as Layout>::Leaves as LeafArray>::Leaf;
 
@@ -37,15 +38,29 @@ pub(crate) trait Layout: Clone + Default {
     /// Returns the size of `row` in the state, which is 0 exactly if it has been removed.
     fn measure_row(&self, row: &Self::Row) -> u64;
 
-    fn pack_leaf(rows: &[Self::Row]) -> <Self::Leaves as LeafArray>::Value;
+    /// Sets the row at `offset` in the leaf at `child` of `leaves`.
+    fn write_row(leaves: &mut Self::Leaves, child: usize, offset: usize, row: Self::Row);
 
     /// Returns the rows of `leaf`. It may omit or add default rows at the end.
     fn unpack_leaf(leaf: &Leaf<Self>) -> impl Iterator<Item = Self::Row>;
 
-    /// Reads from each cache line of `leaf`.
-    fn prefetch_leaf(_leaf: &Leaf<Self>) {}
+    /// Returns the row at `offset` of [`Self::unpack_leaf`].
+    fn read_row(leaf: &Leaf<Self>, offset: usize) -> Option<Self::Row> {
+        Self::unpack_leaf(leaf).nth(offset)
+    }
 
-    /// Reads from each further cache line that the encoding of the leaf at `leaf_index` needs.
+    /// Returns whether every row of `leaf` has been removed.
+    fn is_leaf_empty(&self, leaf: &Leaf<Self>) -> bool {
+        Self::unpack_leaf(leaf).all(|row| self.measure_row(&row) == 0)
+    }
+
+    /// Performs [`Self::encode_record`] for the records of `leaf`, which are at `indices`.
+    fn encode_records(&self, indices: Range<u64>, leaf: &Leaf<Self>, buffer: &mut Vec<u8>) {
+        let rows = Self::unpack_leaf(leaf).chain(std::iter::repeat_with(Self::Row::default));
+        indices.zip(rows).for_each(|(index, row)| self.encode_record(index, &row, buffer));
+    }
+
+    /// Prefetches the memory outside the leaf at `leaf_index` that its encoding needs.
     fn prefetch_encoding(&self, _leaf_index: u64) {}
 }
 
@@ -100,7 +115,7 @@ impl<L: Layout> Table<L> {
 
     /// Loads the rows at `indices` into the processor's cache.
     pub fn prefetch_rows(&self, indices: &[u64]) {
-        self.prefetch_leaves(indices.iter().map(|index| index / Self::ROWS_PER_LEAF));
+        self.tree.prefetch_leaves(indices.iter().map(|index| index / Self::ROWS_PER_LEAF));
     }
 
     /// Returns the rows with their indices, except for most removed ones.
@@ -113,13 +128,13 @@ impl<L: Layout> Table<L> {
 
     /// Applies `edit` to the row at the assigned `index`.
     pub fn edit_row<T>(&mut self, index: impl Into<u64>, edit: impl FnOnce(&mut L::Row) -> T) -> T {
-        self.write_row(index.into(), true, edit)
+        self.apply_edit(index.into(), true, edit)
     }
 
     /// Performs [`Self::edit_row`] without copying the row. To discard the enclosing write set, the
     /// caller first reverts the change.
     pub fn edit_row_in_place(&mut self, index: u64, edit: impl FnOnce(&mut L::Row)) {
-        self.write_row(index, false, edit);
+        self.apply_edit(index, false, edit);
     }
 
     /// Prepares for writes to `row_count` rows.
@@ -157,52 +172,48 @@ impl<L: Layout> Table<L> {
             writes.iter().map(|(index, _)| index / Self::ROWS_PER_LEAF).collect();
         leaf_indices.dedup();
         let mut writes = writes.into_iter().peekable();
-        let (mut rows, mut values, mut pool) = (Vec::new(), Vec::new(), self.pool.lock());
-        for leaf_indices in leaf_indices.chunks(COMMIT_BATCH_LENGTH) {
-            let leaves = self.prefetch_leaves(leaf_indices.iter().copied());
-            leaf_indices.iter().for_each(|&index| self.layout.prefetch_encoding(index));
-            let hashes = hash_leaves(leaves, |(leaf_index, leaf), buffer| {
-                rows.clear();
-                rows.extend(leaf.into_iter().flat_map(L::unpack_leaf));
-                rows.resize_with(self.count_leaf_rows(leaf_index), L::Row::default);
-                let is_in_leaf = |write: &(u64, _)| write.0 / Self::ROWS_PER_LEAF == leaf_index;
-                while let Some((index, row)) = writes.next_if(is_in_leaf) {
-                    rows[(index % Self::ROWS_PER_LEAF) as usize] = row;
+        let mut later_indices = leaf_indices.iter().skip(PREFETCH_DISTANCE);
+        let Self { layout, tree, extent, pool, .. } = self;
+        let mut pool = pool.lock();
+        tree.edit_leaves(&leaf_indices, &mut pool, |leaf_indices, cursor| {
+            hash_leaves(leaf_indices, |&leaf_index, buffer| {
+                later_indices.next().inspect(|&&index| layout.prefetch_encoding(index));
+                let (leaves, child) = cursor.seek_leaf(leaf_index);
+                let indices = Self::get_row_indices(extent, leaf_index);
+                while let Some((index, row)) = writes.next_if(|write| write.0 < indices.end) {
+                    L::write_row(leaves, child, (index - indices.start) as usize, row);
                 }
-                let start = buffer.len();
-                self.encode_rows(leaf_index, &rows, buffer);
-                let is_empty = &buffer[start..] == EMPTY_LEAF;
-                values.push(if is_empty { Default::default() } else { L::pack_leaf(&rows) });
-            });
-            let updates =
-                values.drain(..).zip(hashes).map(|(value, hash)| LeafUpdate { value, hash });
-            pool.prefetch_candidates(leaf_indices.len());
-            self.tree.set_leaves_with_pool(leaf_indices.iter().copied().zip(updates), &mut pool);
-        }
+                encode_leaf(layout, indices, leaves.get_leaf(child), buffer);
+            })
+        });
         pool.finish_update();
     }
 
     /// Fills empty leaves, each given by its index, its hash and all of its records, ascending.
     pub fn load_leaves(&mut self, leaves: Vec<(u64, Hash, Vec<L::Record>)>) {
-        let build_update = |(leaf_index, hash, records): (u64, _, Vec<_>)| {
-            let records = (leaf_index * Self::ROWS_PER_LEAF..).zip(records);
-            let rows: Vec<_> =
-                records.map(|(index, record)| self.add_record(index, record)).collect();
-            (leaf_index, LeafUpdate { value: L::pack_leaf(&rows), hash })
-        };
-        let updates: Vec<_> = leaves.into_iter().map(build_update).collect();
-        self.tree.set_leaves(updates);
+        let leaf_indices: Vec<_> = leaves.iter().map(|&(leaf_index, ..)| leaf_index).collect();
+        let (mut tree, mut leaves) = (std::mem::take(&mut self.tree), leaves.into_iter());
+        tree.edit_leaves(&leaf_indices, &mut NodePool::default(), |batch, cursor| {
+            Vec::from_iter(leaves.by_ref().take(batch.len()).map(|(leaf_index, hash, records)| {
+                let (leaves, child) = cursor.seek_leaf(leaf_index);
+                for (offset, record) in records.into_iter().enumerate() {
+                    let index = leaf_index * Self::ROWS_PER_LEAF + offset as u64;
+                    L::write_row(leaves, child, offset, self.add_record(index, record));
+                }
+                hash
+            }))
+        });
+        self.tree = tree;
     }
 
     /// Returns the number of assigned IDs in the existing leaf at `leaf_index`.
     pub fn count_leaf_rows(&self, leaf_index: u64) -> usize {
-        Self::ROWS_PER_LEAF.min(self.extent.row_count - leaf_index * Self::ROWS_PER_LEAF) as usize
+        Self::get_row_indices(&self.extent, leaf_index).count()
     }
 
     /// Appends the encoding of `leaf`, which is at `leaf_index`.
     pub fn encode_leaf(&self, leaf_index: u64, leaf: &Leaf<L>, buffer: &mut Vec<u8>) {
-        let rows: Vec<_> = self.iter_leaf_rows(leaf_index, leaf).collect();
-        self.encode_rows(leaf_index, &rows, buffer);
+        encode_leaf(&self.layout, Self::get_row_indices(&self.extent, leaf_index), leaf, buffer);
     }
 
     /// Proves the leaf of `index`, if that ID has been assigned.
@@ -220,19 +231,19 @@ impl<L: Layout> Table<L> {
         })
     }
 
-    fn prefetch_leaves(&self, indices: impl Iterator<Item = u64>) -> Vec<(u64, Option<&Leaf<L>>)> {
-        let leaves = self.tree.gather_leaves(indices);
-        leaves.iter().filter_map(|&(_, leaf)| leaf).for_each(L::prefetch_leaf);
-        leaves
+    /// Returns the IDs within `extent` of the existing leaf at `leaf_index`.
+    fn get_row_indices(extent: &Extent, leaf_index: u64) -> Range<u64> {
+        let start = leaf_index * Self::ROWS_PER_LEAF;
+        start..extent.row_count.min(start + Self::ROWS_PER_LEAF)
     }
 
     fn load_row(tree: &Tree<L::Leaves>, index: u64) -> L::Row {
         let offset = (index % Self::ROWS_PER_LEAF) as usize;
         let leaf = tree.get_leaf(index / Self::ROWS_PER_LEAF);
-        leaf.and_then(|leaf| L::unpack_leaf(leaf).nth(offset)).unwrap_or_default()
+        leaf.and_then(|leaf| L::read_row(leaf, offset)).unwrap_or_default()
     }
 
-    fn write_row<T>(
+    fn apply_edit<T>(
         &mut self,
         index: u64,
         is_logged: bool,
@@ -251,18 +262,13 @@ impl<L: Layout> Table<L> {
         self.extent.state_bytes += self.layout.measure_row(&row);
         row
     }
+}
 
-    fn iter_leaf_rows(&self, leaf_index: u64, leaf: &Leaf<L>) -> impl Iterator<Item = L::Row> {
-        let rows = L::unpack_leaf(leaf).chain(std::iter::repeat_with(L::Row::default));
-        rows.take(self.count_leaf_rows(leaf_index))
+/// Appends the encoding of `leaf`, whose records are at `indices`.
+fn encode_leaf<L: Layout>(layout: &L, indices: Range<u64>, leaf: &Leaf<L>, buffer: &mut Vec<u8>) {
+    if layout.is_leaf_empty(leaf) {
+        return buffer.extend_from_slice(EMPTY_LEAF);
     }
-
-    fn encode_rows(&self, leaf_index: u64, rows: &[L::Row], buffer: &mut Vec<u8>) {
-        let is_empty = rows.iter().all(|row| self.layout.measure_row(row) == 0);
-        let rows = if is_empty { &[] } else { rows };
-        append_encoding(&rows.len(), buffer);
-        for (index, row) in (leaf_index * Self::ROWS_PER_LEAF..).zip(rows) {
-            self.layout.encode_record(index, row, buffer);
-        }
-    }
+    append_varint(indices.end - indices.start, buffer);
+    layout.encode_records(indices, leaf, buffer);
 }

@@ -51,6 +51,25 @@ pub fn append_encoding<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
         .expect("every protocol type has a postcard encoding");
 }
 
+/// Performs [`append_encoding`] for an unsigned integer of more than 8 bits, in less time.
+///
+/// Below 2^56 no branch depends on the length, which a processor cannot predict for IDs or balances.
+#[inline(always)]
+pub fn append_varint(value: u64, buffer: &mut Vec<u8>) {
+    if value >> 56 != 0 {
+        return append_encoding(&value, buffer);
+    }
+    // Each step halves the groups of bits and moves them apart, until each byte has 7.
+    let mut bits = (value & 0x0fff_ffff) | (value & 0x00ff_ffff_f000_0000) << 4;
+    bits = (bits & 0x0000_3fff_0000_3fff) | (bits & 0x0fff_c000_0fff_c000) << 2;
+    bits = (bits & 0x007f_007f_007f_007f) | (bits & 0x3f80_3f80_3f80_3f80) << 1;
+    let last_index = (bits | 1).ilog2() as usize / 8;
+    let continuation_bits = 0x8080_8080_8080_8080 & !(u64::MAX << (8 * last_index));
+    let end = buffer.len() + last_index + 1;
+    buffer.extend_from_slice(&(bits | continuation_bits).to_le_bytes());
+    buffer.truncate(end);
+}
+
 /// Postcard's own appending output calls `memmove` for each byte of a hash or a signature.
 struct Appender<'a>(&'a mut Vec<u8>);
 
@@ -196,6 +215,22 @@ pub mod serde_bytes {
             hex::decode(String::deserialize(deserializer)?).map_err(Error::custom)
         } else {
             <&[u8]>::deserialize(deserializer).map(<[u8]>::to_vec)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn append_varint_matches_postcard_at_every_length() {
+        for shift in 0..u64::BITS {
+            for value in [0, 1 << shift, u64::MAX >> shift, 0x9e37_79b9_7f4a_7c15 >> shift] {
+                let mut buffer = vec![7];
+                append_varint(value, &mut buffer);
+                assert_eq!(buffer, encode(&(7_u8, value)));
+            }
         }
     }
 }

@@ -1,6 +1,9 @@
 //! The storage of the leaves under one node of a tree.
 
+use std::ops::Range;
+
 use super::FANOUT;
+use crate::prefetch::prefetch_value;
 
 /// [`FANOUT`] leaves, all of which are empty by default.
 pub(crate) trait LeafArray: Clone + Default {
@@ -12,6 +15,9 @@ pub(crate) trait LeafArray: Clone + Default {
     fn get_leaf(&self, index: usize) -> &Self::Leaf;
 
     fn set_leaf(&mut self, index: usize, value: Self::Value);
+
+    /// Prefetches the memory outside the array that a clone copies.
+    fn prefetch_buffer(&self) {}
 }
 
 impl<T: Clone + Default> LeafArray for [T; FANOUT] {
@@ -38,6 +44,24 @@ pub(crate) struct ByteStrings {
 impl ByteStrings {
     /// Capacities are multiples of this, so most changes and reuses need no allocation.
     const CAPACITY_STEP: usize = 256;
+
+    /// Replaces the bytes at `range` of the leaf at `index` with `value`.
+    pub fn replace_range(&mut self, index: usize, range: Range<usize>, value: &[u8]) {
+        let start = self.offsets[index] as usize + range.start;
+        let (suffix, new_end) = (start + range.len()..self.bytes.len(), start + value.len());
+        let size_bytes = new_end + suffix.len();
+        if size_bytes > self.bytes.len() {
+            self.fit_capacity(size_bytes);
+            self.bytes.resize(size_bytes, 0);
+        }
+        self.bytes.copy_within(suffix, new_end);
+        self.bytes[start..new_end].copy_from_slice(value);
+        self.bytes.truncate(size_bytes);
+        let growth_bytes = (value.len() as u32).wrapping_sub(range.len() as u32);
+        for offset in &mut self.offsets[index + 1..] {
+            *offset = offset.wrapping_add(growth_bytes);
+        }
+    }
 
     /// Ensures a capacity of `size_bytes`, and not much more.
     fn fit_capacity(&mut self, size_bytes: usize) {
@@ -73,18 +97,10 @@ impl LeafArray for ByteStrings {
     }
 
     fn set_leaf(&mut self, index: usize, value: Vec<u8>) {
-        let (start, end) = (self.offsets[index], self.offsets[index + 1]);
-        let (suffix, new_end) = (end as usize..self.bytes.len(), start as usize + value.len());
-        let size_bytes = new_end + suffix.len();
-        if size_bytes > self.bytes.len() {
-            self.fit_capacity(size_bytes);
-            self.bytes.resize(size_bytes, 0);
-        }
-        self.bytes.copy_within(suffix, new_end);
-        self.bytes[start as usize..new_end].copy_from_slice(&value);
-        self.bytes.truncate(size_bytes);
-        for offset in &mut self.offsets[index + 1..] {
-            *offset = *offset - end + start + value.len() as u32;
-        }
+        self.replace_range(index, 0..self.get_leaf(index).len(), &value);
+    }
+
+    fn prefetch_buffer(&self) {
+        prefetch_value(self.bytes.as_slice());
     }
 }

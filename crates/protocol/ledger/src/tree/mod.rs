@@ -6,125 +6,30 @@
 
 mod hashes;
 mod leaf_array;
+mod node;
 mod node_pool;
 mod span;
+mod update;
 
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::{MerklePath, MerkleRoot};
 
-use self::hashes::{ChildHashes, hash_level};
+use self::hashes::ChildHashes;
 pub(crate) use self::hashes::{EMPTY_LEAF, combine_hashes, get_empty_hash};
 pub(crate) use self::leaf_array::{ByteStrings, LeafArray};
+pub(crate) use self::node::Children;
+use self::node::{Node, Subtrees};
 pub(crate) use self::node_pool::NodePool;
-use self::span::{Changes, split_changes};
 pub(crate) use self::span::{FANOUT, MAX_LEAF_COUNT, Span};
+use self::update::LeafCursor;
+use crate::prefetch::prefetch_value;
 
 /// A new value for a leaf.
 pub(crate) struct LeafUpdate<L> {
     pub value: L,
     pub hash: Hash,
-}
-
-pub(crate) struct Children<T> {
-    values: T,
-    hashes: ChildHashes,
-}
-
-impl<T: Clone> Clone for Children<T> {
-    fn clone(&self) -> Self {
-        Self { values: self.values.clone(), hashes: self.hashes }
-    }
-
-    /// Unlike the derived method, it reuses the allocation of `values`.
-    fn clone_from(&mut self, source: &Self) {
-        self.values.clone_from(&source.values);
-        self.hashes = source.hashes;
-    }
-}
-
-impl<T: Default> Children<T> {
-    fn create_empty(level: usize) -> Arc<Self> {
-        Arc::new(Self { values: T::default(), hashes: ChildHashes::create_empty(level) })
-    }
-}
-
-#[derive(Clone, Default)]
-enum Node<A> {
-    /// A full node whose leaves are all empty, or a node beyond the last leaf.
-    #[default]
-    Empty,
-    /// A node of level 1.
-    Leaves(Arc<Children<A>>),
-    Branches(Arc<Children<[Node<A>; FANOUT]>>),
-}
-
-impl<A: LeafArray> Node<A> {
-    /// Writes `updates` to the leaves of `changes`, and returns the node's new hash.
-    ///
-    /// It proceeds level by level, so that the hashes of a level are computed together.
-    fn set_leaves(
-        &mut self,
-        changes: Changes,
-        mut updates: impl Iterator<Item = LeafUpdate<A::Value>>,
-        pool: &mut NodePool<Children<A>>,
-    ) -> Hash {
-        let (mut nodes, mut levels, mut new_hashes) = (vec![(&mut *self, changes)], vec![], vec![]);
-        while !nodes.is_empty() {
-            let mut level = Vec::with_capacity(nodes.len());
-            for (node, changes @ (span, _)) in std::mem::take(&mut nodes) {
-                node.expand_if_empty(span.level);
-                match node {
-                    Self::Empty => unreachable!("the node has been expanded"),
-                    Self::Leaves(children) => {
-                        let Children { values, hashes } = pool.make_mut(children);
-                        for ((child, _), update) in split_changes(changes).zip(&mut updates) {
-                            values.set_leaf(child, update.value);
-                            new_hashes.push(update.hash);
-                        }
-                        level.push((hashes, changes));
-                    }
-                    Self::Branches(children) => {
-                        let Children { values, hashes } = Arc::make_mut(children);
-                        let mut values = values.iter_mut().enumerate();
-                        for (child, changes) in split_changes(changes) {
-                            let value = values.find(|(index, _)| *index == child);
-                            nodes.extend(value.map(|(_, node)| (node, changes)));
-                        }
-                        level.push((hashes, changes));
-                    }
-                }
-            }
-            levels.push(level);
-        }
-        let has_empty_leaf = new_hashes.contains(&get_empty_hash(0));
-        let hash = levels.into_iter().rfold(new_hashes, hash_level)[0];
-        if has_empty_leaf {
-            self.remove_empty_nodes(changes, hash);
-        }
-        hash
-    }
-
-    fn expand_if_empty(&mut self, level: usize) {
-        match (&self, level) {
-            (Self::Empty, 1) => *self = Self::Leaves(Children::create_empty(0)),
-            (Self::Empty, _) => *self = Self::Branches(Children::create_empty(level - 1)),
-            _ => {}
-        }
-    }
-
-    /// Frees the empty subtrees on the paths of `changes`. This node has `hash`.
-    fn remove_empty_nodes(&mut self, changes: Changes, hash: Hash) {
-        if hash == get_empty_hash(changes.0.level) {
-            *self = Self::Empty;
-        } else if let Self::Branches(children) = self {
-            let Children { values, hashes } = Arc::make_mut(children);
-            for (child, changes) in split_changes(changes) {
-                values[child].remove_empty_nodes(changes, hashes.children[child]);
-            }
-        }
-    }
 }
 
 /// A tree whose nodes of level 1 each store their leaves in an `A`.
@@ -155,33 +60,37 @@ impl<A: LeafArray> Tree<A> {
 
     /// Returns the leaf at `index`. For an empty or absent one, it returns `None` or the default.
     pub fn get_leaf(&self, index: u64) -> Option<&A::Leaf> {
-        (index < self.root.leaf_count).then(|| self.find_leaf(index, |_, _| ()).ok())?
+        let mut node = (index < self.root.leaf_count).then_some(&self.node)?;
+        let mut span = Span::for_root(self.root.leaf_count);
+        loop {
+            let child = span.find_child(index);
+            match node {
+                Node::Empty => return None,
+                Node::Leaves(children) => return Some(children.values.get_leaf(child)),
+                Node::Branches(children) => node = &children.values.0[child],
+            }
+            span.level -= 1;
+        }
     }
 
-    /// Returns [`Self::get_leaf`] of each of `indices`, with that index, in less time.
+    /// Starts to load the leaves at `indices` into the processor's cache.
     ///
     /// A read of a large tree is a chain of cache misses. These descend one level at a time, so the
     /// processor overlaps the misses of different chains.
-    pub fn gather_leaves(
-        &self,
-        indices: impl Iterator<Item = u64>,
-    ) -> Vec<(u64, Option<&A::Leaf>)> {
+    pub fn prefetch_leaves(&self, indices: impl Iterator<Item = u64>) {
         let mut cursors: Vec<_> = indices.map(|index| (index, &self.node)).collect();
         let mut span = Span::for_root(self.root.leaf_count);
-        while span.level > 1 {
+        while span.level > 0 {
             for (index, node) in &mut cursors {
-                if let Node::Branches(children) = node {
-                    *node = &children.values[span.find_child(*index)];
+                let child = span.find_child(*index);
+                match node {
+                    Node::Empty => {}
+                    Node::Leaves(children) => prefetch_value(children.values.get_leaf(child)),
+                    Node::Branches(children) => *node = &children.values.0[child],
                 }
             }
             span.level -= 1;
         }
-        Vec::from_iter(cursors.into_iter().map(|(index, node)| match node {
-            Node::Leaves(children) if index < span.end => {
-                (index, Some(children.values.get_leaf(span.find_child(index))))
-            }
-            _ => (index, None),
-        }))
     }
 
     /// Returns the leaves from `start` with their indices, except for most empty ones.
@@ -233,27 +142,37 @@ impl<A: LeafArray> Tree<A> {
     /// Replaces `leaves`, which ascend by index, and hashes each affected node once. New leaves must
     /// follow the last one without a gap.
     pub fn set_leaves(&mut self, leaves: impl IntoIterator<Item = (u64, LeafUpdate<A::Value>)>) {
-        self.set_leaves_with_pool(leaves, &mut NodePool::default());
+        let (indices, updates): (Vec<_>, Vec<_>) = leaves.into_iter().unzip();
+        let mut updates = updates.into_iter();
+        self.edit_leaves(&indices, &mut NodePool::default(), |indices, cursor| {
+            Vec::from_iter(indices.iter().zip(&mut updates).map(|(&index, update)| {
+                let (leaves, child) = cursor.seek_leaf(index);
+                leaves.set_leaf(child, update.value);
+                update.hash
+            }))
+        });
     }
 
-    /// Performs [`Self::set_leaves`], and copies shared nodes of level 1 through `pool`.
-    pub fn set_leaves_with_pool(
+    /// Performs [`Self::set_leaves`] for the leaves at `indices`, and copies shared nodes of level 1
+    /// through `pool`. `edit_batch` seeks and edits each leaf of a batch, and returns their hashes.
+    pub fn edit_leaves(
         &mut self,
-        leaves: impl IntoIterator<Item = (u64, LeafUpdate<A::Value>)>,
+        indices: &[u64],
         pool: &mut NodePool<Children<A>>,
+        edit_batch: impl FnMut(&[u64], &mut LeafCursor<A>) -> Vec<Hash>,
     ) {
-        let (indices, updates): (Vec<_>, Vec<_>) = leaves.into_iter().unzip();
         let Some(last_index) = indices.last() else { return };
         let span = Span::for_root(self.root.leaf_count.max(last_index + 1));
         if self.root.leaf_count > 0 {
             for level in Span::for_root(self.root.leaf_count).level..span.level {
-                let mut children = Children::<[_; FANOUT]>::create_empty(level);
+                let mut children = Children::<Subtrees<A>>::create_empty(level);
                 let Children { values, hashes } = Arc::make_mut(&mut children);
-                (values[0], hashes.children[0]) = (std::mem::take(&mut self.node), self.root.hash);
+                (values.0[0], hashes.children[0]) =
+                    (std::mem::take(&mut self.node), self.root.hash);
                 self.node = Node::Branches(children);
             }
         }
-        let hash = self.node.set_leaves((span, &indices), updates.into_iter(), pool);
+        let hash = self.node.edit_leaves((span, indices), pool, edit_batch);
         self.root = MerkleRoot { leaf_count: span.end, hash };
     }
 
@@ -276,7 +195,7 @@ impl<A: LeafArray> Tree<A> {
                 }
                 Node::Branches(children) => {
                     visit_node(span, &children.hashes);
-                    (node, span) = (&children.values[child], span.get_child(child));
+                    (node, span) = (&children.values.0[child], span.get_child(child));
                 }
             }
         }

@@ -31,10 +31,9 @@ impl<T: Clone> NodePool<T> {
         Arc::make_mut(node)
     }
 
-    /// Loads the reference counts of the next `count` candidates into the processor's cache.
-    pub fn prefetch_candidates(&self, count: usize) {
-        let counts = self.candidates.iter().rev().take(count).map(Arc::strong_count);
-        std::hint::black_box(counts.max());
+    /// Returns the candidate of the copy after the next `distance` ones.
+    pub fn get_candidate(&self, distance: usize) -> Option<&Arc<T>> {
+        self.candidates.iter().nth_back(distance)
     }
 
     /// Releases the unused candidates, and makes the replaced nodes those of the next update.

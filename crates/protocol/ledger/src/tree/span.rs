@@ -23,16 +23,19 @@ pub(crate) struct Span {
 }
 
 impl Span {
+    #[inline]
     pub fn for_root(leaf_count: u64) -> Self {
         let level =
             (leaf_count.next_power_of_two().ilog2() as usize).div_ceil(LEVEL_BIT_COUNT).max(1);
         Self { level, start: 0, end: leaf_count }
     }
 
+    #[inline]
     pub fn count_children(self) -> usize {
-        (self.end - self.start).div_ceil(count_leaves(self.level - 1)) as usize
+        self.find_child(self.end - 1) + 1
     }
 
+    #[inline]
     pub fn get_child(self, child_index: usize) -> Self {
         let level = self.level - 1;
         let start = self.start + child_index as u64 * count_leaves(level);
@@ -40,6 +43,7 @@ impl Span {
     }
 
     /// Returns the index of the child above the leaf at `leaf_index`.
+    #[inline]
     pub(super) fn find_child(self, leaf_index: u64) -> usize {
         (leaf_index >> (LEVEL_BIT_COUNT * (self.level - 1))) as usize % FANOUT
     }

@@ -28,7 +28,7 @@ fn count_unshared_nodes(node: &Node<[u8; FANOUT]>) -> usize {
     match node {
         Node::Leaves(children) if Arc::strong_count(children) == 1 => 1,
         Node::Branches(children) if Arc::strong_count(children) == 1 => {
-            1 + children.values.iter().map(count_unshared_nodes).sum::<usize>()
+            1 + children.values.0.iter().map(count_unshared_nodes).sum::<usize>()
         }
         _ => 0,
     }
