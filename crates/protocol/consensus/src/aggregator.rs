@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::time::Duration;
 
 use dervanta_crypto::BlsSignature;
-use dervanta_overlay::Retry;
+use dervanta_overlay::{BanCause, Retry};
 use dervanta_types::{Bitmap, Conflict, Evidence, Vote, VoteKind};
 
 use crate::environment::Environment;
@@ -64,7 +64,7 @@ impl Tally {
             votes.retain(|&position, signature| {
                 let is_valid = keys.verify_votes(&[position], &message, signature);
                 if !is_valid {
-                    env.ban_peer(validators.get_ids()[position], "invalid vote");
+                    env.ban_peer(validators.get_ids()[position], BanCause::InvalidVote(*vote));
                 }
                 is_valid
             });
@@ -101,7 +101,7 @@ impl Aggregator {
         {
             let votes = [earlier, (vote.kind, signature)];
             let Some(evidence) = build_evidence(env, validators, position, vote, votes) else {
-                return env.ban_peer(validators.get_ids()[position], "invalid vote");
+                return env.ban_peer(validators.get_ids()[position], BanCause::InvalidVote(vote));
             };
             self.accused_positions.insert(position);
             env.actions.push(Action::ReportEvidence(Box::new(evidence)));

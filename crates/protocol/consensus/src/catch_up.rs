@@ -97,8 +97,8 @@ impl CatchUp {
         peer: ValidatorId,
         response: BlockResponse,
     ) {
-        if !self.fetcher.handle_response(env.clock.get_time(), peer, response) {
-            env.ban_peer(peer, "invalid part of a final block");
+        if let Err(cause) = self.fetcher.handle_response(env.clock.get_time(), peer, response) {
+            env.ban_peer(peer, cause);
         }
     }
 
@@ -110,8 +110,8 @@ impl CatchUp {
         lanes: &LaneStore,
     ) -> Option<(ValidatorId, FinalBlock)> {
         let mut verifier = Verifier { chain_id: env.chain_id, context, lanes };
-        for peer in self.fetcher.verify_outlines(&mut verifier) {
-            env.ban_peer(peer, "invalid outline of a final block");
+        for (peer, cause) in self.fetcher.verify_outlines(&mut verifier) {
+            env.ban_peer(peer, cause);
         }
         self.fetcher.take_block(context.get_height())
     }

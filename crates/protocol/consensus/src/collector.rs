@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use dervanta_crypto::BlsSignature;
+use dervanta_overlay::BanCause;
 use dervanta_types::{Bitmap, Certificate, ValidatorId, Vote};
 
 use crate::environment::Environment;
@@ -62,7 +63,7 @@ impl Tally {
             for (&sender, held) in self.iter_largest().filter(|(_, held)| !held.is_verified) {
                 held.is_verified = keys.verify_votes(&held.positions, &message, &held.signature);
                 if !held.is_verified {
-                    env.ban_peer(sender, "invalid row aggregate");
+                    env.ban_peer(sender, BanCause::InvalidRowAggregate(vote));
                     has_banned |= env.is_banned(sender);
                 }
             }

@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use dervanta_crypto::Sampler;
 use dervanta_lanes::LaneRequest;
-use dervanta_overlay::{Clock, RequestBudget, is_guest};
+use dervanta_overlay::{BAN_DURATION, BanCause, Clock, RequestBudget, is_guest};
 use dervanta_types::{ChainId, Height, Parameters, ValidatorId};
 
 use crate::sources::Sources;
 use crate::subscribers::Subscribers;
 use crate::timing::Timing;
 use crate::{Action, Artifact, EpochSeed, Grid, Message, ReplicaConfig, Route, Signer};
-
-const BAN_DURATION: Duration = Duration::from_secs(600);
 
 pub(crate) struct Environment {
     pub chain_id: ChainId,
@@ -224,10 +222,10 @@ impl Environment {
     }
 
     /// Cuts off `peer`, which sent something that no correct node sends.
-    pub fn ban_peer(&mut self, peer: ValidatorId, cause: &'static str) {
+    pub fn ban_peer(&mut self, peer: ValidatorId, cause: BanCause) {
         if peer != self.local_id {
             self.ban_expiries.insert(peer, self.clock.get_time() + BAN_DURATION);
-            self.actions.push(Action::BanPeer { peer, duration: BAN_DURATION, cause });
+            self.actions.push(Action::BanPeer { peer, cause });
         }
     }
 

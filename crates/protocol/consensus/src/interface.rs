@@ -1,10 +1,10 @@
 //! The boundary between a replica and its host.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_lanes::{LaneEvent, LaneRequest};
+use dervanta_overlay::BanCause;
 use dervanta_transfer::BlockRequest;
 use dervanta_types::{
     Batch, BatchReference, Block, ChainId, Evidence, FinalBlock, Height, StateCertificate,
@@ -91,10 +91,8 @@ pub enum Action {
     BanPeer {
         /// The peer.
         peer: ValidatorId,
-        /// Length of the ban.
-        duration: Duration,
         /// What the peer sent.
-        cause: &'static str,
+        cause: BanCause,
     },
     /// Appends to the safety log.
     AppendSafetyRecord(SafetyRecord),

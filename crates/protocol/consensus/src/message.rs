@@ -47,6 +47,13 @@ pub enum Subject {
     Notarization(Height, View, BlockId),
 }
 
+impl Subject {
+    pub(crate) fn get_height(self) -> Height {
+        let (Self::Beacon(height) | Self::State(height) | Self::Notarization(height, ..)) = self;
+        height
+    }
+}
+
 /// A self-authenticating object that every node needs.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Artifact {

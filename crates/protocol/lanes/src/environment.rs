@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_crypto::{Ed25519Signature, Hash, Sampler};
-use dervanta_overlay::{Clock, is_guest};
+use dervanta_overlay::{BanCause, Clock, is_guest};
 use dervanta_types::{ChainId, LANE_BATCH_NAMESPACE, LaneBatchId, ValidatorId};
 
 use crate::limits::Limits;
@@ -111,7 +111,7 @@ impl Environment {
     }
 
     /// Cuts off `peer`. A guest would return with a new key, so only its budget limits it.
-    pub fn ban_peer(&mut self, peer: ValidatorId, cause: &'static str) {
+    pub fn ban_peer(&mut self, peer: ValidatorId, cause: BanCause) {
         if peer != self.tip.local_id && !is_guest(peer) {
             self.actions.push(Action::BanPeer { peer, cause });
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use dervanta_crypto::{Ed25519Signature, Hash};
+use dervanta_overlay::BanCause;
 use dervanta_types::{
     Entry, Evidence, GroupId, Height, LaneBatch, LaneBatchId, LaneSchedule, Parameters, TermId,
     TransactionId, ValidatorId,
@@ -144,7 +145,7 @@ pub enum Action {
         /// The peer.
         peer: ValidatorId,
         /// What the peer sent.
-        cause: &'static str,
+        cause: BanCause,
     },
     /// Checks the form and signatures of a batch's entries against the newest state.
     VerifyBatch(LaneBatchId, Arc<LaneBatch>),

@@ -1,12 +1,14 @@
 //! What the consensus and lane state machines share: the grid, the classes of peers, deadlines and
 //! rate limits. Nothing here does I/O.
 
+mod ban;
 mod clock;
 mod grid;
 mod guests;
 mod regions;
 mod request_budget;
 
+pub use ban::{BAN_DURATION, BanCause, BanFields};
 pub use clock::{Clock, Now, Retry};
 pub use grid::Grid;
 pub use guests::{FIRST_GUEST_ID, UNREGISTERED_ID, is_guest};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use dervanta_overlay::BanCause;
 use dervanta_types::{
     FinalBlock, Height, LaneBatch, LaneBatchHeader, MAX_BATCH_BYTES, MAX_BATCH_COUNT,
     MAX_LANE_BATCH_COUNT, ValidatorId,
@@ -101,17 +102,16 @@ impl BlockFetcher {
         self.candidates.values_mut().for_each(|candidate| candidate.needs_check = true);
     }
 
-    /// Stores a response, and ignores an unsolicited one. Returns `false` if it proves `peer` faulty.
-    #[must_use]
+    /// Stores a response, and ignores an unsolicited one. Fails if it proves `peer` faulty.
     pub fn handle_response(
         &mut self,
         now: Duration,
         peer: ValidatorId,
         response: BlockResponse,
-    ) -> bool {
+    ) -> Result<(), BanCause> {
         let request = response.get_request();
         if !self.scheduler.is_requested(peer, request) {
-            return true;
+            return Ok(());
         }
         match response {
             BlockResponse::Outline(outline, inline_part) => {
@@ -120,7 +120,7 @@ impl BlockFetcher {
                     Candidate { sender: peer, outline, inline_part, expiry, needs_check: true };
                 if !candidate.is_within_limits() {
                     self.forget_peer(peer);
-                    return false;
+                    return Err(BanCause::InvalidBlockOutline(request.get_height()));
                 }
                 self.candidates.insert(request.get_height(), candidate);
             }
@@ -128,38 +128,41 @@ impl BlockFetcher {
                 let assembly = self.assemblies.get_mut(&height);
                 if assembly.is_some_and(|(_, assembly)| !assembly.add_part(index, &bytes)) {
                     self.forget_peer(peer);
-                    return false;
+                    return Err(BanCause::InvalidBlockPart { height, index: index.into() });
                 }
             }
             BlockResponse::Unavailable(_) => {
                 self.scheduler.record_refusal(now, peer, request);
-                return true;
+                return Ok(());
             }
         }
         self.scheduler.record_delivery(now, peer, request);
-        true
+        Ok(())
     }
 
     /// Checks the new outlines, and returns the senders of invalid ones.
     #[must_use]
-    pub fn verify_outlines(&mut self, verifier: &mut impl OutlineVerifier) -> Vec<ValidatorId> {
-        let mut faulty_peers = Vec::new();
+    pub fn verify_outlines(
+        &mut self,
+        verifier: &mut impl OutlineVerifier,
+    ) -> Vec<(ValidatorId, BanCause)> {
+        let mut bans = Vec::new();
         let candidates = self.candidates.extract_if(.., |_, candidate| candidate.needs_check);
         for (height, mut candidate) in Vec::from_iter(candidates) {
             let sender = candidate.sender;
             match verifier.verify_outline(&mut candidate.outline) {
                 Finality::Proven => match candidate.start_assembly(verifier) {
                     Some(assembly) => _ = self.assemblies.insert(height, (sender, assembly)),
-                    None => faulty_peers.push(sender),
+                    None => bans.push((sender, BanCause::InvalidBlockOutline(height))),
                 },
                 Finality::Unverifiable => {
                     self.candidates.insert(height, Candidate { needs_check: false, ..candidate });
                 }
-                Finality::Invalid => faulty_peers.push(sender),
+                Finality::Invalid => bans.push((sender, BanCause::InvalidBlockOutline(height))),
             }
         }
-        faulty_peers.iter().for_each(|&peer| self.forget_peer(peer));
-        faulty_peers
+        bans.iter().for_each(|&(peer, _)| self.forget_peer(peer));
+        bans
     }
 
     /// Returns the requests to send. `iter_sources` lists the peers that may hold a height.

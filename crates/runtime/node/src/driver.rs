@@ -190,7 +190,7 @@ impl Driver {
             }
             Action::PrepareLinks(peers) => self.peers.prepare_links(&peers),
             Action::PrepareShareChecks(group) => self.key_setup.prepare_share_checks(group),
-            Action::BanPeer { peer, duration, cause } => self.peers.ban_peer(peer, duration, cause),
+            Action::BanPeer { peer, cause } => self.peers.ban_peer(peer, cause),
             Action::AppendSafetyRecord(record) => self.journal.append_record(&record)?,
             Action::SyncSafetyLog => self.journal.sync_records()?,
             Action::VerifyBatch { height, reference, batch } => self.spawn_job(move |chain| {

@@ -7,17 +7,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use dervanta_consensus::Input;
 use dervanta_network::{Handler, Network, PeerId, Priority};
+use dervanta_overlay::{BAN_DURATION, BanCause};
 use dervanta_types::ValidatorId;
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
 use crate::extension::Extension;
+use crate::logging::log_ban;
 use crate::mailbox::{LaneMailbox, Mailbox};
 use crate::metrics::Metrics;
 use crate::wire::PeerMessage;
 
-/// Length of a ban that does not come from the replica.
-pub(crate) const BAN_DURATION: Duration = Duration::from_secs(600);
 const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 fn to_peer_ids(validators: &[ValidatorId]) -> Vec<PeerId> {
@@ -80,7 +80,7 @@ impl Peers {
         bytes: &[u8],
     ) -> Option<PeerMessage> {
         let message = PeerMessage::decode(bytes, priority)
-            .inspect_err(|error| self.ban_peer(peer, BAN_DURATION, &error.to_string()))
+            .map_err(|cause| self.ban_peer(peer, cause))
             .ok()?;
         self.metrics.record_received(message.get_kind(), bytes.len());
         Some(message)
@@ -119,10 +119,10 @@ impl Peers {
         self.network.prepare_links(&to_peer_ids(peers));
     }
 
-    pub fn ban_peer(&self, peer: ValidatorId, duration: Duration, cause: &str) {
-        warn!(peer = peer.0, cause, "banning a peer");
+    pub fn ban_peer(&self, peer: ValidatorId, cause: BanCause) {
+        log_ban(peer, &cause);
         self.metrics.bans.inc();
-        self.network.ban_peer(PeerId(peer.0), duration);
+        self.network.ban_peer(PeerId(peer.0), BAN_DURATION);
     }
 
     /// Emulates the partition that the file at `path` describes, for as long as the node runs.

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use dervanta_consensus::{Artifact, Message};
 use dervanta_diagnosis::DiagnosisMessage;
 use dervanta_network::Priority;
-use dervanta_types::encoding::{DecodeError, Versioned, decode_versioned, encode_versioned};
+use dervanta_overlay::BanCause;
+use dervanta_types::encoding::{Versioned, decode_versioned, encode_versioned};
 use serde::{Deserialize, Serialize};
 
 use crate::sync::SyncMessage;
@@ -33,22 +34,6 @@ impl Versioned for PeerMessage {
     const FORMAT_VERSION: u8 = Message::FORMAT_VERSION;
 }
 
-/// Reason that a peer's bytes are not a message.
-#[derive(Debug, thiserror::Error)]
-pub enum WireError {
-    /// The bytes do not decode.
-    #[error(transparent)]
-    Malformed(#[from] DecodeError),
-    /// The priority also sets the size limit, so the sender may not choose it.
-    #[error("{kind} message arrived with priority {priority:?}")]
-    WrongPriority {
-        /// Kind of the message.
-        kind: &'static str,
-        /// Priority at which it arrived.
-        priority: Priority,
-    },
-}
-
 impl PeerMessage {
     /// Returns the versioned encoding.
     pub fn encode(&self) -> Bytes {
@@ -61,10 +46,10 @@ impl PeerMessage {
     }
 
     /// Decodes bytes that arrived with `priority`.
-    pub fn decode(bytes: &[u8], priority: Priority) -> Result<Self, WireError> {
-        let message: Self = decode_versioned(bytes)?;
+    pub fn decode(bytes: &[u8], priority: Priority) -> Result<Self, BanCause> {
+        let message: Self = decode_versioned(bytes).map_err(BanCause::MalformedMessage)?;
         if message.get_priority() != priority {
-            return Err(WireError::WrongPriority { kind: message.get_kind(), priority });
+            return Err(BanCause::WrongPriority { kind: message.get_kind() });
         }
         Ok(message)
     }

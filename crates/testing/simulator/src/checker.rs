@@ -95,8 +95,8 @@ impl Checker {
             Action::Lane(LaneRequest::Submit(entries)) => {
                 entries.iter().try_for_each(|(_, entry)| check_heartbeat(node, entry))
             }
-            &Action::BanPeer { peer, cause, .. } if !self.faulty_ids.contains(&peer) => {
-                Err(Violation::CorrectPeerBanned { validator, peer, cause })
+            &Action::BanPeer { peer, ref cause } if !self.faulty_ids.contains(&peer) => {
+                Err(Violation::CorrectPeerBanned { validator, peer, cause: cause.clone() })
             }
             Action::AppendSafetyRecord(SafetyRecord::MarkedIncomplete)
                 if !self.stale_log_ids.contains(&validator) =>
@@ -129,8 +129,10 @@ impl Checker {
             lanes::Action::ReportEvidence(ref evidence) if !is_faulty(evidence.offender) => {
                 Err(Violation::CorrectPeerAccused { validator, offender: evidence.offender })
             }
-            lanes::Action::BanPeer { peer, cause } if !is_faulty(peer) && !is_faulty(validator) => {
-                Err(Violation::CorrectPeerBanned { validator, peer, cause })
+            lanes::Action::BanPeer { peer, ref cause }
+                if !is_faulty(peer) && !is_faulty(validator) =>
+            {
+                Err(Violation::CorrectPeerBanned { validator, peer, cause: cause.clone() })
             }
             _ => Ok(()),
         }

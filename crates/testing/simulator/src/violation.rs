@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use dervanta_consensus::Subject;
+use dervanta_overlay::BanCause;
 use dervanta_state::HeaderError;
 use dervanta_types::{BlockId, Height, TermId, TransactionId, ValidatorId, View, Vote};
 
@@ -32,8 +33,8 @@ pub enum Violation {
     EarlyBeacon { validator: ValidatorId, height: Height },
     #[error("validator {validator} sent a share of {subject:?} to non-member {recipient}")]
     ShareLeftGroup { validator: ValidatorId, subject: Subject, recipient: ValidatorId },
-    #[error("correct validator {validator} banned correct validator {peer}: {cause}")]
-    CorrectPeerBanned { validator: ValidatorId, peer: ValidatorId, cause: &'static str },
+    #[error("correct validator {validator} banned correct validator {peer}: {cause:?}")]
+    CorrectPeerBanned { validator: ValidatorId, peer: ValidatorId, cause: BanCause },
     #[error("validator {validator} reported evidence against correct validator {offender}")]
     CorrectPeerAccused { validator: ValidatorId, offender: ValidatorId },
     #[error("validator {validator} marked its safety log incomplete, but it was not rolled back")]

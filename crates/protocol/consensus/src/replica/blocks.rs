@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use dervanta_lanes::LaneRequest;
+use dervanta_overlay::BanCause;
 use dervanta_types::{
     Block, BlockId, Certificate, FinalBlock, Header, Height, MAX_LANE_BATCH_COUNT, ValidatorId,
     VoteKind, is_within_block_limits,
@@ -172,7 +173,7 @@ impl Replica {
         if self.list_chosen_blocks().contains(&block_id)
             && !self.accept_header(peer, block_id, &header)
         {
-            self.env.ban_peer(peer, "invalid header");
+            self.env.ban_peer(peer, BanCause::InvalidHeader { height: header.height, block_id });
         }
     }
 

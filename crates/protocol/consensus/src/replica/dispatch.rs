@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use dervanta_overlay::BanCause;
 use dervanta_types::{Height, ValidatorId, View};
 
 use super::Replica;
@@ -14,7 +15,7 @@ pub(super) enum Verdict {
     /// Already known or of no use.
     Ignored,
     /// No correct node sends this.
-    Invalid(&'static str),
+    Invalid(BanCause),
 }
 
 /// The point in the protocol that a message belongs to.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use dervanta_overlay::BanCause;
 use dervanta_types::{
     Entry, Header, Height, LANE_COUNT, PROPOSAL_NAMESPACE, ValidatorId, View,
     compute_proposal_payload,
@@ -97,10 +98,10 @@ impl Replica {
         let Some(slots) = self.round.get_slots().filter(|slots| slots.view == *view) else {
             return Verdict::Ignored;
         };
+        let (height, block_id) = (header.height, header.compute_id());
         let Some(rank) = slots.find_rank(*signer) else {
-            return Verdict::Invalid("proposal of an unranked validator");
+            return Verdict::Invalid(BanCause::UnrankedProposer { height, view: *view, block_id });
         };
-        let block_id = header.compute_id();
         if !slots.ranks[rank].accepts_proposal(&block_id) {
             return Verdict::Ignored;
         }
@@ -115,7 +116,7 @@ impl Replica {
             )
         });
         if !is_signed || !self.accept_header(peer, block_id, header) {
-            return Verdict::Invalid("invalid proposal");
+            return Verdict::Invalid(BanCause::InvalidProposal { height, view: *view, block_id });
         }
         if let Some(selection) = &mut self.round.selection {
             selection.slots.ranks[rank].proposals.push((block_id, proposal.clone()));

@@ -1,7 +1,7 @@
 //! The group's three threshold signatures: beacon, notarization and state certificate.
 
 use dervanta_crypto::{BlsSignature, Hash};
-use dervanta_overlay::Retry;
+use dervanta_overlay::{BanCause, Retry};
 use dervanta_types::{
     Height, StateCertificate, ValidatorId, compute_beacon_message, compute_notarization_message,
 };
@@ -115,7 +115,7 @@ impl Replica {
 
     pub(super) fn handle_combined_shares(&mut self, result: &CombineResult) {
         for &sender in &result.invalid_senders {
-            self.env.ban_peer(sender, "invalid share");
+            self.env.ban_peer(sender, BanCause::InvalidShare(result.subject.get_height()));
         }
         self.round.share_collector.finish_job(result);
         match result.signature {
@@ -141,7 +141,7 @@ impl Replica {
             return Verdict::Ignored;
         };
         if !roles.group.keys.verify_signature(&message, &signature) {
-            return Verdict::Invalid("invalid group signature");
+            return Verdict::Invalid(BanCause::InvalidGroupSignature(subject.get_height()));
         }
         self.accept_group_signature(subject, signature);
         Verdict::Accepted

@@ -1,6 +1,7 @@
 //! Casts, aggregates and collects votes. The rules for casting them are in [`crate::Finality`].
 
 use dervanta_crypto::BlsSignature;
+use dervanta_overlay::BanCause;
 use dervanta_types::{Bitmap, BlockId, Certificate, ValidatorId, View, Vote, VoteKind};
 
 use super::Replica;
@@ -146,7 +147,7 @@ impl Replica {
             return Verdict::Ignored;
         }
         if !self.round.context.validators.verify_certificate(&self.env.chain_id, certificate) {
-            return Verdict::Invalid("invalid certificate");
+            return Verdict::Invalid(BanCause::InvalidCertificate(certificate.vote));
         }
         self.accept_certificate(certificate.clone());
         Verdict::Accepted

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_crypto::Ed25519Signature;
-use dervanta_overlay::Retry;
+use dervanta_overlay::{BanCause, Retry};
 use dervanta_types::{
     Conflict, Evidence, LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, MAX_LANE_BATCH_COUNT,
     TermId, ValidatorId, View,
@@ -128,7 +128,7 @@ impl Dissemination {
         if is_conflict && batches.iter().all(is_signed) {
             self.report_equivocation(env, batches);
         } else {
-            env.ban_peer(peer, "invalid proof of a lane's equivocation");
+            env.ban_peer(peer, BanCause::InvalidEquivocationProof(first.term));
         }
     }
 

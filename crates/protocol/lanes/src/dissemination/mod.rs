@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_overlay::{Retry, is_guest};
+use dervanta_overlay::{BanCause, Retry, is_guest};
 use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId, ValidatorId};
 
 use self::branches::Fetch;
@@ -270,7 +270,10 @@ impl Dissemination {
         if !env.verify_batch_signature(log.term.producer, id, &batch.signature)
             || !batch.is_payload_consistent()
         {
-            env.ban_peer(peer, "lane batch that its producer did not sign");
+            env.ban_peer(
+                peer,
+                BanCause::InvalidLaneBatch { term: header.term, sequence: header.sequence },
+            );
             return false;
         }
         if let Some(rival) = rival {

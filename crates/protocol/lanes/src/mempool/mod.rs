@@ -15,7 +15,7 @@ mod router;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_overlay::{RequestBudget, is_guest};
+use dervanta_overlay::{BanCause, RequestBudget, is_guest};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Batch, Entry, Height, LaneBatch, TermId, TransactionId, ValidatorId};
 
@@ -159,11 +159,13 @@ impl Mempool {
                     self.candidates.add_entry(env, id, entry, admission);
                 }
                 EntryVerdict::Valid(_) => self.outbox.add_entry(route, entry),
-                EntryVerdict::Forged if !forgers.contains(&peer) => forgers.push(peer),
+                EntryVerdict::Forged if !forgers.contains(&peer) => {
+                    forgers.push(peer);
+                    env.ban_peer(peer, BanCause::ForgedTransaction(id));
+                }
                 EntryVerdict::Forged | EntryVerdict::Unusable => {}
             }
         }
-        forgers.into_iter().for_each(|peer| env.ban_peer(peer, "forged transaction"));
     }
 
     pub fn finish_verification(&mut self, is_valid: bool) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use dervanta_transfer::{BlockFetcher, BlockRequest, ServedBlock};
 use dervanta_types::{Height, MAX_BATCH_BYTES, ValidatorId};
+
 use simulation::Behavior::*;
 use simulation::Simulation;
 
@@ -79,7 +80,7 @@ fn ignores_an_unsolicited_block() {
     let mut fetcher = BlockFetcher::new(Duration::ZERO, 0);
     fetcher.set_heights([Height(0)].into_iter());
     let response = block.answer_request(BlockRequest::Outline(Height(0)));
-    assert!(fetcher.handle_response(Duration::ZERO, ValidatorId(0), response));
+    assert_eq!(fetcher.handle_response(Duration::ZERO, ValidatorId(0), response), Ok(()));
     assert_eq!(fetcher.verify_outlines(&mut simulation), []);
     assert_eq!(fetcher.take_block(Height(0)), None);
 }

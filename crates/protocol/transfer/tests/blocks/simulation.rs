@@ -89,7 +89,7 @@ impl Simulation {
         while let Some(expected) = self.blocks.get(self.next_height.0 as usize).cloned() {
             assert!(now < Duration::from_secs(1000), "no block at height {}", self.next_height);
             fetcher.set_heights((self.next_height.0..self.blocks.len() as u64).map(Height));
-            fetcher.verify_outlines(self).into_iter().for_each(|peer| self.ban_peer(peer));
+            fetcher.verify_outlines(self).into_iter().for_each(|(peer, _)| self.ban_peer(peer));
             if let Some((_, block)) = fetcher.take_block(self.next_height) {
                 assert!(block == expected, "block {} differs", self.next_height);
                 self.next_height = self.next_height.get_next();
@@ -120,7 +120,7 @@ impl Simulation {
                 Some(entry) => {
                     let ((time, peer, _), response) = entry.remove_entry();
                     now = time;
-                    if !fetcher.handle_response(now, peer, response) {
+                    if fetcher.handle_response(now, peer, response).is_err() {
                         self.ban_peer(peer);
                     }
                 }

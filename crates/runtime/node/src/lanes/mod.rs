@@ -14,7 +14,7 @@ use tracing::info;
 pub(crate) use self::tip::TipBuilder;
 use crate::duties::ValidatorDuties;
 use crate::mailbox::{Event, LaneMailbox, MAX_WAIT, Mailbox};
-use crate::peers::{BAN_DURATION, LinkOwner, Peers};
+use crate::peers::{LinkOwner, Peers};
 use crate::wire::PeerMessage;
 
 pub(crate) struct LaneDriver {
@@ -74,7 +74,7 @@ impl LaneDriver {
                 self.peers.send_message(&recipients, &PeerMessage::Lane(message))
             }
             Action::SetLinks(peers) => self.peers.set_persistent_peers(LinkOwner::DataPath, &peers),
-            Action::BanPeer { peer, cause } => self.peers.ban_peer(peer, BAN_DURATION, cause),
+            Action::BanPeer { peer, cause } => self.peers.ban_peer(peer, cause),
             Action::VerifyBatch(id, batch) => self.spawn_job(&self.workers, move |chain| {
                 let is_valid = chain.verify_batch(&batch.payload);
                 Input::BatchVerified { term: batch.header.term, id, is_valid }

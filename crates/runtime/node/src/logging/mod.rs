@@ -1,5 +1,6 @@
 //! The log on stderr.
 
+mod bans;
 mod queue;
 
 use std::collections::HashMap;
@@ -16,6 +17,7 @@ use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 use tracing_subscriber::{EnvFilter, Layer, fmt};
 
+pub(crate) use self::bans::log_ban;
 pub use self::queue::LogQueue;
 pub(crate) use self::queue::count_dropped_lines;
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use dervanta_overlay::BanCause;
 use dervanta_transfer::{Scheduler, SchedulerConfig, Source};
 use dervanta_types::ValidatorId;
 use tracing::warn;
@@ -139,7 +140,7 @@ impl Download {
         match chunk {
             None => _ = self.sources.remove(&peer),
             Some(chunk) if !self.offer.manifest.matches_chunk(index, &chunk) => {
-                env.ban_peer(peer, "snapshot chunk does not match the offered manifest");
+                env.ban_peer(peer, BanCause::InvalidSnapshotChunk { height, index });
             }
             Some(chunk) => {
                 self.scheduler.record_delivery(env.now, peer, index);

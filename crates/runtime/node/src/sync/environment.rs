@@ -7,12 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::{Hash, Sampler};
+use dervanta_overlay::{BAN_DURATION, BanCause};
 use dervanta_transfer::BlockRequest;
 use dervanta_types::{FinalBlock, ValidatorId};
 
 use super::message::{Offer, Request};
 
-pub(super) const BAN_DURATION: Duration = Duration::from_secs(600);
 /// A timeout proves nothing, so it excludes the peer only briefly and only from synchronization.
 const TIMEOUT_EXCLUSION: Duration = Duration::from_secs(30);
 
@@ -21,7 +21,7 @@ const TIMEOUT_EXCLUSION: Duration = Duration::from_secs(30);
 pub(super) enum Effect {
     SendRequest(ValidatorId, Request),
     RequestBlock(ValidatorId, BlockRequest),
-    BanPeer(ValidatorId, &'static str),
+    BanPeer(ValidatorId, BanCause),
     /// Stages an empty snapshot, and discards the one that was staged.
     StartDownload(Offer),
     /// Stores a chunk that matches the manifest.
@@ -90,7 +90,7 @@ impl Environment {
         self.effects.push(Effect::SendRequest(peer, request));
     }
 
-    pub fn ban_peer(&mut self, peer: ValidatorId, cause: &'static str) {
+    pub fn ban_peer(&mut self, peer: ValidatorId, cause: BanCause) {
         self.exclude_peer(peer, BAN_DURATION);
         self.effects.push(Effect::BanPeer(peer, cause));
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_crypto::Hash;
+use dervanta_overlay::BanCause;
 use dervanta_transfer::BlockResponse;
 use dervanta_types::{Header, Height, ValidatorId};
 
@@ -158,10 +159,10 @@ impl<V: FinalityVerifier> Fetcher<V> {
         }
     }
 
-    /// Bans the `supporters` of a snapshot that did not match its anchor.
-    pub fn reject_snapshot(&mut self, supporters: &[ValidatorId]) {
+    /// Bans the `supporters` of the snapshot of `height`, which did not match its anchor.
+    pub fn reject_snapshot(&mut self, height: Height, supporters: &[ValidatorId]) {
         for &peer in supporters {
-            self.env.ban_peer(peer, "offered a snapshot that does not match its anchor");
+            self.env.ban_peer(peer, BanCause::InvalidSnapshot(height));
         }
         (self.has_claim, self.has_downloaded) = (true, false);
     }

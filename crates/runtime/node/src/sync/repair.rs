@@ -36,8 +36,8 @@ impl Repair {
         peer: ValidatorId,
         response: BlockResponse,
     ) {
-        if !self.0.handle_response(env.now, peer, response) {
-            env.ban_peer(peer, "invalid part of a final block");
+        if let Err(cause) = self.0.handle_response(env.now, peer, response) {
+            env.ban_peer(peer, cause);
         }
     }
 
@@ -49,8 +49,8 @@ impl Repair {
         verifier: &mut impl FinalityVerifier,
         mut heights: Vec<Height>,
     ) -> Vec<FinalBlock> {
-        for peer in self.0.verify_outlines(&mut RepairVerifier(verifier)) {
-            env.ban_peer(peer, "invalid outline of a final block");
+        for (peer, cause) in self.0.verify_outlines(&mut RepairVerifier(verifier)) {
+            env.ban_peer(peer, cause);
         }
         let blocks = heights.iter().filter_map(|&height| Some(self.0.take_block(height)?.1));
         let blocks = Vec::from_iter(blocks);

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use dervanta_overlay::BanCause;
 use dervanta_types::{BlockId, Height, ValidatorId};
 
 use super::PinnedBlock;
@@ -90,8 +91,9 @@ impl Survey {
         if !self.pending_peers.remove(&peer) {
             return;
         }
-        if snapshots.len() > MAX_OFFER_COUNT || !snapshots.iter().all(is_well_formed) {
-            return env.ban_peer(peer, "malformed snapshot offer");
+        let malformed_offer = snapshots.iter().find(|offer| !is_well_formed(offer));
+        if let Some(offer) = snapshots.get(MAX_OFFER_COUNT).or(malformed_offer) {
+            return env.ban_peer(peer, BanCause::MalformedSnapshotOffer(offer.height));
         }
         self.has_more_keys |=
             certification.is_some_and(|proof| verifier.apply_certification(&proof));
@@ -105,7 +107,9 @@ impl Survey {
             match self.verify_anchor(verifier, &offer) {
                 Finality::Proven => proven_offers.push(offer),
                 Finality::Unverifiable => {}
-                Finality::Invalid => return env.ban_peer(peer, "invalid snapshot anchor"),
+                Finality::Invalid => {
+                    return env.ban_peer(peer, BanCause::InvalidSnapshotAnchor(offer.height));
+                }
             }
         }
         self.respondents.insert(peer);

@@ -13,7 +13,7 @@ use dervanta_types::{ChainId, HistoryRecord, ValidatorId};
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
-use super::environment::{BAN_DURATION, Effect};
+use super::environment::Effect;
 use super::fetcher::{Fetcher, LocalState};
 use super::message::{Offer, Request, SyncMessage};
 use super::request_queue::RequestQueue;
@@ -139,7 +139,7 @@ impl Worker {
                 self.peers
                     .send_message(&[peer], &PeerMessage::Consensus(Message::BlockRequest(request)));
             }
-            Effect::BanPeer(peer, cause) => self.peers.ban_peer(peer, BAN_DURATION, cause),
+            Effect::BanPeer(peer, cause) => self.peers.ban_peer(peer, cause),
             Effect::StartDownload(Offer { height, manifest, .. }) => {
                 info!(
                     height = height.0,
@@ -188,7 +188,7 @@ impl Worker {
             Ok(snapshot) => self.executor.lock().install_snapshot(snapshot),
             Err(error @ ChainError::InvalidSnapshot { .. }) => {
                 warn!(%error, "rejecting a downloaded snapshot");
-                self.fetcher.reject_snapshot(supporters);
+                self.fetcher.reject_snapshot(offer.height, supporters);
                 Ok(())
             }
             Err(error) => Err(error.into()),

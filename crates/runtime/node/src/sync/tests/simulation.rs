@@ -303,7 +303,7 @@ impl Simulation {
                 self.queue_response(self.now + delay, peer, Response::Block(response));
             }
             Effect::BanPeer(peer, cause) => {
-                assert_ne!(self.get_behavior(peer), Behavior::Correct, "peer {peer}: {cause}");
+                assert_ne!(self.get_behavior(peer), Behavior::Correct, "peer {peer}: {cause:?}");
                 self.banned_peers.insert(peer);
             }
             Effect::StartDownload(offer) => {
@@ -319,7 +319,7 @@ impl Simulation {
                 if offer.manifest == self.true_manifest {
                     self.height = offer.height;
                 } else {
-                    self.fetcher.reject_snapshot(&supporters);
+                    self.fetcher.reject_snapshot(offer.height, &supporters);
                 }
             }
             Effect::RepairBlock(block) => {

@@ -1,0 +1,57 @@
+//! The log event of a ban.
+
+use dervanta_overlay::{BanCause, BanFields};
+use dervanta_types::ValidatorId;
+
+pub(crate) fn log_ban(peer: ValidatorId, cause: &BanCause) {
+    let BanFields { height, view, block_id, kind, term, index, transaction_id, error } =
+        cause.to_fields();
+    tracing::warn!(
+        peer = peer.0,
+        cause = cause.get_label(),
+        height = height.map(|height| height.0),
+        view = view.map(|view| view.0),
+        block_id = block_id.map(display),
+        kind,
+        term = term.map(display),
+        index,
+        transaction_id = transaction_id.map(display),
+        error,
+        "banning a peer"
+    );
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use dervanta_types::{Height, View, Vote, VoteKind};
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn read_logged_fields(cause: &BanCause) -> Value {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let subscriber =
+            tracing_subscriber::fmt().json().with_writer(Arc::new(file.reopen().unwrap()));
+        tracing::subscriber::with_default(subscriber.finish(), || log_ban(ValidatorId(7), cause));
+        serde_json::from_reader::<_, Value>(file).unwrap()["fields"].take()
+    }
+
+    #[test]
+    fn logs_the_values_of_a_cause_as_fields() {
+        let vote = Vote { height: Height(9), view: View(2), kind: VoteKind::Skip };
+        let expected = json!({
+            "message": "banning a peer", "peer": 7, "cause": "invalid_vote",
+            "height": 9, "view": 2, "kind": "Skip",
+        });
+        assert_eq!(read_logged_fields(&BanCause::InvalidVote(vote)), expected);
+
+        let cause = BanCause::InvalidSnapshotChunk { height: Height(120), index: 3 };
+        let expected = json!({
+            "message": "banning a peer", "peer": 7, "cause": "invalid_snapshot_chunk",
+            "height": 120, "index": 3,
+        });
+        assert_eq!(read_logged_fields(&cause), expected);
+    }
+}
