@@ -19,12 +19,12 @@ use dervanta_types::{
 };
 
 use self::session::Session;
-pub use self::store::{GroupStore, MemoryStore};
+pub use self::store::{DealingId, GroupStore, MemoryStore};
 use crate::{Group, Identity, Membership};
 
 /// What a member has derived from the dealings of a qualified group.
 #[derive(Debug, Clone)]
-pub struct CheckedSeat {
+pub struct CheckedShare {
     /// The group.
     pub group: Arc<Group>,
     /// The sum of the dealings' commitments, constant term first.
@@ -41,7 +41,7 @@ pub enum Progress {
     /// One step is done.
     Busy,
     /// One step is done, and it was the last for a group.
-    SeatChecked(CheckedSeat),
+    ShareChecked(CheckedShare),
 }
 
 /// Creates and checks one validator's dealings, in steps of well under a second.
@@ -122,7 +122,7 @@ impl<S: GroupStore> Participant<S> {
             }
         }
         let mut steps = iter_groups(membership).filter_map(|group| {
-            Some(sessions.get_mut(&group.id)?.recover_seat(group, identity, store))
+            Some(sessions.get_mut(&group.id)?.advance_recovery(group, identity, store))
         });
         steps.find(|progress| !matches!(progress, Progress::Idle)).unwrap_or(Progress::Idle)
     }

@@ -32,6 +32,7 @@ mod recovery;
 mod shared_diagnosis;
 mod state;
 mod store;
+mod sync_source;
 mod tickets;
 mod transfer;
 mod verification;
@@ -188,6 +189,11 @@ impl Chain {
     /// Sets the `voting` field of the status.
     pub fn set_voting(&self, is_voting: bool) {
         self.head.lock().set_voting(is_voting);
+    }
+
+    /// Returns the genesis of the chain.
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.genesis
     }
 
     /// Returns the node's only source of Unix time.

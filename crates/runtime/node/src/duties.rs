@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dervanta_chain::Chain;
+use dervanta_context::find_local_id;
 use dervanta_lanes::LaneRequest;
 use dervanta_membership::{Identity, Membership};
 use dervanta_types::{
@@ -15,7 +16,6 @@ use rand::seq::IteratorRandom;
 use tracing::warn;
 
 use crate::mailbox::LaneMailbox;
-use crate::registry::find_local_id;
 
 const MAX_HELD_EVIDENCE_COUNT: usize = 64;
 /// Mean number of validators that submit evidence at one height, if all hold some. A block executes

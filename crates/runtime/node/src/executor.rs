@@ -5,18 +5,17 @@ use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
 use dervanta_chain::{Chain, ChainWriter, VerifiedSnapshot};
-use dervanta_consensus::Input;
+use dervanta_consensus::{HeightContext, Input};
+use dervanta_context::{ContextBuilder, TipBuilder};
+use dervanta_sync::{PinnedBlock, RequiredCheckpoints};
 use dervanta_types::{Block, FinalBlock, TransactionId};
 use parking_lot::Mutex;
 use tracing::info;
 
-use crate::context::ContextBuilder;
 use crate::duties::ValidatorDuties;
 use crate::key_setup::KeySetup;
-use crate::lanes::TipBuilder;
 use crate::mailbox::{LaneMailbox, Mailbox};
 use crate::registry::RegistryFollower;
-use crate::sync::{PinnedBlock, RequiredCheckpoints};
 
 /// Older blocks appear only as sync progress, so that a long catch-up does not flood the log.
 const MAX_LOGGED_AGE_MS: u64 = 15 * 60 * 1000;
@@ -73,7 +72,7 @@ impl Executor {
             pinned_block.check_header(&block.block.header)?;
         }
         let results = self.writer.apply_block(block)?.results;
-        self.required_checkpoints.check_chain(&self.chain)?;
+        self.required_checkpoints.check_chain(&*self.chain)?;
         let mut included_ids = self.chain.list_validator_transaction_ids(&block.block);
         included_ids.extend(results.receipts.iter().map(|receipt| receipt.transaction_id));
         self.report_progress(included_ids)?;
@@ -93,7 +92,7 @@ impl Executor {
     fn report_progress(&mut self, included_ids: Vec<TransactionId>) -> Result<()> {
         // The replica must not vote at a height whose rules the node lacks.
         self.chain.check_protocol_support()?;
-        let context = Box::new(self.contexts.build_context(&self.chain)?);
+        let context = Box::new(build_context(&mut self.contexts, &self.chain)?);
         self.registry.follow_state(&self.chain);
         let tip = Box::new(self.tips.build_tip(&self.chain.read_state()));
         self.lanes.post_input(dervanta_lanes::Input::Executed { tip, included_ids });
@@ -103,7 +102,13 @@ impl Executor {
         }
         self.duties.submit_transactions(&self.chain, &self.lanes);
         self.key_setup.publish_state(self.chain.read_state().membership.clone());
-        self.contexts.prepare_next_epoch(&self.chain);
+        self.contexts.prepare_next_epoch(&self.chain.read_state().membership);
         Ok(())
     }
+}
+
+/// Returns the context of the height after the tip of `chain`.
+pub(crate) fn build_context(builder: &mut ContextBuilder, chain: &Chain) -> Result<HeightContext> {
+    let load_polynomial = |group_id| chain.get_genesis().load_polynomial(group_id);
+    Ok(builder.build_context(&chain.read_state(), chain.get_oldest_height(), load_polynomial)?)
 }

@@ -1,8 +1,8 @@
 //! Wiring of the state machines to sockets, disks and clocks.
 
 mod allocator;
+mod checkpoint_option;
 mod configuration;
-mod context;
 mod diagnosis_metrics;
 mod driver;
 mod duties;
@@ -11,7 +11,6 @@ mod extension;
 mod index;
 pub mod json_file;
 mod key_setup;
-mod keyring;
 pub mod keys;
 mod lanes;
 mod logging;
@@ -26,22 +25,17 @@ mod run;
 mod safety_log;
 mod stages;
 mod sync;
-mod validator_sets;
 mod wire;
 
-pub use dervanta_chain::{self as chain, genesis};
 pub use dervanta_network::parse_address;
 
+pub use checkpoint_option::{CheckpointOption, read_checkpoint_file};
 pub use configuration::{ConfigurationError, NodeArguments};
 pub use extension::{BlockExecutor, Extension};
-pub use keyring::IdentitySigner;
 pub use logging::{LogFormat, LogQueue, start_logging, start_node_logging};
 pub use options::NodeOptions;
 pub use registry::{describe_peer, list_peers};
 pub use run::{run_node, run_node_with};
 pub use safety_log::recover_safety_log;
-pub use sync::{
-    CheckpointError, CheckpointOption, ChunkId, Offers, PinnedBlock, Request as SyncRequest,
-    SyncMessage, confirm_checkpoint, read_checkpoint_file,
-};
+pub use sync::confirm_checkpoint;
 pub use wire::{PeerMessage, WIRE_VERSIONS};

@@ -4,12 +4,14 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
+use anyhow::{Context, Result};
 use clap::{Arg, ArgAction};
 use dervanta_network::{Peer, parse_address};
-use dervanta_types::Parameters;
-use dervanta_types::REGION_COUNT;
+use dervanta_sync::PinnedBlock;
+use dervanta_types::{Checkpoint, Parameters, REGION_COUNT};
 
-use crate::{CheckpointOption, LogFormat};
+use crate::checkpoint_option::{CheckpointOption, read_checkpoint_file};
+use crate::logging::LogFormat;
 
 /// Options of `dervanta node`.
 #[derive(Debug, Clone, clap::Args)]
@@ -106,6 +108,22 @@ const REFERENCE_SNAPSHOT_INTERVAL: u64 = 120;
 const REFERENCE_RETAINED_BLOCK_COUNT: u64 = 128;
 
 impl NodeOptions {
+    pub(crate) fn get_pinned_block(&self) -> Option<PinnedBlock> {
+        match self.checkpoint? {
+            CheckpointOption::Block(block) => Some(block),
+            CheckpointOption::Root(_) => None,
+        }
+    }
+
+    /// Returns the root of trust of `--checkpoint`, or else of `--checkpoint-file`.
+    pub fn load_checkpoint(&self) -> Result<Option<Checkpoint>> {
+        if let Some(CheckpointOption::Root(checkpoint)) = self.checkpoint {
+            return Ok(Some(checkpoint));
+        }
+        let checkpoint = self.checkpoint_file.as_deref().map(read_checkpoint_file).transpose();
+        checkpoint.context("--checkpoint-file")
+    }
+
     pub(crate) fn get_snapshot_interval(&self, parameters: &Parameters) -> u64 {
         let default_interval = parameters.scale_period(REFERENCE_SNAPSHOT_INTERVAL);
         self.snapshot_interval.map_or(default_interval, NonZeroU64::get)

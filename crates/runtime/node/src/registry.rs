@@ -4,28 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dervanta_chain::Chain;
-use dervanta_consensus::{FIRST_GUEST_ID, Input, Overlay, UNREGISTERED_ID};
+use dervanta_consensus::{FIRST_GUEST_ID, Input, Overlay};
+use dervanta_context::build_overlay;
 use dervanta_crypto::Hash;
 use dervanta_membership::{Identity, Membership, Validator, ValidatorStage};
 use dervanta_network::{Peer, PeerId, PeerKey};
-use dervanta_types::{Height, ValidatorId};
+use dervanta_types::ValidatorId;
 use tracing::info;
 
 use crate::mailbox::Mailbox;
 use crate::peers::Peers;
 
 const _: () = assert!(FIRST_GUEST_ID.0 == PeerId::FIRST_GUEST.0);
-
-/// Returns the ID of `identity`, or [`UNREGISTERED_ID`].
-pub(crate) fn find_local_id(membership: &Membership, identity: &Identity) -> ValidatorId {
-    membership.find_validator(&identity.signing_key.get_public_key()).unwrap_or(UNREGISTERED_ID)
-}
-
-/// Returns a height of the epoch after the tip's. At the first height of an epoch that is the same
-/// epoch, so the overlay never omits the neighbours that the height is about to use.
-pub(crate) fn get_next_epoch_height(membership: &Membership) -> Height {
-    Height(membership.get_height().0 + membership.get_parameters().epoch_length)
-}
 
 /// Returns how the transport reaches `validator`. It displays as the value of `--seed`.
 pub fn describe_peer(validator: &Validator) -> Peer {
@@ -70,28 +60,13 @@ impl RegistryFollower {
         if std::mem::replace(&mut self.book_version, book_version) != book_version {
             self.peers.network.set_peers(list_peers(membership));
         }
-        let overlay = self.build_overlay(membership);
+        let overlay = build_overlay(membership, &self.identity, self.peers.list_seeds());
         if self.overlay.as_ref().is_some_and(|previous| previous.local_id != overlay.local_id) {
             info!(validator = overlay.local_id.0, "the local identity is registered");
         }
         if self.overlay.as_ref() != Some(&overlay) {
             self.mailbox.post_input(Input::OverlayChanged(overlay.clone()));
             self.overlay = Some(overlay);
-        }
-    }
-
-    fn build_overlay(&self, membership: &Membership) -> Overlay {
-        let local_id = find_local_id(membership, &self.identity);
-        let height = membership.get_height().get_next();
-        let status = membership.get_validator_status(local_id);
-        Overlay {
-            local_id,
-            needs_fence: status
-                .is_some_and(|status| status.exit_height.is_none_or(|end| height < end)),
-            seeds: self.peers.list_seeds(),
-            next_validators: membership
-                .get_validator_set(get_next_epoch_height(membership))
-                .clone(),
         }
     }
 }

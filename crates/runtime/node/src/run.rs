@@ -12,6 +12,7 @@ use dervanta_chain::genesis::Genesis;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use dervanta_chain::{ChainOptions, SubmitCallback, open_chain};
 use dervanta_consensus::{Replica, ReplicaConfig, UNREGISTERED_ID};
+use dervanta_context::{ContextBuilder, IdentitySigner, TipBuilder, find_local_id};
 use dervanta_crypto::Hash;
 use dervanta_diagnosis::Monitor;
 use dervanta_lanes::LaneRequest;
@@ -27,19 +28,17 @@ use tracing::info;
 
 use crate::NodeOptions;
 use crate::allocator::release_free_pages_periodically;
-use crate::context::ContextBuilder;
 use crate::driver::Driver;
 use crate::duties::ValidatorDuties;
-use crate::executor::Executor;
+use crate::executor::{Executor, build_context};
 use crate::extension::{Extension, NoExtension};
 use crate::index::start_index;
 use crate::key_setup::KeySetup;
-use crate::keyring::IdentitySigner;
 use crate::keys::KeyDirectory;
-use crate::lanes::{LaneDriver, TipBuilder};
+use crate::lanes::LaneDriver;
 use crate::mailbox::{Event, LaneMailbox, Mailbox};
 use crate::peers::{FrameRouter, Peers};
-use crate::registry::{RegistryFollower, find_local_id, list_peers};
+use crate::registry::{RegistryFollower, list_peers};
 use crate::safety_log::SafetyJournal;
 use crate::sync::start_sync;
 
@@ -87,9 +86,8 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let local_id = find_local_id(&chain.read_state().membership, &identity);
     let key_setup =
         Arc::new(KeySetup::new(genesis.chain_id, identity.clone(), &options.data_directory));
-    let mut contexts =
-        ContextBuilder::new(genesis.clone(), identity.clone(), key_setup.clone(), local_id);
-    let context = contexts.build_context(&chain)?;
+    let mut contexts = ContextBuilder::new(identity.clone(), key_setup.member_keys.clone());
+    let context = build_context(&mut contexts, &chain)?;
 
     let peer_runtime = build_runtime("peers", pool_sizes.peers, 0)?;
     peer_runtime.spawn(release_free_pages_periodically());

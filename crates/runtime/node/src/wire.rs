@@ -8,7 +8,7 @@ use dervanta_overlay::BanCause;
 use dervanta_types::encoding::{Versioned, decode_versioned, encode_versioned};
 use serde::{Deserialize, Serialize};
 
-use crate::sync::SyncMessage;
+use dervanta_sync::SyncMessage;
 
 /// The formats of [`PeerMessage`] that this release can send and receive.
 pub const WIRE_VERSIONS: std::ops::RangeInclusive<u8> =
@@ -60,7 +60,8 @@ impl PeerMessage {
             Self::Consensus(Message::BlockResponse(_)) => Priority::Bulk,
             Self::Consensus(Message::Batch(_)) | Self::Lane(_) => Priority::Normal,
             Self::Consensus(_) => Priority::Control,
-            Self::Sync(message) => message.get_priority(),
+            Self::Sync(SyncMessage::Request(_)) => Priority::Control,
+            Self::Sync(_) => Priority::Bulk,
             Self::Diagnosis(_) => Priority::Normal,
         }
     }

@@ -7,9 +7,10 @@ use std::time::Duration;
 use dervanta_adversary::{Control, DataPathAdversary, ReplicaAdversary};
 use dervanta_api::Backend;
 use dervanta_consensus::{Action, HeightContext, Input, Now, Replica, ReplicaConfig};
+use dervanta_context::IdentitySigner;
 use dervanta_lanes::{self as lanes, ChainTip, DataPath};
 use dervanta_membership::{Identity, Membership};
-use dervanta_node::{Extension, IdentitySigner, PeerMessage};
+use dervanta_node::{Extension, PeerMessage};
 use dervanta_types::{ChainId, ValidatorTransaction};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
+use dervanta_adversary::{Behaviour, Control};
 use dervanta_consensus::{Message, Status};
-use dervanta_node::{PeerMessage, SyncMessage};
+use dervanta_node::PeerMessage;
+use dervanta_sync::SyncMessage;
 use dervanta_transfer::BlockResponse;
 use dervanta_types::{Height, ValidatorId, VoteKind};
-
-use dervanta_adversary::Behaviour;
-use dervanta_adversary::Control;
 
 /// The claimed leads over the true height. A lead of 0 lets the node itself get repairs.
 const CLAIMED_LEADS: [u64; 4] = [0, 2, 1000, u64::MAX];

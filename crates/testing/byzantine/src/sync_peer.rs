@@ -5,15 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
+use dervanta_chain::genesis::Genesis;
 use dervanta_consensus::{Message, Status};
 use dervanta_crypto::hash_bytes;
 use dervanta_network::{Config, Handler, Network, PeerId, Priority};
-use dervanta_node::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
-use dervanta_node::{
-    ChunkId, NodeOptions, Offers, PeerMessage, SyncMessage, SyncRequest, WIRE_VERSIONS, list_peers,
-};
+use dervanta_node::{NodeOptions, PeerMessage, WIRE_VERSIONS, list_peers};
 use dervanta_storage::{SNAPSHOT_CHUNK_BYTES, SnapshotManifest};
+use dervanta_sync::{ChunkId, Offers, SyncMessage, SyncRequest};
 use dervanta_transfer::BlockRequest;
 use dervanta_types::Height;
 

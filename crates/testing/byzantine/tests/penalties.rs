@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use dervanta_chain::genesis::Genesis;
 use dervanta_client::NodeClient;
 use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
-use dervanta_node::genesis::Genesis;
 use dervanta_types::api::ReadOptions;
 use dervanta_types::*;
 use tempfile::TempDir;

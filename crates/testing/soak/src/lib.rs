@@ -17,6 +17,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
+use dervanta_chain::genesis::Genesis;
+use dervanta_chain::{ChainOptions, Rules, open_chain};
 use dervanta_client::Client;
 use dervanta_consensus::SafetyRecord;
 use dervanta_devnet::configuration::Configuration;
@@ -24,8 +26,6 @@ use dervanta_devnet::creation::create_chain;
 use dervanta_devnet::files::{format_path, read_log_tail};
 use dervanta_devnet::layout::Layout;
 use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
-use dervanta_node::chain::{ChainOptions, Rules, open_chain};
-use dervanta_node::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_storage::SafetyLog;
 use dervanta_types::clock::get_unix_time_ms;

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use dervanta_chain::{Chain, ChainWriter};
 use dervanta_crypto::Ed25519Signature;
 use dervanta_membership::Event;
-use dervanta_node::chain::{Chain, ChainWriter};
 use dervanta_types::*;
 
 use super::report::EventCounts;

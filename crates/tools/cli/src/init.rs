@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use dervanta_node::genesis::Genesis;
+use dervanta_chain::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_node::{describe_peer, parse_address};
 use dervanta_types::AccountId;

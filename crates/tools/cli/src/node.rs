@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use dervanta_node::genesis::Genesis;
+use dervanta_chain::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_node::{LogFormat, NodeArguments, NodeOptions, run_node, start_node_logging};
 use serde_json::json;

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use dervanta_chain::genesis::Genesis;
 use dervanta_client::Wallet;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{Hash, hash_parts};
@@ -12,7 +13,6 @@ use dervanta_ledger::{Ledger, LedgerBuilder};
 use dervanta_membership::Identity;
 use dervanta_membership::ceremony::{Ceremony, CeremonyOutput};
 use dervanta_membership::local_ceremony::{Progress, run_local_ceremony};
-use dervanta_node::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Account, AccountId, Amount, Item, Region};

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use dervanta_chain::genesis::Genesis;
 use dervanta_client::{Client, SendOutcome, VerifiedDraw};
-use dervanta_node::genesis::Genesis;
 use dervanta_types::{
     AccountId, Amount, Created, DrawId, DrawTerms, Height, ItemId, Operation, Outcome, Owner,
     Prize, Winner,

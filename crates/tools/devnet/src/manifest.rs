@@ -3,11 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use dervanta_chain::genesis::Genesis;
 use dervanta_client::{ClientConfig, Signer};
 use dervanta_crypto::Hash;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_node::describe_peer;
-use dervanta_node::genesis::Genesis;
 use dervanta_types::{AccountId, ChainId};
 use serde::{Deserialize, Serialize};
 

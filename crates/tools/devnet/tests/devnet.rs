@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use axum::routing::get;
 use axum::{Json, Router};
+use dervanta_chain::genesis::Genesis;
 use dervanta_client::Wallet;
 use dervanta_crypto::Hash;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_devnet::{
     ChainFlags, Devnet, DevnetManifest, DevnetOptions, derive_account_seed, find_free_base_port,
 };
-use dervanta_node::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_state::State;
 use dervanta_types::api::StatusResponse;

@@ -5,9 +5,9 @@ use std::time::Duration;
 use std::{fs, process};
 
 use anyhow::{Context, Result, bail, ensure};
+use dervanta_chain::genesis::Genesis;
 use dervanta_devnet::Devnet;
 use dervanta_load::{BenchControl, BenchOptions, BenchReport, run_controlled_bench};
-use dervanta_node::genesis::Genesis;
 use dervanta_types::Height;
 use tokio::task::JoinSet;
 use tokio::time::Instant;

@@ -4,10 +4,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use dervanta_chain::genesis::Genesis;
 use dervanta_devnet::NodeManifest;
 use dervanta_devnet::layout::BEHAVIOURS_FILE_NAME;
 use dervanta_load::BenchControl;
-use dervanta_node::genesis::Genesis;
 use dervanta_storage::write_file_atomically;
 use dervanta_types::Height;
 use tokio::time::Instant;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use dervanta_chain::genesis::Genesis;
 use dervanta_membership::{BlockContext, Membership, sum_penalties};
-use dervanta_node::genesis::Genesis;
 use dervanta_state::State;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;

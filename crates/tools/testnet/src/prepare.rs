@@ -5,6 +5,7 @@ use std::fs::{self};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use dervanta_chain::genesis::Genesis;
 use dervanta_crypto::hash_parts;
 use dervanta_devnet::configuration::Configuration;
 use dervanta_devnet::creation::{create_chain, open_genesis};
@@ -12,7 +13,6 @@ use dervanta_devnet::files::{ignore_missing, write_json_file};
 use dervanta_devnet::layout::Layout;
 use dervanta_devnet::{ChainFlags, DevnetManifest};
 use dervanta_membership::{Identity, MAX_VALIDATOR_COUNT};
-use dervanta_node::genesis::Genesis;
 use dervanta_storage::DirectoryLock;
 
 /// 2025-01-01T00:00:00Z. A constant keeps the chain ID a function of the flags.

@@ -8,15 +8,15 @@ use dervanta_crypto::threshold::PublicPolynomial;
 use dervanta_types::ValidatorOperation;
 
 use super::session::Session;
-use super::{CheckedSeat, GroupStore, Progress};
+use super::{CheckedShare, GroupStore, Progress};
 use crate::{Group, Identity};
 
 impl Session {
-    /// Performs one step toward the [`CheckedSeat`] of `group`.
+    /// Performs one step toward the [`CheckedShare`] of `group`.
     ///
     /// Checks start only when no dealing is missing, so that a stalled download holds no decoded
     /// dealings in memory and delays no other group.
-    pub fn recover_seat(
+    pub fn advance_recovery(
         &mut self,
         group: &Arc<Group>,
         identity: &Identity,
@@ -29,11 +29,11 @@ impl Session {
             let is_missing = |hash: &_| store.read_dealing(group.id, hash).is_none();
             self.missing_hashes =
                 Some(group.dealing_hashes.iter().copied().filter(is_missing).collect());
-            let seat =
-                store.read_polynomial(group).map(|held| self.check_seat(group, held, identity));
+            let share =
+                store.read_polynomial(group).map(|held| self.check_share(group, held, identity));
             // An invalid share needs the checks of single dealings again, for the late complaint.
-            self.is_finished = seat.as_ref().is_some_and(|seat| seat.is_share_valid);
-            return seat.map_or(Progress::Busy, Progress::SeatChecked);
+            self.is_finished = share.as_ref().is_some_and(|share| share.is_share_valid);
+            return share.map_or(Progress::Busy, Progress::ShareChecked);
         };
         if !missing_hashes.is_empty() {
             return Progress::Idle;
@@ -77,18 +77,18 @@ impl Session {
         };
         let polynomial = polynomial.encode();
         store.write_polynomial(group, &polynomial);
-        Progress::SeatChecked(self.check_seat(group, polynomial, identity))
+        Progress::ShareChecked(self.check_share(group, polynomial, identity))
     }
 
-    fn check_seat(
+    fn check_share(
         &self,
         group: &Arc<Group>,
         polynomial: Vec<BlsPublicKey>,
         identity: &Identity,
-    ) -> CheckedSeat {
+    ) -> CheckedShare {
         let share_key = group.recover_share(self.member_index, identity).get_public_key();
         let is_share_valid = PublicPolynomial::decode_trusted(&polynomial)
             .is_ok_and(|decoded| decoded.get_share_key(self.member_index).encode() == share_key);
-        CheckedSeat { group: group.clone(), polynomial, is_share_valid }
+        CheckedShare { group: group.clone(), polynomial, is_share_valid }
     }
 }

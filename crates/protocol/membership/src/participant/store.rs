@@ -8,8 +8,18 @@ use std::sync::Arc;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_types::GroupId;
+use serde::{Deserialize, Serialize};
 
 use crate::Group;
+
+/// Names a dealing in a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DealingId {
+    /// The group that the dealing belongs to.
+    pub group_id: GroupId,
+    /// Hash of the dealing.
+    pub dealing_hash: Hash,
+}
 
 /// A cache of the data that members keep for a group's lifetime. It may lose any write, but
 /// returns nothing that was not written.

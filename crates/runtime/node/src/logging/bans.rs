@@ -23,20 +23,11 @@ pub(crate) fn log_ban(peer: ValidatorId, cause: &BanCause) {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use dervanta_types::{Height, View, Vote, VoteKind};
-    use serde_json::{Value, json};
+    use serde_json::json;
 
     use super::*;
-
-    fn read_logged_fields(cause: &BanCause) -> Value {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let subscriber =
-            tracing_subscriber::fmt().json().with_writer(Arc::new(file.reopen().unwrap()));
-        tracing::subscriber::with_default(subscriber.finish(), || log_ban(ValidatorId(7), cause));
-        serde_json::from_reader::<_, Value>(file).unwrap()["fields"].take()
-    }
+    use crate::logging::capture::capture_events;
 
     #[test]
     fn logs_the_values_of_a_cause_as_fields() {
@@ -45,13 +36,16 @@ mod tests {
             "message": "banning a peer", "peer": 7, "cause": "invalid_vote",
             "height": 9, "view": 2, "kind": "Skip",
         });
-        assert_eq!(read_logged_fields(&BanCause::InvalidVote(vote)), expected);
+        assert_eq!(
+            capture_events(|| log_ban(ValidatorId(7), &BanCause::InvalidVote(vote))),
+            [expected]
+        );
 
         let cause = BanCause::InvalidSnapshotChunk { height: Height(120), index: 3 };
         let expected = json!({
             "message": "banning a peer", "peer": 7, "cause": "invalid_snapshot_chunk",
             "height": 120, "index": 3,
         });
-        assert_eq!(read_logged_fields(&cause), expected);
+        assert_eq!(capture_events(|| log_ban(ValidatorId(7), &cause)), [expected]);
     }
 }

@@ -18,7 +18,7 @@ const MARKER_FILE_NAME: &str = "checkpoint-required";
 const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Earlier failures are normal while the URL's node starts at the same time, and log no warning.
+/// Earlier failures are normal while the URL's node executes the same block, and log no warning.
 const WARNING_RETRY_INTERVAL: Duration = Duration::from_secs(8);
 
 pub(super) struct CheckpointUrls {
@@ -26,6 +26,8 @@ pub(super) struct CheckpointUrls {
     marker_path: PathBuf,
     has_marker: bool,
     is_download_required: bool,
+    /// Whether the chain seems to have advanced beyond the expired tip.
+    is_checkpoint_expected: bool,
     next_request_time: Instant,
     retry_interval: Duration,
     /// The thread that requests `urls`.
@@ -41,6 +43,7 @@ impl CheckpointUrls {
             marker_path,
             has_marker,
             is_download_required: has_marker,
+            is_checkpoint_expected: false,
             next_request_time: Instant::now(),
             retry_interval: MIN_RETRY_INTERVAL,
             request: None,
@@ -73,6 +76,16 @@ impl CheckpointUrls {
         Ok(())
     }
 
+    /// Records that a recent block has arrived, or that a peer claims to be ahead. Until then no
+    /// current checkpoint need exist, as before the first block of an old genesis, so the failures so
+    /// far count toward neither the backoff nor a warning.
+    pub fn expect_checkpoint(&mut self) {
+        if self.is_download_required && !std::mem::replace(&mut self.is_checkpoint_expected, true) {
+            self.retry_interval = MIN_RETRY_INTERVAL;
+            self.skip_backoff();
+        }
+    }
+
     /// Lets the next poll repeat a required request at once.
     pub fn skip_backoff(&mut self) {
         self.next_request_time = Instant::now();
@@ -88,7 +101,9 @@ impl CheckpointUrls {
         }
         let result = self.request.take_if(|thread| thread.is_finished())?.join().ok()?;
         self.is_download_required = result.is_err();
+        self.is_checkpoint_expected &= result.is_err();
         if let Err(error) = &result
+            && self.is_checkpoint_expected
             && self.retry_interval >= WARNING_RETRY_INTERVAL
         {
             tracing::warn!(%error, "cannot use --checkpoint-url");

@@ -1,26 +1,15 @@
-//! Snapshot synchronization, block repair, scrubbing, and the service of blocks and snapshots to
-//! peers; `docs/sync.md` describes the protocol.
+//! Connects [`dervanta_sync`] to the peers, the disk and the operator's checkpoint sources.
 //!
-//! [`fetcher`] and [`request_queue`] are state machines without I/O. [`worker`] runs both on one
-//! thread, so that no disk access or signature check of this module delays a vote.
+//! It runs on threads of its own, so that no disk access or signature check here delays a vote.
 
 mod block_cache;
-mod checkpoint;
+mod checkpoint_sources;
 mod checkpoint_urls;
-mod download;
-mod environment;
-mod fetcher;
-mod message;
-mod pinned_block;
-mod repair;
-mod request_queue;
-mod required_checkpoints;
+mod confirmation;
 mod scrub;
 mod server;
-mod survey;
 #[cfg(test)]
 mod tests;
-mod trust;
 mod worker;
 
 use std::sync::Arc;
@@ -30,27 +19,21 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use dervanta_chain::Chain;
 use dervanta_chain::genesis::Genesis;
+use dervanta_context::find_local_id;
 use dervanta_crypto::Hash;
 use dervanta_membership::Identity;
+use dervanta_sync::{CheckpointError, Fetcher, FetcherConfig, PinnedBlock, RequestQueue};
 use parking_lot::Mutex;
 
-use self::checkpoint::CheckpointSources;
-pub use self::checkpoint::{
-    CheckpointError, CheckpointOption, confirm_checkpoint, read_checkpoint_file,
-};
+use self::checkpoint_sources::CheckpointSources;
 use self::checkpoint_urls::CheckpointUrls;
-use self::fetcher::{Fetcher, FetcherConfig};
-pub use self::message::{ChunkId, Offers, Request, SyncMessage};
-pub use self::pinned_block::PinnedBlock;
-pub(crate) use self::required_checkpoints::RequiredCheckpoints;
+pub use self::confirmation::confirm_checkpoint;
 use self::server::Server;
-use self::trust::TrustRoot;
 use self::worker::Worker;
 use crate::NodeOptions;
 use crate::executor::Executor;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
-use crate::registry::find_local_id;
 
 /// Starts the synchronization and scrub threads, which report a failure to the executor's mailbox.
 ///
@@ -70,21 +53,19 @@ pub(crate) fn start_sync(
     let config = FetcherConfig {
         height: chain.get_height(),
         is_archive: options.archive,
-        checkpoint: options.get_pinned_block(),
-        is_checkpoint_confirmed: (options.get_pinned_block())
-            .map_or(Ok(false), |checkpoint| check_local_chain(&chain, &checkpoint))?,
+        pinned_block: options.get_pinned_block(),
+        is_pinned_block_confirmed: (options.get_pinned_block())
+            .map_or(Ok(false), |block| check_local_chain(&chain, &block))?,
         seed: Hash(rand::random()),
     };
-    let sources = CheckpointSources {
-        checkpoint: options.load_checkpoint()?,
-        urls: CheckpointUrls::new(options.checkpoint_urls.clone(), &options.data_directory),
-        key_directory: options.key_directory.clone(),
-    };
-    let required_checkpoints = executor.lock().required_checkpoints.clone();
-    let mut trust_root =
-        TrustRoot::new(chain.clone(), genesis.header.clone(), sources, required_checkpoints);
-    trust_root.check_start(find_local_id(&chain.read_state().membership, &identity))?;
-    trust_root.poll_checkpoints()?;
+    let mut checkpoints = CheckpointSources::new(
+        chain.clone(),
+        options.load_checkpoint()?,
+        executor.lock().required_checkpoints.clone(),
+        CheckpointUrls::new(options.checkpoint_urls.clone(), &options.data_directory),
+        options.key_directory.clone(),
+    );
+    checkpoints.check_start(find_local_id(&chain.read_state().membership, &identity))?;
     let inbox = Arc::new(Mailbox::new());
     let worker = Worker {
         chain_id: genesis.chain_id,
@@ -94,9 +75,10 @@ pub(crate) fn start_sync(
         peers,
         chain: chain.clone(),
         executor,
-        fetcher: Fetcher::new(config, trust_root),
+        fetcher: Fetcher::new(config),
+        checkpoints,
         download: None,
-        requests: request_queue::RequestQueue::new(),
+        requests: RequestQueue::default(),
         server: Server::new(chain.clone(), key_setup.store.clone()),
         key_setup,
     };
@@ -114,11 +96,11 @@ pub(crate) fn start_sync(
     Ok(inbox)
 }
 
-/// Returns whether the stored chain confirms `checkpoint`, and fails if it contradicts it.
-fn check_local_chain(chain: &Chain, checkpoint: &PinnedBlock) -> Result<bool, CheckpointError> {
+/// Returns whether the stored chain confirms `pinned_block`, and fails if it contradicts it.
+fn check_local_chain(chain: &Chain, pinned_block: &PinnedBlock) -> Result<bool, CheckpointError> {
     let tip = chain.read_state().tip.clone();
-    let block = chain.load_final_block(checkpoint.height);
+    let block = chain.load_final_block(pinned_block.height);
     let block = block.or_else(|| chain.load_final_block(chain.get_oldest_height()));
-    Ok(checkpoint.check_block(tip.height, tip.block_id)?
-        || block.map_or(Ok(false), |stored| checkpoint.check_header(&stored.block.header))?)
+    Ok(pinned_block.check_block(tip.height, tip.block_id)?
+        || block.map_or(Ok(false), |stored| pinned_block.check_header(&stored.block.header))?)
 }

@@ -6,24 +6,24 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use dervanta_chain::{Chain, ChainError};
 use dervanta_consensus::Message;
+use dervanta_context::find_local_id;
 use dervanta_membership::Identity;
 use dervanta_storage::SnapshotDownload;
+use dervanta_sync::{
+    Effect, Fetcher, LocalState, Offer, RequestQueue, SyncMessage, SyncRequest,
+    verify_tip_certificate,
+};
 use dervanta_types::api::SnapshotProgress;
 use dervanta_types::{ChainId, HistoryRecord, ValidatorId};
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
-use super::environment::Effect;
-use super::fetcher::{Fetcher, LocalState};
-use super::message::{Offer, Request, SyncMessage};
-use super::request_queue::RequestQueue;
+use super::checkpoint_sources::CheckpointSources;
 use super::server::{DiskRequest, Server};
-use super::trust::{TrustRoot, verify_tip_certificate};
 use crate::executor::Executor;
 use crate::key_setup::KeySetup;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
-use crate::registry::find_local_id;
 use crate::wire::PeerMessage;
 
 /// The fetcher's timeouts are seconds long, so it is polled and names no deadlines.
@@ -37,7 +37,8 @@ pub(super) struct Worker {
     pub peers: Peers,
     pub chain: Arc<Chain>,
     pub executor: Arc<Mutex<Executor>>,
-    pub fetcher: Fetcher<TrustRoot>,
+    pub fetcher: Fetcher,
+    pub checkpoints: CheckpointSources,
     pub download: Option<SnapshotDownload>,
     pub requests: RequestQueue<DiskRequest>,
     pub server: Server,
@@ -48,11 +49,14 @@ impl Worker {
     /// Runs until a write fails or the chain contradicts the checkpoint.
     pub fn run_until_failure(mut self) -> Result<()> {
         loop {
-            self.fetcher.get_verifier_mut().poll_checkpoints()?;
+            self.checkpoints.poll_checkpoints()?;
             let history_heights = self.chain.list_repairable_history_heights();
             self.fetcher.request_history_record(self.origin.elapsed(), &history_heights);
-            let local_state = self.read_local_state();
-            for effect in self.fetcher.poll_effects(self.origin.elapsed(), local_state)? {
+            let (local_state, trust_root) =
+                (self.read_local_state(), &mut self.checkpoints.trust_root);
+            for effect in
+                self.fetcher.poll_effects(self.origin.elapsed(), trust_root, local_state)?
+            {
                 self.perform_effect(effect)?;
             }
             self.serve_request();
@@ -102,7 +106,9 @@ impl Worker {
             PeerMessage::Sync(SyncMessage::HistoryRecord(Some(record))) => {
                 self.repair_history(peer, &record)?
             }
-            PeerMessage::Sync(response) => self.fetcher.handle_response(now, peer, response),
+            PeerMessage::Sync(response) => {
+                self.fetcher.handle_response(now, &mut self.checkpoints.trust_root, peer, response)
+            }
             // The only other message that the driver passes on is a status that is ahead.
             _ => self.fetcher.record_claim(),
         }
@@ -115,7 +121,7 @@ impl Worker {
             && let Some(height) = record.get_height().get_previous()
             && self.chain.is_history_damaged(height)
         {
-            self.perform_effect(Effect::SendRequest(peer, Request::HistoryRecord(height)))?;
+            self.perform_effect(Effect::SendRequest(peer, SyncRequest::HistoryRecord(height)))?;
         }
         Ok(())
     }

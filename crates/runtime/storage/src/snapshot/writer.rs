@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use super::StagedSnapshot;
-use super::format::{MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SnapshotManifest, hash_chunk};
+use super::format::{MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SnapshotManifest};
 use crate::error::{Result, StorageError};
 
 /// A sync after this many chunks bounds the dirty pages behind which a block's fsync can wait.
@@ -40,7 +40,7 @@ impl SnapshotWriter {
             return Err(StorageError::new_invalid_input("write", path, cause));
         }
         self.snapshot.write_chunk(self.manifest.chunk_hashes.len(), &self.chunk)?;
-        self.manifest.chunk_hashes.push(hash_chunk(&self.chunk));
+        self.manifest.chunk_hashes.push(SnapshotManifest::hash_chunk(&self.chunk));
         self.manifest.size_bytes = size_bytes;
         self.chunk.clear();
         if self.manifest.chunk_hashes.len().is_multiple_of(SYNC_INTERVAL_CHUNKS) {

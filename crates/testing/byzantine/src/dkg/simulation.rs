@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use dervanta_adversary::Behaviour;
 use dervanta_crypto::threshold::recover_signature;
 use dervanta_crypto::{Sampler, bls};
 use dervanta_membership::ceremony::Ceremony;
@@ -16,7 +17,6 @@ use dervanta_types::{
 };
 
 use super::FaultyMember;
-use dervanta_adversary::Behaviour;
 
 const VALIDATOR_COUNT: u8 = 13;
 pub const FAULTY_IDS: [ValidatorId; 3] = [ValidatorId(3), ValidatorId(7), ValidatorId(11)];
@@ -49,8 +49,8 @@ impl Node {
             match self.participant.run_step() {
                 Progress::Idle => return,
                 Progress::Busy => {}
-                Progress::SeatChecked(seat) => {
-                    self.share_verdicts.insert(seat.group.id, seat.is_share_valid);
+                Progress::ShareChecked(share) => {
+                    self.share_verdicts.insert(share.group.id, share.is_share_valid);
                 }
             }
         }

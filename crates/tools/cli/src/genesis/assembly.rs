@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use dervanta_chain::genesis::{Genesis, GenesisError};
 use dervanta_crypto::threshold::PublicPolynomial;
 use dervanta_ledger::Ledger;
 use dervanta_membership::ceremony::CeremonyOutput;
-use dervanta_node::genesis::{Genesis, GenesisError};
 use dervanta_types::{ChainId, GenesisHeader, GroupId};
 use serde_json::{Value, json};
 

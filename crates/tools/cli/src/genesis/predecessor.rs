@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use dervanta_chain::genesis::Genesis;
+use dervanta_chain::{ChainState, load_final_state};
 use dervanta_crypto::Hash;
 use dervanta_ledger::Ledger;
-use dervanta_node::chain::{ChainState, load_final_state};
-use dervanta_node::genesis::Genesis;
 use dervanta_types::{AccountId, Amount, ChainId, Height, Parameters, ValidatorId, ValidatorStage};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_api::{ApiLimits, serve_api_with_limits};
+use dervanta_chain::genesis::Genesis;
+use dervanta_chain::{ChainOptions, open_chain};
 use dervanta_client::Wallet;
-use dervanta_node::chain::{ChainOptions, open_chain};
-use dervanta_node::genesis::Genesis;
 use dervanta_types::api::EncodedTransaction;
 use dervanta_types::*;
 use serde_json::{Value, json};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use dervanta_chain::genesis::Genesis;
 use dervanta_client::NodeClient;
-use dervanta_node::genesis::Genesis;
 use dervanta_types::api::{DiagnosisResponse, NodeState, Participation, PauseReason};
 use dervanta_types::{GroupId, ValidatorId};
 

@@ -2,12 +2,12 @@
 
 use axum::extract::Request;
 use axum::{Json, Router};
+use dervanta_chain::genesis::Genesis;
 use dervanta_client::{DrawAnchor, DrawProof, create_http_client_builder};
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_crypto::threshold::recover_signature;
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_devnet::DevnetManifest;
-use dervanta_node::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_types::api::*;
 use dervanta_types::clock::get_unix_time_ms;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use dervanta_chain::genesis::Genesis;
+use dervanta_chain::load_final_state;
 use dervanta_client::{Client, ClientConfig};
 use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
-use dervanta_node::chain::load_final_state;
-use dervanta_node::genesis::Genesis;
 use dervanta_types::*;
 
 use crate::support::Workspace;

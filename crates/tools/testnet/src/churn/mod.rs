@@ -9,6 +9,7 @@ use std::path::{self, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use dervanta_chain::genesis::Genesis;
 use dervanta_client::{Client, SendOptions, SendOutcome, Signer};
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_devnet::configuration::Configuration;
@@ -18,7 +19,6 @@ use dervanta_devnet::manifest::create_client_config;
 use dervanta_devnet::ports::Service;
 use dervanta_devnet::{derive_account_seed, run_until_signal};
 use dervanta_membership::Identity;
-use dervanta_node::genesis::Genesis;
 use dervanta_types::{AccountId, ChainId, Created, Height, Operation, Outcome, ValidatorId};
 use futures::future::join_all;
 use parking_lot::Mutex;

@@ -3,40 +3,44 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use dervanta_crypto::Hash;
+use dervanta_sync::{CheckpointError, FinalityVerifier, RequiredCheckpoints};
 use dervanta_types::{Checkpoint, Header, Height, ValidatorId};
 
-use super::simulation::create_block;
-use super::trust::{Fixture, YEAR_MS, is_accepted};
-use crate::sync::trust::{FinalityVerifier, TrustRoot};
-use crate::sync::{CheckpointError, RequiredCheckpoints};
+use super::trust::{Fixture, YEAR_MS, create_block, is_accepted};
+use crate::logging::capture::capture_events;
+use crate::sync::checkpoint_sources::CheckpointSources;
 
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Starts an HTTP server that answers every request with `checkpoint`, and returns its URL.
 fn serve_checkpoint(checkpoint: Checkpoint) -> String {
+    serve_and_count_requests(checkpoint, Arc::default())
+}
+
+fn serve_and_count_requests(checkpoint: Checkpoint, request_count: Arc<AtomicUsize>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
         for mut stream in listener.incoming().map(Result::unwrap) {
             BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
+            request_count.fetch_add(1, Ordering::Relaxed);
             write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{checkpoint}").unwrap();
         }
     });
     url
 }
 
-/// Polls until `trust_root` trusts the tip, or returns its error.
-fn wait_for_verdict(trust_root: &mut TrustRoot) -> Result<(), CheckpointError> {
+/// Polls until `sources` trusts the tip, or returns its error.
+fn wait_for_verdict(sources: &mut CheckpointSources) -> Result<(), CheckpointError> {
     let deadline = Instant::now() + DOWNLOAD_TIMEOUT;
-    while !trust_root.has_bonded_validators() {
+    while !sources.trust_root.has_bonded_validators() {
         assert!(Instant::now() < deadline, "no verdict within {DOWNLOAD_TIMEOUT:?}");
-        trust_root
-            .poll_checkpoints()
-            .map_err(|error| error.downcast::<CheckpointError>().unwrap())?;
+        sources.poll_checkpoints().map_err(|error| error.downcast::<CheckpointError>().unwrap())?;
         thread::sleep(Duration::from_millis(5));
     }
     Ok(())
@@ -48,7 +52,7 @@ fn only_a_validator_of_a_stored_tip_starts_without_a_current_checkpoint() {
     let (validator_id, observer_id) = (ValidatorId(0), ValidatorId(9));
     let can_start = |fixture: &Fixture, checkpoint| {
         [validator_id, observer_id]
-            .map(|id| fixture.create_trust_root(checkpoint).check_start(id).is_ok())
+            .map(|id| fixture.create_sources(checkpoint).check_start(id).is_ok())
     };
     let expired_checkpoint = Checkpoint::from_genesis(&fixture.genesis.header);
     assert_eq!(can_start(&fixture, None), [false, false]);
@@ -63,10 +67,10 @@ fn only_a_validator_of_a_stored_tip_starts_without_a_current_checkpoint() {
 fn forged_recent_block_below_the_checkpoint_anchors_no_snapshot() {
     let mut fixture = Fixture::new(YEAR_MS);
     let checkpoint = fixture.create_current_checkpoint();
-    let mut trust_root = fixture.create_trust_root(Some(checkpoint));
+    let mut sources = fixture.create_sources(Some(checkpoint));
     fixture.apply_block(checkpoint.timestamp_ms);
-    trust_root.poll_checkpoints().unwrap();
-    assert!(!is_accepted(&mut trust_root, fixture.sign_offers(Height(7))));
+    sources.poll_checkpoints().unwrap();
+    assert!(!is_accepted(&mut sources, fixture.sign_offers(Height(7))));
 }
 
 #[test]
@@ -74,16 +78,16 @@ fn checkpoint_url_exposes_a_forged_recent_block_also_after_a_restart() {
     let mut fixture = Fixture::new(YEAR_MS);
     let checkpoint = fixture.create_current_checkpoint();
     let urls = vec![serve_checkpoint(checkpoint)];
-    let mut trust_root = fixture.create_trust_root_with(None, urls.clone(), Arc::default());
-    trust_root.poll_checkpoints().unwrap();
+    let mut sources = fixture.create_sources_with(None, urls.clone(), Arc::default());
+    sources.poll_checkpoints().unwrap();
     fixture.apply_block(checkpoint.timestamp_ms + 1);
     for _ in 0..2 {
-        assert!(!is_accepted(&mut trust_root, fixture.sign_offers(Height(7))));
+        assert!(!is_accepted(&mut sources, fixture.sign_offers(Height(7))));
         assert_eq!(
-            wait_for_verdict(&mut trust_root),
+            wait_for_verdict(&mut sources),
             Err(CheckpointError::HistoryMismatch(Height(1)))
         );
-        trust_root = fixture.create_trust_root_with(None, urls.clone(), Arc::default());
+        sources = fixture.create_sources_with(None, urls.clone(), Arc::default());
     }
 }
 
@@ -91,14 +95,13 @@ fn checkpoint_url_exposes_a_forged_recent_block_also_after_a_restart() {
 fn needs_no_checkpoint_url_once_the_chain_has_reached_its_checkpoint() {
     let mut fixture = Fixture::new(YEAR_MS);
     let expired_url = serve_checkpoint(Checkpoint::from_genesis(&fixture.genesis.header));
-    let mut trust_root =
-        fixture.create_trust_root_with(None, vec![expired_url.clone()], Arc::default());
-    trust_root.poll_checkpoints().unwrap();
+    let mut sources = fixture.create_sources_with(None, vec![expired_url.clone()], Arc::default());
+    sources.poll_checkpoints().unwrap();
     fixture.apply_block(fixture.create_current_checkpoint().timestamp_ms);
-    assert!(!trust_root.has_bonded_validators());
+    assert!(!sources.trust_root.has_bonded_validators());
 
     let current_url = serve_checkpoint(fixture.chain.read_state().create_checkpoint());
-    let restart_node = |url| fixture.create_trust_root_with(None, vec![url], Arc::default());
+    let restart_node = |url| fixture.create_sources_with(None, vec![url], Arc::default());
     assert_eq!(wait_for_verdict(&mut restart_node(current_url)), Ok(()));
     assert!(is_accepted(&mut restart_node(expired_url), fixture.sign_offers(Height(7))));
 }
@@ -110,8 +113,8 @@ fn detects_a_chain_that_contradicts_the_checkpoint() {
     let checkpoint = fixture.chain.read_state().create_checkpoint();
     let false_checkpoint = Checkpoint { history_hash: Some(Hash::ZERO), ..checkpoint };
     for (checkpoint, is_valid) in [(checkpoint, true), (false_checkpoint, false)] {
-        let mut trust_root = fixture.create_trust_root(Some(checkpoint));
-        assert_eq!(trust_root.poll_checkpoints().is_ok(), is_valid);
+        let mut sources = fixture.create_sources(Some(checkpoint));
+        assert_eq!(sources.poll_checkpoints().is_ok(), is_valid);
     }
 
     let required_checkpoints = RequiredCheckpoints::default();
@@ -122,4 +125,27 @@ fn detects_a_chain_that_contradicts_the_checkpoint() {
             Header { timestamp_ms, ..(*create_block(Height(height)).block.header).clone() };
         assert_eq!(required_checkpoints.check_header(&header).is_ok(), is_valid, "height {height}");
     }
+}
+
+/// The genesis of a testnet has expired, and its nodes name each other as checkpoint URLs.
+#[test]
+fn warns_of_an_expired_checkpoint_url_only_once_the_chain_has_advanced() {
+    let mut fixture = Fixture::new(YEAR_MS);
+    let request_count = Arc::new(AtomicUsize::new(0));
+    let genesis_checkpoint = Checkpoint::from_genesis(&fixture.genesis.header);
+    let url = serve_and_count_requests(genesis_checkpoint, request_count.clone());
+    let mut sources = fixture.create_sources_with(None, vec![url], Arc::default());
+    let mut send_six_requests = || {
+        let deadline = Instant::now() + DOWNLOAD_TIMEOUT;
+        request_count.store(0, Ordering::Relaxed);
+        while request_count.load(Ordering::Relaxed) < 6 {
+            assert!(Instant::now() < deadline, "too few requests within {DOWNLOAD_TIMEOUT:?}");
+            sources.urls.skip_backoff();
+            sources.poll_checkpoints().unwrap();
+            thread::sleep(Duration::from_millis(5));
+        }
+    };
+    assert_eq!(capture_events(&mut send_six_requests).first(), None);
+    fixture.apply_block(fixture.create_current_checkpoint().timestamp_ms);
+    assert_eq!(capture_events(send_six_requests)[0]["message"], "cannot use --checkpoint-url");
 }

@@ -1,8 +1,4 @@
-//! Seeded tests of the state machines against simulated peers.
+//! Tests of the root of trust with a stored chain, real keys and real checkpoint sources.
 
-mod blocks;
 mod checkpoints;
-mod serving;
-mod simulation;
-mod snapshots;
 mod trust;

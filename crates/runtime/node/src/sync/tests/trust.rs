@@ -3,32 +3,30 @@
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{Chain, ChainOptions, ChainWriter, open_chain};
 use dervanta_consensus::Signer;
-use dervanta_crypto::Hash;
+use dervanta_context::IdentitySigner;
 use dervanta_crypto::bls::aggregate_signatures;
+use dervanta_crypto::merkle::MerkleTree;
 use dervanta_crypto::threshold::recover_signature;
+use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_ledger::LedgerBuilder;
 use dervanta_membership::Identity;
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::local_ceremony::run_local_ceremony;
-use dervanta_storage::SnapshotManifest;
+use dervanta_sync::*;
+use dervanta_transfer::Finality;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use tempfile::TempDir;
 
-use super::simulation::create_block;
-use crate::keyring::IdentitySigner;
 use crate::keys::{KeyDirectory, KeyHistory};
-use crate::sync::RequiredCheckpoints;
-use crate::sync::checkpoint::{CheckpointSources, confirm_checkpoint};
+use crate::sync::checkpoint_sources::CheckpointSources;
 use crate::sync::checkpoint_urls::CheckpointUrls;
-use crate::sync::environment::Environment;
-use crate::sync::message::{BlockProof, Offer, Offers};
-use crate::sync::survey::Survey;
-use crate::sync::trust::{Finality, FinalityVerifier, TrustRoot};
+use crate::sync::confirm_checkpoint;
 
 pub const YEAR_MS: u64 = 365 * 86_400_000;
 /// The validators of this height's epoch are not in the genesis state.
@@ -68,24 +66,24 @@ impl Fixture {
         Self { identities, genesis, chain, writer, directory }
     }
 
-    pub fn create_trust_root(&self, checkpoint: Option<Checkpoint>) -> TrustRoot {
-        self.create_trust_root_with(checkpoint, Vec::new(), Arc::default())
+    pub fn create_sources(&self, checkpoint: Option<Checkpoint>) -> CheckpointSources {
+        self.create_sources_with(checkpoint, Vec::new(), Arc::default())
     }
 
-    pub fn create_trust_root_with(
+    pub fn create_sources_with(
         &self,
         checkpoint: Option<Checkpoint>,
         urls: Vec<String>,
         required_checkpoints: Arc<RequiredCheckpoints>,
-    ) -> TrustRoot {
+    ) -> CheckpointSources {
         let urls = CheckpointUrls::new(urls, &self.directory.path().join("data"));
         let key_directory = self.directory.path().join("keys");
-        let sources = CheckpointSources { checkpoint, urls, key_directory };
-        TrustRoot::new(
+        CheckpointSources::new(
             self.chain.clone(),
-            self.genesis.header.clone(),
-            sources,
+            checkpoint,
             required_checkpoints,
+            urls,
+            key_directory,
         )
     }
 
@@ -194,23 +192,70 @@ fn open_data_directory(genesis: &Arc<Genesis>, path: &Path) -> (Arc<Chain>, Chai
     open_chain(genesis.clone(), options, Box::new(drop)).unwrap()
 }
 
-/// Returns whether a survey takes the snapshot in `offers` as a candidate.
-pub fn is_accepted(trust_root: &mut TrustRoot, offers: Offers) -> bool {
-    let (mut environment, peer) = (Environment::new(Hash::ZERO), ValidatorId(1));
-    environment.validators = [peer].into();
-    let mut survey = Survey::start(&mut environment, None, Height(0), trust_root.select_root());
-    survey.handle_offers(&mut environment, trust_root, peer, offers);
-    !survey.candidates.is_empty()
+/// Returns whether a fetcher downloads the snapshot in `offers`.
+pub fn is_accepted(sources: &mut CheckpointSources, offers: Offers) -> bool {
+    let (peer, height, now) = (ValidatorId(1), Height(0), Duration::ZERO);
+    let mut fetcher = Fetcher::new(FetcherConfig {
+        height,
+        is_archive: false,
+        pinned_block: None,
+        is_pinned_block_confirmed: false,
+        seed: Hash::ZERO,
+    });
+    let create_state = || LocalState {
+        local_id: ValidatorId(0),
+        height,
+        is_synced: false,
+        damaged_heights: Vec::new(),
+        validators: [peer].into(),
+        seeds: Vec::new(),
+    };
+    fetcher.record_claim();
+    fetcher.poll_effects(now, &mut sources.trust_root, create_state()).unwrap();
+    fetcher.handle_response(now, &mut sources.trust_root, peer, SyncMessage::Offers(offers));
+    let effects = fetcher.poll_effects(now, &mut sources.trust_root, create_state()).unwrap();
+    effects.iter().any(|effect| matches!(effect, Effect::StartDownload(_)))
+}
+
+pub fn create_block(height: Height) -> FinalBlock {
+    let header = Header {
+        version: dervanta_types::PROTOCOL_VERSION,
+        lanes: Vec::new(),
+        height,
+        parent_id: BlockId([0; 32]),
+        timestamp_ms: 0,
+        proposer: ValidatorId(0),
+        beacon: BlsSignature([1; 48]),
+        parent_certificate: None,
+        parent_state_signature: None,
+        parent_state_root: Hash([0; 32]),
+        parent_receipt_root: MerkleTree::default().get_root(),
+        batches: vec![Batch::default().compute_reference()],
+    };
+    let vote = Vote { height, view: View(0), kind: VoteKind::Commit(header.compute_id()) };
+    let certificate =
+        Certificate { vote, signers: Bitmap::default(), signature: BlsSignature([1; 48]) };
+    FinalBlock {
+        block: Block {
+            header: Arc::new(header),
+            batches: vec![Arc::default()],
+            lane_batches: Vec::new(),
+        },
+        certificate,
+    }
 }
 
 #[test]
 fn accepts_only_a_commit_quorum_of_a_known_set() {
     let fixture = Fixture::new(0);
-    let mut trust_root = fixture.create_trust_root(None);
+    let mut sources = fixture.create_sources(None);
     let sign_vote = |vote, signer_count| fixture.sign_vote(vote, signer_count);
     let FinalBlock { block, certificate: Certificate { vote, .. } } = create_block(Height(7));
     let valid_certificate = sign_vote(vote, 3);
-    assert_eq!(trust_root.verify_finality(&block.header, &valid_certificate), Finality::Proven);
+    assert_eq!(
+        sources.trust_root.verify_finality(&block.header, &valid_certificate),
+        Finality::Proven
+    );
     for certificate in [
         sign_vote(vote, 2),
         Certificate { signature: sign_vote(vote, 2).signature, ..valid_certificate },
@@ -218,13 +263,14 @@ fn accepts_only_a_commit_quorum_of_a_known_set() {
         sign_vote(Vote { kind: VoteKind::Prepare(block.header.compute_id()), ..vote }, 3),
         sign_vote(Vote { kind: VoteKind::Commit(BlockId([1; 32])), ..vote }, 3),
     ] {
-        let finality = trust_root.verify_finality(&block.header, &certificate);
+        let finality = sources.trust_root.verify_finality(&block.header, &certificate);
         assert_eq!(finality, Finality::Invalid, "{certificate:?}");
     }
 
     // The set of a distant epoch is unknown, so even a quorum of the local set proves nothing.
     let FinalBlock { block, certificate } = create_block(Height(500));
-    let finality = trust_root.verify_finality(&block.header, &sign_vote(certificate.vote, 4));
+    let finality =
+        sources.trust_root.verify_finality(&block.header, &sign_vote(certificate.vote, 4));
     assert_eq!(finality, Finality::Unverifiable);
 }
 
@@ -232,7 +278,7 @@ fn accepts_only_a_commit_quorum_of_a_known_set() {
 fn accepts_a_distant_anchor_only_with_a_whole_proof() {
     let fixture = Fixture::new(0);
     let offers = fixture.sign_offers(DISTANT_HEIGHT);
-    assert!(is_accepted(&mut fixture.create_trust_root(None), offers.clone()));
+    assert!(is_accepted(&mut fixture.create_sources(None), offers.clone()));
     let modifications: [fn(&mut Offers); 5] = [
         |offers| offers.certification = None,
         |offers| {
@@ -247,7 +293,7 @@ fn accepts_a_distant_anchor_only_with_a_whole_proof() {
     for (index, modify_offers) in modifications.into_iter().enumerate() {
         let mut offers = offers.clone();
         modify_offers(&mut offers);
-        assert!(!is_accepted(&mut fixture.create_trust_root(None), offers), "modification {index}");
+        assert!(!is_accepted(&mut fixture.create_sources(None), offers), "modification {index}");
     }
 }
 
@@ -260,7 +306,7 @@ fn refuses_anchors_of_a_retired_group_and_of_unbonded_validators() {
         for height in [Height(7), DISTANT_HEIGHT] {
             let offers = fixture.sign_offers(height);
             assert!(
-                !is_accepted(&mut fixture.create_trust_root(checkpoint), offers),
+                !is_accepted(&mut fixture.create_sources(checkpoint), offers),
                 "height {height}"
             );
         }
@@ -271,16 +317,16 @@ fn refuses_anchors_of_a_retired_group_and_of_unbonded_validators() {
 fn accepts_an_expired_checkpoint_only_while_its_confirmation_is_recent() {
     let fixture = Fixture::new(YEAR_MS);
     let checkpoint = Checkpoint::from_genesis(&fixture.genesis.header);
-    let mut trust_root = fixture.create_trust_root(Some(checkpoint));
+    let mut sources = fixture.create_sources(Some(checkpoint));
     let (offers, key_directory) =
         (fixture.sign_offers(DISTANT_HEIGHT), fixture.directory.path().join("keys"));
-    assert!(!is_accepted(&mut trust_root, offers.clone()));
+    assert!(!is_accepted(&mut sources, offers.clone()));
     KeyDirectory::create_from_seed(&key_directory, &[9; 32], KeyHistory::Unused).unwrap();
     for (confirmation_age_ms, is_valid) in [(YEAR_MS / 12, false), (0, true)] {
         confirm_checkpoint(&key_directory, checkpoint, get_unix_time_ms() - confirmation_age_ms)
             .unwrap();
-        assert_eq!(trust_root.check_start(ValidatorId(0)).is_ok(), is_valid);
-        assert_eq!(is_accepted(&mut trust_root, offers.clone()), is_valid);
+        assert_eq!(sources.check_start(ValidatorId(0)).is_ok(), is_valid);
+        assert_eq!(is_accepted(&mut sources, offers.clone()), is_valid);
     }
 }
 
@@ -292,7 +338,8 @@ fn refuses_a_certified_block_that_its_stored_child_does_not_name() {
     for height in [1, 2].map(Height) {
         let FinalBlock { block, certificate } = create_block(height);
         let certificate = fixture.sign_vote(certificate.vote, 4);
-        let finality = fixture.create_trust_root(None).verify_finality(&block.header, &certificate);
+        let finality =
+            fixture.create_sources(None).trust_root.verify_finality(&block.header, &certificate);
         assert_eq!(finality, Finality::Invalid, "height {height}");
     }
 }
@@ -312,7 +359,8 @@ fn does_not_blame_a_peer_for_a_true_block_of_version_1_above_the_tip() {
     for (height, expected) in [(1, Finality::Proven), (2, Finality::Unverifiable)] {
         let FinalBlock { block, certificate } =
             peer_chain.load_final_block(Height(height)).unwrap();
-        let finality = fixture.create_trust_root(None).verify_finality(&block.header, &certificate);
+        let finality =
+            fixture.create_sources(None).trust_root.verify_finality(&block.header, &certificate);
         assert_eq!(finality, expected, "height {height}");
     }
 }

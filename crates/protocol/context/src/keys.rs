@@ -1,0 +1,132 @@
+//! The real keys behind the consensus crate's key traits.
+
+use std::sync::{Arc, OnceLock};
+
+use dervanta_consensus::{GroupKeys, Signer, ValidatorKeys};
+use dervanta_crypto::bls::{self, KeySet, VerifyingKey, VoteScheme};
+use dervanta_crypto::threshold::{PublicPolynomial, recover_signature};
+use dervanta_crypto::{BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, ed25519};
+use dervanta_membership::{Group, Identity};
+use rayon::prelude::*;
+
+use crate::member_keys::MemberKeys;
+
+pub(crate) const KEYS_ARE_VALID: &str = "keys are validated before they enter the state";
+
+/// Signs with a node's identity.
+pub struct IdentitySigner(pub Arc<Identity>);
+
+impl Signer for IdentitySigner {
+    fn sign_vote(&self, parent_version: u32, message: &Hash) -> BlsSignature {
+        self.0.vote_key.sign_vote(VoteScheme::from_parent_version(parent_version), &message.0)
+    }
+
+    fn sign_identity(&self, namespace: &[u8], payload: &[u8]) -> Ed25519Signature {
+        self.0.signing_key.sign(namespace, payload)
+    }
+}
+
+/// The decoded keys of a validator set.
+pub(crate) struct BlsValidatorKeys {
+    identity_keys: Vec<Ed25519PublicKey>,
+    vote_keys: Arc<KeySet>,
+    vote_scheme: VoteScheme,
+}
+
+impl BlsValidatorKeys {
+    /// Both lists are in position order.
+    pub fn new(
+        identity_keys: Vec<Ed25519PublicKey>,
+        vote_keys: Arc<KeySet>,
+        vote_scheme: VoteScheme,
+    ) -> Self {
+        Self { identity_keys, vote_keys, vote_scheme }
+    }
+}
+
+impl ValidatorKeys for BlsValidatorKeys {
+    fn verify_identity(
+        &self,
+        position: usize,
+        namespace: &[u8],
+        payload: &[u8],
+        signature: &Ed25519Signature,
+    ) -> bool {
+        ed25519::verify_signature(&self.identity_keys[position], namespace, payload, signature)
+    }
+
+    fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
+        bls::aggregate_signatures(signatures)
+    }
+
+    fn verify_votes(&self, positions: &[usize], message: &Hash, signature: &BlsSignature) -> bool {
+        self.vote_keys.verify_aggregate(self.vote_scheme, positions, &message.0, signature)
+    }
+}
+
+/// The keys of a group. What only the search for invalid shares needs is derived only by a collector.
+pub(crate) struct BlsGroupKeys {
+    group_key: VerifyingKey,
+    threshold: usize,
+    member_keys: Option<Arc<MemberKeys>>,
+    polynomial: OnceLock<PublicPolynomial>,
+    share_keys: Vec<OnceLock<Box<VerifyingKey>>>,
+}
+
+impl BlsGroupKeys {
+    pub fn new(group: &Group, member_keys: Option<Arc<MemberKeys>>) -> Self {
+        let share_key_count = if member_keys.is_some() { group.members.len() } else { 0 };
+        Self {
+            group_key: VerifyingKey::decode_trusted(&group.public_key).expect(KEYS_ARE_VALID),
+            threshold: group.get_threshold(),
+            member_keys,
+            polynomial: OnceLock::new(),
+            share_keys: vec![OnceLock::new(); share_key_count],
+        }
+    }
+
+    fn load_polynomial(&self) -> Option<&PublicPolynomial> {
+        let coefficients = self.member_keys.as_ref()?.get_polynomial()?;
+        let decode = || PublicPolynomial::decode_trusted(coefficients).expect(KEYS_ARE_VALID);
+        Some(self.polynomial.get_or_init(decode))
+    }
+
+    fn load_share_key(&self, polynomial: &PublicPolynomial, member_index: u16) -> &VerifyingKey {
+        self.share_keys[usize::from(member_index)]
+            .get_or_init(|| Box::new(polynomial.get_share_key(member_index)))
+    }
+}
+
+impl GroupKeys for BlsGroupKeys {
+    fn sign_share(&self, message: &Hash) -> Option<BlsSignature> {
+        self.member_keys.as_ref()?.sign_share(message)
+    }
+
+    fn recover_signature(&self, shares: &[(u16, BlsSignature)]) -> Option<BlsSignature> {
+        recover_signature(shares, self.threshold).ok()
+    }
+
+    fn verify_signature(&self, message: &Hash, signature: &BlsSignature) -> bool {
+        self.group_key.verify(&message.0, signature)
+    }
+
+    fn find_invalid_shares(
+        &self,
+        message: &Hash,
+        shares: &[(u16, BlsSignature)],
+    ) -> Option<Vec<u16>> {
+        let polynomial = self.load_polynomial()?;
+        let is_invalid = |&&(member_index, share): &&(u16, BlsSignature)| {
+            !self.load_share_key(polynomial, member_index).verify(&message.0, &share)
+        };
+        Some(shares.par_iter().filter(is_invalid).map(|&(member_index, _)| member_index).collect())
+    }
+
+    /// In a group of 400, deriving a share's key takes five times as long as checking the share.
+    fn prepare_share_checks(&self) {
+        let Some(polynomial) = self.load_polynomial() else { return };
+        for member_index in 0..self.share_keys.len() as u16 {
+            self.load_share_key(polynomial, member_index);
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! Derives the inputs of the replica and of the data path from the state and a node's identity,
+//! with real keys. Nothing here does I/O.
+
+mod height_context;
+mod keys;
+mod member_keys;
+mod overlay;
+mod tip;
+mod validator_sets;
+
+pub use height_context::ContextBuilder;
+pub use keys::IdentitySigner;
+pub use member_keys::{MemberKeyCache, MemberKeys};
+pub use overlay::{build_overlay, find_local_id};
+pub use tip::TipBuilder;
+pub use validator_sets::ValidatorSetCache;

@@ -1,0 +1,70 @@
+//! Derives the data path's view of the chain from the state.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature, Hash, ed25519};
+use dervanta_lanes::{ChainTip, LaneKeys, Topology};
+use dervanta_membership::Identity;
+use dervanta_state::State;
+use dervanta_types::ValidatorId;
+
+use crate::overlay::find_local_id;
+
+struct IdentityKeys {
+    identity: Arc<Identity>,
+    producer_keys: BTreeMap<ValidatorId, Ed25519PublicKey>,
+}
+
+impl LaneKeys for IdentityKeys {
+    fn sign_payload(&self, namespace: &[u8], payload: &Hash) -> Ed25519Signature {
+        self.identity.signing_key.sign(namespace, &payload.0)
+    }
+
+    fn verify_payload(
+        &self,
+        producer: ValidatorId,
+        namespace: &[u8],
+        payload: &Hash,
+        signature: &Ed25519Signature,
+    ) -> bool {
+        let public_key = self.producer_keys.get(&producer);
+        public_key
+            .is_some_and(|key| ed25519::verify_signature(key, namespace, &payload.0, signature))
+    }
+}
+
+/// Builds tips, which share their topology while the validators and their regions are unchanged.
+pub struct TipBuilder {
+    identity: Arc<Identity>,
+    topology: Arc<Topology>,
+}
+
+impl TipBuilder {
+    /// Returns a builder for the node of `identity`.
+    pub fn new(identity: Arc<Identity>) -> Self {
+        Self { identity, topology: Arc::new(Topology::new(Vec::new())) }
+    }
+
+    /// Returns the tip of `state`.
+    pub fn build_tip(&mut self, state: &State) -> ChainTip {
+        let State { tip, membership, .. } = state;
+        let members: Vec<_> = membership.iter_set_regions().collect();
+        if members != self.topology.get_members() {
+            self.topology = Arc::new(Topology::new(members));
+        }
+        let schedule = membership.get_lane_schedule().clone();
+        let producer_keys = (schedule.get_terms().iter().map(|term| term.producer))
+            .filter_map(|id| Some((id, membership.get_validator(id)?.identity_key)))
+            .collect();
+        ChainTip {
+            height: tip.height,
+            timestamp_ms: tip.timestamp_ms,
+            parameters: state.get_parameters().clone(),
+            local_id: find_local_id(membership, &self.identity),
+            schedule,
+            topology: self.topology.clone(),
+            keys: Arc::new(IdentityKeys { identity: self.identity.clone(), producer_keys }),
+        }
+    }
+}

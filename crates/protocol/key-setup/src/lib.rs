@@ -1,0 +1,7 @@
+//! Connects the DKG participant to the data path, the peers and the keys that consensus signs with,
+//! without I/O; `docs/key-setup.md` describes it.
+
+mod driver;
+mod fetcher;
+
+pub use driver::{KeySetupDriver, POLL_INTERVAL};

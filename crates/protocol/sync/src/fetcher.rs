@@ -1,0 +1,311 @@
+//! The sans-IO state machine that decides when to fetch a snapshot or a block, and from whom.
+//!
+//! A peer's claim to be ahead starts only a survey, and only while the local tip is stale. A
+//! download needs a final anchor above the tip, so no peer can move a node backwards. Consensus
+//! keeps fetching blocks throughout, so no peer can stall a node here either.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dervanta_crypto::Hash;
+use dervanta_overlay::BanCause;
+use dervanta_transfer::BlockResponse;
+use dervanta_types::{Header, Height, ValidatorId};
+
+use crate::download::Download;
+use crate::environment::{Effect, Environment};
+use crate::message::{SyncMessage, SyncRequest};
+use crate::repair::Repair;
+use crate::survey::Survey;
+use crate::trust::FinalityVerifier;
+use crate::{CheckpointError, PinnedBlock};
+
+/// Without a block for this long, the node assumes that no peer will deliver the next one.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const SURVEY_INTERVAL: Duration = Duration::from_secs(4);
+/// During a confirmed download, a survey only finds further sources.
+const CONFIRMED_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
+/// Covers a dial, a handshake and one round trip. It doubles while most answers come too late.
+const MIN_SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_SURVEY_TIMEOUT: Duration = Duration::from_secs(48);
+const HISTORY_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// Few validators are archives, so each attempt asks several.
+const HISTORY_SAMPLE_SIZE: usize = 4;
+
+/// The settings of a [`Fetcher`].
+pub struct FetcherConfig {
+    /// Height of the tip at the start.
+    pub height: Height,
+    /// An archive downloads no snapshot.
+    pub is_archive: bool,
+    /// A block that the chain must contain.
+    pub pinned_block: Option<PinnedBlock>,
+    /// Whether the stored chain is known to contain `pinned_block`.
+    pub is_pinned_block_confirmed: bool,
+    /// Seeds the choice of peers.
+    pub seed: Hash,
+}
+
+/// The state of the node at the time of a poll.
+pub struct LocalState {
+    /// ID of the node.
+    pub local_id: ValidatorId,
+    /// Height of the tip.
+    pub height: Height,
+    /// Whether the tip is recent.
+    pub is_synced: bool,
+    /// Ascending.
+    pub damaged_heights: Vec<Height>,
+    /// The validators of the next height.
+    pub validators: Arc<[ValidatorId]>,
+    /// The operator's seed nodes.
+    pub seeds: Vec<ValidatorId>,
+}
+
+/// The host calls [`Fetcher::poll_effects`] after each input, and several times a second.
+pub struct Fetcher {
+    env: Environment,
+    is_archive: bool,
+    pinned_block: Option<PinnedBlock>,
+    unconfirmed_block: Option<PinnedBlock>,
+    height: Height,
+    progress_time: Duration,
+    has_claim: bool,
+    /// Whether a valid download has completed since the node was last synced.
+    has_downloaded: bool,
+    /// Whether a download has started since the last one completed, so that the next is a retry.
+    has_unfinished_download: bool,
+    next_history_request_time: Duration,
+    next_survey_time: Duration,
+    survey_timeout: Duration,
+    /// The peers that did not answer the last survey, if they were the majority.
+    late_peers: BTreeSet<ValidatorId>,
+    survey: Option<Survey>,
+    download: Option<Download>,
+    repair: Repair,
+}
+
+impl Fetcher {
+    /// Times are measured from the creation of the fetcher.
+    pub fn new(config: FetcherConfig) -> Self {
+        let mut env = Environment::new(config.seed);
+        Self {
+            repair: Repair::new(&mut env),
+            env,
+            is_archive: config.is_archive,
+            pinned_block: config.pinned_block,
+            unconfirmed_block: config.pinned_block.filter(|_| !config.is_pinned_block_confirmed),
+            height: config.height,
+            progress_time: Duration::ZERO,
+            has_claim: false,
+            has_downloaded: false,
+            has_unfinished_download: false,
+            next_history_request_time: Duration::ZERO,
+            next_survey_time: Duration::ZERO,
+            survey_timeout: MIN_SURVEY_TIMEOUT,
+            late_peers: BTreeSet::new(),
+            survey: None,
+            download: None,
+        }
+    }
+
+    /// Records that some peer claims to be ahead.
+    pub fn record_claim(&mut self) {
+        self.has_claim = true;
+    }
+
+    /// Handles a response, and ignores an unsolicited one.
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        verifier: &mut impl FinalityVerifier,
+        peer: ValidatorId,
+        message: SyncMessage,
+    ) {
+        let Self { env, survey, download, .. } = self;
+        env.now = now;
+        match (message, download) {
+            (SyncMessage::Offers(offers), _) => {
+                if self.late_peers.contains(&peer) {
+                    self.late_peers.clear();
+                    self.survey_timeout = (2 * self.survey_timeout).min(MAX_SURVEY_TIMEOUT);
+                }
+                if let Some(survey) = survey {
+                    survey.handle_offers(env, verifier, peer, offers);
+                }
+            }
+            (SyncMessage::Chunk(id, chunk), Some(download)) => {
+                download.handle_chunk(env, peer, id, chunk);
+            }
+            _ => {}
+        }
+    }
+
+    /// Handles a piece of a block, and ignores an unsolicited one.
+    pub fn handle_block_response(
+        &mut self,
+        now: Duration,
+        peer: ValidatorId,
+        response: BlockResponse,
+    ) {
+        self.env.now = now;
+        self.repair.handle_response(&mut self.env, peer, response);
+    }
+
+    /// Asks the seeds and a few validators for the history record of one of `heights`, if that is due.
+    pub fn request_history_record(&mut self, now: Duration, heights: &[Height]) {
+        if heights.is_empty() || now < self.next_history_request_time {
+            return;
+        }
+        self.next_history_request_time = now + HISTORY_REQUEST_INTERVAL;
+        let env = &mut self.env;
+        // A record that no peer holds must not delay the others for ever.
+        let height = heights[env.sample_seed() as usize % heights.len()];
+        for peer in env.sample_peers_with_seeds(HISTORY_SAMPLE_SIZE) {
+            env.send_request(peer, SyncRequest::HistoryRecord(height));
+        }
+    }
+
+    /// Bans the `supporters` of the snapshot of `height`, which did not match its anchor.
+    pub fn reject_snapshot(&mut self, height: Height, supporters: &[ValidatorId]) {
+        for &peer in supporters {
+            self.env.ban_peer(peer, BanCause::InvalidSnapshot(height));
+        }
+        (self.has_claim, self.has_downloaded) = (true, false);
+    }
+
+    /// Applies every rule that is due, and returns all effects since the last poll. An error stops
+    /// the node.
+    pub fn poll_effects(
+        &mut self,
+        now: Duration,
+        verifier: &mut impl FinalityVerifier,
+        local: LocalState,
+    ) -> Result<Vec<Effect>, CheckpointError> {
+        (self.env.now, self.env.local_id) = (now, local.local_id);
+        (self.env.validators, self.env.seeds) = (local.validators, local.seeds);
+        if local.height != self.height {
+            // The executor checks each block that it applies against the pinned block.
+            let new_heights = self.height.get_next()..=local.height;
+            self.unconfirmed_block
+                .take_if(|pinned_block| new_heights.contains(&pinned_block.height));
+            (self.height, self.progress_time) = (local.height, now);
+        }
+        if let Some(survey) =
+            self.survey.take_if(|survey| survey.is_complete(now, self.survey_timeout))
+        {
+            self.conclude_survey(survey)?;
+        }
+        let was_downloading = self.download.is_some();
+        self.advance_download();
+        if was_downloading && self.download.is_none() {
+            self.next_survey_time = self.next_survey_time.min(now + SURVEY_INTERVAL);
+        }
+        if local.is_synced || self.is_archive {
+            (self.has_claim, self.has_downloaded) = (false, false);
+        } else if self.survey.is_none()
+            && now >= self.next_survey_time
+            && (std::mem::take(&mut self.has_claim) || self.download.is_some())
+        {
+            self.next_survey_time = now + SURVEY_INTERVAL;
+            let trusted_height = verifier.select_root();
+            self.survey =
+                Some(Survey::start(&mut self.env, self.pinned_block, self.height, trusted_height));
+        }
+        let mut heights = local.damaged_heights;
+        heights.extend(self.unconfirmed_block.map(|pinned_block| pinned_block.height));
+        heights.sort_unstable();
+        for block in self.repair.poll_blocks(&mut self.env, verifier, heights) {
+            self.check_final_header(&block.block.header)?;
+            self.env.effects.push(Effect::RepairBlock(block));
+        }
+        Ok(std::mem::take(&mut self.env.effects))
+    }
+
+    fn check_final_header(&mut self, header: &Header) -> Result<(), CheckpointError> {
+        if let Some(pinned_block) = self.unconfirmed_block
+            && pinned_block.check_header(header)?
+        {
+            self.unconfirmed_block = None;
+        }
+        Ok(())
+    }
+
+    /// Starts a download, gives the current one more sources, or replaces it.
+    fn conclude_survey(&mut self, mut survey: Survey) -> Result<(), CheckpointError> {
+        let now = self.env.now;
+        self.late_peers.clear();
+        if !survey.is_half_answered() {
+            self.late_peers.clone_from(&survey.pending_peers);
+        }
+        // Manifests can be large, so a slow survey leaves the link time for the rest.
+        let excess_time = (now - survey.start_time).saturating_sub(MIN_SURVEY_TIMEOUT);
+        self.next_survey_time = self.next_survey_time.max(now + 2 * excess_time);
+        if survey.has_more_keys {
+            (self.has_claim, self.next_survey_time) = (true, self.env.now);
+        }
+        if let Some(block_id) = survey.pinned_block_id
+            && let Some(pinned_block) = self.unconfirmed_block.take()
+        {
+            pinned_block.check_block(pinned_block.height, block_id)?;
+        }
+        for candidate in &survey.candidates {
+            self.check_final_header(&candidate.offer.anchor)?;
+        }
+        // A jump over an unconfirmed pinned block would leave it unchecked.
+        let max_height =
+            self.unconfirmed_block.map_or(Height(u64::MAX), |pinned_block| pinned_block.height);
+        survey.candidates.retain(|candidate| {
+            self.height < candidate.offer.height && candidate.offer.height < max_height
+        });
+        if let Some(download) = &mut self.download {
+            download.apply_survey(&self.env, &survey);
+            if download.is_confirmed(now) {
+                self.next_survey_time = now + CONFIRMED_SURVEY_INTERVAL;
+            }
+        }
+        let Some(best) = survey.choose_candidate(self.has_unfinished_download) else {
+            return Ok(());
+        };
+        let is_due = match &self.download {
+            // This ends a download that a minority serves just fast enough to avoid timeouts.
+            Some(download) => survey.is_corroborated(best) && !download.is_credible(now),
+            None => {
+                // A second download would leave the node as far behind as the first has.
+                let is_far_behind =
+                    !self.has_downloaded && best.is_cheaper_than_blocks(self.height);
+                // While blocks arrive, a minority's offer is not worth the risk of a download.
+                (is_far_behind && survey.is_corroborated(best))
+                    || survey.oldest_height > self.height.get_next()
+                    || self.env.now >= self.progress_time + STALL_TIMEOUT
+            }
+        };
+        if is_due {
+            self.has_unfinished_download = true;
+            let download = self.download.insert(Download::start(&mut self.env, best.clone()));
+            download.apply_survey(&self.env, &survey);
+        }
+        Ok(())
+    }
+
+    fn advance_download(&mut self) {
+        let Some(mut download) = self.download.take() else { return };
+        let env = &mut self.env;
+        if download.offer.height <= self.height {
+            return env.effects.push(Effect::DiscardDownload);
+        }
+        if download.is_complete() {
+            (self.has_downloaded, self.has_unfinished_download) = (true, false);
+            let supporters = download.supporters.into_iter().collect();
+            return env.effects.push(Effect::InstallSnapshot { offer: download.offer, supporters });
+        }
+        download.request_chunks(env);
+        if download.has_sources() {
+            self.download = Some(download);
+        } else {
+            env.effects.push(Effect::DiscardDownload);
+            self.has_claim = true;
+        }
+    }
+}

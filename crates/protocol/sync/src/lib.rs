@@ -1,0 +1,33 @@
+//! Snapshot synchronization and the repair of stored data, without I/O; `docs/sync.md` describes the
+//! protocol.
+//!
+//! The [`Fetcher`] decides what to request, and a [`TrustRoot`] verifies the responses. On the other
+//! side, a [`RequestQueue`] paces the responses, and an [`OfferCache`] lists the snapshots. They read
+//! the host's chain through [`LocalChain`].
+
+mod download;
+mod environment;
+mod error;
+mod fetcher;
+mod local_chain;
+mod message;
+mod offers;
+mod pinned_block;
+mod repair;
+mod request_queue;
+mod required_checkpoints;
+mod survey;
+#[cfg(test)]
+mod tests;
+mod trust;
+
+pub use environment::Effect;
+pub use error::CheckpointError;
+pub use fetcher::{Fetcher, FetcherConfig, LocalState};
+pub use local_chain::LocalChain;
+pub use message::{BlockProof, ChunkId, Offer, Offers, SyncMessage, SyncRequest};
+pub use offers::OfferCache;
+pub use pinned_block::PinnedBlock;
+pub use request_queue::RequestQueue;
+pub use required_checkpoints::RequiredCheckpoints;
+pub use trust::{FinalityVerifier, TrustRoot, verify_tip_certificate};

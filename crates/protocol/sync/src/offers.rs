@@ -1,0 +1,61 @@
+//! Builds the response to a request for offers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use dervanta_types::{Height, prove_history_entry};
+
+use crate::local_chain::LocalChain;
+use crate::message::{BlockProof, MAX_OFFER_COUNT, Offer, Offers};
+
+/// An offer costs the read of a whole block, which the size of the response does not pay for.
+#[derive(Default)]
+pub struct OfferCache(BTreeMap<Height, Offer>);
+
+impl OfferCache {
+    /// Answers [`SyncRequest::Offers`](crate::SyncRequest::Offers).
+    pub fn list_offers(
+        &mut self,
+        chain: &impl LocalChain,
+        tip_height: Height,
+        trusted_height: Height,
+        pinned_height: Option<Height>,
+    ) -> Offers {
+        let heights = chain.list_snapshot_heights().into_iter().rev().take(MAX_OFFER_COUNT);
+        let load_offer =
+            |height| self.0.get(&height).cloned().or_else(|| read_offer(chain, height));
+        let mut snapshots: Vec<_> = heights.filter_map(load_offer).collect();
+        self.0 = snapshots.iter().map(|offer| (offer.height, offer.clone())).collect();
+
+        let certification = chain.certify_state(trusted_height).map(Box::new);
+        let prove_block = |height| {
+            let root_height = match &certification {
+                Some(certification) if height > trusted_height => certification.state.get_height(),
+                _ => trusted_height,
+            };
+            let load_record = |height| chain.load_history_record(height);
+            let root = load_record(root_height)?.compute_root();
+            let entry = prove_history_entry(height, root_height, load_record)?;
+            Some(Box::new(BlockProof { root, entry }))
+        };
+        for offer in &mut snapshots {
+            offer.anchor_proof = prove_block(offer.anchor.height);
+            offer.skipped_bytes = chain.estimate_block_bytes(tip_height, offer.height);
+        }
+        let pinned_proof = pinned_height.and_then(prove_block);
+        Offers { oldest_height: chain.get_oldest_height(), snapshots, certification, pinned_proof }
+    }
+}
+
+fn read_offer(chain: &impl LocalChain, height: Height) -> Option<Offer> {
+    let manifest = Arc::new(chain.read_snapshot_manifest(height)?);
+    let anchor = chain.load_final_block(height.get_next())?;
+    Some(Offer {
+        height,
+        manifest,
+        anchor: anchor.block.header,
+        certificate: anchor.certificate,
+        anchor_proof: None,
+        skipped_bytes: None,
+    })
+}

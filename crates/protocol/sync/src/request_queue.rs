@@ -1,0 +1,109 @@
+//! Paces the responses to peers' requests, for each peer and in total.
+//!
+//! The peer that has cost the least recently is served first, so any number of peers that flood
+//! delay a newcomer by one response. Guests have a share of their own.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use dervanta_overlay::{FIRST_GUEST_ID, is_guest};
+use dervanta_types::ValidatorId;
+
+/// 42% of a 100 Mbit/s uplink.
+pub(crate) const TOTAL_BYTES_PER_SECOND: u64 = 5 << 20;
+pub(crate) const PEER_BYTES_PER_SECOND: u64 = 3 << 20;
+/// Charged for a smaller response, so that the byte rates also bound the request rate.
+const MIN_COST_BYTES: u64 = 16 << 10;
+/// A further request replaces the peer's oldest.
+const MAX_PEER_REQUEST_COUNT: usize = 8;
+/// The requester has asked another peer by then.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(20);
+/// While both wait, registered peers get this many bytes for each byte of the guests.
+const REGISTERED_WEIGHT: u64 = 3;
+/// All recent costs are halved when their sum reaches this much for each waiting peer.
+const HALVING_BYTES_PER_PEER: u64 = 32 << 20;
+
+/// The unanswered requests of all peers.
+pub struct RequestQueue<Request> {
+    /// Each request with its expiry. No queue is empty.
+    requests: BTreeMap<ValidatorId, VecDeque<(Request, Duration)>>,
+    recent_costs: BTreeMap<ValidatorId, u64>,
+    /// Bytes that registered peers may get before it is the guests' turn.
+    registered_credit_bytes: u64,
+    ready_time: Duration,
+    peer_ready_times: BTreeMap<ValidatorId, Duration>,
+}
+
+impl<Request> Default for RequestQueue<Request> {
+    fn default() -> Self {
+        let (requests, recent_costs, ready_time, peer_ready_times) = Default::default();
+        Self { requests, recent_costs, registered_credit_bytes: 0, ready_time, peer_ready_times }
+    }
+}
+
+impl<Request> RequestQueue<Request> {
+    /// Queues a `request` of `peer`.
+    pub fn push_request(&mut self, now: Duration, peer: ValidatorId, request: Request) {
+        if is_guest(peer) && !self.recent_costs.contains_key(&peer) {
+            // A new key costs nothing, so a new guest starts behind those that wait.
+            let guests = self.requests.range(FIRST_GUEST_ID..);
+            let cost_bytes = guests.map(|(&guest, _)| self.get_recent_cost(guest)).max();
+            self.recent_costs.insert(peer, cost_bytes.unwrap_or(0));
+        }
+        let requests = self.requests.entry(peer).or_default();
+        if requests.len() == MAX_PEER_REQUEST_COUNT {
+            requests.pop_front();
+        }
+        requests.push_back((request, now + REQUEST_LIFETIME));
+    }
+
+    /// Returns a request that may be answered now. The caller then calls [`Self::charge_response`].
+    pub fn pop_request(&mut self, now: Duration) -> Option<(ValidatorId, Request)> {
+        if now < self.ready_time {
+            return None;
+        }
+        self.requests.retain(|_, requests| {
+            requests.retain(|&(_, expiry)| now < expiry);
+            !requests.is_empty()
+        });
+        self.peer_ready_times.retain(|_, time| now < *time);
+        let is_guest_turn = self.registered_credit_bytes == 0;
+        let peer = (self.requests.keys().copied())
+            .filter(|peer| !self.peer_ready_times.contains_key(peer))
+            .min_by_key(|&peer| (is_guest(peer) != is_guest_turn, self.get_recent_cost(peer)))?;
+        let requests = self.requests.get_mut(&peer)?;
+        let (request, _) = requests.pop_front()?;
+        if requests.is_empty() {
+            self.requests.remove(&peer);
+        }
+        Some((peer, request))
+    }
+
+    /// Charges `peer` for the bytes of a response, and for the work that it took.
+    pub fn charge_response(&mut self, now: Duration, peer: ValidatorId, cost_bytes: usize) {
+        let cost_bytes = MIN_COST_BYTES.max(cost_bytes as u64);
+        let get_end_time = |rate| now + Duration::from_secs_f64(cost_bytes as f64 / rate as f64);
+        self.ready_time = get_end_time(TOTAL_BYTES_PER_SECOND);
+        self.peer_ready_times.insert(peer, get_end_time(PEER_BYTES_PER_SECOND));
+        self.registered_credit_bytes = match is_guest(peer) {
+            true => REGISTERED_WEIGHT * cost_bytes,
+            false => self.registered_credit_bytes.saturating_sub(cost_bytes),
+        };
+        *self.recent_costs.entry(peer).or_default() += cost_bytes;
+        let halving_bytes = HALVING_BYTES_PER_PEER * (self.requests.len() as u64 + 1);
+        if self.recent_costs.values().sum::<u64>() >= halving_bytes {
+            self.recent_costs.values_mut().for_each(|cost_bytes| *cost_bytes /= 2);
+            self.recent_costs.retain(|_, cost_bytes| *cost_bytes >= MIN_COST_BYTES);
+        }
+    }
+
+    /// Returns when the next request may be answered, or `None` if the queue is empty.
+    pub fn get_next_deadline(&self) -> Option<Duration> {
+        let get_ready_time = |peer| self.peer_ready_times.get(peer).copied().unwrap_or_default();
+        Some(self.requests.keys().map(get_ready_time).min()?.max(self.ready_time))
+    }
+
+    fn get_recent_cost(&self, peer: ValidatorId) -> u64 {
+        self.recent_costs.get(&peer).copied().unwrap_or(0)
+    }
+}

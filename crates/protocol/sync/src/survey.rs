@@ -1,0 +1,201 @@
+//! Asks a random sample of validators, and the seeds, for their snapshots, and ranks the offers.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use dervanta_overlay::BanCause;
+use dervanta_transfer::Finality;
+use dervanta_types::{BlockId, Height, ValidatorId};
+
+use crate::PinnedBlock;
+use crate::environment::Environment;
+use crate::message::{MAX_OFFER_COUNT, Offer, Offers, SyncRequest};
+use crate::trust::FinalityVerifier;
+
+const SAMPLE_SIZE: usize = 24;
+/// The timeout once half of the sample has answered. Peers delete their old snapshots, so a long
+/// wait for unreachable peers can outlast every offer.
+const MAJORITY_TIMEOUT: Duration = Duration::from_millis(750);
+/// The round trips, pairing and fsync of a block take about as long as this much of a snapshot.
+const BLOCK_OVERHEAD_BYTES: u64 = 64 << 10;
+/// A snapshot costs the node its receipts, so it must save at least this many empty blocks.
+pub(crate) const FAR_BEHIND_HEIGHT_COUNT: u64 = 64;
+
+/// An offer whose anchor is final, with the peers that made it.
+#[derive(Clone)]
+pub(crate) struct Candidate {
+    pub offer: Offer,
+    pub supporters: BTreeSet<ValidatorId>,
+    /// Each supporter's [`Offer::skipped_bytes`].
+    skipped_sizes: Vec<Option<u64>>,
+}
+
+pub(crate) struct Survey {
+    pub candidates: Vec<Candidate>,
+    /// Lowest height whose block some respondent claims to retain.
+    pub oldest_height: Height,
+    /// Whether a respondent sent new keys, and has more than one response holds.
+    pub has_more_keys: bool,
+    /// The proven ID of the final block at the pinned height.
+    pub pinned_block_id: Option<BlockId>,
+    pub pending_peers: BTreeSet<ValidatorId>,
+    pub respondents: BTreeSet<ValidatorId>,
+    sample_size: usize,
+    pub start_time: Duration,
+    pinned_block: Option<PinnedBlock>,
+}
+
+impl Survey {
+    pub fn start(
+        env: &mut Environment,
+        pinned_block: Option<PinnedBlock>,
+        tip_height: Height,
+        trusted_height: Height,
+    ) -> Self {
+        let peers = env.sample_peers_with_seeds(SAMPLE_SIZE);
+        let request = SyncRequest::Offers {
+            tip_height,
+            trusted_height,
+            pinned_height: pinned_block.map(|block| block.height),
+        };
+        peers.iter().for_each(|&peer| env.send_request(peer, request));
+        Self {
+            candidates: Vec::new(),
+            oldest_height: Height(u64::MAX),
+            has_more_keys: false,
+            pinned_block_id: None,
+            sample_size: peers.len(),
+            pending_peers: peers,
+            respondents: BTreeSet::new(),
+            start_time: env.now,
+            pinned_block,
+        }
+    }
+
+    pub fn is_half_answered(&self) -> bool {
+        self.respondents.len() >= self.pending_peers.len()
+    }
+
+    pub fn is_complete(&self, now: Duration, timeout: Duration) -> bool {
+        let timeout = if self.is_half_answered() { MAJORITY_TIMEOUT } else { timeout };
+        self.pending_peers.is_empty() || now >= self.start_time + timeout
+    }
+
+    /// Counts the first response of a sampled peer.
+    pub fn handle_offers(
+        &mut self,
+        env: &mut Environment,
+        verifier: &mut impl FinalityVerifier,
+        peer: ValidatorId,
+        Offers { oldest_height, snapshots, certification, pinned_proof }: Offers,
+    ) {
+        if !self.pending_peers.remove(&peer) {
+            return;
+        }
+        let malformed_offer = snapshots.iter().find(|offer| !is_well_formed(offer));
+        if let Some(offer) = snapshots.get(MAX_OFFER_COUNT).or(malformed_offer) {
+            return env.ban_peer(peer, BanCause::MalformedSnapshotOffer(offer.height));
+        }
+        self.has_more_keys |=
+            certification.is_some_and(|proof| verifier.apply_certification(&proof));
+        if let (Some(block), Some(proof), None) =
+            (self.pinned_block, pinned_proof, self.pinned_block_id)
+        {
+            self.pinned_block_id = verifier.verify_block_proof(block.height, &proof);
+        }
+        let mut proven_offers = Vec::new();
+        for offer in snapshots {
+            match self.verify_anchor(verifier, &offer) {
+                Finality::Proven => proven_offers.push(offer),
+                Finality::Unverifiable => {}
+                Finality::Invalid => {
+                    return env.ban_peer(peer, BanCause::InvalidSnapshotAnchor(offer.height));
+                }
+            }
+        }
+        self.respondents.insert(peer);
+        self.oldest_height = self.oldest_height.min(oldest_height);
+        for offer in proven_offers {
+            match self.candidates.iter_mut().find(|candidate| candidate.has_snapshot(&offer)) {
+                Some(candidate) => {
+                    if candidate.supporters.insert(peer) {
+                        candidate.skipped_sizes.push(offer.skipped_bytes);
+                    }
+                }
+                None => {
+                    let (supporters, skipped_sizes) = ([peer].into(), vec![offer.skipped_bytes]);
+                    self.candidates.push(Candidate { offer, supporters, skipped_sizes });
+                }
+            }
+        }
+    }
+
+    /// Returns whether more than a third of the respondents offer `candidate`, so that one of them
+    /// is probably correct. A wrong guess costs a download, and never safety.
+    pub fn is_corroborated(&self, candidate: &Candidate) -> bool {
+        3 * candidate.supporters.len() > self.respondents.len()
+    }
+
+    /// Returns whether most of the sample offers `candidate`, which silent peers cannot cause.
+    pub fn has_majority(&self, candidate: &Candidate) -> bool {
+        2 * candidate.supporters.len() > self.sample_size
+    }
+
+    /// Returns the newest corroborated candidate, or else the one with the most supporters.
+    ///
+    /// With `needs_long_lease`, a corroborated height with more factors of 2 comes first, because
+    /// servers reserve their longer leases for such heights.
+    pub fn choose_candidate(&self, needs_long_lease: bool) -> Option<&Candidate> {
+        self.candidates.iter().max_by_key(|candidate| {
+            let height = candidate.offer.height;
+            let rank = (needs_long_lease.then_some(height.0.trailing_zeros()), height);
+            (self.is_corroborated(candidate).then_some(rank), candidate.supporters.len(), height)
+        })
+    }
+
+    /// The pinned block needs no certificate, and neither does a repeated anchor.
+    fn verify_anchor(&self, verifier: &mut impl FinalityVerifier, offer: &Offer) -> Finality {
+        let (height, block_id) = (offer.anchor.height, offer.anchor.compute_id());
+        if self.pinned_block == Some(PinnedBlock { height, block_id })
+            || self.candidates.iter().any(|candidate| candidate.offer.anchor == offer.anchor)
+        {
+            return Finality::Proven;
+        }
+        let proven_id = offer
+            .anchor_proof
+            .as_ref()
+            .and_then(|proof| verifier.verify_block_proof(height, proof));
+        if proven_id == Some(block_id) {
+            return Finality::Proven;
+        }
+        match verifier.verify_finality(&offer.anchor, &offer.certificate) {
+            Finality::Proven if !verifier.has_bonded_validators() => Finality::Unverifiable,
+            finality => finality,
+        }
+    }
+}
+
+impl Candidate {
+    /// Returns whether the snapshot costs less than the blocks above `tip_height`, by the median of
+    /// its supporters' estimates.
+    pub fn is_cheaper_than_blocks(&self, tip_height: Height) -> bool {
+        let snapshot_bytes = self.offer.manifest.size_bytes;
+        // Blocks that few peers retain save no bytes, since those peers could serve them slowly.
+        let mut sizes =
+            Vec::from_iter(self.skipped_sizes.iter().map(|size| size.unwrap_or(snapshot_bytes)));
+        sizes.sort_unstable();
+        let overhead_bytes =
+            (self.offer.height.0 - tip_height.0).saturating_mul(BLOCK_OVERHEAD_BYTES);
+        sizes[sizes.len() / 2].saturating_add(overhead_bytes)
+            >= snapshot_bytes.max(FAR_BEHIND_HEIGHT_COUNT * BLOCK_OVERHEAD_BYTES)
+    }
+
+    /// Compares the anchors too, so that a peer vouches only for the pair that it offered.
+    pub fn has_snapshot(&self, offer: &Offer) -> bool {
+        self.offer.anchor == offer.anchor && self.offer.manifest == offer.manifest
+    }
+}
+
+fn is_well_formed(offer: &Offer) -> bool {
+    offer.anchor.height.get_previous() == Some(offer.height) && offer.manifest.is_well_formed()
+}

@@ -1,0 +1,6 @@
+//! Seeded tests of the state machines against simulated peers.
+
+mod blocks;
+mod serving;
+mod simulation;
+mod snapshots;

@@ -1,0 +1,64 @@
+//! The rate limits of the server.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use dervanta_overlay::FIRST_GUEST_ID;
+use dervanta_types::ValidatorId;
+
+use crate::request_queue::{PEER_BYTES_PER_SECOND, RequestQueue, TOTAL_BYTES_PER_SECOND};
+
+const DURATION_SECONDS: u64 = 20;
+const RESPONSE_BYTES: u64 = 1 << 20;
+const TOTAL_COUNT: usize = (TOTAL_BYTES_PER_SECOND * DURATION_SECONDS / RESPONSE_BYTES) as usize;
+const GUEST: u32 = FIRST_GUEST_ID.0;
+
+/// Returns the milliseconds at which each peer is served. `list_requesters` names those of each one.
+fn serve_requests(list_requesters: impl Fn(u64) -> Vec<u32>) -> BTreeMap<u32, Vec<u64>> {
+    let (mut queue, mut response_times) = (RequestQueue::default(), BTreeMap::<_, Vec<_>>::new());
+    for time_ms in 0..1000 * DURATION_SECONDS {
+        let now = Duration::from_millis(time_ms);
+        list_requesters(time_ms)
+            .into_iter()
+            .for_each(|id| queue.push_request(now, ValidatorId(id), ()));
+        while let Some((peer, ())) = queue.pop_request(now) {
+            queue.charge_response(now, peer, RESPONSE_BYTES as usize);
+            response_times.entry(peer.0).or_default().push(time_ms);
+            assert!(queue.get_next_deadline().is_none_or(|deadline| deadline > now));
+        }
+    }
+    response_times
+}
+
+#[test]
+fn limits_one_peer_to_its_rate() {
+    let sent_bytes = serve_requests(|_| vec![0])[&0].len() as u64 * RESPONSE_BYTES;
+    assert_eq!(sent_bytes, PEER_BYTES_PER_SECOND * DURATION_SECONDS);
+}
+
+#[test]
+fn divides_total_rate_equally() {
+    let response_times = serve_requests(|_| (0..5).collect());
+    assert_eq!(Vec::from_iter(response_times.values().map(Vec::len)), [TOTAL_COUNT / 5; 5]);
+}
+
+#[test]
+fn guest_gets_a_quarter_while_validators_flood() {
+    assert_eq!(serve_requests(|_| (0..20).chain([GUEST]).collect())[&GUEST].len(), TOTAL_COUNT / 4);
+}
+
+#[test]
+fn serves_a_newcomer_next_while_80_validators_flood() {
+    let response_times =
+        serve_requests(|time_ms| (0..80).chain((time_ms == 17_001).then_some(80)).collect());
+    assert_eq!(response_times[&80], [17_200]);
+}
+
+#[test]
+fn new_keys_do_not_starve_a_guest() {
+    let list_guests = |time_ms: u64| match time_ms % 200 {
+        0 => vec![GUEST, GUEST + 1 + time_ms as u32],
+        _ => Vec::new(),
+    };
+    assert!(serve_requests(list_guests)[&GUEST].len() >= TOTAL_COUNT / 10);
+}

@@ -1,0 +1,34 @@
+//! The values of `--checkpoint` and `--checkpoint-file`.
+
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::{Context, Result};
+use dervanta_client::{MAX_CHECKPOINT_BYTES, parse_checkpoint};
+use dervanta_sync::{CheckpointError, PinnedBlock};
+use dervanta_types::Checkpoint;
+
+use crate::json_file::read_text_file;
+
+/// The value of `--checkpoint`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CheckpointOption {
+    /// A root of trust, as clients also take it.
+    Root(Checkpoint),
+    /// A block that the chain must contain.
+    Block(PinnedBlock),
+}
+
+impl FromStr for CheckpointOption {
+    type Err = CheckpointError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self::Root).or_else(|_| text.parse().map(Self::Block))
+    }
+}
+
+/// Reads the text or the JSON object of a checkpoint from `path`.
+pub fn read_checkpoint_file(path: &Path) -> Result<Checkpoint> {
+    let text = read_text_file(path, MAX_CHECKPOINT_BYTES as u64)?;
+    parse_checkpoint(&text).with_context(|| format!("cannot parse {path:?}"))
+}
