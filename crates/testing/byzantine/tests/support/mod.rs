@@ -89,7 +89,7 @@ impl FaultyDevnet {
         Ok(banned_indices)
     }
 
-    fn list_faulty_paths(&self, file_name: &str) -> impl Iterator<Item = PathBuf> {
+    pub fn list_faulty_paths(&self, file_name: &str) -> impl Iterator<Item = PathBuf> {
         let nodes = &self.devnet.get_manifest().nodes;
         self.faulty_indices.iter().map(move |&index| nodes[index].key_directory.join(file_name))
     }
