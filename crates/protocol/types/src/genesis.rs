@@ -77,6 +77,12 @@ impl Parameters {
         self.group_count.div_ceil(2) as usize
     }
 
+    /// Returns 0.005% of `bond`. With the default bond, that is two days of a validator's income
+    /// among 10,000 at 3,000 transactions a second.
+    pub fn compute_default_ejection_penalty(bond: Amount) -> Amount {
+        Amount(bond.0.div_ceil(20_000))
+    }
+
     /// Returns `max_key_setup_bytes`, limited to the size of a block.
     pub fn get_key_setup_budget(&self) -> u32 {
         self.max_key_setup_bytes.min(self.max_block_bytes)
@@ -85,6 +91,7 @@ impl Parameters {
 
 impl Default for Parameters {
     fn default() -> Self {
+        let bond = Amount(1_000_000_000);
         Self {
             round_interval_ms: 5000,
             network_delay_ms: 500,
@@ -97,10 +104,10 @@ impl Default for Parameters {
             activation_delay: 720,
             dkg_phase_length: 30,
             max_key_setup_bytes: 300_000,
-            bond: Amount(1_000_000_000),
+            bond,
             evidence_period: 120_960,
             ejection_timeout: 720,
-            ejection_penalty: Amount(10_000_000),
+            ejection_penalty: Self::compute_default_ejection_penalty(bond),
             upgrade_notice_period: Self::get_default_notice_period(),
             state_byte_price: get_default_state_byte_price(),
             max_state_bytes: get_default_max_state_bytes(),

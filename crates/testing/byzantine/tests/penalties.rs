@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 const NODE_COUNT: u16 = 5;
 const FAULTY_VALIDATOR: ValidatorId = ValidatorId(3);
 const BOND: Amount = Amount(1_000_000);
-const EJECTION_PENALTY: Amount = Amount(BOND.0 / 100);
+const EJECTION_PENALTY: Amount = Amount(50);
 const EPOCH_LENGTH: u64 = 4;
 const EJECTION_TIMEOUT: u64 = 16;
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(60);

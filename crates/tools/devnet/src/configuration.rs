@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use dervanta_crypto::Hash;
 use dervanta_membership::{MAX_DEALER_COUNT, validate_parameters};
 use dervanta_network::LinkConditions;
-use dervanta_types::{Amount, Parameters};
+use dervanta_types::Parameters;
 use serde::{Deserialize, Serialize};
 
 use super::ChainFlags;
@@ -102,7 +102,7 @@ impl Configuration {
                 upgrade_notice_period: flags
                     .upgrade_notice_period
                     .unwrap_or(defaults.upgrade_notice_period),
-                ejection_penalty: Amount(bond.0 / 100),
+                ejection_penalty: Parameters::compute_default_ejection_penalty(bond),
                 recent_draw_bytes: flags.recent_draw_bytes.unwrap_or(defaults.recent_draw_bytes),
                 ..defaults
             },

@@ -64,5 +64,10 @@ pub(super) fn migrate_membership(source: &version1::Membership, timestamp_ms: u6
 
 fn migrate_parameters(parameters: Parameters) -> Parameters {
     let default_bytes = Parameters::compute_default_block_bytes(parameters.round_interval_ms);
-    Parameters { max_block_bytes: parameters.max_block_bytes.max(default_bytes), ..parameters }
+    let default_penalty = Parameters::compute_default_ejection_penalty(parameters.bond);
+    Parameters {
+        max_block_bytes: parameters.max_block_bytes.max(default_bytes),
+        ejection_penalty: parameters.ejection_penalty.min(default_penalty),
+        ..parameters
+    }
 }
