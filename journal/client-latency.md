@@ -84,11 +84,32 @@ check of its G2 generator builds a multiplication table: 136 to 168 ms, against 
 quote stage in Node.js fell from a median of 731 to 511 ms. The total's mean fell from 2.86 to 2.56 s, but its median
 only from 2.46 to 2.44 s. The tables above precede this change.
 
+## A new Node.js process
+
+Three changes: `connect` requests the state together with the genesis header, and the first signature uses it if it verifies;
+Node.js signs natively, where the first JavaScript key cost 39 ms for its table; and a pairing reuses the Miller-loop coefficients of the
+generator and of recent keys, and skips repeated subgroup checks. They were timed only together.
+
+The setup differs from the one above: a four-node devnet with 500 ms rounds, behind a proxy with a round trip of 100 ms and one more for
+each connection, with unexpired genesis keys. Each sample is a new process that signs and sends one transfer. The variants
+alternated 11 times at a load average that rose to 81. Medians and ranges of the time since the process started, in milliseconds:
+
+| Variant | Imported | Signed | Receipt | CPU time |
+| --- | --- | --- | --- | --- |
+| Before | 250 | 966 (813 to 1,061) | 1,441 (1,156 to 1,770) | 978 |
+| After (chosen) | 250 | 662 (563 to 882) | 1,043 (938 to 1,540) | 824 |
+| After, with the SDK's modules in one file | 217 | 658 (532 to 781) | 1,193 (889 to 1,504) | 752 |
+| After, with the dependencies in that file too | 145 | 591 (515 to 741) | 1,020 (778 to 1,248) | 696 |
+
+The receipt's time depends on the phase of the round, so "Signed" is the column to compare. Bundling the dependencies would save
+another 70 ms, but users could then neither audit nor update the cryptography libraries. `getState` does not use the prefetched state, since
+that can precede a transaction which the caller knows from elsewhere.
+
 ## Remaining gaps
 
-- Genesis, checkpoint, state and key path are sequential, on up to three connections: 0.6 s of Rust's 1.6 s. The first
+- In Rust, genesis, checkpoint, state and key path are sequential, on up to three connections: 0.6 s of Rust's 1.6 s. The first
   three do not depend on each other's responses, and neither do the CLI's reads of the draw and the account.
-- Node.js takes about 1 s longer than Rust, mostly CPU time for imports and curve arithmetic.
+- Node.js still needs 250 ms to start and import, and over 100 ms for its first pairing, where Rust needs about 10 ms in all.
 - With dead nodes, a Node.js process exited a mean of 6 s (old) and 9 s (new) after its receipt. That matches the 10 s
   connection timeout of its `fetch`, which an abort does not seem to end.
 - A faulty node that sends headers and then stalls still costs a read 5 s.

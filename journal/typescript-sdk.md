@@ -94,3 +94,39 @@ periods later, as a real long-range fork. Its first 100 beacons equalled the tru
 the fork generated the same keys. The test now derives a retired group's secret from the node's identity, and signs
 changed answers with it. With the clock set back to genesis a client accepts each of them, which shows that only the age
 of the key refuses them.
+
+## Signing
+
+The release signed in JavaScript, and derived the public key again for each signature: 1.0 ms each. 100,000 mints took
+91 s, so half of them had expired before the last was signed.
+
+| Option | Assessment |
+| --- | --- |
+| WebCrypto everywhere | It is asynchronous, so `Wallet.generate()` and `signer.signOperation` would break. A page on plain HTTP has none. |
+| Conditional package exports | Correct, but every bundler and test runner must then select the right condition. |
+| `process.getBuiltinModule('node:crypto')`, else WebCrypto, else JavaScript | Chosen. Node.js stays synchronous, and the client's methods were already asynchronous. |
+
+At a load average of 81, `client.signOperation` signed 100,000 mints in 10.9 s, of which OpenSSL took about 45%. Sending
+them to a four-node devnet and verifying each receipt took 49 s, and all were applied. The profile of that send is flat:
+garbage collection, hex conversion and SHA-256 lead with 5 to 14% each. It was left so, because a collection
+replaces such batches.
+
+## The stored form
+
+| Option | Assessment |
+| --- | --- |
+| The body as JSON, with the signatures | Readable, but both SDKs would need a second exact encoder, with `bigint` fields and unknown fields to decide. |
+| The wire bytes, and a readable copy | A cosigner would read the copy and sign the bytes. |
+| The wire bytes and the chain ID | Chosen. The codecs gained a decoder, which accepts only bytes that encode back to themselves. |
+
+The offline signer's default maximum fee had assumed a short validity, so a node refused its long-lived transactions.
+
+## One poll for each node
+
+The first fix for browsers' six connections allowed two long polls, and a third request that all other sends shared. A send
+left that request after each answer and queued again, and the first to return started the next request alone. The others
+then waited up to 250 ms without a query at the node.
+
+Now a poll stays in the poller until it has an outcome. A single send has a long poll. A second one aborts it, which costs one
+connection, and several share requests that wait 250 ms. Aborting for every new send was rejected by reasoning: a steady stream of
+sends would starve the request.

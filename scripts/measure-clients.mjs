@@ -73,10 +73,10 @@ async function buyTicket() {
   endTimes.start = Date.now();
   const client = await Client.connect({ chainId, endpoints, checkpointUrl, checkpointStore: null });
   endTimes.checkpoint = Date.now();
-  await client.getState();
-  endTimes.quote = Date.now();
   const signer = (await Wallet.importFile(walletText)).createSigner();
   const operation = { type: 'buy_tickets', draw: Number(draw), ticketCount: 1 };
+  await client.quoteOperation(signer.account, operation);
+  endTimes.quote = Date.now();
   equal((await client.executeOperation(signer, operation)).status, 'applied');
   return { ...endTimes, receipt: Date.now() };
 }

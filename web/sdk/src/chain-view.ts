@@ -1,11 +1,12 @@
 /** A client's verified view of the chain: its highest state, and the group keys that it follows. */
 
 import { VerificationError } from './errors.js';
-import type { NodeClient } from './network/node-client.js';
+import { type NodeClient, requireNodeFault } from './network/node-client.js';
 import { AncestorIds } from './reads/ancestor-ids.js';
+import type { PrefetchedState } from './reads/genesis.js';
 import type { CertifiedState, StateStatement } from './schema/chain.js';
 import { STATE_RESPONSE } from './schema/responses.js';
-import { checkDuration } from './timing.js';
+import { checkDuration, Deadline } from './timing.js';
 import type { TrustRoot } from './trust/trust-root.js';
 
 /** A node counts as synced while its newest block is at most this many round intervals old. */
@@ -37,10 +38,12 @@ export class ChainView {
   #highestState: CertifiedState | undefined;
   /** Value of `performance.now()` when `#highestState` was first verified. */
   #arrivalTimeMs = 0;
+  #prefetchVerification: Promise<void> | undefined;
 
   constructor(
     readonly keys: TrustRoot,
     { maxStateAgeMs, allowStale = false }: FreshnessOptions,
+    private readonly prefetch?: Promise<PrefetchedState | undefined>,
   ) {
     this.#maxStateAgeMs = checkDuration(
       'maxStateAgeMs',
@@ -65,12 +68,6 @@ export class ChainView {
     return Math.max(Date.now(), Math.floor(timestampMs + performance.now() - this.#arrivalTimeMs));
   }
 
-  /** The highest state, if its block is as recent as that of a synced node. */
-  get recentState(): Readonly<CertifiedState> | undefined {
-    const ageMs = this.nowMs - (this.highestStatement?.timestampMs ?? -Infinity);
-    return ageMs <= this.syncedAgeMs ? this.#highestState : undefined;
-  }
-
   /** Maximum age of the newest block of a synced node. */
   get syncedAgeMs(): number {
     const { roundIntervalMs } = this.keys.genesis.parameters;
@@ -82,6 +79,14 @@ export class ChainView {
     const allowStale = this.#allowStale;
     const isStaleAllowed = typeof allowStale === 'function' ? allowStale() : allowStale;
     return { min_height: this.highestHeight, allow_stale: isStaleAllowed };
+  }
+
+  /** Returns the highest state or the prefetched one, if it is as recent as that of a synced node. */
+  async findRecentState(): Promise<Readonly<CertifiedState> | undefined> {
+    if (!this.#highestState) await (this.#prefetchVerification ??= this.#acceptPrefetchedState());
+    return this.#highestState && this.#isRecent(this.#highestState)
+      ? this.#highestState
+      : undefined;
   }
 
   /** Returns the verified current state of `node`. */
@@ -122,5 +127,19 @@ export class ChainView {
       const message = `the state at height ${height} is ${ageMs} ms old by the local clock, and maxStateAgeMs is ${this.#maxStateAgeMs}; the node is behind, or the local clock is ahead`;
       throw new VerificationError('stale_state', message);
     }
+  }
+
+  #isRecent({ certificate }: CertifiedState): boolean {
+    return this.nowMs - certificate.statement.timestampMs <= this.syncedAgeMs;
+  }
+
+  /** A false state is ignored, and the caller then reads one with failover. */
+  async #acceptPrefetchedState(): Promise<void> {
+    const prefetch = await this.prefetch;
+    if (!prefetch || !this.#isRecent(prefetch.state)) return;
+    const deadline = new Deadline(prefetch.node.timeoutMs);
+    await this.acceptState(prefetch.node, prefetch.state, deadline.signal)
+      .catch((error: unknown) => deadline.signal.aborted || requireNodeFault(error))
+      .finally(() => deadline.release());
   }
 }

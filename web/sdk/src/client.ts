@@ -1,11 +1,13 @@
 /** The verifying client. */
 
+import { BeaconSampler } from './beacon-sampler.js';
 import { ChainView, type FreshnessOptions } from './chain-view.js';
 import { ClientError, requireField, WalletError } from './errors.js';
 import { type ChainEvent, EventStream, type StreamOptions, type Topic } from './events.js';
-import { type Quote, quoteBody } from './fees.js';
+import { streamBeacon } from './future-beacon.js';
 import { type EndpointOptions, Endpoints, type ReadOptions } from './network/endpoints.js';
 import type { Attempt } from './reads/attempt.js';
+import { fetchGenesis } from './reads/genesis.js';
 import { fetchBeacon, fetchFinishedDraw, fetchHeader, findRecentBlock } from './reads/history.js';
 import { fetchAccountsByKey, fetchRecord, fetchTicketPages } from './reads/records.js';
 import { fetchReceipt, fetchTransactionBody } from './reads/transactions.js';
@@ -19,16 +21,18 @@ import {
   U32,
   U53,
 } from './schema/codec.js';
-import { GENESIS, type Genesis } from './schema/genesis.js';
+import type { Genesis } from './schema/genesis.js';
 import type { Account, Draw, Item } from './schema/ledger.js';
 import type { WithId } from './schema/marketplace.js';
-import type { Operation, TransactionBody } from './schema/operation.js';
+import type { Operation } from './schema/operation.js';
 import { ACCOUNT_TABLE, DRAW_TABLE, ITEM_TABLE, type Table } from './schema/proofs.js';
+import { MISSING_SIGNATURE, type Transaction, type TransactionBody } from './schema/transaction.js';
 import { Pacing } from './send/pacing.js';
 import { type SendOptions, type SendResult, sendTransactions } from './send/send.js';
 import type { CallOptions } from './timing.js';
-import type { Signer, Transaction } from './transaction.js';
-import { type BodyContext, type BodyOptions, createBody } from './transaction-body.js';
+import { type BodyContext, type BodyOptions, createBody } from './transaction/body.js';
+import { type Quote, quoteBody } from './transaction/fees.js';
+import type { Signer } from './transaction/signer.js';
 import type { Checkpoint } from './trust/checkpoint.js';
 import { checkKeyList } from './trust/key-path.js';
 import { fetchKeyPath, type TrustOptions, TrustRoot } from './trust/trust-root.js';
@@ -42,7 +46,6 @@ import {
   verifyWinners,
 } from './verify/draw.js';
 import { checkClaims, openDrawProof } from './verify/draw-proof.js';
-import { checkGenesis } from './verify/genesis.js';
 import type { VerifiedHeader } from './verify/header.js';
 import type { Verified, VerifiedReceipt } from './verify/proofs.js';
 import type { Wallet } from './wallet.js';
@@ -52,6 +55,7 @@ const HEADER_CHAIN_TIMEOUT_MS = 600_000;
 /** Time that each purchase adds to the read timeout of a ticket list: enough for 3 Mbit/s. */
 const PURCHASE_TIMEOUT_MS = 0.1;
 const SEARCHED_BLOCK_COUNT = defineInteger(1, 1000);
+const BLOCK_HEIGHT = defineInteger(1, Number.MAX_SAFE_INTEGER - 1);
 
 /** Settings of a {@link Client}. Its only trusted inputs are `chainId` and the {@link TrustOptions}. */
 export interface ClientOptions
@@ -78,17 +82,13 @@ export class Client {
   static async connect(options: ClientOptions): Promise<Client> {
     const chainId = checkArgument('chainId', HASH, options.chainId);
     const endpoints = new Endpoints(options);
-    const genesis = await endpoints.readWithFailover(
-      async (node, signal) => {
-        const genesis = await node.fetchJson(GENESIS, { path: 'genesis' }, signal);
-        checkGenesis(chainId, genesis);
-        return genesis;
-      },
+    const { genesis, prefetch } = await endpoints.readWithFailover(
+      (node, signal) => fetchGenesis(chainId, node, signal),
       { signal: options.signal },
     );
     const keys = new TrustRoot(chainId, genesis, options);
     await keys.selectRoot(options.signal);
-    return new Client(new ChainView(keys, options), endpoints);
+    return new Client(new ChainView(keys, options, prefetch), endpoints);
   }
 
   /** The pinned chain ID. */
@@ -185,9 +185,29 @@ export class Client {
     return this.#readHistory((attempt) => fetchBeacon(attempt, height), options);
   }
 
+  /** Returns the beacon of `height` as soon as it exists. Only `options.signal` limits the wait. */
+  async waitForBeacon(height: number, options: CallOptions = {}): Promise<VerifiedBeacon> {
+    checkArgument('height', BLOCK_HEIGHT, height);
+    const beacon = await streamBeacon(this.#view, this.#endpoints, height, options.signal);
+    return beacon ?? this.getBeacon(height, options);
+  }
+
+  /**
+   * Returns the randomness of a final transaction: a sampler of the first beacon that nobody could
+   * know before its block was final, with its ID as the context.
+   */
+  async waitForSampler(
+    { id, height }: { id: Hex; height: number },
+    options: CallOptions = {},
+  ): Promise<BeaconSampler> {
+    checkArgument('id', HASH, id);
+    checkArgument('height', BLOCK_HEIGHT, height);
+    return new BeaconSampler(await this.waitForBeacon(height + 1, options), id);
+  }
+
   /** Returns the header of `height`. */
   async getHeader(height: number, options: CallOptions = {}): Promise<VerifiedHeader> {
-    checkArgument('height', defineInteger(1, Number.MAX_SAFE_INTEGER - 1), height);
+    checkArgument('height', BLOCK_HEIGHT, height);
     return this.#readHistory((attempt) => fetchHeader(attempt, height), options);
   }
 
@@ -277,19 +297,24 @@ export class Client {
     return quoteBody(createBody(sender, operation, context, options), context);
   }
 
+  /** Returns the transaction of `operation` without a signature, for a signer that is elsewhere. */
+  async prepareOperation(
+    sender: number,
+    operation: Operation,
+    options: BodyOptions & CallOptions = {},
+  ): Promise<Transaction> {
+    const body = createBody(sender, operation, await this.#getBodyContext(options), options);
+    return { body, signature: MISSING_SIGNATURE };
+  }
+
   /** Signs `operation` without sending it. It reads the state if no recent one is known. */
   async signOperation(
     signer: Signer,
     operation: Operation,
     options: BodyOptions & CallOptions = {},
   ): Promise<Transaction> {
-    const body = createBody(
-      signer.account,
-      operation,
-      await this.#getBodyContext(options),
-      options,
-    );
-    return signer.signBody(this.chainId, body);
+    const transaction = await this.prepareOperation(signer.account, operation, options);
+    return signer.signTransaction(this.chainId, transaction);
   }
 
   /** Sends `transactions` in shared requests, and returns their results in the same order. */
@@ -357,7 +382,7 @@ export class Client {
 
   async #getBodyContext({ signal }: CallOptions): Promise<BodyContext> {
     signal?.throwIfAborted();
-    const state = this.#view.recentState ?? (await this.getState({ signal })).value;
+    const state = (await this.#view.findRecentState()) ?? (await this.getState({ signal })).value;
     const { roundIntervalMs } = this.genesis.parameters;
     return { ...state.certificate.statement, roundIntervalMs, prices: state.summary.ledger.prices };
   }

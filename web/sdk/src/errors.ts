@@ -125,6 +125,7 @@ export class ClientError extends DervantaError<
 export class WalletError extends DervantaError<
   | 'malformed'
   | 'password_required'
+  | 'empty_password'
   | 'incorrect_password'
   | 'key_mismatch'
   | 'no_account'

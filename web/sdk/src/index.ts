@@ -1,5 +1,6 @@
 /** A verifying client of the Dervanta ledger. `Client.connect` is the entry point. */
 
+export { BeaconSampler } from './beacon-sampler.js';
 export { Client, type ClientOptions } from './client.js';
 export type { Sample } from './crypto/sampler.js';
 export { isDrawActive } from './draw.js';
@@ -15,7 +16,6 @@ export {
   WalletError,
 } from './errors.js';
 export type { ChainEvent, DrawChange, StreamOptions, Topic } from './events.js';
-export type { Quote } from './fees.js';
 export { parseBondRequest, parseEvidence } from './files.js';
 export type { ListOptions, Page, PagedList } from './paged-list.js';
 export type {
@@ -50,26 +50,23 @@ export type {
   Winner,
 } from './schema/ledger.js';
 export type { HistoryEntry, TicketEntry, TransactionEntry, WithId } from './schema/marketplace.js';
-export type {
-  BondRequest,
-  Conflict,
-  Evidence,
-  Operation,
-  TransactionBody,
-  TransactionExtension,
-} from './schema/operation.js';
+export type { BondRequest, Conflict, Evidence, Operation } from './schema/operation.js';
 export type { ApiError } from './schema/responses.js';
+export type { Transaction, TransactionBody, TransactionExtension } from './schema/transaction.js';
 export type { Block, Dkg, Group, NodeStatus, Validator } from './schema/views.js';
 export type { SendOutcome } from './send/entry.js';
 export type { SendOptions, SendResult } from './send/send.js';
 export type { CallOptions } from './timing.js';
 export {
   computeTransactionId,
+  decodeTransaction,
   encodeTransaction,
-  type Signer,
-  type Transaction,
-} from './transaction.js';
-export type { BodyOptions } from './transaction-body.js';
+  formatTransaction,
+  parseTransaction,
+} from './transaction/encoding.js';
+export type { BodyOptions } from './transaction/body.js';
+export type { Quote } from './transaction/fees.js';
+export type { Signer } from './transaction/signer.js';
 export {
   type Checkpoint,
   formatCheckpoint,

@@ -1,9 +1,9 @@
 /** An account's key, and the wallet file format that the CLI shares. */
 
 import { chacha20poly1305 } from '@noble/ciphers/chacha.js';
-import { ed25519 } from '@noble/curves/ed25519.js';
 import { argon2idAsync } from '@noble/hashes/argon2.js';
 import { bytesToHex, hexToBytes, randomBytes } from '@noble/hashes/utils.js';
+import { SigningKey } from './crypto/ed25519.js';
 import { FormatError, WalletError } from './errors.js';
 import {
   checkArgument,
@@ -18,7 +18,7 @@ import {
   parseJson,
   U32,
 } from './schema/codec.js';
-import { Signer } from './transaction.js';
+import { Signer } from './transaction/signer.js';
 
 const WALLET_VERSION = 1;
 const MAX_WALLET_LENGTH = 4096;
@@ -51,13 +51,12 @@ export class Wallet {
   readonly publicKey: Hex;
   /** Index of the account. Set it once the account is created. */
   account: number | null;
-  /** Private, so that neither logging nor `JSON.stringify` reveals it. */
-  readonly #seed: Uint8Array;
+  readonly #key: SigningKey;
 
   private constructor(seed: Uint8Array, account: number | null) {
-    this.publicKey = bytesToHex(ed25519.getPublicKey(seed));
+    this.#key = new SigningKey(seed);
+    this.publicKey = this.#key.publicKey;
     this.account = account;
-    this.#seed = seed;
   }
 
   /** Returns a wallet with a random key and no account. */
@@ -85,7 +84,7 @@ export class Wallet {
 
   /** Returns the secret seed. */
   exportSeed(): Hex {
-    return bytesToHex(this.#seed);
+    return this.#key.exportSeed();
   }
 
   /** Returns the content of a wallet file. Without `password`, it holds the seed in the clear. */
@@ -93,7 +92,7 @@ export class Wallet {
     const secret =
       password === undefined
         ? { seed: this.exportSeed() }
-        : { encrypted: await encryptSeed(this.#seed, password) };
+        : { encrypted: await encryptSeed(hexToBytes(this.exportSeed()), password) };
     const file = {
       version: WALLET_VERSION,
       public_key: this.publicKey,
@@ -107,7 +106,7 @@ export class Wallet {
   createSigner(): Signer {
     if (this.account === null)
       throw new WalletError('no_account', 'the wallet has no account index');
-    return new Signer(this.account, this.#seed);
+    return new Signer(this.account, this.#key);
   }
 }
 
@@ -123,13 +122,24 @@ function parseWalletFile(text: string) {
   }
 }
 
+/** Returns `password` in NFKC and without a byte order mark, which depend on the keyboard and editor. */
+function normalizePassword(password: string): string {
+  return password.replace(/^\ufeff/, '').normalize('NFKC');
+}
+
 async function deriveCipher(password: string, salt: Uint8Array) {
   return chacha20poly1305(await argon2idAsync(password, salt, ARGON2_OPTIONS), NONCE);
 }
 
 async function encryptSeed(seed: Uint8Array, password: string) {
+  const normalizedPassword = normalizePassword(password);
+  if (normalizedPassword === '') {
+    const message =
+      'the password is empty, so it would not protect the key; omit it for no encryption';
+    throw new WalletError('empty_password', message);
+  }
   const salt = randomBytes(SALT_BYTES);
-  const cipher = await deriveCipher(password, salt);
+  const cipher = await deriveCipher(normalizedPassword, salt);
   return { salt: bytesToHex(salt), ciphertext: bytesToHex(cipher.encrypt(seed)) };
 }
 
@@ -137,11 +147,15 @@ async function decryptSeed(secret: { salt: Hex; ciphertext: Hex }, password: str
   if (password === undefined) {
     throw new WalletError('password_required', 'the wallet is encrypted and needs a password');
   }
-  const cipher = await deriveCipher(password, hexToBytes(secret.salt));
-  try {
-    return cipher.decrypt(hexToBytes(secret.ciphertext));
-  } catch {
-    const message = 'the password is incorrect, or the ciphertext is corrupt';
-    throw new WalletError('incorrect_password', message);
+  // The first release derived the key from the password as it was given.
+  for (const candidate of new Set([normalizePassword(password), password])) {
+    const cipher = await deriveCipher(candidate, hexToBytes(secret.salt));
+    try {
+      return cipher.decrypt(hexToBytes(secret.ciphertext));
+    } catch {
+      // The authentication tag does not match.
+    }
   }
+  const message = 'the password is incorrect, or the ciphertext is corrupt';
+  throw new WalletError('incorrect_password', message);
 }

@@ -287,7 +287,7 @@ test('rejects another chain ID, and names an invalid argument', async () => {
 
 test('exchanges encrypted wallet files with the CLI', async () => {
   const password = 'contraseña';
-  await writeFile(join(devnet.directory, 'password'), password);
+  await writeFile(join(devnet.directory, 'password'), `\ufeff${password.normalize('NFD')}\r\n`);
   const runWithWallet = (path: string, ...commandArguments: string[]) =>
     runCli(`--wallet=${path}`, '--password-file=password', '--json', ...commandArguments);
 

@@ -18,7 +18,7 @@ async function runProgram(directory: string, program: string, ...programArgument
   ).stdout;
 }
 
-test('runs the example from the packed archive in an empty project', async () => {
+test('runs the examples from the packed archive in an empty project', async () => {
   const projectDirectory = await mkdtemp(join(tmpdir(), 'dervanta-project-'));
   onTestFinished(() => rm(projectDirectory, { recursive: true }));
   const devnet = await startDevnet();
@@ -36,12 +36,19 @@ test('runs the example from the packed archive in an empty project', async () =>
     ...archiveNames,
   );
 
-  const examplePath = 'node_modules/@dervanta/sdk/examples/run-draw.js';
-  const output = await runProgram(
-    projectDirectory,
-    process.execPath,
-    examplePath,
-    devnet.directory,
+  const runExample = (name: string) =>
+    runProgram(
+      projectDirectory,
+      process.execPath,
+      `node_modules/@dervanta/sdk/examples/${name}`,
+      devnet.directory,
+    );
+  expect(await runExample('run-draw.js')).toMatch(
+    /^Prize 0: ticket [0-5] of account [1-3]\nPrize 1: ticket [0-5]/m,
   );
-  expect(output).toMatch(/^Prize 0: ticket [0-5] of account [1-3]\nPrize 1: ticket [0-5]/m);
+
+  const output = await runExample('open-loot-box.js');
+  const [, height, rarity = ''] =
+    /at height (\d+), and gets: (common|rare|legendary)/.exec(output) ?? [];
+  expect(output).toContain(`Beacon ${Number(height) + 1} gives: ${rarity}`);
 });

@@ -6,12 +6,14 @@ import { Endpoints } from '../src/network/endpoints.js';
 import { Pacing } from '../src/send/pacing.js';
 import { sendTransactions } from '../src/send/send.js';
 import { waitUntil } from '../src/timing.js';
-import { Signer } from '../src/transaction.js';
+import { Wallet } from '../src/wallet.js';
 
 const PARAMETERS = { roundIntervalMs: 5000, networkDelayMs: 500 };
 const CHAIN_ID = '00'.repeat(32);
 const TRANSFER = { type: 'transfer', recipient: 2, amount: 5n } as const;
-const TRANSACTION = new Signer(1, new Uint8Array(32)).signOperation(CHAIN_ID, 50, TRANSFER);
+const TRANSACTION = Wallet.importSeed('00'.repeat(32), 1)
+  .createSigner()
+  .signOperation(CHAIN_ID, 50, TRANSFER);
 
 type Fault =
   | 'none'
@@ -156,11 +158,11 @@ test('limits the redundant attempts of one send and of a client', async () => {
   expect(accepted.submissions.length).toBe(150 + 384);
 });
 
-test('holds three connections to a node for any number of polls', async () => {
+test('holds one connection to a node for any number of polls', async () => {
   const { counts, sendUntilTimeout } = simulateNetwork([], 1);
   await sendUntilTimeout(5000, 12);
-  expect(counts.maxOpenPolls).toBe(3);
-  expect(counts.maxQueries).toBeGreaterThanOrEqual(9);
+  expect(counts.maxOpenPolls).toBe(1);
+  expect(counts.maxQueries).toBe(12);
 });
 
 test.each<Fault>(['overloaded', 'proxy_delay', 'proxy_date'])(

@@ -1,18 +1,24 @@
 /** Checks the vectors that the Rust test `vectors` of `dervanta-client` generates. */
 
-import { bytesToHex, hexToBytes } from '@noble/hashes/utils.js';
+import { bytesToHex } from '@noble/hashes/utils.js';
 import { describe, expect, test } from 'vitest';
 import { isSignatureValid } from '../src/crypto/bls.js';
 import { hashParts } from '../src/crypto/hash.js';
 import { isPathValid } from '../src/crypto/merkle.js';
 import { Sampler } from '../src/crypto/sampler.js';
-import { computeTransactionId, encodeTransaction, FormatError, Wallet } from '../src/index.js';
+import {
+  computeTransactionId,
+  decodeTransaction,
+  encodeTransaction,
+  FormatError,
+  Wallet,
+} from '../src/index.js';
 import { MERKLE_ROOT } from '../src/schema/chain.js';
 import { encodeValue } from '../src/schema/codec.js';
 import { OUTCOME, PURCHASE } from '../src/schema/ledger.js';
-import { OPERATION, TRANSACTION_BODY } from '../src/schema/operation.js';
+import { OPERATION } from '../src/schema/operation.js';
 import { MERKLE_PATH } from '../src/schema/proofs.js';
-import { signBody } from '../src/transaction.js';
+import { TRANSACTION_BODY } from '../src/schema/transaction.js';
 import { selectWinners } from '../src/verify/draw.js';
 import { TicketList } from '../src/verify/ticket-list.js';
 import { VECTORS } from './support/vectors.js';
@@ -70,7 +76,9 @@ describe('transactions', () => {
   test.each(cases)('signs and encodes $body.operation', (vector) => {
     const body = TRANSACTION_BODY.parse(vector.body);
     expect(computeTransactionId(chainId, body)).toBe(vector.id);
-    expect(encodeTransaction(signBody(chainId, body, hexToBytes(seed)))).toBe(vector.encoding);
+    const transaction = Wallet.importSeed(seed, body.sender).createSigner().signBody(chainId, body);
+    expect(encodeTransaction(transaction)).toBe(vector.encoding);
+    expect(decodeTransaction(vector.encoding)).toEqual(transaction);
   });
 
   test.each(VECTORS.malformed_operations)('rejects malformed operation %#', (operation) => {

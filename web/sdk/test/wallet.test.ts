@@ -1,6 +1,9 @@
+import { readFileSync } from 'node:fs';
+import { join } from 'node:path';
 import { inspect } from 'node:util';
 import { expect, test } from 'vitest';
 import { Wallet } from '../src/index.js';
+import { FIXTURE_DIRECTORY } from './support/devnet.js';
 
 const SEED = 'ab'.repeat(32);
 const wallet = Wallet.importSeed(SEED, 7);
@@ -17,6 +20,22 @@ test('opens an encrypted file only with its password', async () => {
   await expect(Wallet.importFile(text, 'incorrect')).rejects.toMatchObject({
     code: 'incorrect_password',
   });
+});
+
+test('opens a file with any Unicode form of its password, and with byte order marks', async () => {
+  const text = await wallet.exportFile('\ufeffcontrasen\u0303a\uff11');
+  expect((await Wallet.importFile(`\ufeff${text}`, 'contrase\u00f1a1')).exportSeed()).toBe(SEED);
+});
+
+test('opens a released file whose password is not normalized', async () => {
+  const readFixture = (name: string) => readFileSync(join(FIXTURE_DIRECTORY, name), 'utf8');
+  const text = readFixture('unnormalized-wallet.json');
+  const password = readFixture('unnormalized-password.txt').trimEnd();
+  expect(text).toContain((await Wallet.importFile(text, password)).publicKey);
+});
+
+test.each(['', '\ufeff'])('does not encrypt with an empty password', async (password) => {
+  await expect(wallet.exportFile(password)).rejects.toMatchObject({ code: 'empty_password' });
 });
 
 test.each([

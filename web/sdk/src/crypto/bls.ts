@@ -5,11 +5,16 @@ import { hexToBytes } from '@noble/hashes/utils.js';
 import type { Hex } from '../schema/codec.js';
 
 const DOMAIN_SEPARATION_TAG = 'BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_';
-/**
- * A copy of the generator. The first subgroup check of the library's own instance builds a
- * multiplication table, which takes over 100 ms and only benefits key derivation.
- */
-const G2_GENERATOR = bls12_381.G2.Point.fromAffine(bls12_381.G2.Point.BASE.toAffine());
+/** Each takes about 40 kB. */
+const MAX_CACHED_KEY_COUNT = 64;
+
+const { G1, G2, fields, shortSignatures, utils } = bls12_381;
+
+/** The coefficients of a point of G2 in the Miller loop. */
+type Lines = ReturnType<typeof utils.calcPairingPrecomputes>;
+
+let generatorLines: Lines | undefined;
+const linesByKey = new Map<Hex, Lines>();
 
 /**
  * Returns whether `signature` is that of `publicKey` on `message`.
@@ -18,18 +23,30 @@ const G2_GENERATOR = bls12_381.G2.Point.fromAffine(bls12_381.G2.Point.BASE.toAff
  * one, of a point of G1 that is not the identity.
  */
 export function isSignatureValid(publicKey: Hex, message: Hex, signature: Hex): boolean {
-  const { G1, G2, fields, shortSignatures } = bls12_381;
   try {
-    const [key, point] = [G2.Point.fromHex(publicKey), G1.Point.fromHex(signature)];
-    if (key.is0() || point.is0() || point.toHex(true) !== signature) return false;
+    const point = G1.Point.fromHex(signature);
+    if (point.is0() || point.toHex(true) !== signature) return false;
     const messagePoint = shortSignatures.hash(hexToBytes(message), DOMAIN_SEPARATION_TAG);
-    const product = bls12_381.pairingBatch([
-      { g1: messagePoint, g2: key.negate() },
-      { g1: point, g2: G2_GENERATOR },
+    const [left, right] = [messagePoint.negate().toAffine(), point.toAffine()];
+    // `pairingBatch` would repeat the subgroup checks of decoding, and check the generator too.
+    const product = bls12_381.millerLoopBatch([
+      [getKeyLines(publicKey), left.x, left.y],
+      [(generatorLines ??= utils.calcPairingPrecomputes(G2.Point.BASE)), right.x, right.y],
     ]);
-    return fields.Fp12.eql(product, fields.Fp12.ONE);
+    return fields.Fp12.eql(fields.Fp12.finalExponentiate(product), fields.Fp12.ONE);
   } catch {
     // Decoding throws for bytes that are not a point of the subgroup.
     return false;
   }
+}
+
+function getKeyLines(publicKey: Hex): Lines {
+  const cachedLines = linesByKey.get(publicKey);
+  if (cachedLines) return cachedLines;
+  const key = G2.Point.fromHex(publicKey);
+  if (key.is0()) throw new RangeError('publicKey is the identity');
+  const lines = utils.calcPairingPrecomputes(key);
+  const [oldestKey = publicKey] = linesByKey.set(publicKey, lines).keys();
+  if (linesByKey.size > MAX_CACHED_KEY_COUNT) linesByKey.delete(oldestKey);
+  return lines;
 }

@@ -1,6 +1,6 @@
 /**
- * The requests for receipts to one node. A browser opens six HTTP/1.1 connections to a host, so a
- * long poll for each send would block further submissions and all reads.
+ * The one request for receipts that all sends share at a node. A browser opens six HTTP/1.1
+ * connections to a host, so a long poll for each send would block further submissions and all reads.
  */
 
 import type { Hex } from '../schema/codec.js';
@@ -8,31 +8,33 @@ import { RECEIPTS_RESPONSE } from '../schema/responses.js';
 import { checkEntryCount } from '../verify/proofs.js';
 import type { NodeClient } from './node-client.js';
 
-/** Number of polls that get their own request. All others share one request at a time. */
-const MAX_LONG_POLL_COUNT = 2;
+/** Minimum time between requests that bring no outcome, in case a node ignores `wait_ms`. */
+export const MIN_POLL_INTERVAL_MS = 100;
+/** Longest wait of a request for one poll. A second poll aborts it, which closes its connection. */
 const MAX_WAIT_MS = 30_000;
-/** Longest wait of the shared request, which a new poll cannot join until it ends. */
+/** Longest wait of a request for several polls. A new poll joins the next one. */
 const MAX_SHARED_WAIT_MS = 250;
 /** Their proofs take at most 2 MiB. */
-const MAX_SHARED_QUERY_COUNT = 512;
+const MAX_QUERY_COUNT = 512;
 
 interface ReceiptQuery {
   id: Hex;
   expiry: number;
 }
 
-type Receipts = Awaited<ReturnType<typeof fetchReceipts>>;
+type Receipts = ReturnType<typeof RECEIPTS_RESPONSE.parse>;
 
-interface QueuedPoll {
+interface Poll {
   queries: ReceiptQuery[];
-  signal: AbortSignal;
-  resolve: (receipts: Promise<Receipts>) => void;
+  endTimeMs: number;
+  resolve: (receipts: Receipts) => void;
+  reject: (error: unknown) => void;
 }
 
 export class ReceiptPoller {
-  #longPollCount = 0;
-  #queue: QueuedPoll[] = [];
-  #isServingQueue = false;
+  /** The unsettled polls, in the order of their next turns. */
+  readonly #polls = new Set<Poll>();
+  #request: { controller: AbortController; waitMs: number } | undefined;
 
   constructor(private readonly node: NodeClient) {}
 
@@ -45,60 +47,75 @@ export class ReceiptPoller {
     waitMs: number,
     signal: AbortSignal,
   ): Promise<Receipts> {
-    if (this.#longPollCount === MAX_LONG_POLL_COUNT) {
-      return new Promise((resolve) => {
-        this.#queue.push({ queries, signal, resolve });
-        if (!this.#isServingQueue) void this.#serveQueue();
-      });
-    }
-    this.#longPollCount++;
-    try {
-      return await fetchReceipts(this.node, queries, Math.min(waitMs, MAX_WAIT_MS), signal);
-    } finally {
-      this.#longPollCount--;
-    }
+    signal.throwIfAborted();
+    let cancelPoll = () => {};
+    return new Promise<Receipts>((resolve, reject) => {
+      const poll = { queries, endTimeMs: performance.now() + waitMs, resolve, reject };
+      cancelPoll = () => {
+        this.#rejectPoll(poll, signal.reason);
+        if (this.#polls.size === 0) this.#request?.controller.abort();
+      };
+      signal.addEventListener('abort', cancelPoll);
+      this.#polls.add(poll);
+      if (!this.#request) void this.#servePolls();
+      else if (this.#request.waitMs > MAX_SHARED_WAIT_MS) this.#request.controller.abort();
+    }).finally(() => signal.removeEventListener('abort', cancelPoll));
   }
 
-  async #serveQueue(): Promise<void> {
-    this.#isServingQueue = true;
-    for (let polls = this.#takePolls(); polls.length > 0; polls = this.#takePolls()) {
-      const waitMs = this.#queue.length > 0 ? 0 : MAX_SHARED_WAIT_MS;
-      const response = fetchReceipts(
-        this.node,
-        polls.flatMap(({ queries }) => queries),
-        waitMs,
-      );
-      let offset = 0;
-      for (const { queries, resolve } of polls) {
-        const range = [offset, (offset += queries.length)];
-        resolve(response.then((value) => ({ ...value, results: value.results.slice(...range) })));
+  async #servePolls(): Promise<void> {
+    while (this.#polls.size > 0) {
+      const polls = this.#selectPolls();
+      const [controller, waitMs] = [new AbortController(), this.#getWaitMs(polls)];
+      this.#request = { controller, waitMs };
+      try {
+        await this.#fetchReceipts(polls, waitMs, controller.signal);
+      } catch (error) {
+        if (!controller.signal.aborted) for (const poll of polls) this.#rejectPoll(poll, error);
       }
-      await Promise.allSettled([response]);
     }
-    this.#isServingQueue = false;
+    this.#request = undefined;
   }
 
-  /** Removes the oldest polls that fit one request from the queue, and rejects aborted ones. */
-  #takePolls(): QueuedPoll[] {
-    const polls: QueuedPoll[] = [];
+  /** Returns the first polls that fit one request, and moves them to the end of the order. */
+  #selectPolls(): Poll[] {
     let queryCount = 0;
-    for (const poll of this.#queue.splice(0)) {
-      if (poll.signal.aborted) poll.resolve(Promise.reject(poll.signal.reason as Error));
-      else if ((queryCount += poll.queries.length) <= MAX_SHARED_QUERY_COUNT) polls.push(poll);
-      else this.#queue.push(poll);
-    }
+    const polls = [...this.#polls].filter(
+      ({ queries }) => (queryCount += queries.length) <= MAX_QUERY_COUNT,
+    );
+    for (const poll of polls) if (this.#polls.delete(poll)) this.#polls.add(poll);
     return polls;
+  }
+
+  #getWaitMs(polls: Poll[]): number {
+    if (polls.length < this.#polls.size) return 0;
+    const remainingMs = Math.min(...polls.map(({ endTimeMs }) => endTimeMs)) - performance.now();
+    const maxWaitMs = polls.length > 1 ? MAX_SHARED_WAIT_MS : MAX_WAIT_MS;
+    return Math.max(Math.min(Math.ceil(remainingMs), maxWaitMs), 0);
+  }
+
+  /** Settles each of `polls`, except those that go on waiting in the next request. */
+  async #fetchReceipts(polls: Poll[], waitMs: number, signal: AbortSignal): Promise<void> {
+    const startTimeMs = performance.now();
+    const queries = polls.flatMap((poll) => poll.queries);
+    const request = { path: 'receipts', body: { queries, wait_ms: waitMs }, waitMs };
+    const { results, ...response } = await this.node.fetchJson(RECEIPTS_RESPONSE, request, signal);
+    checkEntryCount(queries.length, results.length);
+    const nowMs = performance.now();
+    const isPremature = nowMs < startTimeMs + MIN_POLL_INTERVAL_MS && results.every(isPending);
+    for (const poll of polls) {
+      const pollResults = results.splice(0, poll.queries.length);
+      if (!isPremature && nowMs < poll.endTimeMs && pollResults.every(isPending)) continue;
+      this.#polls.delete(poll);
+      poll.resolve({ ...response, results: pollResults });
+    }
+  }
+
+  #rejectPoll(poll: Poll, error: unknown): void {
+    this.#polls.delete(poll);
+    poll.reject(error);
   }
 }
 
-async function fetchReceipts(
-  node: NodeClient,
-  queries: ReceiptQuery[],
-  waitMs: number,
-  signal?: AbortSignal,
-) {
-  const request = { path: 'receipts', body: { queries, wait_ms: waitMs }, waitMs };
-  const response = await node.fetchJson(RECEIPTS_RESPONSE, request, signal);
-  checkEntryCount(queries.length, response.results.length);
-  return response;
+function isPending({ status }: Receipts['results'][number]): boolean {
+  return status === 'pending';
 }

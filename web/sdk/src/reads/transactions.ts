@@ -2,9 +2,9 @@
 
 import { NodeError, requireField, VerificationError } from '../errors.js';
 import type { Hex } from '../schema/codec.js';
-import { TRANSACTION_BODY, type TransactionBody } from '../schema/operation.js';
+import { TRANSACTION_BODY, type TransactionBody } from '../schema/transaction.js';
 import { RECEIPTS_RESPONSE } from '../schema/responses.js';
-import { computeTransactionId } from '../transaction.js';
+import { computeTransactionId } from '../transaction/encoding.js';
 import { type VerifiedReceipt, verifyReceipt } from '../verify/proofs.js';
 import type { Attempt } from './attempt.js';
 

@@ -1,12 +1,13 @@
 /**
- * Codecs: one definition of a type validates its JSON form and produces its binary form.
+ * Codecs: one definition of a type validates its JSON form, and writes and reads its binary form.
  *
  * JSON field names are in snake case, and the fields of parsed values in camel case.
  */
 
 import { equalBytes } from '@noble/curves/utils.js';
-import { hexToBytes, utf8ToBytes } from '@noble/hashes/utils.js';
+import { bytesToHex, hexToBytes, utf8ToBytes } from '@noble/hashes/utils.js';
 import { FormatError } from '../errors.js';
+import { ByteReader, writeBytes, writeVarint } from './binary.js';
 
 /** Bytes as lowercase hex, with no prefix. */
 export type Hex = string;
@@ -21,18 +22,28 @@ export interface Parser<T> {
 export interface Codec<T> extends Parser<T> {
   /** Validates `value`, and appends its encoding to `output`. */
   write(value: T, output: number[]): void;
+  /** Reads one value. Only {@link decodeValue} checks that it is valid and canonical. */
+  read(input: ByteReader): T;
 }
 
 /** The codec of each field of `T`, in the order of the binary encoding. */
 export type FieldCodecs<T> = { [Key in keyof T]-?: Codec<T[Key]> };
 
 export const MAX_U64 = 2n ** 64n - 1n;
+const UTF8_DECODER = new TextDecoder('utf-8', { ignoreBOM: true });
 
 /** Returns the postcard encoding of `value`. */
-export function encodeValue<T>(codec: Codec<T>, value: T): Uint8Array {
+export function encodeValue<T>(codec: Pick<Codec<T>, 'write'>, value: T): Uint8Array {
   const output: number[] = [];
   codec.write(value, output);
   return Uint8Array.from(output);
+}
+
+/** Returns the value whose only encoding is `bytes`. */
+export function decodeValue<T>(codec: Omit<Codec<T>, 'parse'>, bytes: Uint8Array): T {
+  const value = codec.read(new ByteReader(bytes));
+  const isCanonical = equalBytes(encodeValue(codec, value), bytes);
+  return isCanonical ? value : rejectValue('a canonical encoding without trailing bytes');
 }
 
 /** Returns whether `left` and `right` have the same encoding. */
@@ -81,16 +92,6 @@ export function checkArgument<T>(name: string | number, parser: Parser<T>, value
   return convertField(name, () => parser.parse(value));
 }
 
-function writeVarint(value: number | bigint, output: number[]): void {
-  let remainder = BigInt(value);
-  for (; remainder >= 0x80n; remainder >>= 7n) output.push(Number(remainder & 0x7fn) | 0x80);
-  output.push(Number(remainder));
-}
-
-function writeBytes(bytes: Uint8Array, output: number[]): void {
-  for (const byte of bytes) output.push(byte);
-}
-
 function checkObject(value: unknown): Record<string, unknown> {
   const isObject = typeof value === 'object' && value !== null && !Array.isArray(value);
   return isObject ? (value as Record<string, unknown>) : rejectValue('an object');
@@ -101,9 +102,14 @@ function defineScalar<T>(
   expected: string,
   isValid: (value: unknown) => boolean,
   write: Codec<T>['write'],
+  read: (input: ByteReader) => unknown,
 ): Codec<T> {
   const parse = (value: unknown) => (isValid(value) ? (value as T) : rejectValue(expected));
-  return { parse, write: (value, output) => write(parse(value), output) };
+  return {
+    parse,
+    write: (value, output) => write(parse(value), output),
+    read: (input) => parse(read(input)),
+  };
 }
 
 /** Defines the integers from `minimum` to `maximum`. */
@@ -113,6 +119,7 @@ export function defineInteger(minimum: number, maximum: number): Codec<number> {
     (value) =>
       typeof value === 'number' && Number.isInteger(value) && value >= minimum && value <= maximum,
     writeVarint,
+    (input) => input.readNumber(),
   );
 }
 
@@ -121,6 +128,7 @@ const BYTE_RANGE = defineInteger(0, 255);
 export const U8: Codec<number> = {
   ...BYTE_RANGE,
   write: (value, output) => output.push(BYTE_RANGE.parse(value)),
+  read: (input) => input.readByte(),
 };
 export const U32 = defineInteger(0, 2 ** 32 - 1);
 /** A u64 that the chain keeps below 2^53, such as a height or a block's timestamp. */
@@ -137,12 +145,14 @@ export const U64: Codec<bigint> = {
     const isValid = typeof value === 'bigint' && value >= 0n && value <= MAX_U64;
     writeVarint(isValid ? value : rejectValue('a bigint from 0 to 2^64 - 1'), output);
   },
+  read: (input) => input.readVarint(),
 };
 
 export const BOOLEAN = defineScalar<boolean>(
   'a boolean',
   (value) => typeof value === 'boolean',
   (value, output) => output.push(Number(value)),
+  (input) => input.readByte() !== 0,
 );
 
 /** Defines the strings of at most `maxByteCount` bytes of UTF-8. */
@@ -158,6 +168,7 @@ export function defineString(maxByteCount: number): Codec<string> {
       writeVarint(bytes.length, output);
       writeBytes(bytes, output);
     },
+    (input) => UTF8_DECODER.decode(input.readBytes(input.readNumber())),
   );
 }
 
@@ -174,14 +185,20 @@ export function defineByteArray(byteCount: number): Codec<Hex> {
     `${2 * byteCount} lowercase hex digits`,
     (value) => isHex(value) && value.length === 2 * byteCount,
     (value, output) => writeBytes(hexToBytes(value), output),
+    (input) => bytesToHex(input.readBytes(byteCount)),
   );
 }
 
 /** A byte string of any length. */
-export const BYTES = defineScalar<Hex>('lowercase hex', isHex, (value, output) => {
-  writeVarint(value.length / 2, output);
-  writeBytes(hexToBytes(value), output);
-});
+export const BYTES = defineScalar<Hex>(
+  'lowercase hex',
+  isHex,
+  (value, output) => {
+    writeVarint(value.length / 2, output);
+    writeBytes(hexToBytes(value), output);
+  },
+  (input) => bytesToHex(input.readBytes(input.readNumber())),
+);
 
 export const HASH = defineByteArray(32);
 export const ED25519_PUBLIC_KEY = defineByteArray(32);
@@ -195,6 +212,7 @@ export function defineEnum<const Name extends string>(names: readonly Name[]): C
     `one of ${names.join(', ')}`,
     (value) => names.includes(value as Name),
     (value, output) => writeVarint(names.indexOf(value), output),
+    (input) => names[input.readNumber()],
   );
 }
 
@@ -206,15 +224,17 @@ export function defineOptional<T>(codec: Codec<T>): Codec<T | null> {
       output.push(value === null ? 0 : 1);
       if (value !== null) codec.write(value, output);
     },
+    read: (input) => (input.readByte() === 0 ? null : codec.read(input)),
   };
 }
 
 /** Defines the lists of `minLength` to `maxLength` elements. */
 export function defineList<T>(codec: Codec<T>, maxLength: number, minLength = 0): Codec<T[]> {
+  const expected = `a list of ${minLength} to ${maxLength} elements`;
   const checkList = (value: unknown): unknown[] =>
     Array.isArray(value) && value.length >= minLength && value.length <= maxLength
       ? value
-      : rejectValue(`a list of ${minLength} to ${maxLength} elements`);
+      : rejectValue(expected);
   return {
     parse: (json) => checkList(json).map((element, index) => checkArgument(index, codec, element)),
     write(value, output) {
@@ -222,6 +242,11 @@ export function defineList<T>(codec: Codec<T>, maxLength: number, minLength = 0)
       for (const [index, element] of value.entries()) {
         convertField(index, () => codec.write(element, output));
       }
+    },
+    read(input) {
+      const length = input.readNumber();
+      if (length > maxLength) rejectValue(expected);
+      return Array.from({ length }, (_, index) => convertField(index, () => codec.read(input)));
     },
   };
 }
@@ -237,6 +262,7 @@ export function definePair<A, B>(first: Codec<A>, second: Codec<B>): Codec<[A, B
       first.write(value[0], output);
       second.write(value[1], output);
     },
+    read: (input) => [first.read(input), second.read(input)],
   };
 }
 
@@ -266,6 +292,11 @@ export function defineRecord<T>(codecs: FieldCodecs<T>): Codec<T> {
       for (const { key, codec } of fields)
         convertField(key, () => codec.write(object[key], output));
     },
+    read(input) {
+      const value: Record<string, unknown> = {};
+      for (const { key, codec } of fields) value[key] = convertField(key, () => codec.read(input));
+      return value as T;
+    },
   };
 }
 
@@ -277,6 +308,7 @@ export function mergeRecords<A, B>(first: Codec<A>, second: Codec<B>): Codec<A &
       first.write(value, output);
       second.write(value, output);
     },
+    read: (input) => ({ ...first.read(input), ...second.read(input) }),
   };
 }
 
@@ -291,6 +323,11 @@ export function appendReservedFields<T>(record: Codec<T>, fieldCount: number): C
       record.write(value, output);
       writeBytes(new Uint8Array(fieldCount), output);
     },
+    read(input) {
+      const value = record.read(input);
+      input.readBytes(fieldCount);
+      return value;
+    },
   };
 }
 
@@ -302,6 +339,7 @@ export function defineWrapper<Key extends string, T>(
   return {
     parse: (json) => ({ [key]: codec.parse(json) }) as Record<Key, T>,
     write: (value, output) => convertField(key, () => codec.write(value[key], output)),
+    read: (input) => ({ [key]: codec.read(input) }) as Record<Key, T>,
   };
 }
 
@@ -325,6 +363,10 @@ export function defineVariant<T extends { type: string }>(codecs: VariantCodecs<
       checkObject(value);
       convertField('type', () => names.write(value.type, output));
       variants.get(value.type)?.write(value, output);
+    },
+    read(input) {
+      const type = convertField('type', () => names.read(input));
+      return { type, ...variants.get(type)?.read(input) } as T;
     },
   };
 }

@@ -113,4 +113,5 @@ function selectCodec(genesis: unknown): Codec<Genesis> {
 export const GENESIS: Codec<Genesis> = {
   parse: (json) => selectCodec(json).parse(json),
   write: (value, output) => selectCodec(value).write(value, output),
+  read: (input) => selectCodec({ version: input.peekByte() }).read(input),
 };

@@ -14,7 +14,7 @@ import {
   U64,
 } from './codec.js';
 import { OUTCOME, type Outcome, PRIZE, type Prize } from './ledger.js';
-import { TRANSACTION_BODY, type TransactionBody } from './operation.js';
+import { TRANSACTION_BODY, type TransactionBody } from './transaction.js';
 
 /** A record with its index. */
 export type WithId<R> = { id: number } & R;
@@ -49,10 +49,16 @@ export interface TransactionEntry extends TransactionBody {
   fee: bigint | null;
 }
 
-export const TRANSACTION_ENTRY: Parser<TransactionEntry> = mergeRecords(
-  defineRecord({ id: HASH, height: U53, outcome: OUTCOME, fee: defineOptional(U64) }),
-  TRANSACTION_BODY,
-);
+const INCLUSION = defineRecord({
+  id: HASH,
+  height: U53,
+  outcome: OUTCOME,
+  fee: defineOptional(U64),
+});
+
+export const TRANSACTION_ENTRY: Parser<TransactionEntry> = {
+  parse: (json) => ({ ...INCLUSION.parse(json), ...TRANSACTION_BODY.parse(json) }),
+};
 
 /** A transaction that concerns an account, or a prize that it won. */
 export type HistoryEntry =

@@ -11,10 +11,7 @@ import {
 import {
   BLS_PUBLIC_KEY,
   BLS_SIGNATURE,
-  type Codec,
   defineByteArray,
-  defineList,
-  defineOptional,
   definePair,
   defineRecord,
   defineString,
@@ -140,50 +137,3 @@ export const OPERATION = defineVariant<Operation>({
   submit_evidence: EVIDENCE,
   burn_item: defineRecord({ item: U53 }),
 });
-
-/** Maximum length of a memo, in UTF-8 bytes. */
-export const MAX_MEMO_BYTES = 256;
-
-/** An optional part of a transaction. A body has each at most once, in this order. */
-export type TransactionExtension =
-  { type: 'listing_sequence'; sequence: number } | { type: 'memo'; text: string };
-
-const EXTENSION = defineVariant<TransactionExtension>({
-  listing_sequence: defineWrapper('sequence', U53),
-  memo: defineWrapper('text', defineString(MAX_MEMO_BYTES)),
-});
-
-/** The part of a transaction that its ID and signature cover. */
-export interface TransactionBody {
-  /** Account that signs and pays the fee. */
-  sender: number;
-  /** Last height at which the transaction may execute. */
-  expiry: number;
-  /** Distinguishes transactions that are otherwise equal. */
-  salt: number;
-  /** The most that the sender pays. Format 1 has none, and accepts only the uncongested price. */
-  maxFee?: bigint;
-  operation: Operation;
-  /** Present if `maxFee` is. */
-  extensions?: TransactionExtension[];
-}
-
-const FORMAT_1_BODY = defineRecord({ sender: U32, expiry: U53, salt: U32, operation: OPERATION });
-const FORMAT_2_BODY = defineRecord({
-  sender: U32,
-  expiry: U53,
-  salt: U53,
-  maxFee: U64,
-  operation: OPERATION,
-  extensions: defineList(EXTENSION, 2),
-});
-const MAX_FEE_FIELD = defineRecord({ maxFee: defineOptional(U64) });
-
-function selectCodec(maxFee: bigint | undefined): Codec<TransactionBody> {
-  return maxFee === undefined ? FORMAT_1_BODY : FORMAT_2_BODY;
-}
-
-export const TRANSACTION_BODY: Codec<TransactionBody> = {
-  parse: (json) => selectCodec(MAX_FEE_FIELD.parse(json).maxFee ?? undefined).parse(json),
-  write: (body, output) => selectCodec(body.maxFee).write(body, output),
-};

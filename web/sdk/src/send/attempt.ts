@@ -5,12 +5,11 @@ import { NodeError, requireField } from '../errors.js';
 import { submitBatch } from '../network/admission.js';
 import type { Endpoint, Endpoints } from '../network/endpoints.js';
 import { requireNodeFault } from '../network/node-client.js';
+import { MIN_POLL_INTERVAL_MS } from '../network/receipt-poller.js';
 import { waitUntil } from '../timing.js';
 import type { Entry } from './entry.js';
 import type { Pacing } from './pacing.js';
 
-/** Minimum time between polls that bring no outcome, in case a node ignores `wait_ms`. */
-const MIN_POLL_INTERVAL_MS = 100;
 /**
  * Maximum number of queries in a standby attempt's poll. They reveal that a block is final, and
  * spare each node of a large chunk from sending every proof.

@@ -7,7 +7,8 @@ import type { CertifiedState } from '../schema/chain.js';
 import type { Hex } from '../schema/codec.js';
 import type { Created, Failure } from '../schema/ledger.js';
 import type { ApiError, ReceiptResult } from '../schema/responses.js';
-import { computeTransactionId, encodeTransaction, type Transaction } from '../transaction.js';
+import type { Transaction } from '../schema/transaction.js';
+import { computeTransactionId, encodeTransaction } from '../transaction/encoding.js';
 import { verifyExpiry, verifyReceipt } from '../verify/proofs.js';
 
 /**

@@ -7,7 +7,7 @@
 
 import type { Hex } from '../schema/codec.js';
 import { checkDuration } from '../timing.js';
-import type { Transaction } from '../transaction.js';
+import type { Transaction } from '../schema/transaction.js';
 import type { SendContext } from './attempt.js';
 import { Chunk } from './chunk.js';
 import { Entry, type SendOutcome } from './entry.js';

@@ -1,6 +1,7 @@
 /** Where a client keeps its newest checkpoint between runs. */
 
 import { bytesToHex, randomBytes } from '@noble/hashes/utils.js';
+import { hasNodeModules, type NodeProcess } from '../platform.js';
 import type { Hex } from '../schema/codec.js';
 
 /**
@@ -12,25 +13,14 @@ export interface CheckpointStore {
   saveCheckpoint(chainId: Hex, text: string): Promise<void> | void;
 }
 
-/** The part of Node.js that the file store uses. The package compiles without its types. */
-declare const process: {
-  env: Record<string, string | undefined>;
-  getBuiltinModule(name: 'node:os'): { homedir: () => string };
-  getBuiltinModule(name: 'node:path'): { isAbsolute: (path: string) => boolean };
-  getBuiltinModule(name: 'node:fs'): {
-    readFileSync: (path: string, encoding: 'utf8') => string;
-    writeFileSync: (path: string, text: string, options: object) => void;
-    mkdirSync: (path: string, options: object) => void;
-    renameSync: (oldPath: string, newPath: string) => void;
-  };
-};
+declare const process: NodeProcess;
 
 const BROWSER_STORE: CheckpointStore = {
   loadCheckpoint: (chainId) => localStorage.getItem(`dervanta/checkpoint/${chainId}`),
   saveCheckpoint: (chainId, text) => localStorage.setItem(`dervanta/checkpoint/${chainId}`, text),
 };
 
-/** The files that the CLI and the Rust SDK share. No `import` names a module, for bundlers' sake. */
+/** The files that the CLI and the Rust SDK share. */
 const FILE_STORE: CheckpointStore = {
   loadCheckpoint: (chainId) =>
     process.getBuiltinModule('node:fs').readFileSync(`${getDirectory()}/${chainId}`, 'utf8'),
@@ -55,5 +45,5 @@ function getDirectory(): string {
 
 /** Returns the files of the CLI in Node.js, and `localStorage` elsewhere. */
 export function getDefaultCheckpointStore(): CheckpointStore {
-  return typeof process === 'object' && 'getBuiltinModule' in process ? FILE_STORE : BROWSER_STORE;
+  return hasNodeModules() ? FILE_STORE : BROWSER_STORE;
 }

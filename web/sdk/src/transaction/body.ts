@@ -1,17 +1,20 @@
 /** Construction of a transaction's body: its expiry, salt, sequence number and maximum fee. */
 
 import { randomBytes } from '@noble/hashes/utils.js';
-import { FormatError } from './errors.js';
+import { FormatError } from '../errors.js';
+import { checkArgument, defineInteger } from '../schema/codec.js';
+import type { Operation } from '../schema/operation.js';
+import type { TransactionBody, TransactionExtension } from '../schema/transaction.js';
 import {
   FORMAT_1_EXPIRY_DISTANCE,
   getDefaultExpiryDistance,
   type PriceContext,
   quoteBody,
 } from './fees.js';
-import type { Operation, TransactionBody, TransactionExtension } from './schema/operation.js';
 
 const SALT_MODULUS = 2 ** 53;
 const SEQUENCES_PER_HEIGHT = 2 ** 20;
+const VALIDITY_MS = defineInteger(1, 24 * 3_600_000);
 
 /**
  * Equal bodies are one transaction. All signers therefore share one counter, which cannot repeat;
@@ -26,6 +29,8 @@ export interface BodyOptions {
   maxFee?: bigint;
   /** Last height at which it may execute, at most a day ahead. Default: about a minute ahead. */
   expiry?: number;
+  /** Sets `expiry` to the height this much time ahead, at most a day. */
+  validForMs?: number;
   /** Transactions that are equal in this and in every other field execute once. Default: unique. */
   salt?: number;
   /** Public text of at most 256 UTF-8 bytes. */
@@ -51,7 +56,7 @@ export function createBody(
     });
   }
   if (options.memo !== undefined) extensions.push({ type: 'memo', text: options.memo });
-  const expiry = options.expiry ?? height + getDefaultExpiryDistance(roundIntervalMs);
+  const expiry = options.expiry ?? height + getExpiryDistance(roundIntervalMs, options.validForMs);
   const body = { sender, expiry, salt: options.salt ?? generateSalt(), operation, extensions };
   // The quote encodes the body, which validates each field.
   const { maxFee } = quoteBody(body, context);
@@ -60,6 +65,14 @@ export function createBody(
     throw new FormatError(reason, ['operation', 'prizes']);
   }
   return { ...body, maxFee: options.maxFee ?? maxFee };
+}
+
+function getExpiryDistance(roundIntervalMs: number, validForMs: number | undefined): number {
+  if (validForMs === undefined) return getDefaultExpiryDistance(roundIntervalMs);
+  return Math.max(
+    Math.floor(checkArgument('validForMs', VALIDITY_MS, validForMs) / roundIntervalMs),
+    1,
+  );
 }
 
 function generateSalt(): number {

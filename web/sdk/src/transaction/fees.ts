@@ -1,10 +1,11 @@
 /** What a transaction uses, and the fee for it. */
 
 import { utf8ToBytes } from '@noble/hashes/utils.js';
-import type { Prices } from './schema/chain.js';
-import { encodeValue, MAX_U64 } from './schema/codec.js';
-import { MAX_PURCHASE_COUNT } from './schema/ledger.js';
-import { type Operation, TRANSACTION_BODY, type TransactionBody } from './schema/operation.js';
+import type { Prices } from '../schema/chain.js';
+import { encodeValue, MAX_U64 } from '../schema/codec.js';
+import { MAX_PURCHASE_COUNT } from '../schema/ledger.js';
+import type { Operation } from '../schema/operation.js';
+import { TRANSACTION_BODY, type TransactionBody } from '../schema/transaction.js';
 
 /** The greatest distance from a block to the expiry of a transaction of format 1. */
 export const FORMAT_1_EXPIRY_DISTANCE = 60;
