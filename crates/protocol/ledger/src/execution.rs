@@ -162,7 +162,8 @@ impl Ledger {
     fn prefetch_records(&self, transactions: &[(TransactionId, Transaction)]) {
         let [mut accounts, mut items] =
             [2, 1].map(|count| Vec::with_capacity(count * PREFETCH_LENGTH));
-        for (_, Transaction { body, .. }) in transactions {
+        for (id, Transaction { body, .. }) in transactions {
+            self.replay_set.get_bucket(body.expiry).prefetch_id(id);
             accounts.push(body.sender.0.into());
             match body.operation {
                 Operation::Transfer { recipient, .. } => accounts.push(recipient.0.into()),

@@ -1,25 +1,19 @@
 //! The item table, in 6 to 9 bytes for each unlisted item at millions of accounts.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use dervanta_types::encoding::{append_encoding, append_varint};
 use dervanta_types::{AccountId, Amount, Edition, Failure, ITEM_STATE_BYTES, Item, ItemId, Owner};
-use foldhash::fast::RandomState;
-use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use string_interner::backend::StringBackend;
-use string_interner::{DefaultSymbol, StringInterner, Symbol};
 
 use crate::item_packing::{
     BURNED_HEADER, PackedRow, PlainItem, iter_packed_rows, locate_row, pack_row,
 };
+use crate::names::NameDictionary;
 use crate::table::{Layout, Table};
 use crate::tree::{ByteStrings, LeafArray};
 
-/// The dictionary never drops a name, so it is bounded. Further names are stored with their items.
-const MAX_INTERNED_NAME_COUNT: usize = 1 << 17;
-
+/// A name is inline only if the dictionary is full.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) enum Name {
     #[default]
@@ -74,25 +68,9 @@ impl Default for ItemRow {
     }
 }
 
-type Dictionary = StringInterner<StringBackend, RandomState>;
-
-fn resolve_name(names: &Dictionary, index: u32) -> &str {
-    let symbol = DefaultSymbol::try_from_usize(index as usize);
-    symbol.and_then(|symbol| names.resolve(symbol)).expect("the name is interned")
-}
-
-/// Games mint many items with one name, so names are interned.
-///
-/// All clones of a ledger append to one dictionary. No commitment or size depends on its content.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct ItemLayout {
-    names: Arc<RwLock<Dictionary>>,
-}
-
-impl Default for ItemLayout {
-    fn default() -> Self {
-        Self { names: Arc::new(RwLock::new(StringInterner::new())) }
-    }
+    names: NameDictionary,
 }
 
 impl ItemLayout {
@@ -100,18 +78,12 @@ impl ItemLayout {
         match &row.name {
             Name::Empty => read(""),
             Name::Inline(name) => read(name),
-            // The caller may be `encode_records`, which holds the lock.
-            &Name::Interned(index) => read(resolve_name(&self.names.read_recursive(), index)),
+            &Name::Interned(index) => read(self.names.get_name(index)),
         }
     }
 
-    fn intern_name(&self, name: String) -> Name {
-        let mut names = self.names.write();
-        let has_capacity = names.len() < MAX_INTERNED_NAME_COUNT;
-        match if has_capacity { Some(names.get_or_intern(&name)) } else { names.get(&name) } {
-            Some(symbol) => Name::Interned(symbol.to_usize() as u32),
-            None => Name::Inline(name.into()),
-        }
+    fn intern_name(&mut self, name: String) -> Name {
+        self.names.intern_name(&name).map_or_else(|| Name::Inline(name.into()), Name::Interned)
     }
 }
 
@@ -165,7 +137,7 @@ impl Layout for ItemLayout {
     fn encode_records(&self, indices: Range<u64>, leaf: &[u8], buffer: &mut Vec<u8>) {
         const ACCOUNT_VARIANT: u8 = 0;
         const NONE: u8 = 0;
-        let (names, mut rows) = (self.names.read(), iter_packed_rows(leaf));
+        let mut rows = iter_packed_rows(leaf);
         for index in indices {
             let row = rows.next();
             let Some(item) = row.and_then(PackedRow::read_plain_item) else {
@@ -173,7 +145,7 @@ impl Layout for ItemLayout {
                 self.encode_record(index, &row, buffer);
                 continue;
             };
-            let (name, listing_sequence) = (resolve_name(&names, item.name_index), 0);
+            let (name, listing_sequence) = (self.names.get_name(item.name_index), 0);
             buffer.push(ACCOUNT_VARIANT);
             append_varint(item.owner.0.into(), buffer);
             append_varint(item.issuer.0.into(), buffer);

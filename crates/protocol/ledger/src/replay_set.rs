@@ -11,8 +11,9 @@ use dervanta_crypto::merkle::hash_leaf;
 use dervanta_crypto::{Hash, hash_parts};
 use dervanta_types::encoding::encode;
 use dervanta_types::{BlockResults, Height, TransactionId};
-use foldhash::HashSet;
 
+use crate::prefetch::prefetch_value;
+use crate::stack_map::StackMap;
 use crate::tree::{FANOUT, LeafUpdate, MAX_LEAF_COUNT, Tree};
 
 /// Maximum number of IDs with one expiry, which one block retires.
@@ -55,9 +56,10 @@ pub(crate) struct Run {
 
 /// Returns the index of the word for `id` in a filter of `word_count`, and its bits in that word.
 fn locate_filter_bits(id: &TransactionId, word_count: usize) -> (usize, u64) {
-    let bits = u64::from_le_bytes(id.0.as_chunks().0[0]);
+    let bits = u64::from_be_bytes(id.0.as_chunks().0[0]);
     let mask = [0, 6, 12].iter().fold(0, |mask, shift| mask | 1 << ((bits >> shift) % 64));
-    ((bits >> 32) as usize % word_count, mask)
+    // The word index ascends with the ID, so a run fills its filter sequentially.
+    ((((bits >> 32) * word_count as u64) >> 32) as usize, mask)
 }
 
 impl Run {
@@ -122,7 +124,7 @@ pub(crate) struct ReplaySet {
     buckets: Tree<[Bucket; FANOUT]>,
     id_count: u64,
     /// IDs of the block that is executing.
-    pending_ids: BTreeMap<Height, HashSet<TransactionId>>,
+    pending_ids: BTreeMap<Height, StackMap<TransactionId, ()>>,
 }
 
 impl Default for ReplaySet {
@@ -135,17 +137,25 @@ impl Default for ReplaySet {
 /// The committed and the pending IDs with one expiry.
 pub(crate) struct BucketView<'a> {
     runs: &'a [Arc<Run>],
-    pending_ids: Option<&'a HashSet<TransactionId>>,
+    pending_ids: Option<&'a StackMap<TransactionId, ()>>,
 }
 
 impl BucketView<'_> {
     pub fn count_ids(&self) -> usize {
         let lengths = self.runs.iter().map(|run| run.entries.len());
-        lengths.chain(self.pending_ids.map(HashSet::len)).sum()
+        lengths.chain(self.pending_ids.map(StackMap::count_entries)).sum()
+    }
+
+    /// Prefetches the memory that [`Self::contains_id`] reads for a new `id`.
+    pub fn prefetch_id(&self, id: &TransactionId) {
+        self.pending_ids.inspect(|ids| ids.prefetch_key(id));
+        for run in self.runs {
+            prefetch_value(&run.filter[locate_filter_bits(id, run.filter.len()).0]);
+        }
     }
 
     pub fn contains_id(&self, id: &TransactionId) -> bool {
-        self.pending_ids.is_some_and(|ids| ids.contains(id))
+        self.pending_ids.is_some_and(|ids| ids.find_entry(id).is_some())
             || self.find_inclusion_distance(id).is_some()
     }
 
@@ -172,7 +182,7 @@ impl ReplaySet {
 
     /// Inserts an `id` that is not in the set.
     pub fn insert_id(&mut self, id: TransactionId, expiry: Height) {
-        self.pending_ids.entry(expiry).or_default().insert(id);
+        self.pending_ids.entry(expiry).or_default().push_entry(id, ());
     }
 
     /// Commits the inserted IDs as included at `height`, or at their expiry if that is unknown.
@@ -182,7 +192,8 @@ impl ReplaySet {
         self.edit_buckets(&expiries, |bucket| {
             let (expiry, ids) = pending_ids.pop_first().expect("each expiry has IDs");
             let distance = (expiry.0 - height.unwrap_or(expiry).0) as u32;
-            bucket.append_entries(ids.iter().map(|id| build_entry(id, distance)).collect());
+            let ids = ids.into_entries();
+            bucket.append_entries(ids.iter().map(|(id, ())| build_entry(id, distance)).collect());
         });
     }
 

@@ -115,6 +115,7 @@ impl<L: Layout> Table<L> {
 
     /// Loads the rows at `indices` into the processor's cache.
     pub fn prefetch_rows(&self, indices: &[u64]) {
+        indices.iter().for_each(|&index| self.write_set.prefetch_row(index));
         self.tree.prefetch_leaves(indices.iter().map(|index| index / Self::ROWS_PER_LEAF));
     }
 

@@ -3,9 +3,7 @@
 //! A block has the outermost set. An inner set either merges into the enclosing one or is
 //! discarded. All sets share one map, so a read takes one lookup at any depth.
 
-use std::collections::hash_map::Entry;
-
-use foldhash::HashMap;
+use crate::stack_map::StackMap;
 
 /// The size of a table.
 #[derive(Clone, Copy, Default)]
@@ -16,66 +14,75 @@ pub(crate) struct Extent {
     pub state_bytes: u64,
 }
 
+/// The sizes at the start of an inner set.
+#[derive(Clone, Copy)]
+struct Savepoint {
+    entry_count: usize,
+    undo_length: usize,
+    extent: Extent,
+}
+
 #[derive(Clone)]
 pub(crate) struct WriteSet<Row> {
-    rows: HashMap<u64, Row>,
-    /// The entries of `rows` that the inner sets have replaced, in order.
-    undo_log: Vec<(u64, Option<Row>)>,
-    /// For each inner set, the length of `undo_log` and the table's extent at its start.
-    savepoints: Vec<(usize, Extent)>,
+    rows: StackMap<u64, Row>,
+    /// The values that inner sets have replaced in older entries of `rows`, with their entry indices.
+    undo_log: Vec<(usize, Row)>,
+    savepoints: Vec<Savepoint>,
 }
 
 impl<Row> Default for WriteSet<Row> {
     fn default() -> Self {
-        Self { rows: HashMap::default(), undo_log: Vec::new(), savepoints: Vec::new() }
+        Self { rows: StackMap::default(), undo_log: Vec::new(), savepoints: Vec::new() }
     }
 }
 
 impl<Row: Clone> WriteSet<Row> {
     pub fn reserve_rows(&mut self, row_count: usize) {
-        self.rows.reserve(row_count);
+        self.rows.reserve_entries(row_count);
     }
 
     pub fn get_row(&self, index: u64) -> Option<&Row> {
-        self.rows.get(&index)
+        self.rows.find_entry(&index).map(|entry_index| self.rows.get_value(entry_index))
+    }
+
+    pub fn prefetch_row(&self, index: u64) {
+        self.rows.prefetch_key(&index);
     }
 
     /// Returns the row at `index` for modification. `load_row` supplies one that is not written yet.
     ///
-    /// Unless `is_logged`, discarding an inner set does not undo the change, and the caller must.
+    /// Unless `is_logged`, discarding an inner set may keep the change, so the caller reverts it.
     pub fn edit_row(
         &mut self,
         index: u64,
         is_logged: bool,
         load_row: impl FnOnce() -> Row,
     ) -> &mut Row {
-        let entry = self.rows.entry(index);
-        if is_logged && !self.savepoints.is_empty() {
-            let previous_row = match &entry {
-                Entry::Occupied(entry) => Some(entry.get().clone()),
-                Entry::Vacant(_) => None,
-            };
-            self.undo_log.push((index, previous_row));
+        let entry_index = self.rows.find_entry(&index);
+        let entry_index = entry_index.unwrap_or_else(|| self.rows.push_entry(index, load_row()));
+        let row = self.rows.get_value_mut(entry_index);
+        if is_logged && self.savepoints.last().is_some_and(|start| entry_index < start.entry_count)
+        {
+            self.undo_log.push((entry_index, row.clone()));
         }
-        entry.or_insert_with(load_row)
+        row
     }
 
     /// Starts an inner set of a table that has `extent`.
     pub fn begin_set(&mut self, extent: Extent) {
-        self.savepoints.push((self.undo_log.len(), extent));
+        let (entry_count, undo_length) = (self.rows.count_entries(), self.undo_log.len());
+        self.savepoints.push(Savepoint { entry_count, undo_length, extent });
     }
 
     /// Ends the innermost set. Unless it `is_kept`, its writes are undone and `extent` is restored.
     pub fn end_set(&mut self, is_kept: bool, extent: &mut Extent) {
-        let (undo_length, initial_extent) = self.savepoints.pop().expect("an inner set is open");
+        let savepoint = self.savepoints.pop().expect("an inner set is open");
         if !is_kept {
-            *extent = initial_extent;
-            for (index, previous_row) in self.undo_log.drain(undo_length..).rev() {
-                match previous_row {
-                    Some(row) => self.rows.insert(index, row),
-                    None => self.rows.remove(&index),
-                };
+            *extent = savepoint.extent;
+            for (entry_index, row) in self.undo_log.drain(savepoint.undo_length..).rev() {
+                *self.rows.get_value_mut(entry_index) = row;
             }
+            self.rows.truncate_entries(savepoint.entry_count);
         } else if self.savepoints.is_empty() {
             self.undo_log.clear();
         }
@@ -84,7 +91,7 @@ impl<Row: Clone> WriteSet<Row> {
     /// Returns the written rows, ascending by index.
     pub fn into_rows(self) -> Vec<(u64, Row)> {
         assert!(self.savepoints.is_empty(), "an inner set is still open");
-        let mut rows = Vec::from_iter(self.rows);
+        let mut rows = self.rows.into_entries();
         rows.sort_unstable_by_key(|&(index, _)| index);
         rows
     }

@@ -16,6 +16,9 @@ pub(crate) trait LeafArray: Clone + Default {
 
     fn set_leaf(&mut self, index: usize, value: Self::Value);
 
+    /// Prefetches what [`Self::get_leaf`] reads to locate a leaf.
+    fn prefetch_offsets(&self) {}
+
     /// Prefetches the memory outside the array that a clone copies.
     fn prefetch_buffer(&self) {}
 }
@@ -98,6 +101,10 @@ impl LeafArray for ByteStrings {
 
     fn set_leaf(&mut self, index: usize, value: Vec<u8>) {
         self.replace_range(index, 0..self.get_leaf(index).len(), &value);
+    }
+
+    fn prefetch_offsets(&self) {
+        prefetch_value(self);
     }
 
     fn prefetch_buffer(&self) {

@@ -80,17 +80,20 @@ impl<A: LeafArray> Tree<A> {
     pub fn prefetch_leaves(&self, indices: impl Iterator<Item = u64>) {
         let mut cursors: Vec<_> = indices.map(|index| (index, &self.node)).collect();
         let mut span = Span::for_root(self.root.leaf_count);
-        while span.level > 0 {
+        while span.level > 1 {
             for (index, node) in &mut cursors {
-                let child = span.find_child(*index);
-                match node {
-                    Node::Empty => {}
-                    Node::Leaves(children) => prefetch_value(children.values.get_leaf(child)),
-                    Node::Branches(children) => *node = &children.values.0[child],
+                if let Node::Branches(children) = node {
+                    *node = &children.values.0[span.find_child(*index)];
                 }
             }
             span.level -= 1;
         }
+        let leaves = cursors.iter().filter_map(|(index, node)| match node {
+            Node::Leaves(children) => Some((&children.values, span.find_child(*index))),
+            _ => None,
+        });
+        leaves.clone().for_each(|(leaves, _)| leaves.prefetch_offsets());
+        leaves.for_each(|(leaves, child)| prefetch_value(leaves.get_leaf(child)));
     }
 
     /// Returns the leaves from `start` with their indices, except for most empty ones.
