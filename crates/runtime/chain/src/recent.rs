@@ -11,8 +11,11 @@ use dervanta_types::{BlockResults, Height, LeafProof, Receipt, TransactionId};
 /// Number of newest blocks whose headers and receipt ID prefixes are in memory.
 pub(super) const RECENT_BLOCK_COUNT: usize = 128;
 /// Maximum number of receipts and retired IDs, at about 100 bytes each, in the results that stay
-/// in memory. The tip's results stay whatever their size.
+/// in memory.
 const MAX_CACHED_ID_COUNT: usize = 120_000;
+/// Number of newest results that stay whatever their size. Until the tip has its state certificate,
+/// the newest provable receipts are those of its parent.
+const MIN_CACHED_BLOCK_COUNT: usize = 2;
 
 /// The neighbors of an ID in a block's retired IDs: its predecessor and its successor.
 pub(super) type RetiredNeighbors = [Option<LeafProof<TransactionId>>; 2];
@@ -37,9 +40,9 @@ impl From<BlockResults> for IndexedResults {
 }
 
 impl From<ExecutedBlock> for IndexedResults {
-    fn from(ExecutedBlock { results, receipt_tree, retired_tree, .. }: ExecutedBlock) -> Self {
-        let (receipt_tree, retired_tree) = (receipt_tree.into(), retired_tree.into());
-        Self { receipt_tree, retired_tree, ..results.into() }
+    /// Few blocks prove an expiry, so the tree of the retired IDs is built again on demand.
+    fn from(ExecutedBlock { results, receipt_tree, .. }: ExecutedBlock) -> Self {
+        Self { receipt_tree: receipt_tree.into(), ..results.into() }
     }
 }
 
@@ -91,7 +94,7 @@ impl RecentBlocks {
         insert_bounded(&mut self.prefixes, height, prefixes);
         insert_bounded(&mut self.results, height, Arc::new(results));
         let mut id_count: usize = self.results.values().map(|entry| entry.get_id_count()).sum();
-        while id_count > MAX_CACHED_ID_COUNT && self.results.len() > 1 {
+        while id_count > MAX_CACHED_ID_COUNT && self.results.len() > MIN_CACHED_BLOCK_COUNT {
             id_count -= self.results.pop_first().map_or(0, |(_, entry)| entry.get_id_count());
         }
     }

@@ -10,7 +10,7 @@ use dervanta_types::encoding::encode_versioned;
 use dervanta_types::{Block, BlockId, FinalBlock, Height};
 
 use super::{AppliedBlock, Chain, ChainError, ChainState, VerifiedSnapshot};
-use crate::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
+use crate::priority::{SNAPSHOT_NICE_INCREMENT, lower_thread_priority};
 
 /// The older snapshot is the fallback if the newer one is damaged.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
@@ -51,9 +51,8 @@ impl ChainWriter {
         {
             return;
         }
+        // The thread keeps the normal priority, because a final block waits for it.
         let thread = thread::Builder::new().name("executor".into()).spawn(move || {
-            // The block's own votes must not wait for it.
-            lower_thread_priority(CLIENT_NICE_INCREMENT);
             let applied_block = state.execute_block(&chain.options.rules, &block);
             (state, applied_block)
         });
@@ -177,7 +176,7 @@ impl ChainWriter {
             return Ok(());
         }
         let thread = thread::Builder::new().name("snapshot".into()).spawn(move || {
-            lower_thread_priority(CLIENT_NICE_INCREMENT);
+            lower_thread_priority(SNAPSHOT_NICE_INCREMENT);
             write_snapshot(&chain, state)
         });
         self.snapshot_thread =

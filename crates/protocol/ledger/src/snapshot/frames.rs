@@ -7,7 +7,7 @@
 use std::io::{self, Read, Write};
 
 use dervanta_crypto::Hash;
-use dervanta_crypto::merkle::{MerkleRoot, hash_leaf};
+use dervanta_crypto::merkle::{MerkleRoot, MerkleTree, hash_leaves};
 use dervanta_types::encoding::{DecodeError, append_encoding, decode};
 use serde::de::DeserializeOwned;
 
@@ -107,8 +107,9 @@ fn decode_frame<T: DeserializeOwned>(
         (bytes, frame) = postcard::take_from_bytes(frame).map_err(DecodeError::from)?;
         encodings.push(bytes);
     }
-    let hashes: Vec<_> = encodings.iter().map(|bytes| hash_leaf(bytes)).collect();
-    require_match(frame.is_empty() && combine_hashes(&hashes) == expected_hash)?;
+    let hashes = hash_leaves(&encodings, |bytes, buffer| buffer.extend_from_slice(bytes));
+    let root = MerkleTree::from_leaves(hashes.clone()).get_root();
+    require_match(frame.is_empty() && root.hash == expected_hash)?;
     ((span.start..).zip(hashes).zip(encodings))
         .filter(|&(_, bytes)| bytes != EMPTY_LEAF)
         .map(|((index, hash), bytes)| Ok((index, hash, decode(bytes)?)))

@@ -6,8 +6,9 @@ use super::StagedSnapshot;
 use super::format::{MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SnapshotManifest};
 use crate::error::{Result, StorageError};
 
-/// A sync after this many chunks bounds the dirty pages behind which a block's fsync can wait.
-const SYNC_INTERVAL_CHUNKS: usize = 16;
+/// A sync after this many chunks bounds the dirty pages behind which the fsync of a vote or a block
+/// can wait: 17 ms on a disk of 125 MB/s.
+const SYNC_INTERVAL_CHUNKS: usize = 2;
 
 /// Writes a snapshot payload through a buffer of one chunk. Dropping it discards the snapshot.
 #[derive(Debug)]
