@@ -43,3 +43,4 @@ pub use replica::{HeldSignatures, Replica, RoundProgress, StepRoles};
 pub use roles::{EpochSeed, GroupRoles, RANK_COUNT, Recipients, VoteRoles, rank_proposers};
 pub use safety::{SafetyRecord, SafetyState};
 pub use shares::{CombineJob, CombineResult};
+pub use timing::ViewSchedule;

@@ -66,11 +66,13 @@ pub(crate) enum ViewDelay {
 
 /// The deadlines of one view, on the monotonic clock.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct ViewSchedule {
+pub struct ViewSchedule {
     /// Time between consecutive turns. It grows with the view, up to three network delays.
     pub rank_delay: Duration,
     /// Time in which a batch that one correct node holds reaches all.
     pub hold_duration: Duration,
+    /// Time after a share from which a member also signs a better proposal.
+    pub share_interval: Duration,
     /// A fresh proposal whose timestamp is older than this is backdated.
     pub max_proposal_age: Duration,
     /// A complete proposal covers the batches that were verified before this.
@@ -82,7 +84,7 @@ pub(crate) struct ViewSchedule {
 }
 
 impl ViewSchedule {
-    pub fn new(
+    pub(crate) fn new(
         timing: &Timing,
         view: View,
         entry_time: Duration,
@@ -101,6 +103,7 @@ impl ViewSchedule {
         Self {
             rank_delay,
             hold_duration,
+            share_interval: rank_delay,
             max_proposal_age: timing.clock_tolerance + 2 * hold_duration,
             inclusion_cutoff: seal_time.saturating_sub(inclusion_age),
             skip_deadline: last_turn_time + hold_duration + 7 * rank_delay,
@@ -128,7 +131,7 @@ impl ViewSchedule {
     }
 
     /// Shortens the view timer, because two notarizations may have split the prepare votes.
-    pub fn shorten_timer(&mut self, now: Duration) {
+    pub(crate) fn shorten_timer(&mut self, now: Duration) {
         self.skip_deadline = self.skip_deadline.min(now + self.rank_delay);
     }
 }

@@ -18,11 +18,6 @@ use crate::block_store::BlockStore;
 use crate::keys::{GroupSecret, IdentityKeys, MemberKeys, Secret, SetKeys};
 use crate::{Random, SimulationConfig};
 
-/// Returns the region that the link model gives `id`.
-fn get_region(id: ValidatorId) -> Region {
-    Region((id.0 % 8) as u8)
-}
-
 /// The validators and groups of a simulation. It holds every key, so it can tell a scenario the
 /// roles of a height in advance.
 pub struct Membership {
@@ -45,6 +40,10 @@ impl Membership {
         random: &mut Random,
     ) -> Self {
         let mut ids: Vec<_> = (0..config.validator_count as u32).map(ValidatorId).collect();
+        // Otherwise a validator declares the region that the link model gives it.
+        let get_region = |id: ValidatorId| {
+            Region(if config.false_region_nodes.contains(&id.to_index()) { 0 } else { id.0 as u8 % 8 })
+        };
         let secrets: Arc<[_]> = ids.iter().map(|_| Secret::generate(random)).collect();
         let validator_sets: [_; 2] = std::array::from_fn(|parity| {
             ids.shuffle(random);

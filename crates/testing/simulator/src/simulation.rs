@@ -1,6 +1,6 @@
 //! The event loop, and the interface through which a scenario observes it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub struct SimulationConfig {
     pub parameters: Parameters,
     /// The faulty validators.
     pub corruptions: BTreeMap<NodeIndex, Corruption>,
+    /// Validators that declare region 0, wherever they are.
+    pub false_region_nodes: BTreeSet<NodeIndex>,
     /// Whether every event is printed to standard error.
     pub is_tracing: bool,
 }
@@ -50,6 +52,7 @@ impl SimulationConfig {
             observer_count: 0,
             parameters,
             corruptions: BTreeMap::new(),
+            false_region_nodes: BTreeSet::new(),
             is_tracing: false,
         }
     }

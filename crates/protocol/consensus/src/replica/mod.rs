@@ -36,7 +36,7 @@ use crate::lane_store::LaneStore;
 use crate::safety::HeightSafety;
 use crate::{
     Action, HeightContext, Input, Now, Overlay, ReplicaConfig, SafetyRecord, SafetyState, Subject,
-    UNREGISTERED_ID,
+    UNREGISTERED_ID, ViewSchedule,
 };
 
 /// The consensus state machine of one node.
@@ -148,6 +148,11 @@ impl Replica {
     /// Returns the current view.
     pub fn get_view(&self) -> View {
         self.get_height_safety().finality.get_view()
+    }
+
+    /// Returns the deadlines of the current view, or `None` until the beacon is known.
+    pub fn get_view_schedule(&self) -> Option<ViewSchedule> {
+        self.round.get_slots().map(|slots| slots.schedule)
     }
 
     /// Returns whether the node is in the current validator set and its restart fence is final.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_consensus::{
-    Artifact, EpochSeed, GroupRoles, HeightContext, Message, ReplicaConfig, Signer, VoteRoles,
+    Artifact, EpochSeed, GroupRoles, HeightContext, Message, ReplicaConfig, Signer, ViewSchedule, VoteRoles,
 };
 use dervanta_crypto::{BlsSignature, Hash, Sampler};
 use dervanta_overlay::Clock;
@@ -45,6 +45,8 @@ pub struct Environment {
     pub chain_id: ChainId,
     pub local_id: ValidatorId,
     pub network_delay: Duration,
+    /// The deadlines of the replica's current view.
+    pub schedule: Option<ViewSchedule>,
     pub clock: Clock,
     pub sampler: Sampler,
     pub neighbours: Vec<ValidatorId>,
@@ -62,6 +64,7 @@ impl Environment {
             chain_id: config.chain_id,
             local_id: config.local_id,
             network_delay: Duration::ZERO,
+            schedule: None,
             clock: Clock::default(),
             neighbours: Vec::new(),
             rounds: BTreeMap::new(),

@@ -6,6 +6,7 @@ mod relay;
 mod segments;
 mod sign_everything;
 mod signatures;
+mod splits;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use self::environment::{Envelope, Environment};
 use self::proposals::Proposer;
 use self::sign_everything::UnconditionalSigner;
 use self::signatures::ShareFlood;
+use self::splits::ViewSplitter;
 use crate::Control;
 
 /// Passes the inputs and actions of one [`Replica`] through each behaviour.
@@ -25,6 +27,7 @@ pub struct ReplicaAdversary {
     proposer: Proposer,
     signer: UnconditionalSigner,
     flood: ShareFlood,
+    splitter: ViewSplitter,
 }
 
 impl ReplicaAdversary {
@@ -32,13 +35,13 @@ impl ReplicaAdversary {
     pub fn new(control: Arc<Control>, config: ReplicaConfig, context: &HeightContext) -> Self {
         let mut env = Environment::new(control, config);
         env.start_height(context);
-        let (proposer, signer, flood) = Default::default();
-        Self { env, proposer, signer, flood }
+        let (proposer, signer, flood, splitter) = Default::default();
+        Self { env, proposer, signer, flood, splitter }
     }
 
     /// Returns `input` unless the replica must not see it.
     pub fn filter_input(&mut self, now: Now, input: Input) -> Option<Input> {
-        let Self { env, proposer, signer, .. } = self;
+        let Self { env, proposer, signer, splitter, .. } = self;
         env.clock.set_time(now);
         match &input {
             Input::Executed(context) => {
@@ -52,6 +55,7 @@ impl ReplicaAdversary {
             Input::Message(_, Message::Vote(..)) if env.is_spanning_partition() => return None,
             Input::Message(peer, message) => {
                 signer.observe_incoming_message(env, *peer, message);
+                splitter.observe_message(env, *peer, message);
                 if proposer.intercept_message(env, *peer, message) {
                     return None;
                 }
@@ -71,6 +75,8 @@ impl ReplicaAdversary {
         let create_action = |Envelope { recipients, message }| Action::Send { recipients, message };
         self.env.clock.set_time(now);
         self.env.clock.clear_deadlines();
+        self.env.schedule = replica.get_view_schedule();
+        self.splitter.enter_view(replica.get_height(), replica.get_view());
         let mut result = Vec::new();
         for action in actions {
             match &action {
@@ -86,10 +92,11 @@ impl ReplicaAdversary {
                 result.push(action);
             }
         }
-        let Self { env, proposer, signer, flood } = self;
+        let Self { env, proposer, signer, flood, splitter } = self;
         proposer.propose_early(env, replica.get_view());
         signer.poll_timers(env, replica.get_view());
         flood.poll_timers(env, replica.get_view());
+        splitter.poll_timers(env);
         result.extend(env.take_due_messages().map(create_action));
         result
     }
@@ -105,6 +112,7 @@ impl ReplicaAdversary {
         envelopes
             .filter_map(|envelope| {
                 self.signer.observe_outgoing_message(env, &envelope.message);
+                let envelope = self.splitter.filter_envelope(env, envelope)?;
                 let envelope = signatures::filter_envelope(env, envelope)?;
                 relay::filter_envelope(env, &self.proposer, envelope)
             })

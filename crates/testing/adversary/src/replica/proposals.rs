@@ -1,22 +1,18 @@
 //! Faults of a proposer. They rewrite and sign again what the honest replica proposes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_consensus::{Artifact, Message, Proposal, Route, Subject, rank_proposers};
+use dervanta_consensus::{Artifact, Message, Proposal, Route, ViewSchedule, rank_proposers};
 use dervanta_types::{
-    Batch, BlockId, Header, Height, LaneBatchId, PROPOSAL_NAMESPACE, ValidatorId, View,
-    compute_notarization_message, compute_proposal_payload,
+    Batch, Entry, Header, Height, LaneBatchId, PROPOSAL_NAMESPACE, VALIDATOR_TRANSACTION_NAMESPACE,
+    ValidatorId, ValidatorOperation, ValidatorTransaction, ValidatorTransactionBody, View,
+    compute_proposal_payload,
 };
 
 use super::environment::{Envelope, Environment};
 use super::segments::BatchHistory;
-use super::sign_everything::send_share;
 use crate::{Behaviour, create_invalid_batch};
-
-/// A complete proposal of view 0 covers the batches that are this many network delays old.
-const INCLUSION_DELAY_COUNT: u32 = 3;
 
 /// What the node sends instead of its proposal in one view.
 struct Plan {
@@ -31,8 +27,8 @@ struct Plan {
 pub struct Proposer {
     pub history: BatchHistory,
     plan: Option<Plan>,
-    /// The blocks of the newest height whose variants `split-view` has signed.
-    signed_variants: BTreeSet<(Height, BlockId)>,
+    /// The batch of `late-body`, with the time from which it is served.
+    late_batch: Option<(Duration, Arc<Batch>)>,
 }
 
 impl Proposer {
@@ -42,7 +38,7 @@ impl Proposer {
         proposals.any(|proposal| proposal.header.batches.contains(&batch.compute_reference()))
     }
 
-    /// Serves the invalid batch, hides forged proposals from the replica, and returns whether it
+    /// Serves the forged batches, hides forged proposals from the replica, and returns whether it
     /// has consumed `message`.
     pub fn intercept_message(
         &mut self,
@@ -59,10 +55,13 @@ impl Proposer {
                     env.send_message(&[peer], Message::Batch(Arc::new(batch)));
                 }
             }
-            (Message::Artifact(_, Artifact::Proposal(proposal)), _)
-                if env.control.is_enabled(Behaviour::SplitView) =>
-            {
-                self.sign_variants(env, proposal);
+            (Message::BatchRequest(reference), _) => {
+                if let Some((release_time, batch)) = &self.late_batch
+                    && *release_time <= env.clock.get_time()
+                    && batch.compute_reference() == *reference
+                {
+                    env.send_message(&[peer], Message::Batch(batch.clone()));
+                }
             }
             _ => {}
         }
@@ -77,7 +76,7 @@ impl Proposer {
             _ => return vec![envelope],
         };
         if !self.has_plan(proposal.header.height, proposal.view) {
-            self.plan = Some(self.create_plan(env, proposal));
+            self.plan = env.schedule.map(|schedule| self.create_plan(env, &schedule, proposal));
         }
         let Some(plan) = &self.plan else { return Vec::new() };
         // Each side of a partition gets one variant. Otherwise the parity of a peer's ID selects it.
@@ -138,11 +137,15 @@ impl Proposer {
         self.plan.as_ref().is_some_and(|plan| (plan.height, plan.view) == (height, view))
     }
 
-    fn create_plan(&mut self, env: &mut Environment, proposal: &Proposal) -> Plan {
+    fn create_plan(&mut self, env: &mut Environment, schedule: &ViewSchedule, proposal: &Proposal) -> Plan {
         let (height, view) = (proposal.header.height, proposal.view);
         let mut header = Header::clone(&proposal.header);
         forge_timestamp(env, &mut header);
-        self.forge_body(env, &mut header);
+        self.forge_body(env, schedule, &mut header);
+        let has_late_body = env.control.trigger_action(Behaviour::LateBody);
+        if has_late_body {
+            self.add_late_batch(env, schedule, &mut header);
+        }
         let mut send_time = env.clock.get_time();
         if env.control.trigger_action(Behaviour::LateProposal) {
             // Members sign the next rank after one network delay, and a better one after another.
@@ -159,14 +162,20 @@ impl Proposer {
         let mut proposals: Vec<_> =
             headers.into_iter().map(|header| sign_proposal(env, view, header)).collect();
         if is_splitting {
-            self.split_group(env, &std::mem::take(&mut proposals));
+            split_group(env, &std::mem::take(&mut proposals), Duration::ZERO);
+        } else if has_late_body {
+            request_shares(env, &proposals);
+        } else if env.control.trigger_action(Behaviour::SplitRanks) {
+            let arrival_time = env.clock.get_time() + env.network_delay * 3 / 10;
+            let delay = schedule.get_turn_time(1).saturating_sub(arrival_time);
+            split_group(env, &std::mem::take(&mut proposals)[..1], delay);
         }
         Plan { height, view, proposals, send_time }
     }
 
-    fn forge_body(&self, env: &mut Environment, header: &mut Header) {
+    fn forge_body(&self, env: &mut Environment, schedule: &ViewSchedule, header: &mut Header) {
         let (control, delay) = (env.control.clone(), env.network_delay);
-        let cutoff_time = env.clock.get_time().saturating_sub(INCLUSION_DELAY_COUNT * delay);
+        let cutoff_time = schedule.inclusion_cutoff;
         if control.trigger_action(Behaviour::Censor) {
             // The margin keeps the proposal complete at members that got a batch earlier.
             self.history.truncate_segments(&mut header.lanes, |record| {
@@ -192,31 +201,42 @@ impl Proposer {
         }
     }
 
-    /// Sends each half of the group one of `proposals`, marked as not to be relayed. No member
-    /// then sees the equivocation before it signs.
-    fn split_group(&mut self, env: &mut Environment, proposals: &[Proposal]) {
-        let members = env.control.get_group_members();
-        for (recipients, proposal) in
-            members.chunks(members.len().div_ceil(2).max(1)).zip(proposals)
-        {
-            let artifact = Artifact::Proposal(proposal.clone());
-            env.send_message(recipients, Message::Artifact(Route::Leaf, artifact));
-            self.sign_variants(env, proposal);
-        }
+    /// Names a valid batch that spreads while the hold deadline of rank 0 passes.
+    fn add_late_batch(&mut self, env: &mut Environment, schedule: &ViewSchedule, header: &mut Header) {
+        let body = ValidatorTransactionBody {
+            validator: env.local_id,
+            signed_height: header.height,
+            operation: ValidatorOperation::Heartbeat { nonce: [0; 16] },
+        };
+        let id = body.compute_id(&env.chain_id);
+        let signature = env.signer.sign_identity(VALIDATOR_TRANSACTION_NAMESPACE, &id.0);
+        let entry = Entry::Validator(Box::new(ValidatorTransaction { body, signature }));
+        let batch = Arc::new(Batch::from_entries(&[entry]));
+        header.batches = vec![batch.compute_reference()];
+        let release_time = schedule.get_hold_deadline(0).saturating_sub(env.network_delay * 3 / 5);
+        let message = Message::BatchAnnouncement(header.height, header.batches[0]);
+        let envelope = Envelope { recipients: env.neighbours.clone(), message };
+        env.delay_message(release_time.saturating_sub(env.clock.get_time()), envelope);
+        self.late_batch = Some((release_time, batch));
     }
+}
 
-    /// Signs notarization shares for both variants of `proposal`. Shares are not slashable.
-    fn sign_variants(&mut self, env: &mut Environment, proposal: &Proposal) {
-        let (round, height, view) = (env.get_round(), proposal.header.height, proposal.view);
-        let Some(selection) = &round.selection else { return };
-        self.signed_variants.retain(|&(signed_height, _)| signed_height == height);
-        for block_id in list_variants(&proposal.header).map(|header| header.compute_id()) {
-            if self.signed_variants.insert((height, block_id)) {
-                let message = compute_notarization_message(&env.chain_id, height, view, &block_id);
-                let subject = Subject::Notarization(height, view, block_id);
-                send_share(env, &selection.group_roles, subject, &message);
-            }
-        }
+/// Sends each of `proposals` to another half of the group after `delay`, marked as not to be
+/// relayed.
+fn split_group(env: &mut Environment, proposals: &[Proposal], delay: Duration) {
+    request_shares(env, proposals);
+    let members = env.control.get_group_members();
+    for (half, proposal) in members.chunks(members.len().div_ceil(2).max(1)).zip(proposals) {
+        let message = Message::Artifact(Route::Leaf, Artifact::Proposal(proposal.clone()));
+        env.delay_message(delay, Envelope { recipients: half.to_vec(), message });
+    }
+}
+
+/// Tells the faulty members to sign `proposals`; see the `splits` module.
+fn request_shares(env: &mut Environment, proposals: &[Proposal]) {
+    for proposal in proposals {
+        let request = Message::HeaderRequest(proposal.header.compute_id());
+        env.send_message(&env.control.get_group_members(), request);
     }
 }
 

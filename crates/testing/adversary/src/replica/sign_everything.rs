@@ -172,7 +172,7 @@ fn send_view_signatures(
     }
 }
 
-pub fn send_share(env: &mut Environment, roles: &GroupRoles, subject: Subject, message: &Hash) {
+fn send_share(env: &mut Environment, roles: &GroupRoles, subject: Subject, message: &Hash) {
     if let Some(share) = roles.group.keys.sign_share(message) {
         let collectors = roles.collectors.get_all_ids();
         env.send_message(collectors, Message::Share(subject, share));

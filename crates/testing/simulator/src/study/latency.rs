@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use dervanta_types::Height;
+use rand::SeedableRng;
+use rand::seq::index;
 
-use super::{FIRST_HEIGHT, Submission, Summary, Testbed};
-use crate::{Corruption, Settings, SimulationConfig, Violation};
+use super::{FAULTY_PERCENT, FIRST_HEIGHT, Submission, Summary, Testbed};
+use crate::{Corruption, Random, Settings, SimulationConfig, Violation};
 
 /// Time for the lanes to start and for their trees to form.
 const WARM_UP_DURATION: Duration = Duration::from_secs(8);
@@ -50,16 +52,21 @@ pub struct LatencyStudy {
     pub round_interval: Duration,
     /// Padding of each transaction. 2,000 gives the bytes of about 3,000 transactions a second.
     pub padding_bytes: usize,
+    /// Whether the whole minority declares region 0.
+    pub has_false_regions: bool,
 }
 
 impl LatencyStudy {
     /// Runs the study with `minority`.
     pub fn measure_latency(&self, minority: &Minority) -> Result<LatencyReport, Violation> {
-        let Self { seed, validator_count, height_count, round_interval, padding_bytes } = *self;
+        let Self { seed, validator_count, height_count, round_interval, padding_bytes, .. } = *self;
         let mut config = SimulationConfig::new(seed, validator_count);
         config.parameters.round_interval_ms = round_interval.as_millis() as u64;
+        let faulty_count = validator_count * FAULTY_PERCENT / 100;
+        let faulty_nodes =
+            index::sample(&mut Random::seed_from_u64(!seed), validator_count, faulty_count).into_vec();
+        config.false_region_nodes.extend(faulty_nodes.iter().filter(|_| self.has_false_regions));
         let mut testbed = Testbed::from_config(&config);
-        let faulty_nodes = testbed.sample_faulty_nodes(&[]);
         testbed.simulation.workload.item_name_bytes = Some(padding_bytes);
         testbed.entry_nodes =
             (0..validator_count).filter(|index| !faulty_nodes.contains(index)).collect();

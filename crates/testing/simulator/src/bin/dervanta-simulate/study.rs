@@ -27,7 +27,7 @@ pub struct Study {
     /// What to measure.
     topic: Topic,
     /// Number of validators.
-    #[arg(long, default_value_t = 100, value_parser = value_parser!(u16).range(100..=10_000))]
+    #[arg(long, default_value_t = 100, value_parser = value_parser!(u16).range(20..=10_000))]
     validators: u16,
     /// Heights in each scenario. `races` rounds up to a multiple of 10, and `backlog` runs as many
     /// backlogs.
@@ -42,6 +42,9 @@ pub struct Study {
     /// What 30% of the nodes do in one row of `latency`: `crashed`, or comma-separated behaviours.
     #[arg(long, value_parser = parse_minority, default_values = ["none", "crashed", "censor", "withhold-batches"])]
     minority: Vec<(String, Minority)>,
+    /// The 30% of `latency` all declare region 0.
+    #[arg(long)]
+    false_regions: bool,
     /// Seed of the first simulation.
     #[arg(long, default_value_t = 0)]
     seed: u32,
@@ -100,6 +103,7 @@ impl Study {
                         height_count,
                         round_interval: Duration::from_millis(self.round_interval_ms),
                         padding_bytes: self.padding_bytes.into(),
+has_false_regions: self.false_regions,
                     };
                     let report = study.measure_latency(minority)?;
                     Ok(format_row(&[
