@@ -6,7 +6,7 @@ use dervanta_types::{BlockId, Conflict, Evidence, ValidatorId, View};
 
 use crate::notary::Notary;
 use crate::timing::ViewSchedule;
-use crate::{Notarization, Proposal, RANK_COUNT};
+use crate::{Finality, Notarization, Proposal, RANK_COUNT};
 
 /// More notarizations than this add nothing: two already shorten the view timer.
 const MAX_NOTARIZATION_COUNT: usize = 4;
@@ -56,13 +56,27 @@ pub(crate) struct Slots {
     /// In order of arrival.
     pub notarizations: Vec<Notarization>,
     pub notary: Notary,
+    /// The block of view 0 that members sign without a proposal.
+    pub carried_id: Option<BlockId>,
 }
 
 impl Slots {
-    pub fn new(view: View, schedule: ViewSchedule, ranking: Vec<ValidatorId>) -> Self {
+    pub fn new(
+        view: View,
+        schedule: ViewSchedule,
+        ranking: Vec<ValidatorId>,
+        carried_id: Option<BlockId>,
+    ) -> Self {
         let create_slot = |proposer| Slot { proposer, proposals: Vec::new() };
         let ranks = ranking.into_iter().map(create_slot).collect();
-        Self { view, schedule, ranks, notarizations: Vec::new(), notary: Notary::default() }
+        Self {
+            view,
+            schedule,
+            ranks,
+            notarizations: Vec::new(),
+            notary: Notary::default(),
+            carried_id,
+        }
     }
 
     pub fn find_rank(&self, validator: ValidatorId) -> Option<usize> {
@@ -94,6 +108,18 @@ impl Slots {
     /// Returns whether the prepare votes may be split between two notarized blocks.
     pub fn is_split(&self) -> bool {
         self.notarizations.len() > 1
+    }
+
+    /// Returns the block that view 1 takes over, if this is view 0 and it has ended early.
+    ///
+    /// A faulty rank 0 can split any view. Every member derives this block alone, so the rank 0 of
+    /// view 1 gets no such turn.
+    pub fn select_carried_block(&self, finality: &Finality, now: Duration) -> Option<BlockId> {
+        // After a pause the block would be backdated.
+        let is_recent = now < self.schedule.get_proposal_time(0) + self.schedule.max_proposal_age;
+        let notarized_id = self.notarizations.iter().map(|held| held.block_id).min();
+        (finality.get_prepared_block(self.view).or(notarized_id))
+            .filter(|_| is_recent && finality.get_view() == View(1))
     }
 
     pub fn count_proposals(&self) -> [u8; RANK_COUNT] {

@@ -60,6 +60,8 @@ pub(crate) enum ViewDelay {
     None,
     /// The commit certificate of the previous view.
     Commit,
+    /// The notarization of the block that is carried over from view 0.
+    CarriedBlock,
     /// The restart fences, which no lane carries after a mass restart.
     Fences,
 }
@@ -81,6 +83,8 @@ pub struct ViewSchedule {
     pub skip_deadline: Duration,
     /// When rank 0 proposes.
     seal_time: Duration,
+    /// The turn of rank 0.
+    first_turn_time: Duration,
 }
 
 impl ViewSchedule {
@@ -92,9 +96,11 @@ impl ViewSchedule {
         delay: ViewDelay,
     ) -> Self {
         let rank_delay = timing.network_delay * (2 + view.0.min(4)) / 2;
+        let is_carried = matches!(delay, ViewDelay::CarriedBlock);
         let delay = match delay {
             ViewDelay::None => Duration::ZERO,
             ViewDelay::Commit => 4 * rank_delay,
+            ViewDelay::CarriedBlock => 2 * rank_delay,
             ViewDelay::Fences => (2 * rank_delay).max(timing.round_interval / 2),
         };
         let (seal_time, hold_duration) = (round_end.max(entry_time + delay), 3 * rank_delay);
@@ -108,13 +114,14 @@ impl ViewSchedule {
             inclusion_cutoff: seal_time.saturating_sub(inclusion_age),
             skip_deadline: last_turn_time + hold_duration + 7 * rank_delay,
             seal_time,
+            first_turn_time: if is_carried { seal_time } else { Duration::ZERO },
         }
     }
 
     /// Returns the time from which members sign a complete proposal of `rank`.
     pub fn get_turn_time(&self, rank: usize) -> Duration {
         match rank {
-            0 => Duration::ZERO,
+            0 => self.first_turn_time,
             _ => self.seal_time + count_rank_delays(rank) * self.rank_delay,
         }
     }

@@ -42,7 +42,11 @@ impl Membership {
         let mut ids: Vec<_> = (0..config.validator_count as u32).map(ValidatorId).collect();
         // Otherwise a validator declares the region that the link model gives it.
         let get_region = |id: ValidatorId| {
-            Region(if config.false_region_nodes.contains(&id.to_index()) { 0 } else { id.0 as u8 % 8 })
+            Region(if config.false_region_nodes.contains(&id.to_index()) {
+                0
+            } else {
+                id.0 as u8 % 8
+            })
         };
         let secrets: Arc<[_]> = ids.iter().map(|_| Secret::generate(random)).collect();
         let validator_sets: [_; 2] = std::array::from_fn(|parity| {

@@ -177,7 +177,7 @@ impl Round {
         if vote_roles.aggregators.is_primary(env.local_id) {
             env.prepare_links(vote_roles.collectors.get_primary_ids());
         }
-        let slots = self.create_slots(env, &randomness, finality, false);
+        let slots = self.create_slots(env, &randomness, finality, None);
         self.selection = Some(Selection { beacon, group_roles, vote_roles, slots, randomness });
     }
 
@@ -185,15 +185,15 @@ impl Round {
     pub fn start_view(&mut self, env: &mut Environment, safety: &SafetyState) {
         let safety = safety.get_height(self.height);
         let Some(mut selection) = self.selection.take() else { return };
-        let was_split = selection.slots.is_split();
         selection.slots =
-            self.create_slots(env, &selection.randomness, &safety.finality, was_split);
+            self.create_slots(env, &selection.randomness, &safety.finality, Some(&selection.slots));
+        let carried_id = selection.slots.carried_id;
         self.selection = Some(selection);
         let previous_view = safety.finality.get_view().get_previous();
         let prepared_id = previous_view.and_then(|view| safety.finality.get_prepared_block(view));
         let repeated_id = safety.finality.get_block_to_repeat();
         self.blocks.retain(|&id, _| {
-            safety.has_block(&id) || Some(id) == prepared_id || Some(id) == repeated_id
+            safety.has_block(&id) || [prepared_id, repeated_id, carried_id].contains(&Some(id))
         });
         let batches = self.blocks.values().flat_map(|pending| &pending.header.batches);
         self.proposer_batches.retain_batches(&batches.copied().collect());
@@ -206,7 +206,7 @@ impl Round {
         env: &mut Environment,
         randomness: &Hash,
         finality: &Finality,
-        was_split: bool,
+        previous: Option<&Slots>,
     ) -> Slots {
         let view = finality.get_view();
         let now = env.clock.get_time();
@@ -215,13 +215,17 @@ impl Round {
         let round_end =
             now + env.clock.get_time_until(self.get_min_timestamp_ms(env)).min(max_wait);
         // After a local timeout or a split, others are likely to have voted skip instead of commit.
-        let awaits_commit = !was_split
+        let awaits_commit = !previous.is_some_and(Slots::is_split)
             && view.get_previous().is_some_and(|ended| {
                 !finality.is_skipped(ended)
                     && !finality.iter_own_votes().any(|vote| vote == (ended, VoteKind::Skip))
             });
+        let carried_id = previous
+            .filter(|_| !awaits_commit)
+            .and_then(|slots| slots.select_carried_block(finality, now));
         let delay = match (awaits_commit, self.is_fence_final) {
             (true, _) => ViewDelay::Commit,
+            _ if carried_id.is_some() => ViewDelay::CarriedBlock,
             (false, false) => ViewDelay::Fences,
             (false, true) => ViewDelay::None,
         };
@@ -229,6 +233,6 @@ impl Round {
         let ranking = rank_proposers(randomness, view, self.context.validators.get_ids());
         let proposers = ranking.iter().copied().take(EARLY_RANK_COUNT).collect();
         env.send_lane_request(LaneRequest::SetProposers { height: self.height, proposers });
-        Slots::new(view, schedule, ranking)
+        Slots::new(view, schedule, ranking, carried_id)
     }
 }

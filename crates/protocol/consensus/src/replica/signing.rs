@@ -64,8 +64,8 @@ impl Replica {
         {
             let ranks = (0..slots.ranks.len()).filter(|&rank| slots.notary.has_signed(rank));
             let proposals = ranks.filter_map(|rank| slots.ranks[rank].get_proposal());
-            subjects
-                .extend(proposals.map(|(id, _)| Subject::Notarization(height, slots.view, *id)));
+            let block_ids = proposals.map(|&(block_id, _)| block_id).chain(slots.carried_id);
+            subjects.extend(block_ids.map(|id| Subject::Notarization(height, slots.view, id)));
         }
         subjects
     }

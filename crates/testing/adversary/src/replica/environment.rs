@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_consensus::{
-    Artifact, EpochSeed, GroupRoles, HeightContext, Message, ReplicaConfig, Signer, ViewSchedule, VoteRoles,
+    Artifact, EpochSeed, GroupRoles, HeightContext, Message, ReplicaConfig, Signer, ViewSchedule,
+    VoteRoles,
 };
 use dervanta_crypto::{BlsSignature, Hash, Sampler};
 use dervanta_overlay::Clock;

@@ -137,7 +137,12 @@ impl Proposer {
         self.plan.as_ref().is_some_and(|plan| (plan.height, plan.view) == (height, view))
     }
 
-    fn create_plan(&mut self, env: &mut Environment, schedule: &ViewSchedule, proposal: &Proposal) -> Plan {
+    fn create_plan(
+        &mut self,
+        env: &mut Environment,
+        schedule: &ViewSchedule,
+        proposal: &Proposal,
+    ) -> Plan {
         let (height, view) = (proposal.header.height, proposal.view);
         let mut header = Header::clone(&proposal.header);
         forge_timestamp(env, &mut header);
@@ -202,7 +207,12 @@ impl Proposer {
     }
 
     /// Names a valid batch that spreads while the hold deadline of rank 0 passes.
-    fn add_late_batch(&mut self, env: &mut Environment, schedule: &ViewSchedule, header: &mut Header) {
+    fn add_late_batch(
+        &mut self,
+        env: &mut Environment,
+        schedule: &ViewSchedule,
+        header: &mut Header,
+    ) {
         let body = ValidatorTransactionBody {
             validator: env.local_id,
             signed_height: header.height,

@@ -52,7 +52,8 @@ impl ViewSplitter {
             Message::Vote(vote, _) | Message::RowAggregate { vote, .. }
                 if env.control.trigger_action(Behaviour::LateVotes) =>
             {
-                self.held_votes.extend(matches!(vote.kind, VoteKind::Prepare(_)).then_some(envelope));
+                self.held_votes
+                    .extend(matches!(vote.kind, VoteKind::Prepare(_)).then_some(envelope));
                 None
             }
             Message::Share(Subject::Notarization(..), _) if self.is_requested => None,

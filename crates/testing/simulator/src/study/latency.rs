@@ -64,7 +64,8 @@ impl LatencyStudy {
         config.parameters.round_interval_ms = round_interval.as_millis() as u64;
         let faulty_count = validator_count * FAULTY_PERCENT / 100;
         let faulty_nodes =
-            index::sample(&mut Random::seed_from_u64(!seed), validator_count, faulty_count).into_vec();
+            index::sample(&mut Random::seed_from_u64(!seed), validator_count, faulty_count)
+                .into_vec();
         config.false_region_nodes.extend(faulty_nodes.iter().filter(|_| self.has_false_regions));
         let mut testbed = Testbed::from_config(&config);
         testbed.simulation.workload.item_name_bytes = Some(padding_bytes);

@@ -27,7 +27,14 @@ pub fn start_network(config: &SimulationConfig) -> TestResult<(Simulation, Heigh
 
 pub fn create_latency_study(validator_count: usize, height_count: u64) -> LatencyStudy {
     let round_interval = Duration::from_secs(5);
-    LatencyStudy { seed: 0, validator_count, height_count, round_interval, padding_bytes: 2000, has_false_regions: false }
+    LatencyStudy {
+        seed: 0,
+        validator_count,
+        height_count,
+        round_interval,
+        padding_bytes: 2000,
+        has_false_regions: false,
+    }
 }
 
 pub fn run_to_height(simulation: &mut Simulation, height: Height) -> TestResult<Duration> {

@@ -103,7 +103,7 @@ impl Study {
                         height_count,
                         round_interval: Duration::from_millis(self.round_interval_ms),
                         padding_bytes: self.padding_bytes.into(),
-has_false_regions: self.false_regions,
+                        has_false_regions: self.false_regions,
                     };
                     let report = study.measure_latency(minority)?;
                     Ok(format_row(&[
