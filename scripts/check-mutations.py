@@ -40,11 +40,25 @@ MUTATIONS = {
     ),
     "commit-without-prepare-certificate": (
         "replica/voting.rs",
-        "self.append_record(SafetyRecord::Certificate(certificate));",
-        """match certificate.vote.kind {
-            VoteKind::Prepare(_) => self.safety.apply_record(SafetyRecord::Certificate(certificate)),
-            _ => self.append_record(SafetyRecord::Certificate(certificate)),
-        }""",
+        "self.append_record(SafetyRecord::from_certificate(certificate, notarization));",
+        """let is_prepare = matches!(certificate.vote.kind, VoteKind::Prepare(_));
+        let record = SafetyRecord::from_certificate(certificate, notarization);
+        if is_prepare { self.safety.apply_record(record) } else { self.append_record(record) }""",
+    ),
+    "commit-without-notarization": (
+        "context.rs",
+        "VoteKind::Prepare(block_id) if self.permits_early_prepare(vote.view) =>",
+        "VoteKind::Prepare(block_id) if false =>",
+    ),
+    "compaction-drops-notarization": (
+        "safety.rs",
+        "records.push(SafetyRecord::from_certificate(certificate, notarization));",
+        "records.push(SafetyRecord::from_certificate(certificate, notarization.and(None)));",
+    ),
+    "second-prepare-on-notarization": (
+        "finality.rs",
+        "|kind| matches!(kind, VoteKind::Prepare(_))",
+        """|kind| matches!(kind, VoteKind::Prepare(id) if id == block_id || self.view > View(0))""",
     ),
     "no-justification": (
         "finality.rs",

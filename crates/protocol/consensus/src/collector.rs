@@ -132,13 +132,14 @@ impl Collector {
         signers.max_by_key(Bitmap::count_positions).unwrap_or_default()
     }
 
-    /// Returns a verified certificate, if a vote has reached the quorum.
+    /// Returns a verified certificate, if a vote that satisfies `is_due` has reached the quorum.
     pub fn poll_certificate(
         &mut self,
         env: &mut Environment,
         validators: &ValidatorSet,
+        is_due: impl Fn(&Vote) -> bool,
     ) -> Option<Certificate> {
-        self.tallies.iter_mut().find_map(|(&vote, tally)| {
+        self.tallies.iter_mut().filter(|(vote, _)| is_due(vote)).find_map(|(&vote, tally)| {
             let has_changed = std::mem::take(&mut tally.has_changed);
             has_changed.then(|| tally.build_certificate(env, validators, vote)).flatten()
         })

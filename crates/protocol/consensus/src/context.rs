@@ -9,7 +9,7 @@ use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_types::{
     BlockId, Certificate, ChainId, GroupId, Height, LaneSchedule, PROTOCOL_VERSION, Parameters,
-    StateStatement, ValidatorId, compute_quorum,
+    StateStatement, ValidatorId, View, Vote, VoteKind, compute_quorum,
 };
 
 /// The local validator's secret keys.
@@ -199,6 +199,20 @@ impl HeightContext {
     /// Returns the height that this context describes.
     pub fn get_height(&self) -> Height {
         self.parent.statement.height.get_next()
+    }
+
+    /// Returns whether a prepare vote in `view` may precede the notarization. After a block of
+    /// version 1, a log of that version may hold a prepare certificate without one.
+    pub(crate) fn permits_early_prepare(&self, view: View) -> bool {
+        view == View(0) && self.parent.version > 1
+    }
+
+    /// Returns the block whose notarization must accompany a certificate of `vote`, if any.
+    pub(crate) fn get_block_to_notarize(&self, vote: &Vote) -> Option<BlockId> {
+        match vote.kind {
+            VoteKind::Prepare(block_id) if self.permits_early_prepare(vote.view) => Some(block_id),
+            _ => None,
+        }
     }
 
     /// Returns the ID of the preceding block.

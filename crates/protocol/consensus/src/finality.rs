@@ -61,8 +61,8 @@ impl Finality {
         self.own_votes.iter().copied()
     }
 
-    /// Records a verified prepare or skip certificate. A commit certificate ends the height, so
-    /// it changes nothing here.
+    /// Records a skip certificate, or the prepare certificate of a notarized block. A commit
+    /// certificate ends the height, so it changes nothing here.
     pub fn record_certificate(&mut self, view: View, kind: VoteKind) {
         match kind {
             VoteKind::Prepare(block_id) => _ = self.prepared_blocks.insert(view, block_id),
@@ -96,8 +96,8 @@ impl Finality {
         }
     }
 
-    /// Rule 2: returns the prepare vote for `block_id`, which is notarized in the current view and
-    /// whose body the caller has verified.
+    /// Rule 2: returns the prepare vote for `block_id`, whose body the caller has verified. The
+    /// block is notarized in the current view, or it is rank 0's in view 0.
     pub fn decide_prepare(&self, block_id: BlockId) -> Option<(View, VoteKind)> {
         let has_prepared = self.has_voted(self.view, |kind| matches!(kind, VoteKind::Prepare(_)));
         let is_justified = self.find_justification(&block_id).is_some();

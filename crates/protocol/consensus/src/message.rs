@@ -65,8 +65,22 @@ pub enum Artifact {
     Proposal(Proposal),
     /// A notarization.
     Notarization(Notarization),
-    /// A prepare, commit or skip certificate.
+    /// A certificate that counts by itself.
     Certificate(Certificate),
+    /// A prepare certificate of view 0, with the signature that notarizes its block in that view.
+    NotarizedCertificate(Certificate, BlsSignature),
+}
+
+impl Artifact {
+    pub(crate) fn from_certificate(
+        certificate: Certificate,
+        notarization: Option<BlsSignature>,
+    ) -> Self {
+        match notarization {
+            Some(signature) => Self::NotarizedCertificate(certificate, signature),
+            None => Self::Certificate(certificate),
+        }
+    }
 }
 
 /// Where the recipient of an artifact relays it, if it is new there.

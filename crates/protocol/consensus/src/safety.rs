@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use dervanta_crypto::BlsSignature;
 use dervanta_types::encoding::{DecodeError, Versioned, decode};
 use dervanta_types::{Block, BlockId, Certificate, Height, View, Vote, VoteKind, version1};
 use serde::{Deserialize, Serialize};
 
-use crate::Finality;
+use crate::{Artifact, Finality};
 
 /// One record of the safety log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +29,20 @@ pub enum SafetyRecord {
     Certificate(Certificate),
     /// The validator verified this block, and may prepare it in this view.
     Block(View, Block),
+    /// The validator verified this prepare certificate, and the notarization that it needs.
+    NotarizedCertificate(Certificate, BlsSignature),
+}
+
+impl SafetyRecord {
+    pub(crate) fn from_certificate(
+        certificate: Certificate,
+        notarization: Option<BlsSignature>,
+    ) -> Self {
+        match notarization {
+            Some(signature) => Self::NotarizedCertificate(certificate, signature),
+            None => Self::Certificate(certificate),
+        }
+    }
 }
 
 impl Versioned for SafetyRecord {
@@ -62,28 +77,30 @@ pub(crate) struct HeightSafety {
     pub finality: Finality,
     pub proposed_view: Option<View>,
     pub commit_certificate: Option<Certificate>,
-    certificates: BTreeMap<(View, VoteKind), Certificate>,
+    /// Prepare and skip certificates, each with its notarization if it needs one.
+    certificates: BTreeMap<(View, VoteKind), (Certificate, Option<BlsSignature>)>,
     blocks: BTreeMap<BlockId, StoredBlock>,
 }
 
 impl HeightSafety {
     /// Returns a prepare or skip certificate.
-    pub fn get_certificate(&self, view: View, kind: VoteKind) -> Option<&Certificate> {
-        self.certificates.get(&(view, kind))
+    pub fn get_certificate(&self, view: View, kind: VoteKind) -> Option<Artifact> {
+        let (certificate, notarization) = self.certificates.get(&(view, kind))?.clone();
+        Some(Artifact::from_certificate(certificate, notarization))
     }
 
     /// Returns the certificate that ended `view`, preferring a skip certificate.
-    pub fn get_view_certificate(&self, view: View) -> Option<&Certificate> {
+    pub fn get_view_certificate(&self, view: View) -> Option<Artifact> {
         self.get_certificate(view, VoteKind::Skip).or_else(|| self.get_prepare_certificate(view))
     }
 
-    pub fn get_prepare_certificate(&self, view: View) -> Option<&Certificate> {
+    pub fn get_prepare_certificate(&self, view: View) -> Option<Artifact> {
         self.get_certificate(view, VoteKind::Prepare(self.finality.get_prepared_block(view)?))
     }
 
     /// Returns whether a certificate of `vote` would add nothing.
     pub fn is_settled(&self, vote: &Vote) -> bool {
-        self.commit_certificate.is_some() || self.get_certificate(vote.view, vote.kind).is_some()
+        self.commit_certificate.is_some() || self.certificates.contains_key(&(vote.view, vote.kind))
     }
 
     pub fn has_block(&self, block_id: &BlockId) -> bool {
@@ -103,10 +120,14 @@ impl HeightSafety {
         }
     }
 
-    fn record_view_certificate(&mut self, certificate: Certificate) {
+    fn record_view_certificate(
+        &mut self,
+        certificate: Certificate,
+        notarization: Option<BlsSignature>,
+    ) {
         let Vote { view, kind, .. } = certificate.vote;
         self.finality.record_certificate(view, kind);
-        self.certificates.insert((view, kind), certificate);
+        self.certificates.insert((view, kind), (certificate, notarization));
         if kind == VoteKind::Skip {
             // No block is final in a skipped view, and this certificate justifies proposing
             // without its block. Dropping the bodies keeps a long pause from filling the log.
@@ -118,7 +139,9 @@ impl HeightSafety {
     }
 
     fn append_records(&self, height: Height, records: &mut Vec<SafetyRecord>) {
-        records.extend(self.certificates.values().cloned().map(SafetyRecord::Certificate));
+        for (certificate, notarization) in self.certificates.values().cloned() {
+            records.push(SafetyRecord::from_certificate(certificate, notarization));
+        }
         for StoredBlock { block, views } in self.blocks.values() {
             // The body is written once. Its later views came from prepare votes.
             let mut views = views.iter().copied();
@@ -194,7 +217,10 @@ impl SafetyState {
                 self.record_signature(height);
                 self.heights.entry(height).or_default().proposed_view = Some(view);
             }
-            SafetyRecord::Certificate(certificate) => self.record_certificate(certificate),
+            SafetyRecord::Certificate(certificate) => self.record_certificate(certificate, None),
+            SafetyRecord::NotarizedCertificate(certificate, notarization) => {
+                self.record_certificate(certificate, Some(notarization))
+            }
             SafetyRecord::Block(view, block) => {
                 let blocks = &mut self.heights.entry(block.header.height).or_default().blocks;
                 let entry = blocks.entry(block.header.compute_id());
@@ -207,11 +233,11 @@ impl SafetyState {
         self.signed_height = self.signed_height.max(height);
     }
 
-    fn record_certificate(&mut self, certificate: Certificate) {
+    fn record_certificate(&mut self, certificate: Certificate, notarization: Option<BlsSignature>) {
         let height = certificate.vote.height;
         let safety = self.heights.entry(height).or_default();
         let VoteKind::Commit(block_id) = certificate.vote.kind else {
-            return safety.record_view_certificate(certificate);
+            return safety.record_view_certificate(certificate, notarization);
         };
         safety.commit_certificate = Some(certificate);
         safety.blocks.retain(|stored_id, _| *stored_id == block_id);

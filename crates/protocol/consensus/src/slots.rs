@@ -6,7 +6,7 @@ use dervanta_types::{BlockId, Conflict, Evidence, ValidatorId, View};
 
 use crate::notary::Notary;
 use crate::timing::ViewSchedule;
-use crate::{Finality, Notarization, Proposal, RANK_COUNT};
+use crate::{Artifact, Finality, Notarization, Proposal, RANK_COUNT};
 
 /// More notarizations than this add nothing: two already shorten the view timer.
 const MAX_NOTARIZATION_COUNT: usize = 4;
@@ -56,6 +56,8 @@ pub(crate) struct Slots {
     /// In order of arrival.
     pub notarizations: Vec<Notarization>,
     pub notary: Notary,
+    /// Whether the node has reported a split of this view.
+    pub is_split: bool,
     /// The block of view 0 that members sign without a proposal.
     pub carried_id: Option<BlockId>,
 }
@@ -75,6 +77,7 @@ impl Slots {
             ranks,
             notarizations: Vec::new(),
             notary: Notary::default(),
+            is_split: false,
             carried_id,
         }
     }
@@ -89,8 +92,17 @@ impl Slots {
         proposals.find(|(held_id, _)| held_id == block_id).map(|(_, proposal)| proposal)
     }
 
+    pub fn find_notarization(&self, block_id: &BlockId) -> Option<&Notarization> {
+        self.notarizations.iter().find(|notarization| notarization.block_id == *block_id)
+    }
+
     pub fn is_notarized(&self, block_id: &BlockId) -> bool {
-        self.notarizations.iter().any(|notarization| notarization.block_id == *block_id)
+        self.find_notarization(block_id).is_some()
+    }
+
+    /// Returns the proposals that validators may have prepared without a notarization.
+    pub fn iter_early_proposals(&self) -> impl Iterator<Item = &(BlockId, Proposal)> {
+        self.ranks[0].proposals.iter().filter(|_| self.view == View(0))
     }
 
     /// Returns whether a notarization of `block_id` would be new.
@@ -98,16 +110,16 @@ impl Slots {
         self.notarizations.len() < MAX_NOTARIZATION_COUNT && !self.is_notarized(block_id)
     }
 
-    pub fn add_notarization(&mut self, notarization: Notarization, now: Duration) {
-        self.notarizations.push(notarization);
-        if self.is_split() {
-            self.schedule.shorten_timer(now);
-        }
-    }
-
-    /// Returns whether the prepare votes may be split between two notarized blocks.
-    pub fn is_split(&self) -> bool {
-        self.notarizations.len() > 1
+    /// Returns two artifacts for different blocks that may each have prepare votes.
+    pub fn find_split_proof(&self) -> Option<[Artifact; 2]> {
+        let first = *self.notarizations.first()?;
+        let second =
+            self.notarizations.get(1).copied().map(Artifact::Notarization).or_else(|| {
+                let (_, proposal) =
+                    self.iter_early_proposals().find(|(id, _)| *id != first.block_id)?;
+                Some(Artifact::Proposal(proposal.clone()))
+            })?;
+        Some([Artifact::Notarization(first), second])
     }
 
     /// Returns the block that view 1 takes over, if this is view 0 and it has ended early.

@@ -137,9 +137,10 @@ impl ViewSchedule {
         self.get_proposal_time(rank) + self.hold_duration
     }
 
-    /// Shortens the view timer, because two notarizations may have split the prepare votes.
-    pub(crate) fn shorten_timer(&mut self, now: Duration) {
-        self.skip_deadline = self.skip_deadline.min(now + self.rank_delay);
+    /// Shortens the view timer, because the prepare votes may be split between two blocks.
+    pub(crate) fn shorten_timer(&mut self, now: Duration, notarization_count: usize) {
+        let delay = if notarization_count > 1 { self.rank_delay } else { self.rank_delay };
+        self.skip_deadline = self.skip_deadline.min(now + delay);
     }
 }
 

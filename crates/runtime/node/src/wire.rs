@@ -88,7 +88,9 @@ impl PeerMessage {
             Message::Artifact(_, Artifact::State(..)) => "state_certificate",
             Message::Artifact(_, Artifact::Proposal(_)) => "proposal",
             Message::Artifact(_, Artifact::Notarization(_)) => "notarization",
-            Message::Artifact(_, Artifact::Certificate(_)) => "certificate",
+            Message::Artifact(_, Artifact::Certificate(_) | Artifact::NotarizedCertificate(..)) => {
+                "certificate"
+            }
             Message::Share(..) => "share",
             Message::Vote(..) => "vote",
             Message::RowAggregate { .. } => "row_aggregate",

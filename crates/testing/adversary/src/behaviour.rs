@@ -30,6 +30,7 @@ pub enum Behaviour {
     OmitLanes,
     SplitView,
     SplitRanks,
+    SplitPrepares,
     LateBody,
     LateShares,
     LateVotes,

@@ -61,7 +61,10 @@ fn get_vote(message: &PeerMessage) -> Option<Vote> {
     let PeerMessage::Consensus(message) = message else { return None };
     match message {
         Message::Vote(vote, _) | Message::RowAggregate { vote, .. } => Some(*vote),
-        Message::Artifact(_, Artifact::Certificate(certificate)) => Some(certificate.vote),
+        Message::Artifact(
+            _,
+            Artifact::Certificate(certificate) | Artifact::NotarizedCertificate(certificate, _),
+        ) => Some(certificate.vote),
         Message::BlockResponse(BlockResponse::Outline(outline, _)) => {
             Some(outline.certificate.vote)
         }

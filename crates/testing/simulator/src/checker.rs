@@ -66,9 +66,17 @@ impl Checker {
     ) -> Result<(), Violation> {
         let validator = node.id;
         match action {
-            Action::AppendSafetyRecord(SafetyRecord::Certificate(certificate))
+            Action::AppendSafetyRecord(
+                SafetyRecord::Certificate(certificate)
+                | SafetyRecord::NotarizedCertificate(certificate, _),
+            )
             | Action::Send {
-                message: Message::Artifact(_, Artifact::Certificate(certificate)),
+                message:
+                    Message::Artifact(
+                        _,
+                        Artifact::Certificate(certificate)
+                        | Artifact::NotarizedCertificate(certificate, _),
+                    ),
                 ..
             } => self.record_certificate(certificate),
             Action::Execute(block) => self.check_final_block(membership, workload, block),
@@ -163,7 +171,7 @@ impl Checker {
         message: &Message,
     ) -> Result<(), Violation> {
         match message {
-            Message::Vote(vote, _) => self.check_vote(node, *vote),
+            Message::Vote(vote, _) => self.check_vote(membership, node, *vote),
             Message::Artifact(_, Artifact::Proposal(proposal)) if proposal.signer == node.id => {
                 self.check_proposal(node, proposal)
             }
@@ -174,7 +182,12 @@ impl Checker {
         }
     }
 
-    fn check_vote(&mut self, node: &Node, vote: Vote) -> Result<(), Violation> {
+    fn check_vote(
+        &mut self,
+        membership: &Membership,
+        node: &Node,
+        vote: Vote,
+    ) -> Result<(), Violation> {
         let (validator, Vote { height, view, kind }) = (node.id, vote);
         let may_equivocate = self.may_equivocate(node);
         let earlier_votes = self.votes.entry((validator, height, view)).or_default();
@@ -203,7 +216,13 @@ impl Checker {
             VoteKind::Commit(block_id) => {
                 let prepare = Vote { kind: VoteKind::Prepare(block_id), ..vote };
                 check_synced(node, height, "the prepare certificate", |record| match record {
-                    SafetyRecord::Certificate(certificate) => certificate.vote == prepare,
+                    SafetyRecord::Certificate(certificate) => {
+                        certificate.vote == prepare && view > View(0)
+                    }
+                    SafetyRecord::NotarizedCertificate(certificate, signature) => {
+                        certificate.vote == prepare
+                            && membership.is_notarization(height, view, &block_id, signature)
+                    }
                     _ => false,
                 })
             }

@@ -9,8 +9,8 @@ use dervanta_lanes::{ChainTip, Topology};
 use dervanta_overlay::sort_rows_by_region;
 use dervanta_state::State;
 use dervanta_types::{
-    ChainId, GroupId, Height, Parameters, Region, ValidatorId, View, compute_beacon_message,
-    compute_randomness, select_group_index,
+    BlockId, ChainId, GroupId, Height, Parameters, Region, ValidatorId, View,
+    compute_beacon_message, compute_notarization_message, compute_randomness, select_group_index,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -99,6 +99,18 @@ impl Membership {
     /// Returns the ranked proposers of a view.
     pub fn get_ranking(&self, height: Height, view: View) -> Vec<ValidatorId> {
         rank_proposers(&self.get_randomness(height), view, self.get_validators(height).get_ids())
+    }
+
+    /// Returns whether `signature` notarizes `block_id` in a view.
+    pub(crate) fn is_notarization(
+        &self,
+        height: Height,
+        view: View,
+        block_id: &BlockId,
+        signature: &BlsSignature,
+    ) -> bool {
+        let message = compute_notarization_message(&self.chain_id, height, view, block_id);
+        self.groups[self.get_group_index(height)].1.compute_signature(&message) == *signature
     }
 
     pub(crate) fn get_group_index(&self, height: Height) -> usize {

@@ -104,7 +104,10 @@ impl MessageClass {
                 Artifact::State(..) => Self::StateCertificate,
                 Artifact::Proposal(_) => Self::Proposal,
                 Artifact::Notarization(_) => Self::Notarization,
-                Artifact::Certificate(certificate) => classify_vote(certificate.vote.kind),
+                Artifact::Certificate(certificate)
+                | Artifact::NotarizedCertificate(certificate, _) => {
+                    classify_vote(certificate.vote.kind)
+                }
             },
             Message::Share(Subject::Beacon(_), _) => Self::Beacon,
             Message::Share(Subject::State(_), _) => Self::StateCertificate,

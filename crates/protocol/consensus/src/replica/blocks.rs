@@ -211,7 +211,7 @@ impl Replica {
             return;
         };
         if !self.is_decided() {
-            self.accept_certificate(certificate);
+            self.accept_certificate(certificate, None);
         }
         assert_eq!(
             self.get_final_block_id(),

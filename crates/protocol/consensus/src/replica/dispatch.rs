@@ -39,6 +39,9 @@ fn get_stage(message: &Message) -> Stage {
         Message::Artifact(_, Artifact::State(height, _))
         | Message::Share(Subject::State(height), _) => Stage::Height(height.get_next()),
         Message::Artifact(_, Artifact::Certificate(held)) => Stage::Height(held.vote.height),
+        Message::Artifact(_, Artifact::NotarizedCertificate(held, _)) => {
+            Stage::View(held.vote.height, View(0))
+        }
         Message::Artifact(_, Artifact::Proposal(held)) => {
             Stage::View(held.header.height, held.view)
         }
@@ -118,7 +121,10 @@ impl Replica {
         let route = if self.is_primary_collector(&artifact) { Route::Row } else { route };
         let verdict = match &artifact {
             Artifact::Proposal(proposal) => self.handle_proposal(peer, proposal),
-            Artifact::Certificate(certificate) => self.handle_certificate(certificate),
+            Artifact::Certificate(certificate) => self.handle_certificate(certificate, None),
+            Artifact::NotarizedCertificate(certificate, notarization) => {
+                self.handle_certificate(certificate, Some(*notarization))
+            }
             Artifact::Beacon(height, signature) => {
                 self.handle_group_signature(Subject::Beacon(*height), *signature)
             }
@@ -149,7 +155,9 @@ impl Replica {
             }
             Artifact::Beacon(..) | Artifact::State(..) => Some(&self.round.parent_roles.collectors),
             Artifact::Notarization(_) => selection.map(|held| &held.group_roles.collectors),
-            Artifact::Certificate(_) => selection.map(|held| &held.vote_roles.collectors),
+            Artifact::Certificate(_) | Artifact::NotarizedCertificate(..) => {
+                selection.map(|held| &held.vote_roles.collectors)
+            }
             Artifact::Proposal(_) => None,
         };
         collectors.is_some_and(|collectors| collectors.is_primary(self.env.local_id))

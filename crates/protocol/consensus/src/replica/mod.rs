@@ -168,6 +168,7 @@ impl Replica {
     /// The rules are ordered so that each sees the effects of those that can enable it.
     fn apply_rules(&mut self) {
         self.maintain_sources();
+        self.report_split();
         self.collect_certificates();
         self.apply_fetched_block();
         let may_sign = self.poll_signing_permission();

@@ -2,7 +2,7 @@
 //!
 //! Broadcasts make the protocol fast. This makes it live, whatever a broadcast has missed.
 
-use dervanta_types::{BatchReference, BlockId, Certificate, ValidatorId, View, VoteKind};
+use dervanta_types::{BatchReference, BlockId, ValidatorId, View, VoteKind};
 
 use super::Replica;
 use crate::{Artifact, Message, Route, Status};
@@ -103,8 +103,7 @@ impl Replica {
         if status.has_commit_certificate {
             return artifacts;
         }
-        let certificates = self.list_missing_certificates(status);
-        artifacts.extend(certificates.into_iter().cloned().map(Artifact::Certificate));
+        artifacts.extend(self.list_missing_certificates(status));
         let Some(slots) = round.get_slots().filter(|slots| slots.view == status.view) else {
             return artifacts;
         };
@@ -122,10 +121,10 @@ impl Replica {
 
     /// Returns the certificate that brings the peer to the local view, or else those that extend
     /// its run of skip certificates downwards, and the prepare certificate at the end of that run.
-    fn list_missing_certificates(&self, status: &Status) -> Vec<&Certificate> {
+    fn list_missing_certificates(&self, status: &Status) -> Vec<Artifact> {
         let safety = self.get_height_safety();
         if let Some(certificate) = &safety.commit_certificate {
-            return vec![certificate];
+            return vec![Artifact::Certificate(certificate.clone())];
         }
         let mut certificates = Vec::new();
         if let Some(ended_view) = self.get_view().get_previous().filter(|&v| v >= status.view) {

@@ -215,7 +215,7 @@ impl Round {
         let round_end =
             now + env.clock.get_time_until(self.get_min_timestamp_ms(env)).min(max_wait);
         // After a local timeout or a split, others are likely to have voted skip instead of commit.
-        let awaits_commit = !previous.is_some_and(Slots::is_split)
+        let awaits_commit = !previous.is_some_and(|slots| slots.is_split)
             && view.get_previous().is_some_and(|ended| {
                 !finality.is_skipped(ended)
                     && !finality.iter_own_votes().any(|vote| vote == (ended, VoteKind::Skip))

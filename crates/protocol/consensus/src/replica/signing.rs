@@ -186,25 +186,28 @@ impl Replica {
             Subject::Notarization(height, view, block_id) => {
                 let notarization = Notarization { height, view, block_id, signature };
                 if let Some(selection) = &mut self.round.selection {
-                    selection.slots.add_notarization(notarization, self.env.clock.get_time());
+                    selection.slots.notarizations.push(notarization);
                 }
-                self.report_split();
                 Artifact::Notarization(notarization)
             }
         }
     }
 
-    /// Sends the first two notarizations of a view one step along the path of the votes, whose
-    /// collectors broadcast them. A faulty collector may have shown each to only some validators.
-    fn report_split(&mut self) {
+    /// Shortens the timer of a split view, and sends the proof one step along the path of the votes,
+    /// whose collectors broadcast it. Each half may have been shown to only some validators.
+    pub(super) fn report_split(&mut self) {
         let (env, Some(Selection { slots, vote_roles, .. })) =
-            (&mut self.env, &self.round.selection)
+            (&mut self.env, &mut self.round.selection)
         else {
             return;
         };
-        let [first, second] = slots.notarizations[..] else { return };
-        let VoteRoles { aggregators, collectors, .. } = vote_roles;
-        for artifact in [first, second].map(Artifact::Notarization) {
+        let Some(proof) = slots.find_split_proof() else { return };
+        slots.schedule.shorten_timer(env.clock.get_time(), slots.notarizations.len());
+        if std::mem::replace(&mut slots.is_split, true) {
+            return;
+        }
+        let VoteRoles { aggregators, collectors, .. } = &*vote_roles;
+        for artifact in proof {
             if collectors.is_primary(env.local_id) {
                 env.relay_artifact(Route::Row, &artifact);
             } else {

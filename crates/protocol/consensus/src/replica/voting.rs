@@ -2,13 +2,16 @@
 
 use dervanta_crypto::BlsSignature;
 use dervanta_overlay::BanCause;
-use dervanta_types::{Bitmap, BlockId, Certificate, ValidatorId, View, Vote, VoteKind};
+use dervanta_types::{
+    Bitmap, BlockId, Certificate, ValidatorId, View, Vote, VoteKind, compute_notarization_message,
+};
 
 use super::Replica;
 use super::dispatch::Verdict;
 use super::ranking::Ranking;
+use super::round::Round;
 use crate::safety::HeightSafety;
-use crate::{Artifact, Grid, Message, Route, SafetyRecord};
+use crate::{Artifact, Grid, Message, Notarization, Route, SafetyRecord};
 
 /// Returns whether a certificate of `vote` would still advance the height: a prepare or skip in
 /// the current view, or a commit in the view that has just ended.
@@ -26,12 +29,18 @@ impl Replica {
         self.cast_vote(self.get_height_safety().finality.decide_commit());
         let Some(slots) = self.round.get_slots() else { return };
         let skip_deadline = slots.schedule.skip_deadline;
-        let notarized_ids: Vec<_> = slots.notarizations.iter().map(|held| held.block_id).collect();
+        let mut block_ids: Vec<_> = slots.notarizations.iter().map(|held| held.block_id).collect();
+        // From the turn of rank 1 on, the group may be notarizing another block.
+        let is_early = self.round.context.permits_early_prepare(slots.view)
+            && self.env.clock.get_time() < slots.schedule.get_turn_time(1);
         // The host can sync the likely block while the group notarizes it.
         if let Some(best) = ranking.eligible_candidates.first() {
             self.store_block(best.block_id);
+            block_ids.extend(
+                (is_early && best.rank == 0 && best.is_preferred()).then_some(best.block_id),
+            );
         }
-        for block_id in notarized_ids {
+        for block_id in block_ids {
             let vote = self.get_height_safety().finality.decide_prepare(block_id);
             if vote.is_some()
                 && self.find_justification(&block_id).is_some()
@@ -109,7 +118,10 @@ impl Replica {
         let has_expired = self.env.clock.has_reached(selection.slots.schedule.skip_deadline);
         let row_length = self.env.count_row_members();
         let is_plausible = |vote: &Vote, voter_count: usize| match vote.kind {
-            VoteKind::Prepare(block_id) => selection.slots.is_notarized(&block_id),
+            VoteKind::Prepare(block_id) => {
+                selection.slots.is_notarized(&block_id)
+                    || selection.slots.iter_early_proposals().any(|(id, _)| *id == block_id)
+            }
             VoteKind::Commit(id) => safety.finality.get_prepared_block(vote.view) == Some(id),
             VoteKind::Skip => has_expired || 2 * voter_count > row_length,
         };
@@ -133,28 +145,70 @@ impl Replica {
         }
     }
 
+    /// Broadcasts each new certificate. One that needs a notarization waits for it.
     pub(super) fn collect_certificates(&mut self) {
-        while let Some(certificate) =
-            self.round.collector.poll_certificate(&mut self.env, &self.round.context.validators)
-        {
-            self.env.relay_artifact(Route::Row, &Artifact::Certificate(certificate.clone()));
-            self.accept_certificate(certificate);
+        loop {
+            let Round { collector, context, selection: Some(selection), .. } = &mut self.round
+            else {
+                return;
+            };
+            let find_notarization = |vote: &Vote| {
+                let block_id = context.get_block_to_notarize(vote)?;
+                Some(selection.slots.find_notarization(&block_id).map(|held| held.signature))
+            };
+            let is_due = |vote: &Vote| find_notarization(vote) != Some(None);
+            let Some(certificate) =
+                collector.poll_certificate(&mut self.env, &context.validators, is_due)
+            else {
+                return;
+            };
+            let notarization = find_notarization(&certificate.vote).flatten();
+            let artifact = Artifact::from_certificate(certificate.clone(), notarization);
+            self.env.relay_artifact(Route::Row, &artifact);
+            self.accept_certificate(certificate, notarization);
         }
     }
 
-    pub(super) fn handle_certificate(&mut self, certificate: &Certificate) -> Verdict {
+    pub(super) fn handle_certificate(
+        &mut self,
+        certificate: &Certificate,
+        notarization: Option<BlsSignature>,
+    ) -> Verdict {
         if self.get_height_safety().is_settled(&certificate.vote) {
             return Verdict::Ignored;
         }
-        if !self.round.context.validators.verify_certificate(&self.env.chain_id, certificate) {
+        let (Vote { height, view, .. }, context) = (certificate.vote, &self.round.context);
+        let is_notarization_valid =
+            match (context.get_block_to_notarize(&certificate.vote), notarization) {
+                (Some(block_id), Some(signature)) => {
+                    self.verify_notarization(&Notarization { height, view, block_id, signature })
+                }
+                (block_id, signature) => block_id.is_none() && signature.is_none(),
+            };
+        if !is_notarization_valid
+            || !context.validators.verify_certificate(&self.env.chain_id, certificate)
+        {
             return Verdict::Invalid(BanCause::InvalidCertificate(certificate.vote));
         }
-        self.accept_certificate(certificate.clone());
+        self.accept_certificate(certificate.clone(), notarization);
         Verdict::Accepted
     }
 
+    fn verify_notarization(&self, notarization: &Notarization) -> bool {
+        let Notarization { height, view, block_id, signature } = notarization;
+        let message = compute_notarization_message(&self.env.chain_id, *height, *view, block_id);
+        self.round.selection.as_ref().is_some_and(|selection| {
+            selection.slots.notarizations.contains(notarization)
+                || selection.group_roles.group.keys.verify_signature(&message, signature)
+        })
+    }
+
     /// Logs a verified certificate of the current height, ahead of any vote that rests on it.
-    pub(super) fn accept_certificate(&mut self, certificate: Certificate) {
+    pub(super) fn accept_certificate(
+        &mut self,
+        certificate: Certificate,
+        notarization: Option<BlsSignature>,
+    ) {
         let local_position = self.round.context.validators.get_position(self.env.local_id);
         if local_position.is_some_and(|position| certificate.signers.contains(position))
             && self.fence.is_rollback_evidence(self.round.height)
@@ -162,7 +216,7 @@ impl Replica {
             self.mark_log_incomplete();
         }
         let old_view = self.get_view();
-        self.append_record(SafetyRecord::Certificate(certificate));
+        self.append_record(SafetyRecord::from_certificate(certificate, notarization));
         let safety = self.safety.get_height(self.round.height);
         let round = &mut self.round;
         round.aggregator.retain_votes(|vote| is_vote_needed(safety, vote));

@@ -25,13 +25,24 @@ fn assert_result<const CORRECT_COUNT: usize>(model: Model, expected: Option<Viol
     assert_eq!(report.violation, expected);
     if expected.is_none() {
         // A model in which nobody can vote would be free of forks too.
-        assert_eq!(report.reached_certificates, VoteSet::from_view_count(model.view_count));
+        let unnotarized_views = VoteSet::from_view_count((!model.is_first_view_notarized).into());
+        let expected =
+            VoteSet::from_view_count(model.view_count) - (unnotarized_views & VoteSet::COMMITS);
+        assert_eq!(report.reached_certificates, expected);
+    }
+}
+
+fn create_model(variant: Variant, is_first_view_notarized: bool) -> Model {
+    Model {
+        variant,
+        quorum: compute_quorum(4),
+        view_count: MAX_VIEW_COUNT,
+        is_first_view_notarized,
     }
 }
 
 fn assert_four_validator_result(variant: Variant, expected: Option<Violation>) {
-    let model = Model { variant, quorum: compute_quorum(4), view_count: MAX_VIEW_COUNT };
-    assert_result::<3>(model, expected);
+    assert_result::<3>(create_model(variant, true), expected);
 }
 
 #[test]
@@ -67,7 +78,32 @@ fn finds_deadlock_when_view_timer_waits_for_notarization() {
 /// Five is the smallest size that tolerates a fault and at which a majority is below the quorum.
 #[test]
 fn finds_fork_with_majority_of_five_but_not_with_quorum() {
-    let model = Model { variant: Variant::Production, quorum: compute_quorum(5), view_count: 2 };
+    let model = Model {
+        quorum: compute_quorum(5),
+        view_count: 2,
+        ..create_model(Variant::Production, true)
+    };
     assert_result::<4>(model, None);
     assert_result::<4>(Model { quorum: compute_threshold(5), ..model }, Some(Violation::Fork));
+}
+
+#[test]
+fn prepare_quorum_without_notarization_neither_finalizes_nor_deadlocks() {
+    assert_result::<3>(create_model(Variant::Production, false), None);
+}
+
+#[test]
+fn finds_unnotarized_block_when_prepare_certificate_counts_alone() {
+    let model = create_model(Variant::CommitWithoutNotarization, false);
+    assert_result::<3>(model, Some(Violation::UnnotarizedBlock));
+}
+
+#[test]
+fn finds_two_certificates_when_notarization_permits_second_prepare() {
+    assert_four_validator_result(Variant::SecondPrepare, Some(Violation::ConflictingPrepares));
+}
+
+#[test]
+fn finds_deadlock_when_commit_is_logged_without_notarization() {
+    assert_four_validator_result(Variant::UnloggedNotarization, Some(Violation::Deadlock));
 }

@@ -12,7 +12,8 @@ use crate::votes::{BLOCKS, VoteSet};
 /// block or reach a view in which nobody has voted and a proposal is justified.
 ///
 /// They count only the votes that a replica retransmits or can still cast. They get no new
-/// notarization in the current view, because its proposers may have used their turns.
+/// notarization in the current view, because its proposers may have used their turns. A prepare
+/// vote of view 0 shows no notarization, so those votes give no further certificate.
 pub fn can_progress(model: &Model, logs: &[Log]) -> bool {
     let validators: Vec<_> = logs.iter().map(Log::replay_records).collect();
     let view = validators[0].get_view();
@@ -31,15 +32,20 @@ pub fn can_progress(model: &Model, logs: &[Log]) -> bool {
             own_votes & retransmitted | list_enabled_votes(model.variant, finality, &notarized_ids)
         })
         .collect();
-    VoteSet::from_view_count(model.view_count).iter_votes().any(|vote @ (view, kind)| {
-        let voters = obtainable_votes.iter().filter(|&&votes| VoteSet::from(vote).is_subset(votes));
-        voters.count() >= model.quorum
-            && (matches!(kind, VoteKind::Commit(_)) || {
-                let mut validators = validators.clone();
-                validators.iter_mut().for_each(|finality| finality.record_certificate(view, kind));
-                has_justified_proposal(&validators)
-            })
-    })
+    (VoteSet::from_view_count(model.view_count) - VoteSet::EARLY_PREPARES).iter_votes().any(
+        |vote @ (view, kind)| {
+            let voters =
+                obtainable_votes.iter().filter(|&&votes| VoteSet::from(vote).is_subset(votes));
+            voters.count() >= model.quorum
+                && (matches!(kind, VoteKind::Commit(_)) || {
+                    let mut validators = validators.clone();
+                    validators
+                        .iter_mut()
+                        .for_each(|finality| finality.record_certificate(view, kind));
+                    has_justified_proposal(&validators)
+                })
+        },
+    )
 }
 
 /// Returns whether any of `validators`, as the proposer, has a block that all of them prepare.

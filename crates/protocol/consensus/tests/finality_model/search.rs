@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
+use dervanta_types::compute_quorum;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::progress::can_progress;
-use crate::validator::{Log, Step, Variant};
+use crate::validator::{Log, Step, Variant, has_conflicting_prepares};
 use crate::votes::VoteSet;
 
 const BYZANTINE_COUNT: usize = 1;
@@ -17,14 +18,32 @@ pub struct Model {
     pub variant: Variant,
     pub quorum: usize,
     pub view_count: u32,
+    /// Whether the group notarizes both blocks in view 0, or neither.
+    pub is_first_view_notarized: bool,
+}
+
+impl Model {
+    /// Returns the prepare and skip certificates that a validator takes if they exist.
+    pub fn get_acceptable_certificates(&self) -> VoteSet {
+        let certificates = VoteSet::from_view_count(self.view_count) - VoteSet::COMMITS;
+        if self.is_first_view_notarized || self.variant == Variant::CommitWithoutNotarization {
+            certificates
+        } else {
+            certificates - VoteSet::EARLY_PREPARES
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Violation {
     /// Both blocks have a commit certificate.
     Fork,
+    /// One view has a prepare certificate for each block, so both stay justified.
+    ConflictingPrepares,
     /// See [`can_progress`].
     Deadlock,
+    /// A block is final in a view without a notarization.
+    UnnotarizedBlock,
 }
 
 #[derive(Debug)]
@@ -80,10 +99,8 @@ impl<const CORRECT_COUNT: usize> Search<CORRECT_COUNT> {
     ) {
         let (certificates, correct_quorum) =
             (self.get_certificates(state), self.get_correct_quorum());
-        let Model { variant, view_count, .. } = self.model;
         for (index, log) in state.logs.iter().enumerate() {
-            let steps = (self.steps.entry(*log))
-                .or_insert_with(|| log.list_steps(variant, VoteSet::from_view_count(view_count)));
+            let steps = (self.steps.entry(*log)).or_insert_with(|| log.list_steps(&self.model));
             for step in
                 steps.iter().filter(|step| step.received_certificates.is_subset(certificates))
             {
@@ -103,10 +120,21 @@ impl<const CORRECT_COUNT: usize> Search<CORRECT_COUNT> {
         if (certificates & VoteSet::COMMITS).names_both_blocks() {
             return Some(Violation::Fork);
         }
+        // Below a real quorum the search goes on to the fork itself.
+        let has_real_quorum = self.model.quorum >= compute_quorum(CORRECT_COUNT + BYZANTINE_COUNT);
+        if has_real_quorum && has_conflicting_prepares(certificates & VoteSet::PREPARES) {
+            return Some(Violation::ConflictingPrepares);
+        }
+        let first_commits = certificates & VoteSet::COMMITS & VoteSet::from_view_count(1);
+        if !self.model.is_first_view_notarized && !first_commits.is_empty() {
+            return Some(Violation::UnnotarizedBlock);
+        }
         // The correct validators exchange their certificates. One that is in no log may be in
         // somebody's memory, or else withheld or lost in a restart: every case must progress.
         let logged = state.logs.iter().fold(VoteSet::EMPTY, |union, log| union | log.certificates);
-        for unlogged in (certificates - VoteSet::COMMITS - logged).iter_subsets() {
+        for unlogged in
+            ((certificates & self.model.get_acceptable_certificates()) - logged).iter_subsets()
+        {
             let mut logs = state.logs;
             logs.iter_mut().for_each(|log| log.certificates = logged | unlogged);
             logs.sort_unstable();

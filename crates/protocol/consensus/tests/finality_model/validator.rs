@@ -3,6 +3,7 @@
 use dervanta_consensus::Finality;
 use dervanta_types::{BlockId, View, VoteKind};
 
+use crate::search::Model;
 use crate::votes::{BLOCKS, MAX_VIEW_COUNT, VoteSet};
 
 /// The rules under test. All but `Production` override one decision or one write.
@@ -17,6 +18,12 @@ pub enum Variant {
     UnloggedPrepareCertificate,
     /// Rule 2 ignores rule 1.
     NoJustification,
+    /// In view 0, a prepare vote on a notarization may follow one that preceded it.
+    SecondPrepare,
+    /// A prepare certificate of view 0 counts without a notarization.
+    CommitWithoutNotarization,
+    /// That notarization is not logged, so the certificate does not count after a restart.
+    UnloggedNotarization,
     /// The view timer starts only on a notarization.
     TimerAfterNotarization,
 }
@@ -54,12 +61,13 @@ impl Log {
         }
     }
 
-    /// Returns each vote in `universe` that can come next, with each minimal set of certificates
+    /// Returns each vote that can come next, with each minimal set of certificates
     /// that enables it. A larger set adds no behaviour: the remainder can still arrive afterwards.
-    pub fn list_steps(&self, variant: Variant, universe: VoteSet) -> Vec<Step> {
+    pub fn list_steps(&self, model: &Model) -> Vec<Step> {
+        let (variant, universe) = (model.variant, VoteSet::from_view_count(model.view_count));
         let restarted = self.replay_records();
         let mut steps: Vec<Step> = Vec::new();
-        for received in (universe - VoteSet::COMMITS - self.certificates).iter_subsets() {
+        for received in (model.get_acceptable_certificates() - self.certificates).iter_subsets() {
             if has_conflicting_prepares(self.certificates | received) {
                 continue;
             }
@@ -98,6 +106,11 @@ impl Log {
             Variant::UnloggedPrepareCertificate if is_commit => {
                 Self { votes: self.votes | vote, ..*self }
             }
+            Variant::UnloggedNotarization => Self {
+                certificates: self.certificates | (received - VoteSet::EARLY_PREPARES),
+                votes: self.votes | vote,
+                ..*self
+            },
             _ => {
                 let votes = running.iter_own_votes().collect();
                 let log = Self { certificates: self.certificates | received, votes, ..*self };
@@ -108,8 +121,8 @@ impl Log {
     }
 }
 
-/// Returns the votes that the rules allow if `notarized_ids` are notarized in the current view and
-/// the view timer, if it runs, expires.
+/// Returns the votes that the rules allow if `notarized_ids` are notarized in the current view, or
+/// proposed by rank 0 in view 0, and the view timer, if it runs, expires.
 pub fn list_enabled_votes(
     variant: Variant,
     finality: &Finality,
@@ -121,6 +134,8 @@ pub fn list_enabled_votes(
         Variant::NoJustification => (own_votes & VoteSet::PREPARES & VoteSet::from_view(view))
             .is_empty()
             .then_some((view, VoteKind::Prepare(block_id))),
+        Variant::SecondPrepare if view == View(0) => Some((view, VoteKind::Prepare(block_id)))
+            .filter(|&vote| !VoteSet::from(vote).is_subset(own_votes)),
         _ => finality.decide_prepare(block_id),
     });
     let commit = match variant {
@@ -151,8 +166,9 @@ fn assert_order_independence(initial: &Finality, certificates: VoteSet, expected
     }
 }
 
-/// No validator needs both: two prepare certificates in one view already allow a fork.
-fn has_conflicting_prepares(certificates: VoteSet) -> bool {
+/// Returns whether a view has two prepare certificates. That already allows a fork, so no
+/// validator needs to receive both.
+pub fn has_conflicting_prepares(certificates: VoteSet) -> bool {
     (0..MAX_VIEW_COUNT)
         .any(|view| (certificates & VoteSet::from_view(View(view))).names_both_blocks())
 }

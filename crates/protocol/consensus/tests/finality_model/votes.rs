@@ -25,6 +25,8 @@ pub struct VoteSet(u16);
 impl VoteSet {
     pub const EMPTY: Self = Self(0);
     pub const PREPARES: Self = Self::repeat_for_each_view(0b00101);
+    /// The prepare votes of view 0, which may precede the notarization.
+    pub const EARLY_PREPARES: Self = Self(0b00101);
     pub const COMMITS: Self = Self::repeat_for_each_view(0b01010);
     const SKIPS: Self = Self::repeat_for_each_view(0b10000);
     const FIRST_BLOCK: Self = Self::repeat_for_each_view(0b00011);

@@ -171,9 +171,18 @@ impl Proposer {
         } else if has_late_body {
             request_shares(env, &proposals);
         } else if env.control.trigger_action(Behaviour::SplitRanks) {
-            let arrival_time = env.clock.get_time() + env.network_delay * 3 / 10;
-            let delay = schedule.get_turn_time(1).saturating_sub(arrival_time);
+            let delay = get_delay_until_turn(env, schedule);
             split_group(env, &std::mem::take(&mut proposals)[..1], delay);
+        } else if env.control.trigger_action(Behaviour::SplitPrepares) {
+            // Too few to notarize the block, and enough to deny another one its quorum.
+            let round = env.get_round();
+            let recipients =
+                round.context.validators.get_ids().iter().copied().step_by(7).collect();
+            let message = Message::Artifact(Route::Leaf, Artifact::Proposal(proposals.remove(0)));
+            env.delay_message(
+                get_delay_until_turn(env, schedule),
+                Envelope { recipients, message },
+            );
         }
         Plan { height, view, proposals, send_time }
     }
@@ -229,6 +238,11 @@ impl Proposer {
         env.delay_message(release_time.saturating_sub(env.clock.get_time()), envelope);
         self.late_batch = Some((release_time, batch));
     }
+}
+
+/// Returns the delay after which a message arrives just before the turn of rank 1.
+fn get_delay_until_turn(env: &Environment, schedule: &ViewSchedule) -> Duration {
+    schedule.get_turn_time(1).saturating_sub(env.clock.get_time() + env.network_delay * 3 / 10)
 }
 
 /// Sends each of `proposals` to another half of the group after `delay`, marked as not to be

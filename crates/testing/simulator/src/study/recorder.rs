@@ -93,7 +93,9 @@ impl Recorder {
                     .insert(notarization.block_id);
                 Subject::Notarization(notarization.height, notarization.view, notarization.block_id)
             }
-            Artifact::Proposal(_) | Artifact::Certificate(_) => return,
+            Artifact::Proposal(_)
+            | Artifact::Certificate(_)
+            | Artifact::NotarizedCertificate(..) => return,
         };
         self.seen_signatures.insert((index, subject));
     }

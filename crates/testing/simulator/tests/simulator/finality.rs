@@ -74,7 +74,10 @@ fn fresh_proposal_cannot_replace_a_prepared_block() -> TestResult {
     run_until_logged(&mut simulation, observer..observer + 1, is_later_prepare)?;
     let certified_ids: BTreeSet<_> = (simulation.get_safety_records(observer).iter())
         .filter_map(|record| match record {
-            SafetyRecord::Certificate(certificate) if certificate.vote.height == height => {
+            SafetyRecord::Certificate(certificate)
+            | SafetyRecord::NotarizedCertificate(certificate, _)
+                if certificate.vote.height == height =>
+            {
                 Some(certificate.vote.kind)
             }
             _ => None,
