@@ -7,6 +7,8 @@ use dervanta_types::{Parameters, View};
 use crate::roles::{EARLY_RANK_COUNT, RANK_COUNT};
 
 const RECOVERY_VIEW_PERIOD: u32 = 4;
+/// The rank delay grows only after this view, since faulty proposers can split the first few.
+const LAST_FAST_VIEW: u32 = 3;
 
 /// Returns whether `view` has no inclusion rule, and only its rank 0 names lanes. A height therefore
 /// ends even if no batch can travel between correct nodes.
@@ -71,7 +73,7 @@ pub(crate) enum ViewDelay {
 pub struct ViewSchedule {
     /// Time between consecutive turns. It grows with the view, up to three network delays.
     pub rank_delay: Duration,
-    /// Time in which a batch that one correct node holds reaches all.
+    /// Time in which every node can fetch the batches that a correct proposer names.
     pub hold_duration: Duration,
     /// Time after a share from which a member also signs a better proposal.
     pub share_interval: Duration,
@@ -95,7 +97,8 @@ impl ViewSchedule {
         round_end: Duration,
         delay: ViewDelay,
     ) -> Self {
-        let rank_delay = timing.network_delay * (2 + view.0.min(4)) / 2;
+        let rank_delay =
+            timing.network_delay * (2 + view.0.saturating_sub(LAST_FAST_VIEW).min(4)) / 2;
         let is_carried = matches!(delay, ViewDelay::CarriedBlock);
         let delay = match delay {
             ViewDelay::None => Duration::ZERO,
@@ -103,16 +106,18 @@ impl ViewSchedule {
             ViewDelay::CarriedBlock => 2 * rank_delay,
             ViewDelay::Fences => (2 * rank_delay).max(timing.round_interval / 2),
         };
-        let (seal_time, hold_duration) = (round_end.max(entry_time + delay), 3 * rank_delay);
-        let inclusion_age = if is_recovery_view(view) { Duration::MAX } else { hold_duration };
+        let seal_time = round_end.max(entry_time + delay);
+        // What a proposal can lack is at most a lane's window, which grows with the round.
+        let hold_duration = timing.round_interval.clamp(rank_delay * 3 / 2, 3 * rank_delay);
+        let inclusion_age = if is_recovery_view(view) { Duration::MAX } else { 3 * rank_delay };
         let last_turn_time = seal_time + count_rank_delays(RANK_COUNT - 1) * rank_delay;
         Self {
             rank_delay,
             hold_duration,
-            share_interval: rank_delay,
-            max_proposal_age: timing.clock_tolerance + 2 * hold_duration,
+            share_interval: rank_delay * 3 / 5,
+            max_proposal_age: timing.clock_tolerance + 6 * rank_delay,
             inclusion_cutoff: seal_time.saturating_sub(inclusion_age),
-            skip_deadline: last_turn_time + hold_duration + 7 * rank_delay,
+            skip_deadline: last_turn_time + 10 * rank_delay,
             seal_time,
             first_turn_time: if is_carried { seal_time } else { Duration::ZERO },
         }
@@ -137,9 +142,10 @@ impl ViewSchedule {
         self.get_proposal_time(rank) + self.hold_duration
     }
 
-    /// Shortens the view timer, because the prepare votes may be split between two blocks.
+    /// Shortens the view timer, because the prepare votes may be split between two blocks. With
+    /// one notarization they are usually not, so they get the time to form a certificate.
     pub(crate) fn shorten_timer(&mut self, now: Duration, notarization_count: usize) {
-        let delay = if notarization_count > 1 { self.rank_delay } else { self.rank_delay };
+        let delay = if notarization_count > 1 { Duration::ZERO } else { self.rank_delay };
         self.skip_deadline = self.skip_deadline.min(now + delay);
     }
 }

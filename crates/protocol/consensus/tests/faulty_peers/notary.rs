@@ -75,6 +75,17 @@ fn incomplete_proposal_waits_three_delays() {
 }
 
 #[test]
+fn short_rounds_halve_the_wait_for_a_missing_batch() {
+    let mut host =
+        Host::start_with(MEMBER_ID, |context| context.parameters.round_interval_ms = 500);
+    // A node without a final fence seals two delays after its start.
+    host.poll_after(Duration::from_secs(1));
+    propose_batches(&mut host, 0, &create_batches(0, 1, 100));
+    let next_id = propose_batches(&mut host, 1, &[]);
+    assert_eq!(list_shares(&mut host, 1000), [(next_id, 800)]);
+}
+
+#[test]
 fn proposal_may_omit_recent_batches_equivocated_terms_and_the_excess_over_a_share() {
     let mut host =
         Host::start_with(MEMBER_ID, |context| context.parameters.max_block_bytes = 2 << 20);
@@ -130,7 +141,7 @@ fn further_shares_wait_for_the_previous_one_to_become_a_notarization() {
     let better_id = propose_batches(&mut host, 0, &batches);
     let mut shares = list_shares(&mut host, 3000);
     shares.retain(|share| share.0 != first_id);
-    assert_eq!(shares, [(better_id, 500), (worse_id, 2000)]);
+    assert_eq!(shares, [(better_id, 300), (worse_id, 1800)]);
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub struct LatencyReport {
     pub commit_time: Summary,
     /// From the commit certificate to the state certificate.
     pub certification_time: Summary,
+    /// Blocks of the whole run that became final after view 0.
+    pub late_block_count: u64,
     /// Mean size of a body.
     pub block_bytes: u64,
     /// Mean size of the dissemination messages that a node receives.
@@ -113,6 +115,7 @@ impl LatencyStudy {
             receipt_time: Summary::new(receipt_times.collect()),
             commit_time: Summary::new(commit_times),
             certification_time: Summary::new(certification_times),
+            late_block_count: testbed.simulation.get_statistics().late_block_count,
             block_bytes: heights.map(|height| testbed.get_block_bytes(height)).sum::<u64>()
                 / height_count,
             received_bytes: traffic.clone().map(|totals| totals.byte_count).sum::<u64>()

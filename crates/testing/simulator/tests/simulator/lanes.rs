@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_simulator::study::Minority;
+use dervanta_simulator::study::{LatencyStudy, Minority};
 use dervanta_simulator::{Fault, MessageClass, SimulationConfig};
 use dervanta_types::{Height, View};
 
@@ -72,6 +72,19 @@ fn receipts_arrive_in_time_whatever_30_percent_do_in_the_lanes() -> TestResult {
             report.receipt_time.p99 < Duration::from_secs(max_p99_s),
             "{behaviours}: {report:?}"
         );
+    }
+    Ok(())
+}
+
+#[test]
+fn receipts_arrive_within_7_s_on_short_rounds_while_30_percent_split_views() -> TestResult {
+    let round_interval = Duration::from_millis(500);
+    let study = LatencyStudy { round_interval, padding_bytes: 200, ..create_latency_study(20, 20) };
+    for split in ["split-view", "split-ranks", "split-prepares", "late-body"] {
+        let settings = format!("{split},late-shares,censor,withhold").parse()?;
+        let report = study.measure_latency(&Minority::Adversary(settings))?;
+        assert!(report.late_block_count > 0, "{split} has split no view: {report:?}");
+        assert!(report.receipt_time.p99 < Duration::from_secs(7), "{split}: {report:?}");
     }
     Ok(())
 }
