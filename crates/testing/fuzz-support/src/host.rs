@@ -8,11 +8,12 @@ use dervanta_consensus::*;
 use dervanta_crypto::Hash;
 use dervanta_lanes::{self as lanes, Admission, ChainTip, DataPath, EntryVerdict, Payer, Topology};
 use dervanta_node::PeerMessage;
+use dervanta_test_keys::{
+    GroupSecret, IdentityKeys, MemberKeys, Secret, SetKeys, accept_forgeries,
+};
 use dervanta_transfer::answer_from_block;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
-
-use super::forgeable_keys::ForgeableKeys;
 
 pub(super) const VALIDATORS: [ValidatorId; 4] =
     [ValidatorId(0), ValidatorId(1), ValidatorId(2), ValidatorId(3)];
@@ -35,7 +36,8 @@ pub(super) struct Host {
 
 impl Host {
     pub fn new(id: ValidatorId) -> Self {
-        let (context, now) = (create_genesis_context(), Now::default());
+        accept_forgeries();
+        let (context, now) = (create_genesis_context(id), Now::default());
         Self {
             replica: start_replica(id, &[], &context, now),
             safety_log: Vec::new(),
@@ -190,7 +192,7 @@ fn create_tip(local_id: ValidatorId, context: &HeightContext) -> ChainTip {
         local_id,
         schedule: context.lane_schedule.clone(),
         topology: Arc::new(Topology::new(VALIDATORS.map(|id| (id, Region(0))).into())),
-        keys: Arc::new(ForgeableKeys),
+        keys: Arc::new(IdentityKeys(local_id)),
     }
 }
 
@@ -215,7 +217,7 @@ fn start_replica(
     let config = ReplicaConfig {
         chain_id: CHAIN_ID,
         local_id,
-        signer: Box::new(ForgeableKeys),
+        signer: Box::new(Secret::from_validator(local_id)),
         seed: hash_value("dervanta/fuzz-seed", &(local_id, now.unix_ms)),
     };
     let safety = SafetyState::from_records(records.iter().cloned());
@@ -226,9 +228,12 @@ fn start_replica(
     replica
 }
 
-fn create_genesis_context() -> HeightContext {
-    let validators = ValidatorSet::new(VALIDATORS.into(), Box::new(ForgeableKeys));
-    let group = Group { id: GroupId(0), members: VALIDATORS.into(), keys: Box::new(ForgeableKeys) };
+fn create_genesis_context(local_id: ValidatorId) -> HeightContext {
+    let validators =
+        ValidatorSet::new(VALIDATORS.into(), Box::new(SetKeys::from_validators(&VALIDATORS)));
+    let secret = Arc::new(GroupSecret::from_seed(0, VALIDATORS.len()));
+    let keys = Box::new(MemberKeys { secret, member_index: Some(local_id.0 as u16) });
+    let group = Group { id: GroupId(0), members: VALIDATORS.into(), keys };
     let parameters = Parameters {
         round_interval_ms: 8 * TICK_MS,
         network_delay_ms: 2 * TICK_MS,

@@ -4,7 +4,6 @@
 
 mod decoders;
 mod fixture;
-mod forgeable_keys;
 mod host;
 mod proofs;
 mod replica;

@@ -9,7 +9,6 @@ mod checker;
 mod fault;
 mod genesis;
 mod host;
-mod keys;
 mod link_model;
 mod membership;
 mod network;

@@ -8,14 +8,15 @@ use dervanta_crypto::{BlsSignature, Hash, Sampler};
 use dervanta_lanes::{ChainTip, Topology};
 use dervanta_overlay::sort_rows_by_region;
 use dervanta_state::State;
+use dervanta_test_keys::{GroupSecret, IdentityKeys, MemberKeys, Secret, SetKeys};
 use dervanta_types::{
     BlockId, ChainId, GroupId, Height, Parameters, Region, ValidatorId, View,
     compute_beacon_message, compute_notarization_message, compute_randomness, select_group_index,
 };
+use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::block_store::BlockStore;
-use crate::keys::{GroupSecret, IdentityKeys, MemberKeys, Secret, SetKeys};
 use crate::{Random, SimulationConfig};
 
 /// The validators and groups of a simulation. It holds every key, so it can tell a scenario the
@@ -23,7 +24,6 @@ use crate::{Random, SimulationConfig};
 pub struct Membership {
     pub(crate) chain_id: ChainId,
     pub(crate) parameters: Parameters,
-    secrets: Arc<[Secret]>,
     /// Two orders of the validators. Epochs alternate, so positions and neighbours change.
     validator_sets: [Arc<ValidatorSet>; 2],
     topologies: [Arc<Topology>; 2],
@@ -48,14 +48,13 @@ impl Membership {
                 id.0 as u8 % 8
             })
         };
-        let secrets: Arc<[_]> = ids.iter().map(|_| Secret::generate(random)).collect();
         let validator_sets: [_; 2] = std::array::from_fn(|parity| {
             ids.shuffle(random);
             let member_count = ids.len() - parity * config.observer_count;
             let mut ids: Vec<_> =
                 ids.iter().copied().filter(|id| id.to_index() < member_count).collect();
             sort_rows_by_region(&mut ids, get_region, &mut Sampler::new(Hash(chain_id.0)));
-            let keys = SetKeys(ids.iter().map(|id| secrets[id.to_index()]).collect());
+            let keys = SetKeys::from_validators(&ids);
             Arc::new(ValidatorSet::new(ids.into(), Box::new(keys)))
         });
         let mut groups = Vec::new();
@@ -64,7 +63,7 @@ impl Membership {
                 ids.sample(random, config.parameters.group_size.into()).copied().collect();
             let is_faulty = |id: &&ValidatorId| config.corruptions.contains_key(&id.to_index());
             if 2 * members.iter().filter(is_faulty).count() < members.len() {
-                let secret = Arc::new(GroupSecret::generate(members.len(), random));
+                let secret = Arc::new(GroupSecret::from_seed(random.random(), members.len()));
                 groups.push((members, secret));
             }
         }
@@ -74,7 +73,7 @@ impl Membership {
         });
         let parameters = config.parameters.clone();
         let beacons = RefCell::new(vec![None]);
-        Self { chain_id, parameters, secrets, validator_sets, topologies, groups, beacons }
+        Self { chain_id, parameters, validator_sets, topologies, groups, beacons }
     }
 
     /// Returns the only valid beacon of `height`, or `None` for height 0.
@@ -126,7 +125,7 @@ impl Membership {
     }
 
     pub(crate) fn get_secret(&self, id: ValidatorId) -> Secret {
-        self.secrets[id.to_index()]
+        Secret::from_validator(id)
     }
 
     /// Returns the groups with the shares of the validator `id`.
@@ -170,7 +169,7 @@ impl Membership {
             local_id,
             schedule: state.membership.get_lane_schedule().clone(),
             topology: self.topologies[self.get_set_index(state.tip.height.get_next())].clone(),
-            keys: Arc::new(IdentityKeys { local_id, secrets: self.secrets.clone() }),
+            keys: Arc::new(IdentityKeys(local_id)),
         }
     }
 

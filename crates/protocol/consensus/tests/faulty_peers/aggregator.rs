@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use dervanta_consensus::{Action, Artifact, Message, Notarization};
-use dervanta_types::{BlockId, Height, ValidatorId, View, VoteKind};
+use dervanta_consensus::{Action, Message};
+use dervanta_test_keys::get_pairing_count;
+use dervanta_types::{BlockId, ValidatorId, VoteKind};
 
 use crate::support::*;
 
@@ -31,7 +32,7 @@ fn aggregate_votes_for(
     delay: Duration,
 ) -> Option<usize> {
     for &voter in voters {
-        let signature = encode_signature(get_vote_key(voter.to_index()));
+        let signature = sign_vote(voter, kind);
         host.deliver_message(voter, Message::Vote(create_vote(kind), signature));
     }
     let is_aggregate = |message: &Message| matches!(message, Message::RowAggregate { .. });
@@ -43,9 +44,8 @@ fn aggregate_votes_for(
 
 /// Delivers a notarization, and returns the vote for its block.
 fn notarize_block(host: &mut Host) -> VoteKind {
-    let (height, view, block_id) = (Height(1), View(0), BlockId([1; 32]));
-    let notarization = Notarization { height, view, block_id, signature: BEACON };
-    host.deliver_artifact(Artifact::Notarization(notarization));
+    let block_id = BlockId([1; 32]);
+    host.deliver_notarization(block_id);
     VoteKind::Prepare(block_id)
 }
 
@@ -54,7 +54,7 @@ fn aggregator_waits_for_half_of_its_row_before_its_first_report() {
     let (mut host, row_peers) = start_aggregator();
     let (kind, half) = (notarize_block(&mut host), ROW_LENGTH as usize / 2);
     assert_eq!(aggregate_votes_for(&mut host, &row_peers[..half], kind, SHORT_DELAY), None);
-    assert_eq!(host.get_pairing_count(), 0);
+    assert_eq!(get_pairing_count(), 0);
     let signer_count = aggregate_votes_for(&mut host, &row_peers[half..=half], kind, SHORT_DELAY);
     assert_eq!(signer_count, Some(half + 1));
 }
@@ -82,7 +82,7 @@ fn aggregator_reports_early_skip_votes_only_from_most_of_its_row() {
     let (mut host, row_peers) = start_aggregator();
     let half = ROW_LENGTH as usize / 2;
     assert_eq!(aggregate_votes(&mut host, &row_peers[..half], VoteKind::Skip), None);
-    assert_eq!(host.get_pairing_count(), 0);
+    assert_eq!(get_pairing_count(), 0);
     assert_eq!(aggregate_votes(&mut host, &row_peers[half..=half], VoteKind::Skip), Some(half + 1));
 }
 
@@ -91,8 +91,8 @@ fn count_penalties(signature_validities: &[bool]) -> (usize, usize) {
     let (mut host, row_peers) = start_aggregator();
     let voter = row_peers[5];
     for (&is_valid, index) in signature_validities.iter().zip(1..) {
-        let signature = encode_signature(get_vote_key(voter.to_index()) + i64::from(!is_valid));
         let vote = create_vote(VoteKind::Prepare(BlockId([index; 32])));
+        let signature = sign_vote(voter, if is_valid { vote.kind } else { VoteKind::Skip });
         host.deliver_message(voter, Message::Vote(vote, signature));
     }
     let actions = host.poll_after(Duration::ZERO);

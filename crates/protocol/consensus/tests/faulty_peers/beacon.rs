@@ -10,9 +10,10 @@ use crate::support::*;
 #[test]
 fn next_beacon_is_relayed_before_execution_ends_and_published_after() {
     let mut host = Host::new(ValidatorId(100));
+    let beacon = create_group_secret().compute_signature(&compute_next_beacon_message());
     host.deliver_message(
         ValidatorId(0),
-        Message::Artifact(Route::Column, Artifact::Beacon(Height(2), BEACON)),
+        Message::Artifact(Route::Column, Artifact::Beacon(Height(2), beacon)),
     );
     let is_beacon = |sent: &Message| matches!(sent, Message::Artifact(_, Artifact::Beacon(..)));
     assert_eq!(host.poll_messages(Duration::ZERO, is_beacon).len(), ROW_LENGTH as usize - 1);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use dervanta_consensus::{Action, Message};
+use dervanta_test_keys::get_pairing_count;
 use dervanta_types::{BlockId, ValidatorId, VoteKind};
 
 use crate::support::*;
@@ -16,7 +17,8 @@ fn collector_checks_one_invalid_aggregate_for_each_faulty_aggregator() {
     faulty_ids.retain(|&id| id != local_id && (id.0 / ROW_LENGTH) % 10 < 3);
     for (&sender, index) in faulty_ids.iter().flat_map(|id| (0..8).map(move |index| (id, index))) {
         let vote = create_vote(VoteKind::Prepare(BlockId([index; 32])));
-        let (columns, signature) = ((0..ROW_LENGTH as usize).collect(), encode_signature(1));
+        let (columns, signature) =
+            ((0..ROW_LENGTH as usize).collect(), sign_vote(sender, vote.kind));
         host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });
     }
     let actions = host.poll_after(Duration::ZERO);
@@ -25,6 +27,6 @@ fn collector_checks_one_invalid_aggregate_for_each_faulty_aggregator() {
     faulty_ids.retain(|&id| get_vote_roles(id).aggregators.contains(id));
     assert!((1..=faulty_ids.len()).contains(&ban_count), "ban_count is {ban_count}");
     // Each pass over the rows also checks their sum.
-    let pairing_count = host.get_pairing_count();
+    let pairing_count = get_pairing_count();
     assert!(pairing_count <= ban_count + ROW_LENGTH as usize, "pairing_count is {pairing_count}");
 }

@@ -9,6 +9,7 @@ mod early_prepare;
 mod notary;
 mod proposer;
 mod retries;
+mod shares;
 mod split_view;
 mod stall;
 mod support;

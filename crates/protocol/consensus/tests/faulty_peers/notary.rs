@@ -61,9 +61,7 @@ fn complete_block_of_rank_0_is_executed_once_ahead_of_its_notarization() {
     let block_id = propose_batches(&mut host, 0, &batches);
     let is_execution = |action: &Action| matches!(action, Action::PrepareExecution(_));
     assert!(host.poll_after(Duration::ZERO).iter().any(is_execution));
-    let notarization =
-        Notarization { height: Height(1), view: View(0), block_id, signature: BEACON };
-    host.deliver_artifact(Artifact::Notarization(notarization));
+    host.deliver_notarization(block_id);
     assert!(!host.poll_after(Duration::ZERO).iter().any(is_execution));
 }
 
@@ -122,9 +120,7 @@ fn missing_segment_is_requested_again_as_chosen_once_its_block_is_notarized() {
     let (mut host, _) = start_member();
     let block_id = propose_batches(&mut host, 0, &create_batches(0, 4, 100));
     let mut actions = host.poll_after(Duration::ZERO);
-    let notarization =
-        Notarization { height: Height(1), view: View(0), block_id, signature: BEACON };
-    host.deliver_artifact(Artifact::Notarization(notarization));
+    host.deliver_notarization(block_id);
     (0..2).for_each(|_| actions.extend(host.poll_after(Duration::ZERO)));
     let flags = actions.iter().filter_map(|action| match action {
         Action::Lane(LaneRequest::FetchSegments { is_chosen, .. }) => Some(*is_chosen),
@@ -179,9 +175,7 @@ fn fresh_block_of_version_1_gets_no_share_and_no_prepare_vote() {
         host.poll_after(ROUND_INTERVAL);
         let block_id = host.deliver_proposal(0, |header| header.version = version);
         assert_eq!(list_shares(&mut host, 3000).len(), usize::from(version == 2));
-        let notarization =
-            Notarization { height: Height(1), view: View(0), block_id, signature: BEACON };
-        host.deliver_artifact(Artifact::Notarization(notarization));
+        host.deliver_notarization(block_id);
         let votes = host.poll_messages(Duration::ZERO, |sent| matches!(sent, Message::Vote(..)));
         assert_eq!(votes.is_empty(), version == 1);
     }

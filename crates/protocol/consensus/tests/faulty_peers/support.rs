@@ -1,83 +1,76 @@
-//! A replica at height 1, with keys that have the algebra of BLS and count their pairings.
+//! A replica at height 1.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use dervanta_consensus::*;
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_lanes::LaneEvent;
+use dervanta_test_keys::{GroupSecret, MemberKeys, Secret, SetKeys};
 use dervanta_types::*;
 
 pub const CHAIN_ID: ChainId = ChainId([0; 32]);
-pub const BEACON: BlsSignature = BlsSignature([1; 48]);
 /// A grid of 40 by 40, so that some members of a row are not aggregators.
 pub const VALIDATOR_COUNT: u32 = 1600;
 pub const ROW_LENGTH: u32 = 40;
+const GROUP_SIZE: usize = 4;
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(5);
 
-/// A vote signature is the sum of its signers' keys, and zero is the identity. In each row, the
-/// keys of the first two columns cancel each other.
-pub fn get_vote_key(position: usize) -> i64 {
-    let row = position as i64 % i64::from(ROW_LENGTH);
-    if position / ROW_LENGTH as usize == 1 { -(row + 1) } else { position as i64 + 1 }
-}
-
-pub fn encode_signature(value: i64) -> BlsSignature {
-    let mut signature = BlsSignature([0; 48]);
-    signature.0[..8].copy_from_slice(&value.to_le_bytes());
-    signature
-}
-
-#[derive(Clone, Default)]
-struct TestKeys {
-    local_position: usize,
-    pairing_count: Arc<AtomicUsize>,
-}
-
-impl Signer for TestKeys {
-    fn sign_vote(&self, _: u32, _: &Hash) -> BlsSignature {
-        encode_signature(get_vote_key(self.local_position))
-    }
-
-    fn sign_identity(&self, _: &[u8], _: &[u8]) -> Ed25519Signature {
-        Ed25519Signature([0; 64])
+/// In each row, the keys of the first two columns cancel each other.
+fn get_secret(id: ValidatorId) -> Secret {
+    match id.0 / ROW_LENGTH {
+        1 => Secret::from_validator(ValidatorId(id.0 - ROW_LENGTH)).negate_key(),
+        _ => Secret::from_validator(id),
     }
 }
 
-impl ValidatorKeys for TestKeys {
-    fn verify_identity(&self, _: usize, _: &[u8], _: &[u8], _: &Ed25519Signature) -> bool {
-        true
-    }
+fn create_set_keys() -> SetKeys {
+    SetKeys(list_validators().into_iter().map(get_secret).collect())
+}
 
-    fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
-        let decode = |term: &BlsSignature| i64::from_le_bytes(*term.0.first_chunk().unwrap());
-        signatures.iter().map(decode).reduce(i64::wrapping_add).map(encode_signature)
-    }
+pub fn create_group_secret() -> GroupSecret {
+    GroupSecret::from_seed(0, GROUP_SIZE)
+}
 
-    fn verify_votes(&self, positions: &[usize], _: &Hash, signature: &BlsSignature) -> bool {
-        self.pairing_count.fetch_add(1, Ordering::Relaxed);
-        let key = positions.iter().copied().map(get_vote_key).sum();
-        key != 0 && encode_signature(key) == *signature
+pub fn sign_vote(voter: ValidatorId, kind: VoteKind) -> BlsSignature {
+    get_secret(voter).sign_vote(PROTOCOL_VERSION, &create_vote(kind).compute_message(&CHAIN_ID))
+}
+
+pub fn create_certificate(kind: VoteKind) -> Certificate {
+    let (vote, positions) = (create_vote(kind), 400..VALIDATOR_COUNT as usize);
+    let signature =
+        create_set_keys().sign_votes(positions.clone(), &vote.compute_message(&CHAIN_ID));
+    Certificate { vote, signers: positions.collect(), signature }
+}
+
+pub fn create_notarization(block_id: BlockId) -> Notarization {
+    let (height, view) = (Height(1), View(0));
+    let message = compute_notarization_message(&CHAIN_ID, height, view, &block_id);
+    Notarization {
+        height,
+        view,
+        block_id,
+        signature: create_group_secret().compute_signature(&message),
     }
 }
 
-impl GroupKeys for TestKeys {
-    fn sign_share(&self, _: &Hash) -> Option<BlsSignature> {
-        Some(BEACON)
-    }
+/// The parent in a test's context never has a beacon.
+pub fn compute_beacon(height: Height) -> BlsSignature {
+    create_group_secret().compute_signature(&compute_beacon_message(&CHAIN_ID, height, None))
+}
 
-    fn recover_signature(&self, _: &[(u16, BlsSignature)]) -> Option<BlsSignature> {
-        None
-    }
+/// Returns the message of beacon 2 while height 1 is in progress.
+pub fn compute_next_beacon_message() -> Hash {
+    compute_beacon_message(&CHAIN_ID, Height(2), Some(&compute_beacon(Height(1))))
+}
 
-    fn verify_signature(&self, _: &Hash, _: &BlsSignature) -> bool {
-        true
-    }
-
-    fn find_invalid_shares(&self, _: &Hash, _: &[(u16, BlsSignature)]) -> Option<Vec<u16>> {
-        None
-    }
+/// Returns a validator that is no member, aggregator or collector, and signs no test certificate.
+pub fn find_plain_voter() -> ValidatorId {
+    let has_role = |&id: &ValidatorId| {
+        let roles = get_vote_roles(id);
+        roles.aggregators.contains(id) || roles.collectors.contains(id)
+    };
+    list_validators().into_iter().skip(GROUP_SIZE).find(|id| !has_role(id)).unwrap()
 }
 
 pub fn list_validators() -> Vec<ValidatorId> {
@@ -103,7 +96,7 @@ pub fn create_vote(kind: VoteKind) -> Vote {
 }
 
 pub fn get_randomness() -> Hash {
-    compute_randomness(&CHAIN_ID, Some(&BEACON))
+    compute_randomness(&CHAIN_ID, Some(&compute_beacon(Height(1))))
 }
 
 /// Returns the validator that has `rank` in view 0.
@@ -112,7 +105,7 @@ pub fn get_proposer(rank: usize) -> ValidatorId {
 }
 
 pub fn get_vote_roles(id: ValidatorId) -> VoteRoles {
-    let validators = ValidatorSet::new(list_validators().into(), Box::new(TestKeys::default()));
+    let validators = ValidatorSet::new(list_validators().into(), Box::new(SetKeys(Vec::new())));
     VoteRoles::new(
         &validators,
         id,
@@ -127,7 +120,6 @@ pub struct Host {
     now: Now,
     /// How far the wall clock is ahead of the monotonic one.
     pub wall_clock_offset: Duration,
-    keys: TestKeys,
 }
 
 impl Host {
@@ -146,37 +138,36 @@ impl Host {
         local_id: ValidatorId,
         edit_context: impl FnOnce(&mut HeightContext),
     ) -> Self {
-        let keys = TestKeys { local_position: local_id.to_index(), ..TestKeys::default() };
         let config = ReplicaConfig {
             chain_id: CHAIN_ID,
             local_id,
-            signer: Box::new(keys.clone()),
+            signer: Box::new(get_secret(local_id)),
             seed: Hash::ZERO,
         };
-        let (mut context, now) = (create_context(&keys), Now::default());
+        let (mut context, now) = (create_context(local_id), Now::default());
         edit_context(&mut context);
         let mut replica = Replica::new(config, SafetyState::default(), context.clone(), now);
         for peer in list_validators().into_iter().filter(|&peer| peer != local_id) {
             replica.handle_input(now, Input::LinkChanged { peer, is_connected: true });
         }
-        let mut host = Self { replica, context, now, wall_clock_offset: Duration::ZERO, keys };
-        host.deliver_artifact(Artifact::Beacon(host.context.get_height(), BEACON));
+        let mut host = Self { replica, context, now, wall_clock_offset: Duration::ZERO };
+        let height = host.context.get_height();
+        host.deliver_artifact(Artifact::Beacon(height, compute_beacon(height)));
         host.poll_after(Duration::ZERO);
         host
     }
 
-    /// Moves the replica to the next height, with the same beacon, and returns that height.
+    /// Moves the replica to the next height, with its beacon, and returns that height.
     pub fn start_next_height(&mut self) -> Height {
         let height = self.finish_execution();
-        self.deliver_artifact(Artifact::Beacon(height, BEACON));
+        self.deliver_artifact(Artifact::Beacon(height, compute_beacon(height)));
         height
     }
 
     /// Like [`Self::start_next_height`], without the beacon.
     pub fn finish_execution(&mut self) -> Height {
         self.context.parent.statement.height = self.context.get_height();
-        let (vote, signers) = (create_vote(VoteKind::Skip), Bitmap::default());
-        self.context.parent.certificate = Some(Certificate { vote, signers, signature: BEACON });
+        self.context.parent.certificate = Some(create_certificate(VoteKind::Skip));
         let (height, context) = (self.context.get_height(), Box::new(self.context.clone()));
         self.replica.handle_input(self.now, Input::Executed(context));
         height
@@ -194,20 +185,26 @@ impl Host {
         self.deliver_message(ValidatorId(0), Message::Artifact(Route::Leaf, artifact));
     }
 
+    pub fn deliver_notarization(&mut self, block_id: BlockId) {
+        self.deliver_artifact(Artifact::Notarization(create_notarization(block_id)));
+    }
+
     /// Delivers the proposal of `rank` in view 0: an empty block that `edit_header` has changed.
     pub fn deliver_proposal(
         &mut self,
         rank: usize,
         edit_header: impl FnOnce(&mut Header),
     ) -> BlockId {
-        let (context, signer) = (&self.context, get_proposer(rank));
+        let (context, beacon) = (&self.context, compute_beacon(self.context.get_height()));
+        let randomness = compute_randomness(&CHAIN_ID, Some(&beacon));
+        let signer = rank_proposers(&randomness, View(0), &list_validators())[rank];
         let mut header = Header {
             version: context.version,
             height: context.get_height(),
             parent_id: context.get_parent_id(),
             timestamp_ms: self.now.unix_ms.max(context.parameters.round_interval_ms),
             proposer: signer,
-            beacon: BEACON,
+            beacon,
             parent_certificate: context.parent.certificate.clone(),
             parent_state_root: context.parent.statement.state_root,
             parent_state_signature: None,
@@ -216,7 +213,9 @@ impl Host {
             lanes: Vec::new(),
         };
         edit_header(&mut header);
-        let (block_id, signature) = (header.compute_id(), Ed25519Signature([0; 64]));
+        let block_id = header.compute_id();
+        let payload = compute_proposal_payload(&CHAIN_ID, header.height, View(0), &block_id);
+        let signature = get_secret(signer).sign_identity(PROPOSAL_NAMESPACE, &payload.0);
         self.deliver_artifact(Artifact::Proposal(Proposal {
             view: View(0),
             signer,
@@ -263,8 +262,13 @@ impl Host {
         self.replica.get_progress()
     }
 
-    pub fn get_pairing_count(&self) -> usize {
-        self.keys.pairing_count.load(Ordering::Relaxed)
+    /// Polls after `delay`, and returns the votes that the replica has cast since the last poll.
+    pub fn poll_votes(&mut self, delay: Duration) -> Vec<VoteKind> {
+        let votes = self.poll_after(delay).into_iter().filter_map(|action| match action {
+            Action::AppendSafetyRecord(SafetyRecord::Vote(vote)) => Some(vote.kind),
+            _ => None,
+        });
+        votes.collect()
     }
 }
 
@@ -286,10 +290,12 @@ pub fn create_batches(lane: u8, batch_count: u32, payload_bytes: u32) -> Vec<Arc
 }
 
 /// Returns a context in which every lane has started. The first four validators are the group.
-fn create_context(keys: &TestKeys) -> HeightContext {
-    let validators = ValidatorSet::new(list_validators().into(), Box::new(keys.clone()));
-    let members = list_validators()[..4].to_vec();
-    let group = Group { id: GroupId(0), members, keys: Box::new(keys.clone()) };
+fn create_context(local_id: ValidatorId) -> HeightContext {
+    let validators = ValidatorSet::new(list_validators().into(), Box::new(create_set_keys()));
+    let member_index = (local_id.to_index() < GROUP_SIZE).then_some(local_id.0 as u16);
+    let keys = Box::new(MemberKeys { secret: Arc::new(create_group_secret()), member_index });
+    let members = list_validators()[..GROUP_SIZE].to_vec();
+    let group = Group { id: GroupId(0), members, keys };
     let genesis = ParentBlock::from_genesis(CHAIN_ID, 0, Hash::ZERO);
     let mut context =
         HeightContext::from_genesis(genesis, Parameters::default(), validators, group);

@@ -7,10 +7,11 @@ use std::time::Duration;
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_lanes::*;
 use dervanta_overlay::{Grid, Now};
+use dervanta_test_keys::IdentityKeys;
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
 
-use crate::node::{CHAIN_ID, FIRST_COSTLY_SENDER, Node, PlainKeys, check_entry, create_entry};
+use crate::node::{CHAIN_ID, FIRST_COSTLY_SENDER, Node, check_entry, create_entry};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const ROUND_INTERVAL: Duration = Duration::from_secs(5);
@@ -234,7 +235,7 @@ impl Network {
             local_id,
             schedule: self.schedule.clone(),
             topology: self.topology.clone(),
-            keys: Arc::new(PlainKeys(local_id)),
+            keys: Arc::new(IdentityKeys(local_id)),
         }
     }
 

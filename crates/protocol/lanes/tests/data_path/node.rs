@@ -4,34 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_crypto::{Ed25519Signature, Hash};
+use dervanta_crypto::Ed25519Signature;
 use dervanta_lanes::{Admission, ChainTip, DataPath, EntryVerdict, LaneKeys, Payer};
+use dervanta_test_keys::IdentityKeys;
 use dervanta_types::*;
 
 pub const CHAIN_ID: ChainId = ChainId([7; 32]);
 const FORGED_SIGNATURE: Ed25519Signature = Ed25519Signature([1; 64]);
-
-/// A signature is the payload followed by the signer's ID.
-pub struct PlainKeys(pub ValidatorId);
-
-impl LaneKeys for PlainKeys {
-    fn sign_payload(&self, _: &[u8], payload: &Hash) -> Ed25519Signature {
-        let mut bytes = [0; 64];
-        bytes[..32].copy_from_slice(&payload.0);
-        bytes[32..36].copy_from_slice(&self.0.0.to_le_bytes());
-        Ed25519Signature(bytes)
-    }
-
-    fn verify_payload(
-        &self,
-        producer: ValidatorId,
-        namespace: &[u8],
-        payload: &Hash,
-        signature: &Ed25519Signature,
-    ) -> bool {
-        Self(producer).sign_payload(namespace, payload) == *signature
-    }
-}
 
 /// Returns an entry of about `size_bytes`. The data path does not look at its operation.
 pub fn create_entry(sender: u32, salt: usize, size_bytes: usize) -> Entry {
@@ -108,8 +87,8 @@ pub fn sign_batch(
         check_height: Height(1),
         payload: payload.compute_reference(),
     };
-    let signature =
-        PlainKeys(term.producer).sign_payload(&[], &header.compute_id().compute_payload(&CHAIN_ID));
+    let signature = IdentityKeys(term.producer)
+        .sign_payload(LANE_BATCH_NAMESPACE, &header.compute_id().compute_payload(&CHAIN_ID));
     Arc::new(LaneBatch { header, signature, payload })
 }
 

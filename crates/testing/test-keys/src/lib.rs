@@ -1,8 +1,9 @@
 //! A signature scheme that costs one multiplication and has the algebra of BLS.
 //!
-//! It is not cryptography. Signatures are unforgeable because secrets are private to this module,
-//! and a node, faulty or not, is given only the signers of its own validator.
+//! It is not cryptography: anybody can derive any key. A simulated node cannot forge a signature
+//! only because it is given nothing but the signers of its own validator.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -10,17 +11,45 @@ use dervanta_consensus::{GroupKeys, Signer, ValidatorKeys};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash, hash_parts};
 use dervanta_lanes::LaneKeys;
 use dervanta_types::{PROTOCOL_VERSION, ValidatorId};
-use rand::RngExt;
 
-use crate::Random;
+thread_local! {
+    static PAIRING_COUNT: Cell<usize> = const { Cell::new(0) };
+    static ACCEPTS_FORGERIES: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Makes this thread accept any signature whose first byte is even, as that of every valid one is.
+/// A fuzzer's mutations then reach the code behind the checks.
+pub fn accept_forgeries() {
+    ACCEPTS_FORGERIES.set(true);
+}
+
+fn is_accepted(signature: &[u8], expected: &[u8]) -> bool {
+    signature == expected || (ACCEPTS_FORGERIES.get() && signature[0].is_multiple_of(2))
+}
+
+/// Returns the number of vote checks on this thread, each of which would be a pairing with BLS.
+pub fn get_pairing_count() -> usize {
+    PAIRING_COUNT.get()
+}
 
 /// A secret key.
 #[derive(Clone, Copy)]
-pub(crate) struct Secret(u128);
+pub struct Secret(u128);
 
 impl Secret {
-    pub fn generate(random: &mut Random) -> Self {
-        Self(random.random())
+    /// Returns the key of the validator `id`.
+    pub fn from_validator(id: ValidatorId) -> Self {
+        Self::derive_key("validator", id.0.into())
+    }
+
+    /// Returns the key that cancels this one in a sum.
+    #[must_use]
+    pub fn negate_key(self) -> Self {
+        Self(self.0.wrapping_neg())
+    }
+
+    fn derive_key(domain: &'static str, seed: u128) -> Self {
+        Self(read_tag(&hash_parts(domain, &[&seed.to_le_bytes()]).0) << 1)
     }
 
     /// Linear in the key, so a sum of signatures verifies under exactly the sum of its keys. The
@@ -37,7 +66,7 @@ impl Signer for Secret {
 
     fn sign_identity(&self, namespace: &[u8], payload: &[u8]) -> Ed25519Signature {
         let digest = hash_parts("identity", &[&self.0.to_le_bytes(), namespace, payload]);
-        Ed25519Signature(std::array::from_fn(|index| digest.0[index % 32]))
+        Ed25519Signature(std::array::from_fn(|index| digest.0[index % 32] & !1))
     }
 }
 
@@ -57,7 +86,24 @@ fn read_suffix(signature: &BlsSignature) -> Hash {
 }
 
 /// The keys of a validator set, by position.
-pub(crate) struct SetKeys(pub Vec<Secret>);
+pub struct SetKeys(pub Vec<Secret>);
+
+impl SetKeys {
+    /// Returns the keys of `ids`, which are in position order.
+    pub fn from_validators(ids: &[ValidatorId]) -> Self {
+        Self(ids.iter().copied().map(Secret::from_validator).collect())
+    }
+
+    /// Returns the sum of the votes of `positions` on `message`. Positions out of range add nothing.
+    pub fn sign_votes(
+        &self,
+        positions: impl IntoIterator<Item = usize>,
+        message: &Hash,
+    ) -> BlsSignature {
+        let keys = positions.into_iter().filter_map(|position| Some(self.0.get(position)?.0));
+        Secret(keys.fold(0, u128::wrapping_add)).sign_vote(PROTOCOL_VERSION, message)
+    }
+}
 
 impl ValidatorKeys for SetKeys {
     fn verify_identity(
@@ -67,7 +113,7 @@ impl ValidatorKeys for SetKeys {
         payload: &[u8],
         signature: &Ed25519Signature,
     ) -> bool {
-        self.0[position].sign_identity(namespace, payload) == *signature
+        is_accepted(&signature.0, &self.0[position].sign_identity(namespace, payload).0)
     }
 
     fn aggregate_votes(&self, signatures: &[BlsSignature]) -> Option<BlsSignature> {
@@ -78,19 +124,21 @@ impl ValidatorKeys for SetKeys {
 
     fn verify_votes(&self, positions: &[usize], message: &Hash, signature: &BlsSignature) -> bool {
         let sum = positions.iter().map(|&position| self.0[position].0).reduce(u128::wrapping_add);
-        sum.is_some_and(|sum| Secret(sum).sign_vote(PROTOCOL_VERSION, message) == *signature)
+        PAIRING_COUNT.set(PAIRING_COUNT.get() + 1);
+        // BLS rejects the identity.
+        sum.is_some_and(|sum| {
+            sum != 0
+                && is_accepted(&signature.0, &Secret(sum).sign_vote(PROTOCOL_VERSION, message).0)
+        })
     }
 }
 
-/// One validator's signer, and the identity keys of all, by ID.
-pub(crate) struct IdentityKeys {
-    pub local_id: ValidatorId,
-    pub secrets: Arc<[Secret]>,
-}
+/// One validator's signer, and the identity keys of all.
+pub struct IdentityKeys(pub ValidatorId);
 
 impl LaneKeys for IdentityKeys {
     fn sign_payload(&self, namespace: &[u8], payload: &Hash) -> Ed25519Signature {
-        self.secrets[self.local_id.to_index()].sign_identity(namespace, &payload.0)
+        Secret::from_validator(self.0).sign_identity(namespace, &payload.0)
     }
 
     fn verify_payload(
@@ -100,20 +148,23 @@ impl LaneKeys for IdentityKeys {
         payload: &Hash,
         signature: &Ed25519Signature,
     ) -> bool {
-        self.secrets[producer.to_index()].sign_identity(namespace, &payload.0) == *signature
+        is_accepted(&signature.0, &Self(producer).sign_payload(namespace, payload).0)
     }
 }
 
 /// The key of a group and the shares of all its members.
-pub(crate) struct GroupSecret {
+pub struct GroupSecret {
     key: Secret,
     shares: Vec<Secret>,
 }
 
 impl GroupSecret {
-    pub fn generate(member_count: usize, random: &mut Random) -> Self {
-        let shares = (0..member_count).map(|_| Secret::generate(random)).collect();
-        Self { key: Secret::generate(random), shares }
+    /// Derives the keys from `seed`.
+    pub fn from_seed(seed: u64, member_count: usize) -> Self {
+        let seed = u128::from(seed) << 64;
+        let shares =
+            (0..member_count as u128).map(|index| Secret::derive_key("share", seed | index));
+        Self { key: Secret::derive_key("group", seed), shares: shares.collect() }
     }
 
     /// Returns the unique signature of the group.
@@ -121,15 +172,17 @@ impl GroupSecret {
         encode_signature(self.key.compute_tag(message), message)
     }
 
-    /// A share carries its message, because recovery is not told what was signed.
-    fn compute_share(&self, member_index: u16, message: &Hash) -> BlsSignature {
+    /// Returns a member's share. It carries `message`, because recovery is not told what was signed.
+    pub fn compute_share(&self, member_index: u16, message: &Hash) -> BlsSignature {
         encode_signature(self.shares[usize::from(member_index)].compute_tag(message), message)
     }
 }
 
 /// One validator's access to a group's keys.
-pub(crate) struct MemberKeys {
+pub struct MemberKeys {
+    /// The group.
     pub secret: Arc<GroupSecret>,
+    /// The validator's index, if it is a member.
     pub member_index: Option<u16>,
 }
 
@@ -145,11 +198,11 @@ impl GroupKeys for MemberKeys {
         let members: BTreeSet<_> = shares.iter().map(|share| share.0).collect();
         let is_valid = 2 * members.len() > self.secret.shares.len()
             && self.find_invalid_shares(&message, shares) == Some(Vec::new());
-        Some(if is_valid { self.secret.compute_signature(&message) } else { BlsSignature([0; 48]) })
+        Some(if is_valid { self.secret.compute_signature(&message) } else { BlsSignature([1; 48]) })
     }
 
     fn verify_signature(&self, message: &Hash, signature: &BlsSignature) -> bool {
-        self.secret.compute_signature(message) == *signature
+        is_accepted(&signature.0, &self.secret.compute_signature(message).0)
     }
 
     fn find_invalid_shares(
@@ -158,7 +211,9 @@ impl GroupKeys for MemberKeys {
         shares: &[(u16, BlsSignature)],
     ) -> Option<Vec<u16>> {
         (shares.iter())
-            .filter(|(member, share)| self.secret.compute_share(*member, message) != *share)
+            .filter(|(member, share)| {
+                !is_accepted(&share.0, &self.secret.compute_share(*member, message).0)
+            })
             .map(|share| Some(share.0))
             .collect()
     }
@@ -166,16 +221,13 @@ impl GroupKeys for MemberKeys {
 
 #[cfg(test)]
 mod tests {
-    use rand::SeedableRng;
-
     use super::*;
 
     const MESSAGE: Hash = Hash([7; 32]);
 
     #[test]
     fn aggregate_verifies_only_for_its_signers_and_message() {
-        let mut random = Random::seed_from_u64(1);
-        let keys = SetKeys((0..4).map(|_| Secret::generate(&mut random)).collect());
+        let keys = SetKeys::from_validators(&[0, 1, 2, 3].map(ValidatorId));
         let votes = [0, 2].map(|position| keys.0[position].sign_vote(PROTOCOL_VERSION, &MESSAGE));
         let sum = keys.aggregate_votes(&votes).unwrap();
         assert!(keys.verify_votes(&[0, 2], &MESSAGE, &sum));
@@ -187,7 +239,7 @@ mod tests {
 
     #[test]
     fn recovery_needs_a_threshold_of_distinct_valid_shares() {
-        let secret = Arc::new(GroupSecret::generate(4, &mut Random::seed_from_u64(1)));
+        let secret = Arc::new(GroupSecret::from_seed(1, 4));
         let keys = MemberKeys { secret: secret.clone(), member_index: None };
         // Each pair is the claimed member and the actual signer.
         let is_recovered = |pairs: &[(u16, u16)]| {
