@@ -8,7 +8,7 @@ use dervanta_types::{BlockId, ValidatorId, VoteKind};
 
 use crate::support::*;
 
-/// Three validators in each ten claim that their whole row prepared each of 8 invented blocks.
+/// Three validators in each ten claim that their whole row committed each of 8 invented blocks.
 #[test]
 fn collector_checks_one_invalid_aggregate_for_each_faulty_aggregator() {
     let local_id = get_vote_roles(ValidatorId(0)).collectors.get_primary_ids()[0];
@@ -16,7 +16,7 @@ fn collector_checks_one_invalid_aggregate_for_each_faulty_aggregator() {
     let mut faulty_ids = list_validators();
     faulty_ids.retain(|&id| id != local_id && (id.0 / ROW_LENGTH) % 10 < 3);
     for (&sender, index) in faulty_ids.iter().flat_map(|id| (0..8).map(move |index| (id, index))) {
-        let vote = create_vote(VoteKind::Prepare(BlockId([index; 32])));
+        let vote = create_vote(VoteKind::Commit(BlockId([index; 32])));
         let (columns, signature) =
             ((0..ROW_LENGTH as usize).collect(), sign_vote(sender, vote.kind));
         host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });

@@ -54,8 +54,14 @@ fn three_crashed_ranks_cost_one_network_delay() -> TestResult {
                     simulation.apply_fault(Fault::Crash(id.to_index()));
                 }
                 let id = simulation.submit_transaction(ranking[9].to_index()).unwrap();
-                let duration = run_to_height(&mut simulation, height)?;
-                let header = &simulation.get_final_block(height).unwrap().block.header;
+                let duration = simulation.run_until(TIMEOUT, "a notarization", |state| {
+                    let status = state.get_replica(ranking[9].to_index()).unwrap().get_status();
+                    status.height == height && status.notarization_count > 0
+                })?;
+                run_to_height(&mut simulation, height)?;
+                let block = simulation.get_final_block(height).unwrap();
+                assert_eq!(block.certificate.vote.view, View(0), "seed {seed}");
+                let header = &block.block.header;
                 assert_eq!(header.proposer, ranking[expected_rank], "seed {seed}");
                 assert!(simulation.get_receipt_height(&id).is_some(), "seed {seed}");
                 Ok(duration)
