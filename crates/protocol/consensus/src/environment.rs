@@ -35,6 +35,8 @@ pub(crate) struct Environment {
     next_neighbours: Vec<ValidatorId>,
     connected_peers: BTreeSet<ValidatorId>,
     ban_expiries: BTreeMap<ValidatorId, Duration>,
+    /// Until the newest ban for an invalid share expires, more such shares are likely.
+    share_ban_expiry: Duration,
     /// Number of batches that each registered peer announced and did not deliver in time, since
     /// it last was the first to answer a request.
     pub batch_timeout_counts: BTreeMap<ValidatorId, u32>,
@@ -63,6 +65,7 @@ impl Environment {
             next_neighbours: Vec::new(),
             connected_peers: BTreeSet::new(),
             ban_expiries: BTreeMap::new(),
+            share_ban_expiry: Duration::ZERO,
             batch_timeout_counts: BTreeMap::new(),
             request_budget: RequestBudget::new(timing.network_delay),
         }
@@ -224,9 +227,17 @@ impl Environment {
     /// Cuts off `peer`, which sent something that no correct node sends.
     pub fn ban_peer(&mut self, peer: ValidatorId, cause: BanCause) {
         if peer != self.local_id {
-            self.ban_expiries.insert(peer, self.clock.get_time() + BAN_DURATION);
+            let expiry = self.clock.get_time() + BAN_DURATION;
+            self.ban_expiries.insert(peer, expiry);
+            if matches!(cause, BanCause::InvalidShare(_)) {
+                self.share_ban_expiry = expiry;
+            }
             self.actions.push(Action::BanPeer { peer, cause });
         }
+    }
+
+    pub fn expects_invalid_shares(&self) -> bool {
+        self.clock.get_time() < self.share_ban_expiry
     }
 
     pub fn is_banned(&self, peer: ValidatorId) -> bool {

@@ -69,31 +69,29 @@ pub(crate) struct BlsGroupKeys {
     group_key: VerifyingKey,
     threshold: usize,
     member_keys: Option<Arc<MemberKeys>>,
-    polynomial: OnceLock<PublicPolynomial>,
-    share_keys: Vec<OnceLock<Box<VerifyingKey>>>,
+    member_count: usize,
+    share_keys: OnceLock<Vec<VerifyingKey>>,
 }
 
 impl BlsGroupKeys {
     pub fn new(group: &Group, member_keys: Option<Arc<MemberKeys>>) -> Self {
-        let share_key_count = if member_keys.is_some() { group.members.len() } else { 0 };
         Self {
             group_key: VerifyingKey::decode_trusted(&group.public_key).expect(KEYS_ARE_VALID),
             threshold: group.get_threshold(),
             member_keys,
-            polynomial: OnceLock::new(),
-            share_keys: vec![OnceLock::new(); share_key_count],
+            member_count: group.members.len(),
+            share_keys: OnceLock::new(),
         }
     }
 
-    fn load_polynomial(&self) -> Option<&PublicPolynomial> {
-        let coefficients = self.member_keys.as_ref()?.get_polynomial()?;
-        let decode = || PublicPolynomial::decode_trusted(coefficients).expect(KEYS_ARE_VALID);
-        Some(self.polynomial.get_or_init(decode))
-    }
-
-    fn load_share_key(&self, polynomial: &PublicPolynomial, member_index: u16) -> &VerifyingKey {
-        self.share_keys[usize::from(member_index)]
-            .get_or_init(|| Box::new(polynomial.get_share_key(member_index)))
+    /// Derives outside the cell, so that consensus never waits for the low-priority thread.
+    fn load_share_keys(&self) -> Option<&[VerifyingKey]> {
+        if self.share_keys.get().is_none() {
+            let coefficients = self.member_keys.as_ref()?.get_polynomial()?;
+            let polynomial = PublicPolynomial::decode_trusted(coefficients).expect(KEYS_ARE_VALID);
+            _ = self.share_keys.set(polynomial.list_share_keys(self.member_count));
+        }
+        self.share_keys.get().map(Vec::as_slice)
     }
 }
 
@@ -115,18 +113,14 @@ impl GroupKeys for BlsGroupKeys {
         message: &Hash,
         shares: &[(u16, BlsSignature)],
     ) -> Option<Vec<u16>> {
-        let polynomial = self.load_polynomial()?;
+        let share_keys = self.load_share_keys()?;
         let is_invalid = |&&(member_index, share): &&(u16, BlsSignature)| {
-            !self.load_share_key(polynomial, member_index).verify(&message.0, &share)
+            !share_keys[usize::from(member_index)].verify(&message.0, &share)
         };
         Some(shares.par_iter().filter(is_invalid).map(|&(member_index, _)| member_index).collect())
     }
 
-    /// In a group of 400, deriving a share's key takes five times as long as checking the share.
     fn prepare_share_checks(&self) {
-        let Some(polynomial) = self.load_polynomial() else { return };
-        for member_index in 0..self.share_keys.len() as u16 {
-            self.load_share_key(polynomial, member_index);
-        }
+        self.load_share_keys();
     }
 }

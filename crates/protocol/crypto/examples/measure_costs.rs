@@ -63,6 +63,12 @@ fn measure_multisignatures() {
     measure_cost("BLS: verify an aggregate of 6,667 of 10,000", || {
         assert!(key_set.verify_aggregate(VoteScheme::Basic, &signer_indices, MESSAGE, &aggregate));
     });
+    let row_indices: Vec<_> = (0..keys.len()).filter(|index| index % 100 < 67).collect();
+    let votes: Vec<_> = row_indices.iter().map(|&index| keys[index].sign(MESSAGE)).collect();
+    let aggregate = aggregate_signatures(&votes).unwrap();
+    measure_cost("BLS: verify an aggregate of 67 whole rows of 100", || {
+        assert!(key_set.verify_aggregate(VoteScheme::Basic, &row_indices, MESSAGE, &aggregate));
+    });
 }
 
 fn measure_dkg() {
@@ -99,6 +105,7 @@ fn measure_dkg() {
     let shares = keys.sign_shares(199..400);
     measure_cost("Threshold: recover from 201 shares", || recover_signature(&shares, 201).unwrap());
     measure_cost("Threshold: derive a share key", || keys.polynomial.get_share_key(member_index));
+    measure_cost("Threshold: derive all 400 share keys", || keys.polynomial.list_share_keys(400));
 }
 
 fn main() {

@@ -166,7 +166,9 @@ pub fn aggregate_signatures<'a>(
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct KeySet {
     keys: Vec<G2Affine>,
-    key_sum: G2Projective,
+    /// The sums of the keys whose indices agree modulo the square root of their number. Those are
+    /// the rows of the overlay's grid, and a certificate mostly has all of a row or none.
+    row_sums: Vec<G2Affine>,
 }
 
 impl KeySet {
@@ -177,13 +179,18 @@ impl KeySet {
         public_keys: impl IntoIterator<Item = &'a BlsPublicKey>,
     ) -> Result<Self, CryptoError> {
         let keys = public_keys.into_iter().map(decompress_g2).collect::<Result<Vec<_>, _>>()?;
-        Ok(Self { key_sum: sum_g2(&keys), keys })
+        Ok(Self::from_points(keys))
     }
 
     /// Collects decoded keys that each passed a proof of possession before.
     pub fn from_trusted_keys(keys: &[VerifyingKey]) -> Self {
-        let keys: Vec<_> = keys.iter().map(|key| key.0).collect();
-        Self { key_sum: sum_g2(&keys), keys }
+        Self::from_points(keys.iter().map(|key| key.0).collect())
+    }
+
+    fn from_points(keys: Vec<G2Affine>) -> Self {
+        let row_count = keys.len().isqrt();
+        let sum_row = |row| sum_g2(keys[row..].iter().step_by(row_count)).into();
+        Self { row_sums: (0..row_count).map(sum_row).collect(), keys }
     }
 
     /// Returns the key at `signer_index`, or `None` if it is out of range.
@@ -208,22 +215,41 @@ impl KeySet {
                 .verify_vote(scheme, message, signature)
     }
 
-    /// Adds up the signers or subtracts the non-signers, whichever are fewer.
+    /// In each row, adds up the signers or subtracts the non-signers, whichever are fewer.
     fn sum_keys(&self, signer_indices: &[usize]) -> G2Projective {
-        if signer_indices.len() <= self.keys.len() / 2 {
-            return sum_g2(signer_indices.iter().map(|&index| &self.keys[index]));
+        let mut has_signed = vec![false; self.keys.len()];
+        signer_indices.iter().for_each(|&index| has_signed[index] = true);
+        let (mut added_keys, mut subtracted_keys) = (Vec::new(), Vec::new());
+        for (row, row_sum) in self.row_sums.iter().enumerate() {
+            let indices = (row..self.keys.len()).step_by(self.row_sums.len());
+            let (signers, others): (Vec<_>, Vec<_>) = indices.partition(|&index| has_signed[index]);
+            if signers.len() <= others.len() {
+                added_keys.extend(signers.into_iter().map(|index| &self.keys[index]));
+            } else {
+                added_keys.push(row_sum);
+                subtracted_keys.extend(others.into_iter().map(|index| &self.keys[index]));
+            }
         }
-        let mut remaining_signers = signer_indices.iter().peekable();
-        let non_signer_keys = (self.keys.iter().enumerate())
-            .filter(|(index, _)| remaining_signers.next_if_eq(&index).is_none())
-            .map(|(_, key)| key);
-        self.key_sum - sum_g2(non_signer_keys)
+        sum_g2(added_keys) - sum_g2(subtracted_keys)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn sums_the_keys_of_every_subset() {
+        let keys: Vec<_> =
+            (0..10).map(|seed| SecretKey::from_seed(&[seed; 32]).get_public_key()).collect();
+        let key_set = KeySet::decode_trusted(&keys).unwrap();
+        for subset in 0..1 << keys.len() {
+            let indices: Vec<_> =
+                (0..keys.len()).filter(|index| subset >> index & 1 == 1).collect();
+            let expected = sum_g2(indices.iter().map(|&index| &key_set.keys[index]));
+            assert_eq!(key_set.sum_keys(&indices), expected, "indices {indices:?}");
+        }
+    }
 
     /// The points of RFC 9380, appendix J.9.1, as `x || y`.
     #[test]

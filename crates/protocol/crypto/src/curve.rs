@@ -98,6 +98,28 @@ pub(crate) fn evaluate_g2(coefficients: &[G2Affine], argument: u64) -> G2Affine 
         .into()
 }
 
+/// Evaluates the polynomial at each argument from 1 to `argument_count`, by forward differences.
+pub(crate) fn tabulate_g2(coefficients: &[G2Affine], argument_count: usize) -> Vec<G2Affine> {
+    // Horner's rule in the binomial basis, where `x C(x, k) = k C(x, k) + (k + 1) C(x, k + 1)`.
+    let mut differences: Vec<G2Projective> = Vec::with_capacity(coefficients.len());
+    for coefficient in coefficients.iter().rev() {
+        differences.push(G2Projective::identity());
+        for order in (1..differences.len()).rev() {
+            let sum = differences[order] + differences[order - 1];
+            differences[order] = multiply_g2(&sum, &order.to_be_bytes());
+        }
+        differences[0] = coefficient.into();
+    }
+    let advance_argument = |_| {
+        for order in 1..differences.len() {
+            let difference = differences[order];
+            differences[order - 1] += difference;
+        }
+        differences[0].into()
+    };
+    (0..argument_count).map(advance_argument).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

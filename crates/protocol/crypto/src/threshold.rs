@@ -9,7 +9,7 @@ use blstrs::{G2Affine, Scalar};
 use ff::{BatchInvert, Field};
 
 use crate::bls::VerifyingKey;
-use crate::curve::{decompress_g1, decompress_g2, evaluate_g2, sum_products_g1};
+use crate::curve::{decompress_g1, decompress_g2, evaluate_g2, sum_products_g1, tabulate_g2};
 use crate::{BlsPublicKey, BlsSignature, CryptoError};
 
 /// Returns the argument at which the polynomial yields the share of `member_index`.
@@ -108,5 +108,11 @@ impl PublicPolynomial {
     /// Each call evaluates the polynomial, which costs milliseconds at degree 200.
     pub fn get_share_key(&self, member_index: u16) -> VerifyingKey {
         VerifyingKey(evaluate_g2(&self.coefficients, get_evaluation_point(member_index)))
+    }
+
+    /// Returns the share keys of the first `member_count` members, at a fraction of the cost of as
+    /// many calls of [`Self::get_share_key`].
+    pub fn list_share_keys(&self, member_count: usize) -> Vec<VerifyingKey> {
+        tabulate_g2(&self.coefficients, member_count).into_iter().map(VerifyingKey).collect()
     }
 }

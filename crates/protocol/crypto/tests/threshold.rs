@@ -26,6 +26,8 @@ fn recovers_one_signature_from_any_201_of_400_shares() {
     for index in [0, 255, 382, 399] {
         let (member_index, share) = shares[index];
         assert!(keys.polynomial.get_share_key(member_index).verify(MESSAGE, &share));
+        let share_keys = keys.polynomial.list_share_keys(usize::from(member_index) + 1);
+        assert!(share_keys[usize::from(member_index)].verify(MESSAGE, &share));
         assert!(!keys.polynomial.get_share_key(member_index + 1).verify(MESSAGE, &share));
     }
 }

@@ -171,7 +171,7 @@ impl Round {
         if group_roles.get_member_index(env.local_id).is_some() {
             env.prepare_links(group_roles.collectors.get_primary_ids());
         }
-        if group_roles.collectors.is_primary(env.local_id) {
+        if group_roles.collectors.is_primary(env.local_id) && env.expects_invalid_shares() {
             env.actions.push(Action::PrepareShareChecks(group_roles.group.clone()));
         }
         if vote_roles.aggregators.is_primary(env.local_id) {

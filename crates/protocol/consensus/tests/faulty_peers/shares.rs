@@ -86,3 +86,19 @@ fn collector_judges_no_share_until_the_polynomial_arrives() {
     deliver_shares(&mut host);
     assert_eq!(run_jobs(&mut host), (true, vec![ValidatorId(1)]));
 }
+
+#[test]
+fn collector_derives_share_keys_in_advance_only_while_it_bans_a_sender_of_invalid_shares() {
+    let is_prepared_at_next_height = |host: &mut Host| {
+        host.start_next_height();
+        let actions = host.poll_after(Duration::ZERO);
+        actions.iter().any(|action| matches!(action, Action::PrepareShareChecks(_)))
+    };
+    assert!(!is_prepared_at_next_height(&mut Host::new(ValidatorId(0))));
+    let mut host = Host::new(ValidatorId(0));
+    deliver_shares(&mut host);
+    run_jobs(&mut host);
+    assert!(is_prepared_at_next_height(&mut host));
+    host.poll_after(Duration::from_secs(600));
+    assert!(!is_prepared_at_next_height(&mut host));
+}
