@@ -5,15 +5,17 @@ use std::sync::Arc;
 
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature, Hash, ed25519};
 use dervanta_lanes::{ChainTip, LaneKeys, Topology};
+use dervanta_ledger::KeyRecords;
 use dervanta_membership::Identity;
 use dervanta_state::State;
-use dervanta_types::ValidatorId;
+use dervanta_types::{Entry, Height, ValidatorId};
 
 use crate::overlay::find_local_id;
 
 struct IdentityKeys {
     identity: Arc<Identity>,
     producer_keys: BTreeMap<ValidatorId, Ed25519PublicKey>,
+    account_keys: KeyRecords,
 }
 
 impl LaneKeys for IdentityKeys {
@@ -31,6 +33,15 @@ impl LaneKeys for IdentityKeys {
         let public_key = self.producer_keys.get(&producer);
         public_key
             .is_some_and(|key| ed25519::verify_signature(key, namespace, &payload.0, signature))
+    }
+
+    fn get_max_key_change_height(&self) -> Height {
+        self.account_keys.get_max_change_height()
+    }
+
+    fn has_stale_signer(&self, entry: &Entry, check_height: Height) -> bool {
+        let Entry::Account(transaction) = entry else { return false };
+        self.account_keys.has_stale_signer(&transaction.body, check_height)
     }
 }
 
@@ -64,7 +75,11 @@ impl TipBuilder {
             local_id: find_local_id(membership, &self.identity),
             schedule,
             topology: self.topology.clone(),
-            keys: Arc::new(IdentityKeys { identity: self.identity.clone(), producer_keys }),
+            keys: Arc::new(IdentityKeys {
+                identity: self.identity.clone(),
+                producer_keys,
+                account_keys: state.ledger.get_key_records().clone(),
+            }),
         }
     }
 }

@@ -46,8 +46,11 @@ impl DataPath {
         match input {
             Input::Message(
                 peer,
-                Message { content: Content::Forward { target, relay_count, entries }, .. },
-            ) => mempool.handle_forward(env, peer, target, relay_count, entries),
+                Message {
+                    content: Content::Forward { target, relay_count, check_height, entries },
+                    ..
+                },
+            ) => mempool.handle_forward(env, peer, target, relay_count, check_height, entries),
             Input::Message(peer, message) => dissemination.handle_message(env, peer, message),
             Input::LinkChanged { peer, is_connected: true } => _ = env.connected_peers.insert(peer),
             Input::LinkChanged { peer, is_connected: false } => {
@@ -61,6 +64,7 @@ impl DataPath {
             }
             Input::EntriesChecked(verdicts) => mempool.finish_check(env, verdicts),
             Input::CandidateVerified { is_valid } => mempool.finish_verification(is_valid),
+            Input::ExecutionStarted(height) => mempool.set_execution_height(height),
             Input::Executed { tip, included_ids } => {
                 env.set_tip(*tip);
                 dissemination.follow_tip(env);

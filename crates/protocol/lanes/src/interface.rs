@@ -11,7 +11,7 @@ use dervanta_types::{
 
 use crate::{LaneEvent, LaneRequest, Message, Topology};
 
-/// Identity keys. A simulator substitutes a cheap signature scheme.
+/// Identity keys, and the key changes of accounts. A simulator substitutes a cheap signature scheme.
 pub trait LaneKeys: Send + Sync {
     /// Signs with the local identity key.
     fn sign_payload(&self, namespace: &[u8], payload: &Hash) -> Ed25519Signature;
@@ -24,6 +24,16 @@ pub trait LaneKeys: Send + Sync {
         payload: &Hash,
         signature: &Ed25519Signature,
     ) -> bool;
+
+    /// Returns an upper bound on the heights at which accounts changed their keys.
+    fn get_max_key_change_height(&self) -> Height {
+        Height(0)
+    }
+
+    /// Returns whether an account that signs the entry has changed its key after the check height.
+    fn has_stale_signer(&self, _entry: &Entry, _check_height: Height) -> bool {
+        false
+    }
 }
 
 /// What the data path needs from the state after the newest final block.
@@ -86,7 +96,7 @@ pub enum EntryVerdict {
     Valid(Admission),
     /// It is of no use in the local state, which may differ from the sender's.
     Unusable,
-    /// No correct node can have passed it on, whatever its height.
+    /// No correct node at or below the local height can have passed it on.
     Forged,
 }
 
@@ -101,6 +111,9 @@ pub enum Input {
         /// Whether it is connected now.
         is_connected: bool,
     },
+    /// The host starts to execute the block of this height, so its checks may use that state
+    /// before it reports [`Input::Executed`].
+    ExecutionStarted(Height),
     /// A request of the replica or of the host.
     Request(LaneRequest),
     /// Answers [`Action::VerifyBatch`].

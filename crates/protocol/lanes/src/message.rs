@@ -6,7 +6,7 @@ use std::time::Duration;
 use dervanta_crypto::{Ed25519Signature, Hash, hash_parts};
 use dervanta_types::encoding::{encode, serde_bytes};
 use dervanta_types::{
-    ChainId, Entry, LaneBatch, LaneBatchHeader, LaneBatchId, TermId, ValidatorId,
+    ChainId, Entry, Height, LaneBatch, LaneBatchHeader, LaneBatchId, TermId, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,8 @@ pub enum Content {
         target: ValidatorId,
         /// Number of relays that may still pass the entries on.
         relay_count: u8,
+        /// Upper bound on the heights of the states whose keys verified the entries.
+        check_height: Height,
         /// Entries whose signatures the sender has verified.
         entries: Vec<Entry>,
     },

@@ -1,11 +1,14 @@
-//! The account table, and balance arithmetic on it.
+//! The account table.
 
 use std::sync::Arc;
 
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::encoding::{append_encoding, append_varint};
-use dervanta_types::{ACCOUNT_STATE_BYTES, Account, AccountId, Amount, Failure, Record};
+use dervanta_types::{
+    ACCOUNT_STATE_BYTES, Account, AccountId, AccountKeyChange, Amount, Failure, Record,
+};
 
+use crate::keys::{KeyRecord, KeyRecords};
 use crate::prefetch::prefetch_value;
 use crate::table::{Layout, Table};
 use crate::tree::FANOUT;
@@ -19,10 +22,20 @@ type Balances = [Amount; Account::RECORDS_PER_LEAF];
 pub(crate) struct AccountLayout {
     /// Keys beyond the last account are left by a discarded write set, and are overwritten.
     key_chunks: Vec<Arc<[Ed25519PublicKey]>>,
+    /// These override `key_chunks`, in which a change would copy 64 KiB.
+    pub key_records: KeyRecords,
 }
 
 impl AccountLayout {
-    pub fn get_key(&self, index: usize) -> Ed25519PublicKey {
+    #[inline]
+    pub fn get_keys(&self, account: AccountId) -> (Ed25519PublicKey, Option<AccountKeyChange>) {
+        match self.key_records.get_record(account) {
+            Some(record) => (record.public_key, Some(record.change)),
+            None => (self.get_initial_key(account.to_index()), None),
+        }
+    }
+
+    fn get_initial_key(&self, index: usize) -> Ed25519PublicKey {
         self.key_chunks[index / KEYS_PER_CHUNK][index % KEYS_PER_CHUNK]
     }
 }
@@ -40,13 +53,15 @@ impl Layout for AccountLayout {
             self.key_chunks.push(vec![account.public_key; KEYS_PER_CHUNK].into());
         }
         Arc::make_mut(&mut self.key_chunks[chunk_index])[offset] = account.public_key;
+        if let Account { public_key, key_change: Some(change), .. } = account {
+            self.key_records.set_record(AccountId(index as u32), KeyRecord { public_key, change });
+        }
         account.balance
     }
 
     #[inline]
     fn encode_record(&self, index: u64, balance: &Amount, buffer: &mut Vec<u8>) {
-        let Account { public_key, balance, key_change } =
-            Account::new(self.get_key(index as usize), *balance);
+        let (public_key, key_change) = self.get_keys(AccountId(index as u32));
         // Serde would append the key one byte at a time.
         buffer.extend_from_slice(&public_key.0);
         append_varint(balance.0, buffer);
@@ -77,7 +92,8 @@ pub(crate) type AccountTable = Table<AccountLayout>;
 impl AccountTable {
     pub fn get_account(&self, account: AccountId) -> Option<Account> {
         let balance = self.get_row(account.0)?;
-        Some(Account::new(self.get_layout().get_key(account.to_index()), balance))
+        let (public_key, key_change) = self.get_layout().get_keys(account);
+        Some(Account { public_key, balance, key_change })
     }
 
     pub fn check_existence(&self, account: AccountId) -> Result<(), Failure> {
@@ -86,31 +102,14 @@ impl AccountTable {
             .ok_or(Failure::UnknownAccount)
     }
 
-    /// Subtracts `amount` from an `account` that exists, or changes no balance and fails.
-    pub fn debit_coins(&mut self, account: AccountId, amount: Amount) -> Result<(), Failure> {
-        self.edit_row(account.0, |balance| {
-            balance.0 = balance.0.checked_sub(amount.0).ok_or(Failure::InsufficientBalance)?;
-            Ok(())
-        })
-    }
-
-    /// Adds `amount`, which an earlier debit took, to an `account` that exists.
-    pub fn credit_coins(&mut self, account: AccountId, amount: Amount) {
-        self.edit_row(account.0, |balance| {
-            balance.0 = balance.0.checked_add(amount.0).expect("the supply fits u64");
-        });
-    }
-
-    /// Moves `amount` from a `sender` that exists.
-    pub fn transfer_coins(
-        &mut self,
-        sender: AccountId,
-        recipient: AccountId,
-        amount: Amount,
-    ) -> Result<(), Failure> {
-        self.check_existence(recipient)?;
-        self.debit_coins(sender, amount)?;
-        self.credit_coins(recipient, amount);
-        Ok(())
+    /// Applies `edit` to the keys of an `account` that exists.
+    pub fn edit_keys(&mut self, account: AccountId, edit: impl FnOnce(&mut KeyRecord)) {
+        let layout = self.get_layout_mut();
+        let (public_key, change) = layout.get_keys(account);
+        let mut record = KeyRecord { public_key, change: change.unwrap_or_default() };
+        edit(&mut record);
+        layout.key_records.set_record(account, record);
+        // The write makes the block hash the account's leaf again.
+        self.edit_row(account.0, |_| ());
     }
 }

@@ -1,7 +1,7 @@
 //! The conditions under which the next block executes a transaction, and its fee there.
 
 use dervanta_types::{
-    AccountId, Amount, DrawId, FormError, Height, Operation, Parameters, Prices, Transaction,
+    AccountId, Amount, Cosigner, DrawId, FormError, Height, Parameters, Prices, Transaction,
     TransactionBody, TransactionId, Usage,
 };
 
@@ -75,8 +75,9 @@ impl Ledger {
         let fee = offer.check_prices(&self.prices)?;
         // Once the draw has closed, a late purchase can only fail. Its receipt then spares the buyer
         // the wait for the expiry.
-        if let Some((refusal, true)) =
-            self.find_late_purchase(parameters, &transaction.body, now_ms)
+        if let Some((refusal, _)) =
+            (self.iter_late_purchases(parameters, &transaction.body, now_ms))
+                .find(|&(_, is_applicable)| is_applicable)
         {
             return Err(refusal);
         }
@@ -93,25 +94,32 @@ impl Ledger {
         now_ms: u64,
     ) -> Result<Charge, Refusal> {
         let arrival_ms = now_ms.saturating_add(parameters.get_close_tolerance_ms() / 2);
-        match self.find_late_purchase(parameters, &transaction.body, arrival_ms) {
+        match self.iter_late_purchases(parameters, &transaction.body, arrival_ms).next() {
             Some((refusal, _)) => Err(refusal),
             None => self.check_transaction(parameters, id, transaction, now_ms),
         }
     }
 
-    /// If `body` is a purchase that is late at `time_ms`, returns its refusal and whether a block
+    /// Returns the refusal of each purchase in `body` that is late at `time_ms`, and whether a block
     /// could still apply it.
-    fn find_late_purchase(
+    fn iter_late_purchases(
         &self,
         parameters: &Parameters,
         body: &TransactionBody,
         time_ms: u64,
-    ) -> Option<(Refusal, bool)> {
-        let Operation::BuyTickets { draw, .. } = body.operation else { return None };
-        let record = &self.draws.get_draw(draw).ok()?.record;
-        let close_time_ms = record.terms.close_time_ms;
-        (close_time_ms < time_ms.saturating_sub(parameters.get_close_tolerance_ms()))
-            .then(|| (Refusal::DrawClosed { draw, close_time_ms }, record.is_active(parameters, 0)))
+    ) -> impl Iterator<Item = (Refusal, bool)> {
+        // A reference names a draw that does not exist yet.
+        let entries = body.get_group_operations().iter().filter(|entry| entry.reference_mask == 0);
+        let operations =
+            std::iter::once(&body.operation).chain(entries.map(|entry| &entry.operation));
+        operations.filter_map(move |operation| {
+            let (draw, _) = operation.get_purchase()?;
+            let record = &self.draws.get_draw(draw).ok()?.record;
+            let close_time_ms = record.terms.close_time_ms;
+            (close_time_ms < time_ms.saturating_sub(parameters.get_close_tolerance_ms())).then(
+                || (Refusal::DrawClosed { draw, close_time_ms }, record.is_active(parameters, 0)),
+            )
+        })
     }
 
     /// Returns the offer of `body`, unless it is a no-op in the next block at any price.
@@ -122,7 +130,7 @@ impl Ledger {
         body: &TransactionBody,
     ) -> Result<Offer, Refusal> {
         body.check_form()?;
-        let (height, expiry, payer) = (self.height.get_next(), body.expiry, body.sender);
+        let (height, expiry, payer) = (self.height.get_next(), body.expiry, body.get_payer());
         let distance = expiry.0.checked_sub(height.0).ok_or(Refusal::AlreadyDecided)?;
         let max_distance = body.get_max_expiry_distance(parameters);
         if distance > max_distance {
@@ -139,6 +147,9 @@ impl Ledger {
                 && self.check_capacity(parameters, usage.replay_bytes).is_err())
         {
             return Err(Refusal::ReplaySetFull(expiry));
+        }
+        for signer in body.iter_signers().filter_map(Cosigner::get_account) {
+            self.accounts.check_existence(signer).map_err(|_| Refusal::UnknownSender(signer))?;
         }
         let balance = self.accounts.get_row(payer.0).ok_or(Refusal::UnknownSender(payer))?;
         let base_fee = parameters.get_base_prices().compute_fee(&usage);

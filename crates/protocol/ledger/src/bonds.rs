@@ -2,9 +2,12 @@
 //!
 //! No write set covers the registry or the totals, so nothing fails after a call of the registry.
 
-use dervanta_types::{AccountId, Amount, BondRequest, Failure, ValidatorId, ValidatorRegistry};
+use dervanta_types::{
+    AccountId, Amount, BalanceCause, BondRequest, Failure, ValidatorId, ValidatorRegistry,
+};
 
 use crate::Ledger;
+use crate::balances::Counterparty;
 
 impl Ledger {
     /// Records the `penalties` that validators incurred in the last executed block.
@@ -24,7 +27,7 @@ impl Ledger {
         registry: &mut dyn ValidatorRegistry,
     ) -> Result<ValidatorId, Failure> {
         let bond = registry.get_bond();
-        self.accounts.debit_coins(owner, bond)?;
+        self.debit_coins(owner, bond, BalanceCause::Bond, Counterparty::Protocol)?;
         let validator = registry.bond_validator(owner, request)?;
         self.bonds.bonded.0 += bond.0;
         Ok(validator)
@@ -42,7 +45,7 @@ impl Ledger {
 
     pub(crate) fn refund_bond(&mut self, owner: AccountId, amount: Amount) {
         self.debit_bonds(amount);
-        self.accounts.credit_coins(owner, amount);
+        self.credit_coins(owner, amount, BalanceCause::Bond, Counterparty::Protocol);
     }
 
     fn debit_bonds(&mut self, amount: Amount) {

@@ -110,6 +110,10 @@ impl Ledger {
         let LedgerBuilder { ledger, draws, .. } = &mut builder;
         (ledger.accounts, ledger.items) = (self.accounts.clone(), self.items.clone());
         (ledger.burned, *draws) = (self.burned, self.draws.get_table().clone());
+        ledger.collections = self.collections.clone();
+        for &account in self.get_key_records().get_records().keys() {
+            ledger.accounts.edit_keys(account, |keys| keys.change.height = Height(0));
+        }
         bond_refunds.into_iter().for_each(|(owner, amount)| ledger.refund_bond(owner, amount));
         // Clients derive sequence numbers from the height, which starts again.
         for (index, _) in self.items.iter_rows().filter(|(_, row)| row.listing_sequence > 0) {

@@ -4,12 +4,24 @@
 //! next block. The order depends on no beacon, and the block that closes a draw is final before
 //! the deciding beacon exists, so a party that delays a draw cannot select its winners.
 
-use dervanta_types::{CLOSING_BUDGET, Draw, DrawId, DrawStatus, Height, PRIZE_SETTLEMENT_COST};
+use dervanta_types::{
+    CLOSING_BUDGET, Draw, DrawId, DrawRule, DrawStatus, Height, PRIZE_SETTLEMENT_COST,
+};
 use imbl::OrdSet;
 
 /// Returns the settlement cost of a draw. The draw itself costs as much as one prize.
 pub(crate) const fn compute_settlement_cost(prize_count: usize, purchase_count: u32) -> u64 {
     PRIZE_SETTLEMENT_COST * (1 + prize_count as u64) + purchase_count as u64
+}
+
+/// Settlement cost of a rule, whose encoding can be twice as large as a prize's cost allows.
+pub(crate) const RULE_SETTLEMENT_COST: u64 = 2 * PRIZE_SETTLEMENT_COST;
+
+/// Returns the cost of finishing `draw`, with its rules and any refunds.
+pub(crate) fn compute_closing_cost(draw: &Draw) -> u64 {
+    let refund_count = if draw.is_below_minimum() { draw.purchase_count } else { 0 };
+    compute_settlement_cost(draw.count_prizes() + refund_count as usize, draw.purchase_count)
+        + RULE_SETTLEMENT_COST * draw.rules.len() as u64
 }
 
 /// One of a block's closing budgets.
@@ -25,7 +37,7 @@ impl ClosingBudget {
     /// would block its queue.
     pub fn charge_draw(&mut self, draw: &Draw) -> bool {
         let has_remainder = self.spent_cost < CLOSING_BUDGET;
-        self.spent_cost += compute_settlement_cost(draw.terms.prizes.len(), draw.purchase_count);
+        self.spent_cost += compute_closing_cost(draw);
         has_remainder
     }
 }
@@ -33,7 +45,7 @@ impl ClosingBudget {
 /// The step for which a draw waits. Each draw in the state is in exactly one queue.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Queue {
-    /// Open with tickets left, in order of close time.
+    /// Open with tickets left or a fixed date, in order of close time.
     Selling,
     /// Open and sold out. A separate queue keeps new draws, which can sell out at once, from
     /// delaying the others indefinitely.
@@ -51,7 +63,12 @@ pub(crate) type QueuePosition = (Queue, u64);
 
 pub(crate) fn get_queue_position(draw: &Draw) -> QueuePosition {
     match draw.status {
-        DrawStatus::Open if draw.count_remaining_tickets() == 0 => (Queue::SoldOut, 0),
+        DrawStatus::Open
+            if draw.count_remaining_tickets() == 0
+                && !draw.rules.contains(&DrawRule::FixedDate) =>
+        {
+            (Queue::SoldOut, 0)
+        }
         DrawStatus::Open => (Queue::Selling, draw.terms.close_time_ms),
         DrawStatus::Closed { .. } => (Queue::Closed, 0),
         _ if draw.status_height == Height(0) => (Queue::Unreported, 0),
@@ -72,7 +89,7 @@ impl DrawQueues {
         let position = get_queue_position(draw);
         self.entries.insert((position, id));
         if position.0 == Queue::Finished {
-            self.finished_bytes += draw.terms.get_record_bytes();
+            self.finished_bytes += draw.terms.get_record_bytes(&draw.rules);
         }
     }
 
@@ -80,7 +97,7 @@ impl DrawQueues {
         let position = get_queue_position(draw);
         self.entries.remove(&(position, id));
         if position.0 == Queue::Finished {
-            self.finished_bytes -= draw.terms.get_record_bytes();
+            self.finished_bytes -= draw.terms.get_record_bytes(&draw.rules);
         }
     }
 

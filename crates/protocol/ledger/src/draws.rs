@@ -5,39 +5,23 @@ use std::sync::Arc;
 use dervanta_crypto::Hash;
 use dervanta_types::encoding::append_encoding;
 use dervanta_types::{
-    BlockResults, Draw, DrawChange, DrawId, DrawRecord, DrawStatus, DrawTerms, Failure,
-    PURCHASE_STATE_BYTES, Prize, Purchase, SettledDraw, select_winners,
+    AccountId, BlockResults, Draw, DrawChange, DrawId, DrawRecord, DrawStatus, Failure,
+    PURCHASE_STATE_BYTES, Purchase, SettledDraw, select_winners,
 };
+use imbl::OrdMap;
 
 use crate::closing::{ClosingBudget, DrawQueues, Queue, get_queue_position};
 use crate::table::{Layout, Table};
 use crate::ticket_list::TicketList;
 use crate::tree::FANOUT;
 
-/// Returns the total of the coin prizes of `terms`.
-pub(crate) fn sum_coin_prizes(terms: &DrawTerms) -> u128 {
-    let get_coins = |prize: &Prize| match prize {
-        Prize::Coins(amount) => u128::from(amount.0),
-        Prize::Item(_) => 0,
-    };
-    terms.prizes.iter().map(get_coins).sum()
-}
-
-/// Returns the price of `ticket_count` tickets under `terms`.
-pub(crate) fn compute_ticket_cost(terms: &DrawTerms, ticket_count: u32) -> u128 {
-    u128::from(terms.ticket_price.0) * u128::from(ticket_count)
-}
-
-/// Returns the ticket revenue and the deposit, which the creator receives when `draw` finishes.
-pub(crate) fn compute_proceeds(draw: &Draw) -> u128 {
-    compute_ticket_cost(&draw.terms, draw.ticket_count) + u128::from(draw.deposit.0)
-}
-
 #[derive(Clone)]
 pub(crate) struct StoredDraw {
     pub record: Draw,
     /// Empty once the draw is finished.
     pub tickets: TicketList,
+    /// The tickets of each buyer, if the draw limits them and is not finished.
+    holdings: OrdMap<AccountId, u32>,
 }
 
 #[derive(Clone, Default)]
@@ -50,7 +34,11 @@ impl Layout for DrawLayout {
     type Leaves = [Self::Row; FANOUT];
 
     fn create_row(&mut self, _: u64, record: Draw) -> Self::Row {
-        Some(Arc::new(StoredDraw { record, tickets: TicketList::default() }))
+        Some(Arc::new(StoredDraw {
+            record,
+            tickets: TicketList::default(),
+            holdings: OrdMap::new(),
+        }))
     }
 
     fn encode_record(&self, _: u64, row: &Self::Row, buffer: &mut Vec<u8>) {
@@ -65,9 +53,9 @@ impl Layout for DrawLayout {
             // A draw of version 1 has paid no deposit, so it reserves nothing.
             PURCHASE_STATE_BYTES * u64::from(record.purchase_count)
         } else {
-            record.terms.get_reserved_bytes()
+            record.terms.get_reserved_bytes(&record.rules)
         };
-        record.terms.get_record_bytes() + list_bytes
+        record.terms.get_record_bytes(&record.rules) + list_bytes
     }
 
     fn write_row(leaves: &mut Self::Leaves, child: usize, _: usize, row: Self::Row) {
@@ -99,11 +87,22 @@ pub(crate) struct Draws {
 }
 
 impl Draws {
+    /// Derives the queues and the buyers' holdings from `table`.
     pub fn new(table: Table<DrawLayout>) -> Self {
-        let mut draws = Self { table, ..Self::default() };
-        let mut queues = DrawQueues::default();
-        draws.iter_draws().for_each(|(id, draw)| queues.insert_draw(id, &draw.record));
-        draws.queues = queues;
+        let source = Self { table, ..Self::default() };
+        let mut draws = source.clone();
+        for (id, draw) in source.iter_draws() {
+            draws.queues.insert_draw(id, &draw.record);
+            if draw.record.get_account_limit().is_some() {
+                let mut holdings = OrdMap::<AccountId, u32>::new();
+                for Purchase { buyer, ticket_count } in draw.tickets.iter_purchases(0) {
+                    let count = holdings.entry(buyer).or_default();
+                    *count = count.saturating_add(ticket_count);
+                }
+                edit_draw(&mut draws.table, id, |draw| draw.holdings = holdings);
+            }
+        }
+        draws.commit_changes();
         draws
     }
 
@@ -197,7 +196,8 @@ impl Draws {
         results.draw_changes.extend(changes.into_iter().map(|(_, change)| change));
     }
 
-    /// Closes the draws of `queue` whose key is at most `max_key`, while `budget` lasts.
+    /// Closes the draws of `queue` whose key is at most `max_key`, while `budget` lasts. One that is
+    /// below its minimum finishes at once, and the caller refunds its entry in `settled_draws`.
     pub fn close_draws(
         &mut self,
         (queue, max_key): (Queue, u64),
@@ -207,7 +207,14 @@ impl Draws {
         while let Some((id, draw)) = self.find_first_draw(queue, max_key)
             && budget.charge_draw(&draw.record)
         {
-            let status = DrawStatus::Closed { closing_height: results.height };
+            let closing_height = results.height;
+            let status = if draw.record.is_below_minimum() {
+                let purchases = draw.tickets.iter_purchases(0).collect();
+                results.settled_draws.push(SettledDraw { draw: id, purchases });
+                DrawStatus::Refunded { closing_height }
+            } else {
+                DrawStatus::Closed { closing_height }
+            };
             self.requeue_draw(id, |draw| draw.report_status(id, status, results));
         }
     }
@@ -219,8 +226,7 @@ impl Draws {
                 unreachable!("draw {id} is in Queue::Closed but is not closed");
             };
             let purchases: Vec<_> = draw.tickets.iter_purchases(0).collect();
-            let winners =
-                select_winners(randomness, id, &purchases, draw.record.terms.prizes.len());
+            let winners = select_winners(randomness, id, &purchases, draw.record.count_prizes());
             results.settled_draws.push(SettledDraw { draw: id, purchases });
             let status = DrawStatus::Settled { closing_height, winners };
             self.requeue_draw(id, |draw| draw.report_status(id, status, results));
@@ -257,7 +263,14 @@ impl Draws {
     /// Adds or subtracts `purchase`. A copy of the draw would cost more than the rest of a purchase.
     fn change_counts(&mut self, id: DrawId, purchase: Purchase, combine: fn(u32, u32) -> u32) {
         self.table.edit_row_in_place(id.0, |row| {
-            let record = &mut Arc::make_mut(row.as_mut().expect("the draw is active")).record;
+            let StoredDraw { record, holdings, .. } =
+                Arc::make_mut(row.as_mut().expect("the draw is active"));
+            if record.get_account_limit().is_some() {
+                match combine(*holdings.get(&purchase.buyer).unwrap_or(&0), purchase.ticket_count) {
+                    0 => holdings.remove(&purchase.buyer),
+                    count => holdings.insert(purchase.buyer, count),
+                };
+            }
             record.ticket_count = combine(record.ticket_count, purchase.ticket_count);
             record.purchase_count = combine(record.purchase_count, 1);
         });
@@ -288,6 +301,13 @@ pub(crate) fn edit_draw(
 }
 
 impl StoredDraw {
+    /// Returns whether `purchase`, which is within the ticket cap, exceeds its buyer's limit.
+    pub fn exceeds_account_limit(&self, purchase: Purchase) -> bool {
+        self.record.get_account_limit().is_some_and(|limit| {
+            self.holdings.get(&purchase.buyer).unwrap_or(&0) + purchase.ticket_count > limit
+        })
+    }
+
     /// Sets `status`, and adds the change to `results`.
     fn report_status(&mut self, id: DrawId, status: DrawStatus, results: &mut BlockResults) {
         results.draw_changes.push(DrawChange { draw: id, status: status.clone() });
@@ -300,7 +320,7 @@ impl StoredDraw {
         self.record.status_height = results.height;
         if self.record.is_finished() {
             results.finished_draws.push(DrawRecord { draw_id: id, draw: self.record.clone() });
-            self.tickets = TicketList::default();
+            (self.tickets, self.holdings) = Default::default();
         }
     }
 }

@@ -3,16 +3,16 @@
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
-    AccountId, Amount, BlockResults, ChainId, Created, Draw, DrawStatus, Failure, Height,
-    Operation, Outcome, Parameters, Prize, Receipt, Transaction, TransactionBody, TransactionId,
-    ValidatorRegistry,
+    AccountId, Amount, BalanceCause, BlockResults, ChainId, CheckedTransaction, Created, Failure,
+    GroupOutcome, Height, Operation, Outcome, Parameters, Receipt, SPACE_UNIT_BYTES, Transaction,
+    TransactionBody, ValidatorRegistry,
 };
 
 use crate::admission::Offer;
+use crate::balances::Counterparty;
 use crate::closing::{ClosingBudget, Queue};
-use crate::draws::compute_proceeds;
 use crate::prices::{BlockFees, compute_prices};
-use crate::{Ledger, Refusal};
+use crate::{Ledger, Refusal, TraceEvent};
 
 /// Number of transactions whose records are loaded into the processor's cache together.
 const PREFETCH_LENGTH: usize = 128;
@@ -37,14 +37,16 @@ pub struct BlockContext<'a> {
 }
 
 impl BlockContext<'_> {
-    /// Returns `transactions` with their IDs, for a caller that holds them outside a block.
+    /// Returns `transactions` as checked at the parent, for a caller that has no block.
     pub fn identify_transactions(
         &self,
         transactions: &[Transaction],
-    ) -> impl ExactSizeIterator<Item = (TransactionId, Transaction)> {
-        let ids =
-            transactions.iter().map(|transaction| transaction.body.compute_id(&self.chain_id));
-        ids.zip(transactions.iter().cloned())
+    ) -> impl ExactSizeIterator<Item = CheckedTransaction> {
+        transactions.iter().map(|Transaction { body, .. }| CheckedTransaction {
+            id: body.compute_id(&self.chain_id),
+            check_height: self.height.get_previous().unwrap_or_default(),
+            body: body.clone(),
+        })
     }
 }
 
@@ -68,11 +70,14 @@ pub(crate) struct BlockScope<'a> {
     pub cancellation_budget: ClosingBudget,
     /// Total size of the records that the block has created.
     created_bytes: u64,
+    /// Number of operations beyond their first in the groups that the block has run.
+    group_operation_count: u64,
     fees: BlockFees,
 }
 
 impl Ledger {
-    /// Executes the next block. The caller has verified the signatures of `transactions`.
+    /// Executes the next block. The caller has verified the signatures of `transactions`, except
+    /// where a signer's key changed after the check height. Such a transaction is a no-op.
     ///
     /// `registry` decides the operations that concern validators. The caller then passes the
     /// block's penalties to [`Self::forfeit_bonds`].
@@ -84,7 +89,7 @@ impl Ledger {
     pub fn execute_block(
         &mut self,
         context: &BlockContext,
-        mut transactions: impl ExactSizeIterator<Item = (TransactionId, Transaction)>,
+        mut transactions: impl ExactSizeIterator<Item = CheckedTransaction>,
         registry: &mut dyn ValidatorRegistry,
     ) -> ExecutedBlock {
         let BlockContext { height, parameters, .. } = *context;
@@ -93,13 +98,22 @@ impl Ledger {
 
         self.draws.remove_finished_draws(parameters.recent_draw_bytes.into());
         self.draws.settle_draws(&context.randomness, &mut results);
-        results.finished_draws.iter().for_each(|finished| self.release_escrow(&finished.draw));
+        for finished in &results.finished_draws {
+            self.pay_winners(finished.draw_id, &finished.draw);
+        }
         let mut sold_out_budget = ClosingBudget::default();
         self.draws.close_draws((Queue::SoldOut, 0), &mut sold_out_budget, &mut results);
 
-        let (cancellation_budget, created_bytes, fees) = Default::default();
-        let mut scope = BlockScope { context, registry, cancellation_budget, created_bytes, fees };
-
+        self.record_event(|| TraceEvent::TransactionsStart);
+        let (cancellation_budget, created_bytes, group_operation_count, fees) = Default::default();
+        let mut scope = BlockScope {
+            context,
+            registry,
+            cancellation_budget,
+            created_bytes,
+            group_operation_count,
+            fees,
+        };
         self.accounts.reserve_rows(transactions.len() / 2);
         self.items.reserve_rows(transactions.len() / 4);
         results.receipts.reserve_exact(transactions.len());
@@ -107,21 +121,28 @@ impl Ledger {
         while transactions.len() > 0 {
             chunk.extend(transactions.by_ref().take(PREFETCH_LENGTH));
             self.prefetch_records(&chunk);
-            for (id, Transaction { body, .. }) in chunk.drain(..) {
-                results.receipts.extend(self.execute_transaction(&mut scope, id, &body));
+            for transaction in &chunk {
+                results.receipts.extend(self.execute_transaction(&mut scope, transaction));
             }
+            chunk.clear();
         }
 
         self.draws.apply_events(&mut results);
         self.draws.close_draws((Queue::SoldOut, 0), &mut sold_out_budget, &mut results);
         let due_time_ms = context.timestamp_ms.saturating_sub(parameters.get_close_tolerance_ms());
-        let mut due_budget = ClosingBudget::default();
+        let (mut due_budget, settled_count) =
+            (ClosingBudget::default(), results.settled_draws.len());
         self.draws.close_draws((Queue::Selling, due_time_ms), &mut due_budget, &mut results);
+        for refunded in &results.settled_draws[settled_count..] {
+            self.pay_refunds(refunded.draw, &refunded.purchases);
+        }
+        results.settled_draws.sort_by_key(|settled| settled.draw);
         self.draws.report_version_1_draws(&mut scope.cancellation_budget, &mut results);
         results.finished_draws.sort_by_key(|finished| finished.draw_id);
 
         if scope.fees.reward > Amount(0) {
-            self.accounts.credit_coins(context.fee_recipient, scope.fees.reward);
+            let (cause, source) = (BalanceCause::ProposerReward, Counterparty::Protocol);
+            self.credit_coins(context.fee_recipient, scope.fees.reward, cause, source);
         }
         self.burned.0 += scope.fees.burned.0;
         self.replay_set.commit_ids(Some(height));
@@ -138,7 +159,8 @@ impl Ledger {
         }
     }
 
-    /// Runs `apply` in an inner write set of every table, which is discarded if it fails.
+    /// Runs `apply` in an inner write set of the accounts, items, draws and trace, which is
+    /// discarded if it fails.
     pub(crate) fn apply_atomically<T>(
         &mut self,
         apply: impl FnOnce(&mut Self) -> Result<T, Failure>,
@@ -146,7 +168,11 @@ impl Ledger {
         self.accounts.begin_write_set();
         self.items.begin_write_set();
         self.draws.begin_write_set();
+        let event_count = self.trace.as_ref().map_or(0, Vec::len);
         let result = apply(self);
+        if let (Err(_), Some(events)) = (&result, &mut self.trace) {
+            events.truncate(event_count);
+        }
         self.accounts.end_write_set(result.is_ok());
         self.items.end_write_set(result.is_ok());
         self.draws.end_write_set(result.is_ok());
@@ -156,13 +182,14 @@ impl Ledger {
     fn commit_changes(&mut self) {
         self.accounts.commit_changes();
         self.items.commit_changes();
+        self.collections.commit_changes();
         self.draws.commit_changes();
     }
 
-    fn prefetch_records(&self, transactions: &[(TransactionId, Transaction)]) {
+    fn prefetch_records(&self, transactions: &[CheckedTransaction]) {
         let [mut accounts, mut items] =
             [2, 1].map(|count| Vec::with_capacity(count * PREFETCH_LENGTH));
-        for (id, Transaction { body, .. }) in transactions {
+        for CheckedTransaction { id, body, .. } in transactions {
             self.replay_set.get_bucket(body.expiry).prefetch_id(id);
             accounts.push(body.sender.0.into());
             match body.operation {
@@ -182,40 +209,54 @@ impl Ledger {
     fn execute_transaction(
         &mut self,
         scope: &mut BlockScope,
-        transaction_id: TransactionId,
-        body: &TransactionBody,
+        transaction: &CheckedTransaction,
     ) -> Option<Receipt> {
+        let CheckedTransaction { id: transaction_id, check_height, ref body } = *transaction;
+        if self.get_key_records().has_stale_signer(body, check_height) {
+            return None;
+        }
         let parameters = scope.context.parameters;
         let offer = self.read_offer(parameters, &transaction_id, body).ok()?;
         offer.check_prices(&parameters.get_base_prices()).ok()?;
+        // An operation of a group can take 4 bytes, so a block's size does not bound their work.
+        if !body.get_group_operations().is_empty()
+            && scope.group_operation_count * SPACE_UNIT_BYTES >= parameters.max_block_bytes.into()
+        {
+            return None;
+        }
         self.replay_set.insert_id(transaction_id, body.expiry);
 
-        let result = self.apply_atomically(|ledger| ledger.apply_transaction(scope, body, &offer));
+        let mut group = None;
+        let result = self
+            .apply_atomically(|ledger| ledger.apply_transaction(scope, body, &offer, &mut group));
         let (outcome, fee) = match result {
             Ok((created, fee)) => (Outcome::Applied(created), fee),
             Err(failure) => {
                 let fee = self.prices.compute_inclusion_fee(&offer.usage);
                 let fee = fee.min(offer.max_fee).min(offer.balance);
-                self.accounts.debit_coins(offer.payer, fee).expect("fee is at most the balance");
+                self.debit_coins(offer.payer, fee, BalanceCause::Fee, Counterparty::Protocol)
+                    .expect("fee is at most the balance");
                 (Outcome::Failed(failure), fee)
             }
         };
         scope.fees.add_fee(parameters, &self.prices, &offer.usage, fee);
-        Some(Receipt { transaction_id, outcome, fee: Some(fee) })
+        self.record_event(|| TraceEvent::Receipt);
+        Some(Receipt { transaction_id, outcome, fee: Some(fee), group })
     }
 
-    /// Charges the whole fee and applies the operation. After a failure, the caller discards both.
+    /// Charges the whole fee and applies the operations. After a failure, the caller discards both.
     fn apply_transaction(
         &mut self,
         scope: &mut BlockScope,
         body: &TransactionBody,
         offer: &Offer,
+        group_outcome: &mut Option<Box<GroupOutcome>>,
     ) -> Result<(Created, Amount), Failure> {
         let fee = offer.check_prices(&self.prices).map_err(|refusal| match refusal {
             Refusal::FeeTooLow { .. } => Failure::FeeBelowPrice,
             _ => Failure::InsufficientFee,
         })?;
-        self.accounts.debit_coins(offer.payer, fee)?;
+        self.debit_coins(offer.payer, fee, BalanceCause::Fee, Counterparty::Protocol)?;
         let parameters = scope.context.parameters;
         let created_bytes = scope.created_bytes + offer.usage.state_bytes;
         if offer.usage.state_bytes > 0 {
@@ -224,7 +265,19 @@ impl Ledger {
                 return Err(Failure::BlockLimitExceeded);
             }
         }
-        let created = self.apply_operation(scope, body)?;
+        let created = if body.get_group_operations().is_empty() {
+            self.apply_operation(scope, body, body.sender, &body.operation)?
+        } else {
+            scope.group_operation_count += body.get_group_operations().len() as u64;
+            let (result, outcome) = match self.apply_group(scope, body) {
+                Ok(created) => (Ok(created[0]), GroupOutcome::Applied(created)),
+                Err((operation_index, failure)) => {
+                    (Err(failure), GroupOutcome::Failed { operation_index })
+                }
+            };
+            *group_outcome = Some(Box::new(outcome));
+            result?
+        };
         scope.created_bytes = created_bytes;
         Ok((created, fee))
     }
@@ -238,32 +291,14 @@ impl Ledger {
         let state_bytes = self.get_state_bytes() + new_bytes;
         (state_bytes <= parameters.max_state_bytes).then_some(state_bytes).ok_or(Failure::StateFull)
     }
-
-    /// Pays out a `draw` that is finishing. The creator receives the ticket revenue, the deposit and
-    /// each prize without a winner.
-    pub(crate) fn release_escrow(&mut self, draw: &Draw) {
-        let winners = match &draw.status {
-            DrawStatus::Settled { winners, .. } => winners.as_slice(),
-            _ => &[],
-        };
-        for (prize_index, prize) in draw.terms.prizes.iter().enumerate() {
-            let recipient = winners.get(prize_index).map_or(draw.creator, |winner| winner.account);
-            match *prize {
-                Prize::Coins(amount) => self.accounts.credit_coins(recipient, amount),
-                Prize::Item(item) => {
-                    self.items.edit_row(item.0, |row| row.set_owner(recipient, draw.creator));
-                }
-            }
-        }
-        let proceeds = u64::try_from(compute_proceeds(draw)).expect("the supply fits u64");
-        self.accounts.credit_coins(draw.creator, Amount(proceeds));
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use dervanta_crypto::Ed25519PublicKey;
-    use dervanta_types::{Account, DrawId, DrawTerms, Item, ItemId, Purchase};
+    use dervanta_types::{
+        Account, Draw, DrawId, DrawStatus, DrawTerms, Item, ItemId, Prize, Purchase,
+    };
 
     use super::*;
     use crate::LedgerBuilder;
@@ -275,7 +310,12 @@ mod tests {
     fn write_records(ledger: &mut Ledger, value: u8) -> Result<(), Failure> {
         let account = Account::new(Ed25519PublicKey([value; 32]), Amount(0));
         let account = AccountId(ledger.accounts.push_record(account)? as u32);
-        ledger.accounts.transfer_coins(AccountId(0), account, Amount(value.into()))?;
+        ledger.transfer_coins(
+            AccountId(0),
+            account,
+            Amount(value.into()),
+            BalanceCause::Transfer,
+        )?;
         ledger.draws.open_draw(Draw {
             creator: account,
             terms: DrawTerms {

@@ -24,6 +24,12 @@ pub enum StateError {
     NameTooLong { item: ItemId, size_bytes: usize },
     #[error("item {item} is not both an unlisted item owned by draw {draw} and one of its prizes")]
     EscrowMismatch { item: ItemId, draw: DrawId },
+    #[error("item {item} is not a minted edition of collection {collection} and its issuer")]
+    InvalidEdition { item: ItemId, collection: CollectionId },
+    #[error("collection {0} is missing, has invalid terms, or exceeds its supply_cap")]
+    InvalidCollection(CollectionId),
+    #[error("account {account} has a key change above height {height}")]
+    FutureKeyChange { account: AccountId, height: Height },
     #[error("draw {draw} has invalid terms: {cause}")]
     InvalidTerms { draw: DrawId, cause: FormError },
     #[error("status of draw {draw} is inconsistent with its counts or with height {height}")]
@@ -37,29 +43,23 @@ pub enum StateError {
 /// A record with fields that the tables do not store.
 pub(crate) trait CheckedRecord {
     /// Fails unless those fields are empty.
-    fn check_fields(&self) -> Result<(), StateError>;
+    fn check_fields(&self) -> Result<(), StateError> {
+        Ok(())
+    }
 }
 
 fn require_empty(field: &'static str, is_empty: bool) -> Result<(), StateError> {
     is_empty.then_some(()).ok_or(StateError::UnexpectedValue(field))
 }
 
-impl CheckedRecord for Account {
-    fn check_fields(&self) -> Result<(), StateError> {
-        require_empty("key_change of an account", self.key_change.is_none())
-    }
-}
+impl CheckedRecord for Account {}
+impl CheckedRecord for Collection {}
+impl CheckedRecord for Draw {}
 
 impl CheckedRecord for Item {
     fn check_fields(&self) -> Result<(), StateError> {
-        require_empty("edition of an item", self.edition.is_none())?;
+        require_empty("name of an edition", self.edition.is_none() || self.name.is_empty())?;
         require_empty("a burned item", self.owner != Owner::Burned || *self == Self::BURNED)
-    }
-}
-
-impl CheckedRecord for Draw {
-    fn check_fields(&self) -> Result<(), StateError> {
-        require_empty("rules of a draw", self.rules.is_empty())
     }
 }
 
@@ -71,6 +71,10 @@ impl Ledger {
         if total_coins > u128::from(u64::MAX) {
             return Err(StateError::SupplyOverflow { total_coins });
         }
+
+        self.check_key_records()?;
+        (0..self.collections.get_record_count())
+            .try_for_each(|index| self.check_collection(CollectionId(index)))?;
 
         // Each prize consumes its entry, so that prizes and escrowed items correspond one to one.
         let mut escrows = BTreeSet::new();
@@ -105,12 +109,39 @@ impl Ledger {
         result.map_err(|_| StateError::UnknownAccount { role, account })
     }
 
+    fn check_key_records(&self) -> Result<(), StateError> {
+        let height = self.height;
+        match self
+            .get_key_records()
+            .get_records()
+            .iter()
+            .find(|(_, keys)| keys.change.height > height)
+        {
+            Some((&account, _)) => Err(StateError::FutureKeyChange { account, height }),
+            None => Ok(()),
+        }
+    }
+
+    fn check_collection(&self, id: CollectionId) -> Result<(), StateError> {
+        let collection = self.collections.get_collection(id).filter(|collection| {
+            collection.terms.check_form().is_ok()
+                && collection.minted_count <= collection.terms.supply_cap
+        });
+        self.check_account("issuer", collection.ok_or(StateError::InvalidCollection(id))?.issuer)
+    }
+
     fn check_item(&self, id: ItemId, item: &ItemRow) -> Result<(), StateError> {
         let size_bytes = self.items.get_layout().read_name(item, str::len);
         if size_bytes > MAX_NAME_BYTES {
             return Err(StateError::NameTooLong { item: id, size_bytes });
         }
         self.check_account("issuer", item.issuer)?;
+        if let Some(Edition { collection, serial }) = item.get_edition()
+            && (self.collections.get_collection(collection))
+                .is_none_or(|record| record.issuer != item.issuer || serial >= record.minted_count)
+        {
+            return Err(StateError::InvalidEdition { item: id, collection });
+        }
         match (item.owner, item.price) {
             (Owner::Account(owner), _) => self.check_account("owner", owner),
             (Owner::Draw(draw), Some(_)) => Err(StateError::EscrowMismatch { item: id, draw }),
@@ -122,15 +153,21 @@ impl Ledger {
         self.check_account("creator", draw.creator)?;
         // Version 1 allowed more prizes than tickets.
         let terms = DrawTerms { ticket_cap: u32::MAX, ..draw.terms.clone() };
-        let creation = Operation::CreateDraw(Box::new(terms));
-        creation.check_form().map_err(|cause| StateError::InvalidTerms { draw: id, cause })?;
+        terms
+            .check_form(&draw.rules)
+            .map_err(|cause| StateError::InvalidTerms { draw: id, cause })?;
 
         let height = self.height;
         let is_status_valid = match &draw.status {
             DrawStatus::Open => true,
-            DrawStatus::Closed { closing_height } => *closing_height == height,
+            DrawStatus::Closed { closing_height } => {
+                *closing_height == height && !draw.is_below_minimum()
+            }
+            DrawStatus::Refunded { closing_height } => {
+                *closing_height <= height && draw.is_below_minimum()
+            }
             DrawStatus::Settled { closing_height, winners } => {
-                let winner_count = draw.terms.prizes.len().min(draw.ticket_count as usize);
+                let winner_count = draw.count_prizes().min(draw.ticket_count as usize);
                 *closing_height < height && winners.len() == winner_count
             }
             DrawStatus::Cancelled => draw.ticket_count == 0,
@@ -143,7 +180,7 @@ impl Ledger {
     }
 
     fn check_ticket_list(&self, id: DrawId, draw: &StoredDraw) -> Result<(), StateError> {
-        let StoredDraw { record, tickets } = draw;
+        let StoredDraw { record, tickets, .. } = draw;
         let (mut ticket_count, mut purchase_count) = (0_u64, 0);
         for purchase in tickets.iter_purchases(0).take_while(|entry| entry.ticket_count > 0) {
             self.check_account("buyer", purchase.buyer)?;

@@ -20,6 +20,8 @@ pub(crate) enum Name {
     Empty,
     Interned(u32),
     Inline(Box<str>),
+    /// An item of a collection has this instead of a name.
+    Edition(Edition),
 }
 
 /// An [`Item`] whose name is normally an index.
@@ -51,6 +53,10 @@ impl ItemRow {
         }
     }
 
+    pub fn get_edition(&self) -> Option<Edition> {
+        if let Name::Edition(edition) = self.name { Some(edition) } else { None }
+    }
+
     /// Gives the item to `owner` and clears its listing. Sequence numbers order the listings of one
     /// account, so they start again unless `owner` is `previous_account`.
     pub fn set_owner(&mut self, owner: AccountId, previous_account: AccountId) {
@@ -76,7 +82,7 @@ pub(crate) struct ItemLayout {
 impl ItemLayout {
     pub fn read_name<T>(&self, row: &ItemRow, read: impl FnOnce(&str) -> T) -> T {
         match &row.name {
-            Name::Empty => read(""),
+            Name::Empty | Name::Edition(_) => read(""),
             Name::Inline(name) => read(name),
             &Name::Interned(index) => read(self.names.get_name(index)),
         }
@@ -93,14 +99,15 @@ impl Layout for ItemLayout {
     type Leaves = ByteStrings;
 
     fn create_row(&mut self, _: u64, item: Item) -> ItemRow {
-        let Item { owner, issuer, price, name, listing_sequence, edition: _ } = item;
-        ItemRow { owner, issuer, price, listing_sequence, name: self.intern_name(name) }
+        let Item { owner, issuer, price, name, listing_sequence, edition } = item;
+        let name = edition.map_or_else(|| self.intern_name(name), Name::Edition);
+        ItemRow { owner, issuer, price, listing_sequence, name }
     }
 
     /// The tuple has the fields of an [`Item`] in their order, and copies no name.
     fn encode_record(&self, _: u64, row: &ItemRow, buffer: &mut Vec<u8>) {
         let (ItemRow { owner, issuer, price, listing_sequence, .. }, edition) =
-            (row, None::<Edition>);
+            (row, row.get_edition());
         self.read_name(row, |name| {
             append_encoding(&(owner, issuer, price, name, listing_sequence, edition), buffer);
         });
@@ -164,7 +171,7 @@ impl ItemTable {
         let row = self.get_row(item.0)?;
         let name = self.get_layout().read_name(&row, str::to_owned);
         let ItemRow { owner, issuer, price, listing_sequence, .. } = row;
-        Some(Item { owner, issuer, price, name, listing_sequence, edition: None })
+        Some(Item { owner, issuer, price, name, listing_sequence, edition: row.get_edition() })
     }
 
     /// Applies `edit` to `item`, unless that is unknown or burned.

@@ -3,15 +3,17 @@
 use std::fmt;
 
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::{
-    Account, AccountId, Amount, BondTotals, Draw, DrawId, Height, Item, ItemId, LedgerSummary,
-    Owner, Prices, Purchase, REPLAY_STATE_BYTES, RecordProof, TransactionId,
+    Account, AccountId, Amount, BondTotals, Collection, CollectionId, Draw, DrawId, Height, Item,
+    ItemId, KEY_STATE_BYTES, LedgerSummary, Owner, Prices, Purchase, REPLAY_STATE_BYTES,
+    RecordProof, TransactionId,
 };
 
+use crate::TraceEvent;
 use crate::accounts::AccountTable;
 use crate::closing::Queue;
-use crate::draws::{Draws, compute_proceeds, sum_coin_prizes};
+use crate::collections::CollectionTable;
+use crate::draws::Draws;
 use crate::items::ItemTable;
 use crate::replay_set::ReplaySet;
 
@@ -23,18 +25,34 @@ pub struct Ledger {
     pub(crate) height: Height,
     pub(crate) accounts: AccountTable,
     pub(crate) items: ItemTable,
+    pub(crate) collections: CollectionTable,
     pub(crate) draws: Draws,
     pub(crate) replay_set: ReplaySet,
     pub(crate) bonds: BondTotals,
     pub(crate) burned: Amount,
     pub(crate) congestion: u32,
     pub(crate) prices: Prices,
+    /// `None` unless a trace is being recorded.
+    pub(crate) trace: Option<Vec<TraceEvent>>,
 }
 
 impl Ledger {
     pub(crate) fn create_empty(height: Height, bonds: BondTotals) -> Self {
-        let (accounts, items, draws, replay_set, burned, congestion, prices) = Default::default();
-        Self { height, accounts, items, draws, replay_set, bonds, burned, congestion, prices }
+        let (accounts, items, collections, draws, trace, replay_set, burned, congestion, prices) =
+            Default::default();
+        Self {
+            height,
+            accounts,
+            items,
+            collections,
+            draws,
+            replay_set,
+            bonds,
+            burned,
+            congestion,
+            prices,
+            trace,
+        }
     }
 
     /// Returns the commitment to the whole state.
@@ -47,7 +65,7 @@ impl Ledger {
             accounts: self.accounts.get_root(),
             items: self.items.get_root(),
             draws: self.draws.get_table().get_root(),
-            collections: MerkleTree::default().get_root(),
+            collections: self.collections.get_root(),
             replay_set_hash: self.replay_set.get_buckets().get_root().hash,
             bonds: self.bonds,
             burned: self.burned,
@@ -70,7 +88,7 @@ impl Ledger {
     /// Returns the key of the account `id`, in less time than [`Self::get_account`].
     pub fn get_public_key(&self, id: AccountId) -> Option<Ed25519PublicKey> {
         self.accounts.check_existence(id).ok()?;
-        Some(self.accounts.get_layout().get_key(id.to_index()))
+        Some(self.accounts.get_layout().get_keys(id).0)
     }
 
     /// Returns the item `id`, if it was ever minted. A burned one equals [`Item::BURNED`].
@@ -82,6 +100,11 @@ impl Ledger {
     pub fn iter_item_holdings(&self) -> impl Iterator<Item = (ItemId, Owner, bool)> {
         let rows = self.items.iter_rows().filter(|(_, row)| row.owner != Owner::Burned);
         rows.map(|(index, row)| (ItemId(index), row.owner, row.price.is_some()))
+    }
+
+    /// Returns the collection `id`, if it exists.
+    pub fn get_collection(&self, id: CollectionId) -> Option<Collection> {
+        self.collections.get_collection(id).as_deref().cloned()
     }
 
     /// Returns the draw `id`, if it is unfinished or finished recently.
@@ -125,6 +148,11 @@ impl Ledger {
         self.items.prove_record(id.0)
     }
 
+    /// Proves the leaf of the collection `id`, if it exists.
+    pub fn prove_collection(&self, id: CollectionId) -> Option<RecordProof<Collection>> {
+        self.collections.prove_record(id.0)
+    }
+
     /// Proves the leaf of the draw `id`, if it was ever created. The leaf is empty once the draw has
     /// left the state.
     pub fn prove_draw(&self, id: DrawId) -> Option<RecordProof<Draw>> {
@@ -149,15 +177,23 @@ impl Ledger {
     pub fn compute_total_coins(&self) -> u128 {
         let balances = self.accounts.iter_rows().map(|(_, balance)| balance);
         let amounts = balances.chain([self.bonds.bonded, self.bonds.forfeited, self.burned]);
-        let escrows = (self.draws.iter_draws().filter(|(_, draw)| !draw.record.is_finished()))
-            .map(|(_, draw)| sum_coin_prizes(&draw.record.terms) + compute_proceeds(&draw.record));
+        let escrows = (self.draws.iter_draws().filter(|(_, draw)| !draw.record.is_finished())).map(
+            |(_, draw)| {
+                let Draw { terms, rules, ticket_count, deposit, .. } = &draw.record;
+                terms.sum_coin_prizes(rules)
+                    + terms.compute_ticket_cost(*ticket_count)
+                    + u128::from(deposit.0)
+            },
+        );
         // Only a state that fails `check_invariants` can saturate.
         amounts.map(|amount| u128::from(amount.0)).chain(escrows).fold(0, u128::saturating_add)
     }
 
     pub(crate) fn get_state_bytes(&self) -> u64 {
         self.accounts.get_state_bytes()
+            + KEY_STATE_BYTES * self.get_key_records().get_records().len() as u64
             + self.items.get_state_bytes()
+            + self.collections.get_state_bytes()
             + self.draws.get_table().get_state_bytes()
             + REPLAY_STATE_BYTES * self.replay_set.get_id_count()
     }

@@ -1,18 +1,23 @@
-//! Accounts, items and draws as a deterministic state machine.
+//! Accounts, items, collections and draws as a deterministic state machine.
 //!
 //! [`LedgerBuilder`] creates the genesis state, and [`Ledger::execute_block`] advances it. The
 //! caller verifies signatures. `docs/ledger.md` specifies the rules.
 
 mod accounts;
 mod admission;
+mod balances;
 mod bonds;
 mod builder;
 mod closing;
+mod collections;
+mod draw_operations;
 mod draws;
 mod execution;
+mod groups;
 mod invariants;
 mod item_packing;
 mod items;
+mod keys;
 mod ledger;
 mod names;
 mod operations;
@@ -24,6 +29,7 @@ mod snapshot;
 mod stack_map;
 mod table;
 mod ticket_list;
+mod trace;
 mod tree;
 mod write_set;
 
@@ -31,7 +37,9 @@ pub use admission::{Charge, Refusal};
 pub use builder::LedgerBuilder;
 pub use execution::{BlockContext, ExecutedBlock};
 pub use invariants::StateError;
+pub use keys::KeyRecords;
 pub use ledger::Ledger;
 pub use prices::MAX_PRICE_MULTIPLIER;
 pub use results_size::compute_max_results_bytes;
 pub use snapshot::{SNAPSHOT_VERSION, SnapshotError};
+pub use trace::{BalanceChange, TraceEvent};

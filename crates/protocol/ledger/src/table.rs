@@ -88,6 +88,10 @@ impl<L: Layout> Table<L> {
         &self.layout
     }
 
+    pub fn get_layout_mut(&mut self) -> &mut L {
+        &mut self.layout
+    }
+
     pub fn get_tree(&self) -> &Tree<L::Leaves> {
         &self.tree
     }

@@ -9,8 +9,8 @@ use utoipa::ToSchema;
 
 use crate::encoding::{deserialize_bounded_list, hash_value};
 use crate::{
-    Batch, BatchId, BlockId, Certificate, ChainId, Height, LaneBatch, LaneSegment, Transaction,
-    TransactionId, ValidatorId, ValidatorTransaction,
+    Batch, BatchId, BlockId, Certificate, ChainId, CheckedTransaction, Height, LaneBatch,
+    LaneSegment, Transaction, TransactionId, ValidatorId, ValidatorTransaction,
 };
 
 /// Maximum encoded size of one batch.
@@ -198,9 +198,15 @@ impl Block {
     pub fn iter_identified_transactions(
         &self,
         chain_id: &ChainId,
-    ) -> impl ExactSizeIterator<Item = (TransactionId, Transaction)> {
-        let mut transactions =
-            self.iter_batches().flat_map(|(_, batch)| batch.iter_identified_transactions(chain_id));
+    ) -> impl ExactSizeIterator<Item = CheckedTransaction> {
+        let mut transactions = self.iter_batches().flat_map(|(check_height, batch)| {
+            let transactions = batch.iter_identified_transactions(chain_id);
+            transactions.map(move |(id, Transaction { body, .. })| CheckedTransaction {
+                id,
+                check_height,
+                body,
+            })
+        });
         (0..self.count_transactions())
             .map(move |_| transactions.next().expect("each batch has counted its transactions"))
     }

@@ -1,18 +1,18 @@
 //! Prize draws and the selection of their winners.
 
-use dervanta_crypto::{Ed25519PublicKey, Hash, Sampler};
+use dervanta_crypto::{Hash, Sampler};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::encoding::{deserialize_bounded_list, hash_value};
 use crate::{
-    AccountId, Amount, DrawId, Height, ItemId, MAX_TRANSACTION_BYTES, Parameters, Purchase,
-    TicketListFormat,
+    AccountId, Amount, DrawId, DrawRule, Height, ItemId, MAX_RULE_COUNT, MAX_TRANSACTION_BYTES,
+    Parameters, Purchase, TicketListFormat,
 };
 
 /// Maximum length of a ticket list. A draw that reaches it is sold out.
 pub const MAX_PURCHASE_COUNT: u32 = 10_000_000;
-/// Settlement cost of a prize, and of a draw itself. A purchase costs 1.
+/// Settlement cost of a prize, of a refund, and of a draw itself. A purchase costs 1.
 pub const PRIZE_SETTLEMENT_COST: u64 = 16;
 /// Total settlement cost at which a block stops closing draws. Sold-out draws, draws that reach
 /// their close time, and cancelled draws each have one such budget.
@@ -25,7 +25,6 @@ const CLOSE_TOLERANCE_DELAY_COUNT: u64 = 6;
 /// A prize takes at least 2 bytes. Any list that fits a transaction decodes, so that the form check
 /// can name its length.
 const MAX_DECODED_PRIZE_COUNT: usize = MAX_TRANSACTION_BYTES / 2;
-const MAX_RULE_COUNT: usize = 32;
 
 impl Parameters {
     /// Returns the time after a draw's close time during which producers still accept purchases.
@@ -73,7 +72,8 @@ pub struct Winner {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DrawStatus {
-    /// Tickets are on sale, or sales have ended and the draw waits for a block's closing budget.
+    /// Tickets are on sale, or sales have ended and the draw waits for its fixed date or for a
+    /// block's closing budget.
     Open,
     /// The ticket list is fixed, and the beacon of the next height decides the winners.
     Closed {
@@ -89,36 +89,23 @@ pub enum DrawStatus {
     },
     /// The creator withdrew the draw before it sold a ticket.
     Cancelled,
+    /// The draw closed below its minimum ticket count, and that block returned all coins and prizes.
+    Refunded {
+        /// Height of the closing block.
+        closing_height: Height,
+    },
 }
 
-/// Reserved: a further rule of a draw. No operation creates one yet.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum DrawRule {
-    /// Equal prizes, drawn after those of the terms.
-    PrizeTier {
-        /// Number of winners.
-        winner_count: u32,
-        /// Coins for each winner.
-        amount: Amount,
-        /// Millionths of the ticket revenue that the winners also share.
-        revenue_share_ppm: u32,
-    },
-    /// Maximum number of tickets for each account.
-    AccountLimit(u32),
-    /// Number of tickets below which the close refunds every buyer.
-    MinTicketCount(u32),
-    /// The draw waits for its close time even if it is sold out.
-    FixedDate,
-    /// Key that must cosign each purchase.
-    AdmissionKey(Ed25519PublicKey),
-    /// The promoter's rules.
-    Document {
-        /// Location of the document.
-        uri: String,
-        /// SHA-256 of its content.
-        hash: Hash,
-    },
+impl DrawStatus {
+    /// Returns the height of the block that settled or refunded the draw. Its results have the
+    /// ticket list.
+    pub fn get_payout_height(&self) -> Option<Height> {
+        match *self {
+            Self::Settled { closing_height, .. } => Some(closing_height.get_next()),
+            Self::Refunded { closing_height } => Some(closing_height),
+            _ => None,
+        }
+    }
 }
 
 /// A draw as the state commits to it. The JSON of version 1 ends with `status`.
@@ -152,7 +139,7 @@ pub struct Draw {
     #[serde(default)]
     #[schema(required)]
     pub deposit: Amount,
-    /// Reserved, and always empty.
+    /// The optional rules.
     #[serde(default, deserialize_with = "deserialize_bounded_list::<MAX_RULE_COUNT, _, _>")]
     #[schema(required)]
     pub rules: Vec<DrawRule>,
@@ -179,7 +166,7 @@ impl Draw {
             && self.count_remaining_tickets() > 0
     }
 
-    /// Returns whether the draw is settled or cancelled, and so holds nothing in escrow.
+    /// Returns whether the draw is settled, cancelled or refunded, and so holds nothing in escrow.
     pub fn is_finished(&self) -> bool {
         !matches!(self.status, DrawStatus::Open | DrawStatus::Closed { .. })
     }
@@ -202,12 +189,22 @@ pub fn select_winners(
         })
         .collect();
     let ticket_count = end_tickets.last().copied().unwrap_or(0);
-    Sampler::new(hash_value("dervanta/draw", &(randomness, draw)))
-        .sample_distinct(ticket_count, prize_count)
+    select_winning_tickets(randomness, draw, ticket_count, prize_count)
         .into_iter()
         .map(|ticket| Winner {
             ticket: ticket as u32,
             account: purchases[end_tickets.partition_point(|&end| end <= ticket)].buyer,
         })
         .collect()
+}
+
+/// Returns the ticket numbers of [`select_winners`], which do not depend on the ticket list.
+pub fn select_winning_tickets(
+    randomness: &Hash,
+    draw: DrawId,
+    ticket_count: u64,
+    prize_count: usize,
+) -> Vec<u64> {
+    Sampler::new(hash_value("dervanta/draw", &(randomness, draw)))
+        .sample_distinct(ticket_count, prize_count)
 }

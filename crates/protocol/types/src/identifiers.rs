@@ -75,6 +75,10 @@ define_index!(
     DrawId, u64
 );
 define_index!(
+    /// Index of a collection, in order of creation.
+    CollectionId, u64
+);
+define_index!(
     /// Index of a validator, in order of registration. It never changes, unlike the validator's
     /// position in an epoch's set.
     ValidatorId, u32

@@ -3,15 +3,19 @@
 //! One serde definition gives both forms of a type: the binary form of [`encoding`], which is
 //! hashed, signed, stored and sent between nodes, and the JSON form of the HTTP API.
 
+mod address;
 pub mod api;
+mod balance_change;
 mod batch;
 mod block;
 mod bond;
 mod certificate;
 mod checkpoint;
 pub mod clock;
+mod collection;
 mod diagnosis;
 mod draw;
+mod draw_rules;
 pub mod encoding;
 mod events;
 mod evidence;
@@ -36,12 +40,16 @@ mod validator_transaction;
 pub mod version1;
 mod views;
 
+pub use address::*;
+pub use balance_change::*;
 pub use batch::*;
 pub use block::*;
 pub use bond::*;
 pub use certificate::*;
 pub use checkpoint::*;
+pub use collection::*;
 pub use draw::*;
+pub use draw_rules::*;
 pub use events::*;
 pub use evidence::*;
 pub use genesis::*;

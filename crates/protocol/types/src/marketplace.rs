@@ -107,6 +107,8 @@ pub enum DrawStage {
     Settled,
     /// The creator withdrew the draw.
     Cancelled,
+    /// [`DrawStatus::Refunded`]
+    Refunded,
 }
 
 impl DrawStage {
@@ -120,6 +122,7 @@ impl DrawStage {
             Self::Closed => "closed",
             Self::Settled => "settled",
             Self::Cancelled => "cancelled",
+            Self::Refunded => "refunded",
         }
     }
 }
@@ -131,6 +134,7 @@ impl From<&DrawStatus> for DrawStage {
             DrawStatus::Closed { .. } => Self::Closed,
             DrawStatus::Settled { .. } => Self::Settled,
             DrawStatus::Cancelled => Self::Cancelled,
+            DrawStatus::Refunded { .. } => Self::Refunded,
         }
     }
 }

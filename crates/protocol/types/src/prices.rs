@@ -1,11 +1,12 @@
 //! What a transaction uses, and the fee for it.
 
+use dervanta_crypto::Ed25519Signature;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Amount, DrawTerms, Height, MAX_EXPIRY_DISTANCE, MAX_PURCHASE_COUNT, Operation, Parameters,
-    TransactionBody,
+    Amount, AtomicGroup, CollectionTerms, DrawRule, DrawTerms, Height, MAX_EXPIRY_DISTANCE,
+    MAX_PURCHASE_COUNT, Operation, Parameters, TransactionBody, find_account_limit,
 };
 
 /// Block space is sold in units of this size. A purchase, trade or transfer takes one.
@@ -18,7 +19,13 @@ pub const ITEM_STATE_BYTES: u64 = 32;
 pub const REPLAY_STATE_BYTES: u64 = 40;
 /// Size of an entry of a ticket list.
 pub const PURCHASE_STATE_BYTES: u64 = 10;
+/// Size of an account's changed key and recovery key.
+pub const KEY_STATE_BYTES: u64 = 128;
+/// A buyer's ticket count in a draw that limits it.
+const HOLDING_STATE_BYTES: u64 = 24;
+const COLLECTION_STATE_BYTES: u64 = 256;
 const DRAW_STATE_BYTES: u64 = 512;
+const RULE_STATE_BYTES: u64 = 64;
 /// A prize and its winner.
 const PRIZE_STATE_BYTES: u64 = 24;
 
@@ -56,11 +63,11 @@ impl Prices {
 /// The resources for which a transaction pays.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Usage {
-    /// Size of the signed transaction.
+    /// Size of the signed transaction, with a surcharge for the operations and cosigners of a group.
     pub size_bytes: u64,
     /// Size of its entry in the replay set, or 0 if it expires within the free distance.
     pub replay_bytes: u64,
-    /// Size of the record that it creates.
+    /// Size of the records that it creates.
     pub state_bytes: u64,
 }
 
@@ -70,27 +77,58 @@ impl TransactionBody {
         let distance = self.expiry.0.saturating_sub(height.0);
         let is_long_lived = distance > parameters.get_free_expiry_distance();
         Usage {
-            size_bytes: self.get_signed_size() as u64,
+            size_bytes: self.get_signed_size() as u64 + self.get_group().map_or(0, measure_group),
             replay_bytes: if is_long_lived { REPLAY_STATE_BYTES } else { 0 },
-            state_bytes: match &self.operation {
-                Operation::CreateAccount { .. } => ACCOUNT_STATE_BYTES,
-                Operation::MintItem { name } => ITEM_STATE_BYTES + name.len() as u64,
-                Operation::CreateDraw(terms) => terms.get_record_bytes(),
-                _ => 0,
-            },
+            state_bytes: self.iter_operations().map(Operation::get_state_bytes).sum(),
         }
     }
 }
 
-impl DrawTerms {
-    /// Returns the size of the draw's record in the state.
+/// Returns the bytes with which each further operation and signature costs a unit of space.
+fn measure_group(group: &AtomicGroup) -> u64 {
+    let cosigner_bytes = SPACE_UNIT_BYTES - size_of::<Ed25519Signature>() as u64;
+    SPACE_UNIT_BYTES * group.operations.len() as u64 + cosigner_bytes * group.cosigners.len() as u64
+}
+
+impl Operation {
+    /// Returns the size of the records that the operation pays for.
+    pub fn get_state_bytes(&self) -> u64 {
+        match self {
+            Self::CreateAccount { .. } => ACCOUNT_STATE_BYTES,
+            // A recovery needs a recovery key, which has paid for the record.
+            Self::ChangeKey { .. } | Self::SetRecoveryKey { .. } => KEY_STATE_BYTES,
+            Self::MintItem { name } => ITEM_STATE_BYTES + name.len() as u64,
+            Self::MintEditions { count, .. } => ITEM_STATE_BYTES * u64::from(*count),
+            Self::CreateCollection(terms) => terms.get_record_bytes(),
+            Self::CreateDraw(terms) => terms.get_record_bytes(&[]),
+            Self::CreateDrawWithRules { terms, rules } => terms.get_record_bytes(rules),
+            _ => 0,
+        }
+    }
+}
+
+impl CollectionTerms {
+    /// Returns the size of the collection's record in the state.
     pub fn get_record_bytes(&self) -> u64 {
-        DRAW_STATE_BYTES + self.name.len() as u64 + PRIZE_STATE_BYTES * self.prizes.len() as u64
+        COLLECTION_STATE_BYTES + (self.name.len() + self.metadata.uri.len()) as u64
+    }
+}
+
+impl DrawTerms {
+    /// Returns the size in the state of the record of a draw with `rules`.
+    pub fn get_record_bytes(&self, rules: &[DrawRule]) -> u64 {
+        let rule_sizes = rules.iter().map(|rule| match rule {
+            DrawRule::Document(document) => RULE_STATE_BYTES + document.uri.len() as u64,
+            _ => RULE_STATE_BYTES,
+        });
+        let prize_bytes = PRIZE_STATE_BYTES * self.count_prizes(rules) as u64;
+        DRAW_STATE_BYTES + self.name.len() as u64 + prize_bytes + rule_sizes.sum::<u64>()
     }
 
-    /// Returns the size of the longest possible ticket list, which the deposit reserves.
-    pub fn get_reserved_bytes(&self) -> u64 {
-        PURCHASE_STATE_BYTES * u64::from(self.ticket_cap.min(MAX_PURCHASE_COUNT))
+    /// Returns the size of the longest ticket list of a draw with `rules`. The deposit reserves it.
+    pub fn get_reserved_bytes(&self, rules: &[DrawRule]) -> u64 {
+        let holding_bytes = find_account_limit(rules).map_or(0, |_| HOLDING_STATE_BYTES);
+        (PURCHASE_STATE_BYTES + holding_bytes) * u64::from(self.ticket_cap.min(MAX_PURCHASE_COUNT))
     }
 }
 

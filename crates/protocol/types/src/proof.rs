@@ -81,7 +81,7 @@ pub struct DrawRecord {
     pub draw: Draw,
 }
 
-/// Proof that a draw was settled or cancelled in a final block.
+/// Proof that a draw was settled, cancelled or refunded in a final block.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FinishedDrawProof {
     /// The draw, under the block's draw root.

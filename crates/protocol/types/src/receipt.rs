@@ -7,8 +7,8 @@ use utoipa::ToSchema;
 
 use crate::encoding::append_encoding;
 use crate::{
-    AccountId, Amount, DrawId, DrawRecord, DrawStatus, Height, ItemId, Purchase, TransactionId,
-    ValidatorId, hash_leaf_value,
+    AccountId, Amount, CollectionId, DrawId, DrawRecord, DrawStatus, Height, ItemId, Purchase,
+    TransactionId, ValidatorId, hash_leaf_value,
 };
 
 /// Reason that an included transaction had no effect beyond its fee.
@@ -78,6 +78,20 @@ pub enum Failure {
     StateFull,
     #[error("the block has reached its limit of new state or of cancellations; send it again")]
     BlockLimitExceeded,
+    #[error("the account's recovery key has not cosigned, or the account has none")]
+    RecoveryKeyRequired,
+    #[error("the collection does not exist")]
+    UnknownCollection,
+    #[error("the sender is not the issuer of the collection")]
+    NotCollectionIssuer,
+    #[error("the collection would exceed its supply_cap")]
+    SupplyCapExceeded,
+    #[error("the group transfers coins to the seller of an item with a royalty; list and buy it")]
+    RoyaltyBypassed,
+    #[error("the draw's admission key has not cosigned the purchase")]
+    AdmissionKeyRequired,
+    #[error("the buyer would exceed the draw's limit of tickets for each account")]
+    AccountLimitExceeded,
 }
 
 /// What an applied transaction created.
@@ -99,6 +113,13 @@ pub enum Created {
     },
     /// A new validator.
     Validator(ValidatorId),
+    /// A new collection.
+    Collection(CollectionId),
+    /// Items of a collection, with consecutive IDs and serial numbers.
+    Items {
+        /// The first of them.
+        first_item: ItemId,
+    },
 }
 
 /// The outcome of an included transaction.
@@ -111,15 +132,30 @@ pub enum Outcome {
     Failed(Failure),
 }
 
+/// The outcomes of the operations of a transaction that has several.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum GroupOutcome {
+    /// What each operation created, from operation 0.
+    Applied(Vec<Created>),
+    /// One operation failed, so none took effect.
+    Failed {
+        /// Index of that operation.
+        operation_index: u8,
+    },
+}
+
 /// The leaf of a block's receipt tree.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
     /// The transaction.
     pub transaction_id: TransactionId,
-    /// Its outcome.
+    /// Its outcome. In an applied group, that of operation 0.
     pub outcome: Outcome,
     /// The fee that was paid; `None` in a block of version 1.
     pub fee: Option<Amount>,
+    /// `None` if the transaction has one operation, or failed before its first.
+    pub group: Option<Box<GroupOutcome>>,
 }
 
 impl Receipt {
@@ -130,12 +166,15 @@ impl Receipt {
         hash_leaf(&bytes)
     }
 
-    /// A leaf of version 1 ends with the outcome.
+    /// A leaf of version 1 ends with the outcome, and one without `group` with the fee.
     fn encode_leaf(&self, buffer: &mut Vec<u8>) {
         buffer.extend_from_slice(&self.transaction_id.0);
         append_encoding(&self.outcome, buffer);
         if self.fee.is_some() {
             append_encoding(&self.fee, buffer);
+        }
+        if self.group.is_some() {
+            append_encoding(&self.group, buffer);
         }
     }
 }
@@ -171,9 +210,9 @@ pub struct BlockResults {
     /// For each of `retired_ids`, the number of heights since its inclusion; 0 or absent if a block
     /// of version 1 included it.
     pub inclusion_distances: Vec<u32>,
-    /// Draws that this block settled, cancelled or took over from version 1, ascending by ID.
+    /// Draws that this block settled, cancelled, refunded or took over from version 1, ascending by ID.
     pub finished_draws: Vec<DrawRecord>,
-    /// Ticket lists of the draws that this block settled, ascending by ID.
+    /// Ticket lists of the draws that this block settled or refunded, ascending by ID.
     pub settled_draws: Vec<SettledDraw>,
     /// Every change of a draw's status, in execution order.
     pub draw_changes: Vec<DrawChange>,

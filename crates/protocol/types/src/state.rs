@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::encoding::{encode, hash_value};
-use crate::{AccountId, Amount, BondTotals, DrawId, Height, Prices};
+use crate::{AccountId, Amount, BondTotals, DrawId, Edition, Height, Prices};
 
 /// Returns the Merkle leaf hash of the encoding of `value`.
 pub fn hash_leaf_value<T: Serialize + ?Sized>(value: &T) -> Hash {
@@ -37,7 +37,7 @@ pub struct Account {
     pub public_key: Ed25519PublicKey,
     /// Spendable coins.
     pub balance: Amount,
-    /// Reserved, and always `None`.
+    /// `None` unless the account has ever changed its key or set a recovery key.
     pub key_change: Option<AccountKeyChange>,
 }
 
@@ -48,10 +48,11 @@ impl Account {
     }
 }
 
-/// Reserved: the last change of an account's keys. No operation creates one yet.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// The last change of an account's key, and the key that may make the next one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AccountKeyChange {
-    /// Height of the change. A signature that was checked below it must be checked again.
+    /// Height of the last change of `public_key`, or 0. A signature that was checked below it is
+    /// stale.
     pub height: Height,
     /// Key that may replace the account's key.
     pub recovery_key: Option<Ed25519PublicKey>,
@@ -89,7 +90,7 @@ pub struct Item {
     pub name: String,
     /// Least sequence number with which the owner can list the item or cancel its listing.
     pub listing_sequence: u64,
-    /// Reserved, and always `None`.
+    /// The item's collection and serial number. Such an item has an empty name.
     pub edition: Option<Edition>,
 }
 
@@ -106,15 +107,6 @@ impl Item {
         let owner = Owner::Account(issuer);
         Self { owner, issuer, price: None, name, listing_sequence: 0, edition: None }
     }
-}
-
-/// Reserved: an item's position in a collection. No operation creates one yet.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Edition {
-    /// Index in the table of collections.
-    pub collection: u64,
-    /// Number of the item within the collection, from 0.
-    pub serial: u64,
 }
 
 impl Record for Account {
@@ -171,7 +163,7 @@ pub struct LedgerSummary {
     pub items: MerkleRoot,
     /// Root of the draw table.
     pub draws: MerkleRoot,
-    /// Reserved: root of the table of collections, which is always empty.
+    /// Root of the collection table. Its leaf count is the number of collections.
     pub collections: MerkleRoot,
     /// Commitment to the IDs of included, unexpired transactions.
     pub replay_set_hash: Hash,

@@ -1,12 +1,14 @@
 //! A draw's ticket list, and the commitment to it.
 
+use std::ops::Range;
+
 use dervanta_crypto::Hash;
-use dervanta_crypto::merkle::MerkleTree;
+use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::encoding::hash_value;
-use crate::{AccountId, hash_leaf_value};
+use crate::{AccountId, Draw, LeafProof, hash_leaf_value};
 
 /// Number of purchases in each [`TicketLeaf`] except the last.
 pub const PURCHASES_PER_LEAF: usize = 64;
@@ -21,7 +23,7 @@ pub struct Purchase {
 }
 
 /// A leaf of a ticket list's tree. With its path, it proves who holds each of its tickets.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TicketLeaf {
     /// Number of tickets in the preceding leaves.
     pub first_ticket: u64,
@@ -30,6 +32,16 @@ pub struct TicketLeaf {
 }
 
 impl TicketLeaf {
+    /// Returns the ticket numbers of each purchase of `account` in this leaf.
+    pub fn iter_tickets(&self, account: AccountId) -> impl Iterator<Item = Range<u64>> {
+        let mut end = self.first_ticket;
+        self.purchases.iter().filter_map(move |purchase| {
+            let start = end;
+            end = start.saturating_add(purchase.ticket_count.into());
+            (purchase.buyer == account).then_some(start..end)
+        })
+    }
+
     /// Returns the leaves that replace this last leaf of a list when `purchases` are appended.
     pub fn append_purchases(
         self,
@@ -69,5 +81,39 @@ impl TicketListFormat {
                 MerkleTree::from_leaves(leaves.map(|leaf| hash_leaf_value(&leaf))).get_root().hash
             }
         }
+    }
+}
+
+/// Proves each leaf of the complete list `purchases` that has a purchase of `account`, ascending.
+pub fn prove_tickets(
+    purchases: &[Purchase],
+    account: AccountId,
+) -> impl Iterator<Item = LeafProof<TicketLeaf>> {
+    let iter_leaves = || TicketLeaf::default().append_purchases(purchases.iter().copied());
+    let tree = MerkleTree::from_leaves(iter_leaves().map(|leaf| hash_leaf_value(&leaf)));
+    (iter_leaves().enumerate())
+        .filter(move |(_, leaf)| leaf.iter_tickets(account).next().is_some())
+        .filter_map(move |(index, leaf)| Some(LeafProof { leaf, path: tree.prove_leaf(index)? }))
+}
+
+impl Draw {
+    /// Returns the root of a ticket list of the format [`TicketListFormat::Tree`].
+    pub fn get_ticket_root(&self) -> MerkleRoot {
+        let leaf_count = u64::from(self.purchase_count).div_ceil(PURCHASES_PER_LEAF as u64);
+        MerkleRoot { leaf_count, hash: self.ticket_list_hash }
+    }
+
+    /// Returns the tickets of `account` in `proofs`, if those are ascending leaves of this draw's
+    /// ticket list. Other leaves may hold further tickets of `account`.
+    pub fn verify_tickets(
+        &self,
+        account: AccountId,
+        proofs: &[LeafProof<TicketLeaf>],
+    ) -> Option<Vec<Range<u64>>> {
+        let root = self.get_ticket_root();
+        let is_valid = self.ticket_list_format == TicketListFormat::Tree
+            && proofs.is_sorted_by(|left, right| left.path.leaf_index < right.path.leaf_index)
+            && proofs.iter().all(|proof| proof.is_under_root(&root));
+        is_valid.then(|| proofs.iter().flat_map(|proof| proof.leaf.iter_tickets(account)).collect())
     }
 }

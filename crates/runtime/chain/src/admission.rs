@@ -8,7 +8,7 @@ use dervanta_types::api::*;
 use dervanta_types::*;
 
 use super::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT, PendingSet};
-use super::verification::verify_entries;
+use super::verification::{SignerError, verify_entries};
 use super::{Chain, ChainState};
 
 /// Each takes pairings, so the limit keeps a request's cost near that of its signature checks.
@@ -58,10 +58,12 @@ impl Chain {
             let Entry::Account(transaction) = entry else { continue };
             let result_index = result_indices[entry_index];
             let result = &mut results[result_index];
-            let Some(id) = verified_ids[entry_index] else {
-                let is_sender_known = signed_entries[entry_index].is_some();
-                result.error = Some(self.create_signer_error(transaction, is_sender_known));
-                continue;
+            let id = match verified_ids[entry_index] {
+                Ok(id) => id,
+                Err(error) => {
+                    result.error = Some(self.create_signer_error(transaction, error));
+                    continue;
+                }
             };
             match self.admit_transaction(&state, &mut pending, id, transaction) {
                 Ok(Admission::New) => new_transactions.push((id, transaction.clone())),
@@ -154,7 +156,10 @@ impl Chain {
             return Ok(Admission::Decided);
         }
         if pending.contains_id(&id) {
-            return Ok(Admission::AlreadyPending);
+            // The pending copy may have the signature of a replaced key.
+            let may_differ =
+                state.ledger.get_key_records().has_stale_signer(&transaction.body, Height(0));
+            return Ok(if may_differ { Admission::New } else { Admission::AlreadyPending });
         }
         let now_ms = self.get_clock().get_unix_time_ms();
         let charge = (state.ledger.check_submission(parameters, &id, transaction, now_ms))
@@ -200,18 +205,21 @@ impl Chain {
         self.create_state_error(code, message)
     }
 
-    fn create_signer_error(&self, transaction: &Transaction, is_sender_known: bool) -> ApiError {
-        let (sender, chain_id) = (transaction.body.sender, self.genesis.chain_id);
-        if is_sender_known {
-            let message =
-                format!("the signature is not that of sender {sender} on chain {chain_id}");
-            self.create_error(ErrorCode::InvalidSignature, message)
-        } else {
-            self.create_state_error(
-                ErrorCode::UnknownSender,
-                format!("sender {sender} does not exist"),
-            )
-        }
+    fn create_signer_error(&self, transaction: &Transaction, error: SignerError) -> ApiError {
+        let (body, chain_id) = (&transaction.body, self.genesis.chain_id);
+        let SignerError::InvalidSignature { signer_index } = error else {
+            // IDs are dense, so the highest is among those that do not exist.
+            let signer = body.iter_signers().filter_map(Cosigner::get_account).max();
+            return self
+                .create_refusal_error(&Refusal::UnknownSender(signer.unwrap_or(body.sender)));
+        };
+        let message = match body.get_cosigners() {
+            [] => {
+                format!("the signature is not that of sender {} on chain {chain_id}", body.sender)
+            }
+            _ => format!("the signature of signer {signer_index} is invalid on chain {chain_id}"),
+        };
+        self.create_error(ErrorCode::InvalidSignature, message)
     }
 
     /// Creates a refusal that depends on the state, which a node that lags cannot be sure of.

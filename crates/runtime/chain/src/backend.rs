@@ -143,22 +143,21 @@ impl Backend for Chain {
         let next_beacon = self.head.lock().get_beacon_after(state.tip.height);
         let reject =
             |code, cause| Err(self.create_error(code, format!("draw {id} {cause}")).into());
+        let prize_count = draw.count_prizes();
         let (closing_height, winners) = match (draw.status, next_beacon) {
             (DrawStatus::Settled { closing_height, winners }, _) => (closing_height, winners),
             // The next block settles a closed draw, so its `closing_height` is the tip's.
             (DrawStatus::Closed { closing_height }, Some(beacon)) => {
                 let randomness = compute_randomness(&self.genesis.chain_id, Some(&beacon));
                 let purchases = state.ledger.get_purchases(id).unwrap_or_default();
-                (
-                    closing_height,
-                    select_winners(&randomness, id, &purchases, draw.terms.prizes.len()),
-                )
+                (closing_height, select_winners(&randomness, id, &purchases, prize_count))
             }
             (DrawStatus::Closed { .. }, None) => {
                 return reject(ErrorCode::NotFinal, "is closed, and awaits the next beacon");
             }
             (DrawStatus::Open, _) => return reject(ErrorCode::NotFinal, "is still open"),
             (DrawStatus::Cancelled, _) => return reject(ErrorCode::NotFound, "was cancelled"),
+            (DrawStatus::Refunded { .. }, _) => return reject(ErrorCode::NotFound, "was refunded"),
         };
         let beacon_height = closing_height.get_next();
         Ok(WinnersResponse { height: state.tip.height, beacon_height, winners })

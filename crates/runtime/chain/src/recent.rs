@@ -56,7 +56,10 @@ impl IndexedResults {
             .map(|entry| entry.1 as usize)
             .find(|&index| self.results.receipts[index].transaction_id == *id)?;
         let tree = self.receipt_tree.get_or_init(|| self.results.build_receipt_tree());
-        Some(LeafProof { leaf: self.results.receipts[index], path: tree.prove_leaf(index)? })
+        Some(LeafProof {
+            leaf: self.results.receipts[index].clone(),
+            path: tree.prove_leaf(index)?,
+        })
     }
 
     /// Proves that `id` is not among the retired IDs, or returns `None` if it is.

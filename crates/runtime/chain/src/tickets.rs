@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dervanta_api::{Access, ReadResult};
 use dervanta_types::api::TicketPage;
-use dervanta_types::{DrawId, DrawStatus, Height, Purchase};
+use dervanta_types::{DrawId, Height, Purchase};
 use parking_lot::Mutex;
 
 use super::Chain;
@@ -35,14 +35,14 @@ impl Chain {
             let next_cursor = (end < purchases.len()).then_some(end as u32);
             TicketPage { height, purchases: purchases[start..end].to_vec(), next_cursor }
         };
-        let DrawStatus::Settled { closing_height, .. } = draw.status else {
+        let Some(settlement_height) = draw.status.get_payout_height() else {
             let purchases =
                 state.ledger.get_purchase_page(id, cursor as usize, limit).unwrap_or_default();
             let next_cursor =
                 Some(cursor + purchases.len() as u32).filter(|&end| end < draw.purchase_count);
             return Ok(TicketPage { height, purchases, next_cursor });
         };
-        let (recent, settlement_height) = (state.recent.clone(), closing_height.get_next());
+        let recent = state.recent.clone();
         drop(state);
         let results = self.load_cached_results(&recent, settlement_height, access)?;
         let mut settled_draws = results.iter().flat_map(|entry| &entry.results.settled_draws);

@@ -2,8 +2,8 @@
 //!
 //! They run on the caller's thread pool, so that work for votes never queues behind clients.
 
-use dervanta_crypto::Ed25519PublicKey;
 use dervanta_crypto::ed25519::{self, SignedMessage};
+use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
 use dervanta_lanes::EntryVerdict;
 use dervanta_membership::Rejection;
 use dervanta_types::*;
@@ -15,40 +15,77 @@ use super::{Chain, ChainState};
 /// Number of signatures that one thread verifies as a batch.
 const VERIFICATION_CHUNK_LENGTH: usize = 512;
 
-/// What it takes to verify an entry's signature without the state.
+/// What it takes to verify an entry's signatures without the state.
 pub(super) struct SignedEntry<'a> {
     id: TransactionId,
     public_key: Ed25519PublicKey,
+    cosigners: Vec<(Ed25519PublicKey, SignerPayload, &'a Ed25519Signature)>,
     entry: &'a Entry,
 }
 
-impl SignedEntry<'_> {
-    fn get_message(&self) -> SignedMessage<'_> {
+impl<'a> SignedEntry<'a> {
+    /// Returns `None` if `entry` is malformed, or if one of its signers does not exist.
+    fn resolve_keys(state: &ChainState, id: TransactionId, entry: &'a Entry) -> Option<Self> {
+        let mut cosigners = Vec::new();
+        let public_key = match entry {
+            Entry::Account(Transaction { body, cosignatures, .. }) => {
+                body.check_form().ok()?;
+                for (index, cosigner) in body.get_cosigners().iter().enumerate() {
+                    let public_key = match *cosigner {
+                        Cosigner::Account(account) => state.ledger.get_public_key(account)?,
+                        Cosigner::Key(key) => key,
+                    };
+                    let payload = SignerPayload::new(&id, index as u8 + 1);
+                    cosigners.push((public_key, payload, cosignatures.get(index)?));
+                }
+                state.ledger.get_public_key(body.sender)?
+            }
+            Entry::Validator(transaction) => {
+                state.membership.get_validator(transaction.body.validator)?.identity_key
+            }
+        };
+        Some(Self { id, public_key, cosigners, entry })
+    }
+
+    fn iter_messages(&self) -> impl Iterator<Item = SignedMessage<'_>> {
         let (namespace, signature) = match self.entry {
             Entry::Account(transaction) => (TRANSACTION_NAMESPACE, &transaction.signature),
             Entry::Validator(transaction) => {
                 (VALIDATOR_TRANSACTION_NAMESPACE, &transaction.signature)
             }
         };
-        SignedMessage { public_key: &self.public_key, namespace, payload: &self.id.0, signature }
+        let cosigned_messages =
+            self.cosigners.iter().map(move |(public_key, payload, signature)| SignedMessage {
+                public_key,
+                namespace,
+                payload: payload.as_bytes(),
+                signature,
+            });
+        let (public_key, payload) = (&self.public_key, &self.id.0);
+        std::iter::once(SignedMessage { public_key, namespace, payload, signature })
+            .chain(cosigned_messages)
     }
 }
 
 impl Chain {
-    /// Returns whether every entry is well formed, has a signer that exists at the tip, and has a
-    /// valid signature.
-    pub fn verify_batch(&self, batch: &Batch) -> bool {
+    /// Returns whether every entry is well formed, has signers that exist at the tip, and has valid
+    /// signatures. The tip must be at or above `check_height`.
+    ///
+    /// An entry whose signer's key changed after `check_height` is a no-op, and is not verified. A
+    /// batch that is valid at its check height thus stays valid at every later height.
+    pub fn verify_batch(&self, batch: &Batch, check_height: Height) -> bool {
         let (entries, mut signed_entries) = (Vec::from_iter(batch.iter_entries()), Vec::new());
         let (ids, state) = (batch.get_entry_ids(&self.genesis.chain_id), self.read_state());
         for (&id, entry) in ids.iter().zip(&entries) {
-            match get_signer_key(&state, entry) {
-                Some(public_key) => signed_entries.push(SignedEntry { id, public_key, entry }),
+            match SignedEntry::resolve_keys(&state, id, entry) {
+                Some(_) if has_stale_signer(&state, entry, check_height) => {}
+                Some(signed_entry) => signed_entries.push(signed_entry),
                 None if has_removed_signer(&state, entry) => {}
                 None => return false,
             }
         }
         drop(state);
-        let messages = Vec::from_iter(signed_entries.iter().map(SignedEntry::get_message));
+        let messages = Vec::from_iter(signed_entries.iter().flat_map(SignedEntry::iter_messages));
         messages.par_chunks(VERIFICATION_CHUNK_LENGTH).all(ed25519::verify_batch)
     }
 
@@ -65,17 +102,16 @@ impl Chain {
             let (state, now_ms) = (self.read_state(), self.get_clock().get_unix_time_ms());
             let results = entries.iter().map(|&(id, ref entry)| {
                 let admission = find_admission(&state, &id, entry, now_ms)?;
-                Some((
-                    admission,
-                    SignedEntry { id, public_key: get_signer_key(&state, entry)?, entry },
-                ))
+                // The peer may have verified the entry with an earlier key.
+                let is_excusable = has_stale_signer(&state, entry, Height(0));
+                Some(((admission, is_excusable), SignedEntry::resolve_keys(&state, id, entry)?))
             });
             results.map(Option::unzip).unzip()
         };
         let create_verdict = |result| match result {
-            (Some(admission), Some(_)) => EntryVerdict::Valid(admission),
-            (Some(_), None) => EntryVerdict::Forged,
-            (None, _) => EntryVerdict::Unusable,
+            (Some((admission, _)), Ok(_)) => EntryVerdict::Valid(admission),
+            (Some((_, false)), Err(_)) => EntryVerdict::Forged,
+            _ => EntryVerdict::Unusable,
         };
         admissions.into_iter().zip(verify_entries(&signed_entries)).map(create_verdict).collect()
     }
@@ -88,33 +124,49 @@ impl Chain {
             .collect()
     }
 
-    /// Returns `None` for each entry that is malformed or whose signer does not exist. A signer's
-    /// key never changes, so the result stays valid after the lock is released.
+    /// Returns `None` for each entry that is malformed or has a signer that does not exist. A key
+    /// may change afterwards, so a producer checks the entry again.
     pub(super) fn resolve_signers<'a>(&self, entries: &'a [Entry]) -> Vec<Option<SignedEntry<'a>>> {
-        let public_keys: Vec<_> = {
-            let state = self.read_state();
-            entries.iter().map(|entry| get_signer_key(&state, entry)).collect()
-        };
-        let signed_entries = entries.iter().zip(public_keys).map(|(entry, public_key)| {
-            let public_key = public_key?;
-            Some(SignedEntry { id: entry.compute_id(&self.genesis.chain_id), public_key, entry })
-        });
-        signed_entries.collect()
+        let ids =
+            Vec::from_iter(entries.iter().map(|entry| entry.compute_id(&self.genesis.chain_id)));
+        let state = self.read_state();
+        ids.into_iter()
+            .zip(entries)
+            .map(|(id, entry)| SignedEntry::resolve_keys(&state, id, entry))
+            .collect()
     }
 }
 
-/// Returns the ID of each entry that is present and has a valid signature.
-pub(super) fn verify_entries(entries: &[Option<SignedEntry<'_>>]) -> Vec<Option<TransactionId>> {
+/// Reason that an entry is not correctly signed.
+#[derive(Clone, Copy)]
+pub(super) enum SignerError {
+    /// The entry is malformed, or a signer does not exist.
+    Unresolved,
+    InvalidSignature {
+        signer_index: usize,
+    },
+}
+
+type VerifiedId = Result<TransactionId, SignerError>;
+
+/// Returns the ID of each entry that is present and has valid signatures.
+pub(super) fn verify_entries(entries: &[Option<SignedEntry<'_>>]) -> Vec<VerifiedId> {
     entries.par_chunks(VERIFICATION_CHUNK_LENGTH).flat_map_iter(verify_chunk).collect()
 }
 
-fn verify_chunk(entries: &[Option<SignedEntry<'_>>]) -> Vec<Option<TransactionId>> {
-    let (indices, messages): (Vec<_>, Vec<_>) = (entries.iter().enumerate())
-        .filter_map(|(index, entry)| Some((index, entry.as_ref()?.get_message())))
-        .unzip();
-    let mut ids: Vec<_> = entries.iter().map(|entry| Some(entry.as_ref()?.id)).collect();
+fn verify_chunk(entries: &[Option<SignedEntry<'_>>]) -> Vec<VerifiedId> {
+    let (mut ids, mut signers, mut messages) = (Vec::new(), Vec::new(), Vec::new());
+    for (entry_index, entry) in entries.iter().enumerate() {
+        ids.push(entry.as_ref().map(|entry| entry.id).ok_or(SignerError::Unresolved));
+        for (signer_index, message) in entry.iter().flat_map(SignedEntry::iter_messages).enumerate()
+        {
+            signers.push((entry_index, signer_index));
+            messages.push(message);
+        }
+    }
     for message_index in ed25519::find_invalid(&messages) {
-        ids[indices[message_index]] = None;
+        let (entry_index, signer_index) = signers[message_index];
+        ids[entry_index] = Err(SignerError::InvalidSignature { signer_index });
     }
     ids
 }
@@ -126,14 +178,7 @@ fn has_removed_signer(state: &ChainState, entry: &Entry) -> bool {
     state.membership.is_removed_validator(transaction.body.validator)
 }
 
-fn get_signer_key(state: &ChainState, entry: &Entry) -> Option<Ed25519PublicKey> {
-    match entry {
-        Entry::Account(Transaction { body, .. }) => {
-            body.check_form().ok()?;
-            state.ledger.get_public_key(body.sender)
-        }
-        Entry::Validator(transaction) => {
-            Some(state.membership.get_validator(transaction.body.validator)?.identity_key)
-        }
-    }
+fn has_stale_signer(state: &ChainState, entry: &Entry, check_height: Height) -> bool {
+    let Entry::Account(transaction) = entry else { return false };
+    state.ledger.get_key_records().has_stale_signer(&transaction.body, check_height)
 }

@@ -194,7 +194,9 @@ impl Driver {
             Action::AppendSafetyRecord(record) => self.journal.append_record(&record)?,
             Action::SyncSafetyLog => self.journal.sync_records()?,
             Action::VerifyBatch { height, reference, batch } => self.spawn_job(move |chain| {
-                Input::BatchVerified { height, reference, is_valid: chain.verify_batch(&batch) }
+                let is_valid =
+                    chain.verify_batch(&batch, height.get_previous().unwrap_or_default());
+                Input::BatchVerified { height, reference, is_valid }
             }),
             Action::Lane(request) => self.lanes.post_request(request),
             Action::CombineShares(job) => {

@@ -71,6 +71,7 @@ impl Executor {
         if let Some(pinned_block) = &self.pinned_block {
             pinned_block.check_header(&block.block.header)?;
         }
+        self.lanes.post_input(dervanta_lanes::Input::ExecutionStarted(block.get_height()));
         let results = self.writer.apply_block(block)?.results;
         self.required_checkpoints.check_chain(&*self.chain)?;
         let mut included_ids = self.chain.list_validator_transaction_ids(&block.block);

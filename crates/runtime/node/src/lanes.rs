@@ -73,7 +73,7 @@ impl LaneDriver {
             Action::SetLinks(peers) => self.peers.set_persistent_peers(LinkOwner::DataPath, &peers),
             Action::BanPeer { peer, cause } => self.peers.ban_peer(peer, cause),
             Action::VerifyBatch(id, batch) => self.spawn_job(&self.workers, move |chain| {
-                let is_valid = chain.verify_batch(&batch.payload);
+                let is_valid = chain.verify_batch(&batch.payload, batch.header.check_height);
                 Input::BatchVerified { term: batch.header.term, id, is_valid }
             }),
             Action::CheckEntries(entries) => self.spawn_job(&self.workers, move |chain| {

@@ -99,7 +99,7 @@ impl Fixture {
     /// Proves the receipt at `index` in block 1.
     pub fn prove_receipt(&self, index: usize) -> ReceiptProof {
         let path = self.block.receipt_tree.prove_leaf(index).expect("index has a receipt");
-        let receipt = LeafProof { leaf: self.block.results.receipts[index], path };
+        let receipt = LeafProof { leaf: self.block.results.receipts[index].clone(), path };
         ReceiptProof { receipt, history: self.prove_history() }
     }
 

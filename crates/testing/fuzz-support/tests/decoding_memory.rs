@@ -64,7 +64,12 @@ fn create_entry(operation: Operation) -> Entry {
 
 fn create_forward(operation: Operation, entry_count: usize) -> PeerMessage {
     let entries = vec![create_entry(operation); entry_count];
-    let content = Content::Forward { target: ValidatorId(0), relay_count: 0, entries };
+    let content = Content::Forward {
+        target: ValidatorId(0),
+        relay_count: 0,
+        check_height: Height(0),
+        entries,
+    };
     PeerMessage::Lane(dervanta_lanes::Message { tips: Vec::new(), content })
 }
 

@@ -67,7 +67,8 @@ impl TransactionOptions {
         if !options.json {
             eprintln!("Fee: {} at the current prices, at most {max_fee}", quote.compute_fee(&body));
             if let Operation::CreateDraw(terms) = &body.operation {
-                let deposit = terms.get_reserved_bytes().saturating_mul(quote.prices.state_byte.0);
+                let deposit =
+                    terms.get_reserved_bytes(&[]).saturating_mul(quote.prices.state_byte.0);
                 eprintln!("Deposit: at least {deposit}, returned when the draw finishes");
             }
         }
@@ -109,7 +110,7 @@ impl WaitOptions {
         };
         let description = match outcome {
             SendOutcome::Final { height, outcome, fee } => {
-                describe_receipt(height, Receipt { transaction_id: id, outcome, fee })
+                describe_receipt(height, Receipt { transaction_id: id, outcome, fee, group: None })
             }
             SendOutcome::Expired => (json!({ "status": "expired" }), Some(Failure::Expired)),
             SendOutcome::Refused(error) => {
@@ -183,6 +184,8 @@ fn describe_receipt(
         Outcome::Applied(Created::Nothing) => json!({}),
         Outcome::Applied(Created::Account(account)) => json!({ "account": account }),
         Outcome::Applied(Created::Item(item)) => json!({ "item": item }),
+        Outcome::Applied(Created::Items { first_item }) => json!({ "first_item": first_item }),
+        Outcome::Applied(Created::Collection(collection)) => json!({ "collection": collection }),
         Outcome::Applied(Created::Draw(draw)) => json!({ "draw": draw }),
         Outcome::Applied(Created::Validator(validator)) => json!({ "validator": validator }),
         Outcome::Applied(Created::Tickets { first_ticket }) => {

@@ -44,7 +44,7 @@ pub enum VerificationError {
     EntryCountMismatch { expected: usize, actual: usize },
     #[error("the ticket list does not hash to the certified ticket_list_hash")]
     TicketListMismatch,
-    #[error("draw {0} is open or cancelled, so it has no winners")]
+    #[error("draw {0} is refunded, open or cancelled, so it has no winners")]
     DrawNotClosed(DrawId),
     #[error("the settled winners of draw {0} differ from the recomputed winners")]
     WinnersMismatch(DrawId),
@@ -148,7 +148,7 @@ pub enum ClientError {
     /// A certified record count proves the absence.
     #[error("{kind} {index} does not exist at height {height}")]
     NotFound { kind: &'static str, index: u64, height: Height },
-    #[error("draw {0} is open or cancelled, so it has no winners")]
+    #[error("draw {0} is refunded, open or cancelled, so it has no winners")]
     DrawNotClosed(DrawId),
     /// Anybody can create an account for any key, so only its owner can choose among them.
     #[error("accounts {0} and {1} both have the key")]

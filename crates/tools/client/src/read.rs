@@ -47,7 +47,9 @@ impl Client {
                 let record = self.get_draw(draw).await?;
                 match record.value.status {
                     DrawStatus::Settled { .. } => return Ok(record),
-                    DrawStatus::Cancelled => return Err(ClientError::DrawNotClosed(draw)),
+                    DrawStatus::Cancelled | DrawStatus::Refunded { .. } => {
+                        return Err(ClientError::DrawNotClosed(draw));
+                    }
                     _ => tokio::time::sleep(SETTLEMENT_POLL_INTERVAL).await,
                 }
             }
@@ -84,7 +86,7 @@ impl Client {
                 let state = response.state.as_ref().ok_or(MissingField("state"))?;
                 let state = self.accept_state(node, state).await?;
                 let (height, _) = self.verifier.verify_receipt(&state, &id, proof)?;
-                Ok(Verified { height, value: proof.receipt.leaf })
+                Ok(Verified { height, value: proof.receipt.leaf.clone() })
             })
             .await
     }

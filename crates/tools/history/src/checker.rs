@@ -136,7 +136,7 @@ impl Checker {
     ) {
         self.check_header(Source::Replay, header);
         self.claim_height(Source::Replay, header.height, now_ms);
-        let leaves = block.executions.iter().map(|(_, receipt)| hash_leaf_value(receipt));
+        let leaves = block.executions.iter().map(|(_, receipt)| receipt.compute_leaf_hash());
         let parent_root =
             self.last_receipt_root.replace(MerkleTree::from_leaves(leaves).get_root());
         if let Some(expected) = parent_root.filter(|&root| root != header.parent_receipt_root) {

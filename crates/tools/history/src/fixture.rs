@@ -97,7 +97,7 @@ impl TestChain {
         let expected_receipts = results.receipts;
         let block = self.model.apply_block(
             &BlockInput { timestamp_ms, randomness, fee_recipient },
-            bodies,
+            bodies.iter().map(|body| (Height(height.0 - 1), body)),
             &mut EmptyRegistry,
         );
 
@@ -113,6 +113,8 @@ impl TestChain {
         );
         assert_eq!(self.model.items.compute_root_at(height), summary.items, "height {height}");
         assert_eq!(self.model.draws.compute_root_at(height), summary.draws, "height {height}");
+        assert_eq!(self.model.collections.compute_root_at(height), summary.collections);
+        assert_eq!(self.model.state_bytes, summary.state_bytes, "height {height}");
         assert_eq!(self.model.prices, summary.prices, "height {height}");
         assert_eq!(self.model.compute_total_coins(), self.ledger.compute_total_coins());
         block

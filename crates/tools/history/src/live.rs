@@ -150,9 +150,10 @@ impl History {
         on_block: &impl Fn(&Model, &ReplayedBlock<'_>),
     ) -> Option<BlockVerifier> {
         let (header, now_ms) = (&final_block.block.header, get_unix_time_ms());
-        let bodies = Vec::from_iter(
-            final_block.block.iter_transactions().map(|transaction| transaction.body),
-        );
+        let transactions =
+            Vec::from_iter(final_block.block.iter_identified_transactions(&self.chain_id));
+        let bodies =
+            transactions.iter().map(|transaction| (transaction.check_height, &transaction.body));
         let mut membership = self.membership.lock();
         // The parent's group signs the beacon.
         let signer = membership.get_tip_group().cloned();
@@ -161,7 +162,7 @@ impl History {
             membership.begin_block(&BlockContext::from_block(self.chain_id, &final_block.block));
         // The load waits while the model is written, so the work of key setup is outside the lock.
         let mut model = self.model.write();
-        let block = model.apply_block(input, &bodies, &mut execution);
+        let block = model.apply_block(input, bodies, &mut execution);
         on_block(&model, &block);
         drop(model);
         let events = execution

@@ -146,7 +146,10 @@ impl Candidates {
                 .filter(|class| is_next_entry_within(env, class, max_bytes));
             let class = classes.min_by_key(|class| class.published_bytes)?;
             let (size_bytes, (id, entry)) = class.queue.pop_value()?;
-            if !coverage.covers_entry(env, &id) && entry.get_expiry() > env.tip.height {
+            if !coverage.covers_entry(env, &id)
+                && entry.get_expiry() > env.tip.height
+                && has_current_keys(env, self.records.get(&id), &entry)
+            {
                 class.published_bytes += size_bytes;
                 return Some((size_bytes, id, entry));
             }
@@ -168,7 +171,10 @@ impl Candidates {
         let (mut entries, mut total_bytes) = (Vec::new(), 0);
         for (index, queue) in queues.iter().enumerate() {
             let end_bytes = total_bytes + (max_bytes - total_bytes) / (queues.len() - index);
-            let values = queue.iter_values().filter(|(_, (id, _))| !coverage.covers_entry(env, id));
+            let values = queue.iter_values().filter(|(_, (id, entry))| {
+                !coverage.covers_entry(env, id)
+                    && has_current_keys(env, self.records.get(id), entry)
+            });
             for (size_bytes, (_, entry)) in values {
                 if total_bytes >= end_bytes || total_bytes + size_bytes > max_bytes {
                     break;
@@ -202,6 +208,11 @@ impl Candidates {
             self.costs.insert(payer, total_cost - cost);
         }
     }
+}
+
+/// A batch states the tip as its check height, so one stale signature would make it invalid.
+fn has_current_keys(env: &Environment, record: Option<&Record>, entry: &Entry) -> bool {
+    record.is_some_and(|record| !env.tip.keys.has_stale_signer(entry, record.check_height))
 }
 
 fn is_next_entry_within(env: &Environment, class: &Class, max_bytes: usize) -> bool {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use dervanta_overlay::is_guest;
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{Entry, TransactionId, ValidatorId};
+use dervanta_types::{Entry, Height, TransactionId, ValidatorId};
 
 use super::fair_queue::FairQueue;
 use crate::environment::Environment;
@@ -51,7 +51,7 @@ impl Outbox {
         }
     }
 
-    pub fn send_entries(&mut self, env: &mut Environment) {
+    pub fn send_entries(&mut self, env: &mut Environment, check_height: Height) {
         for (route @ Route { target, relay_count, .. }, chunks) in std::mem::take(&mut self.chunks)
         {
             for (_, entries) in chunks {
@@ -59,7 +59,7 @@ impl Outbox {
                 env.send_message(
                     &next_hops,
                     Vec::new(),
-                    Content::Forward { target, relay_count, entries },
+                    Content::Forward { target, relay_count, check_height, entries },
                 );
             }
         }
@@ -87,6 +87,8 @@ fn choose_next_hops(env: &mut Environment, route: Route) -> Vec<ValidatorId> {
 pub(super) struct Origin {
     pub peer: ValidatorId,
     pub route: Route,
+    /// Whether the peer may know a key that the local state lacks.
+    pub is_ahead: bool,
 }
 
 /// Unchecked entries, whose peers take turns.
@@ -108,6 +110,8 @@ pub(super) struct Intake {
     /// The entries of the check in progress, and their origins.
     checked_entries: Arc<Vec<(TransactionId, Entry)>>,
     checked_origins: Vec<Origin>,
+    /// Height of the tip at the start of the last check.
+    pub check_height: Height,
 }
 
 impl Intake {
@@ -157,6 +161,7 @@ impl Intake {
             }
         }
         if !entries.is_empty() {
+            self.check_height = env.tip.height;
             self.checked_entries = Arc::new(entries);
             env.actions.push(Action::CheckEntries(self.checked_entries.clone()));
         }

@@ -12,6 +12,7 @@ mod producer;
 mod retry_budget;
 mod router;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,6 +43,8 @@ pub(crate) struct Mempool {
     proposers: (Height, Vec<ValidatorId>),
     next_proposer_batch_time: Duration,
     is_overloaded: bool,
+    /// Height of the newest block that the host has started to execute.
+    execution_height: Height,
 }
 
 impl Mempool {
@@ -57,6 +60,7 @@ impl Mempool {
             proposers: Default::default(),
             next_proposer_batch_time: Duration::ZERO,
             is_overloaded: false,
+            execution_height: Height(0),
         }
     }
 
@@ -70,6 +74,10 @@ impl Mempool {
 
     pub fn withdraw_entries(&mut self, ids: &[TransactionId]) {
         self.router.remove_entries(ids);
+    }
+
+    pub fn set_execution_height(&mut self, height: Height) {
+        self.execution_height = height;
     }
 
     pub fn set_fence_height(&mut self, height: Height) {
@@ -96,9 +104,16 @@ impl Mempool {
     }
 
     pub fn record_batch(&mut self, env: &Environment, batch: &LaneBatch) {
-        let ids = batch.payload.get_entry_ids(&env.chain_id);
-        self.coverage.record_batch(env, &batch.header, ids);
-        self.router.record_batch(env, batch.header.term, ids);
+        let (keys, check_height) = (&env.tip.keys, batch.header.check_height);
+        let mut ids = Cow::Borrowed(batch.payload.get_entry_ids(&env.chain_id));
+        // A stale entry is a no-op, so it must not stop a copy that has current signatures.
+        if keys.get_max_key_change_height() > check_height {
+            let entries = ids.iter().zip(batch.payload.iter_entries());
+            let entries = entries.filter(|(_, entry)| !keys.has_stale_signer(entry, check_height));
+            ids = entries.map(|(&id, _)| id).collect();
+        }
+        self.coverage.record_batch(env, &batch.header, &ids);
+        self.router.record_batch(env, batch.header.term, &ids);
     }
 
     pub fn record_activity(&mut self, env: &Environment, term: TermId) {
@@ -128,6 +143,7 @@ impl Mempool {
         peer: ValidatorId,
         target: ValidatorId,
         relay_count: u8,
+        check_height: Height,
         entries: Vec<Entry>,
     ) {
         let is_local = target == env.tip.local_id;
@@ -136,7 +152,11 @@ impl Mempool {
             return;
         }
         let relay_count = relay_count.min(MAX_RELAY_COUNT).saturating_sub(1);
-        let origin = Origin { peer, route: Route { target, relay_count, path_count: 1 } };
+        let origin = Origin {
+            peer,
+            route: Route { target, relay_count, path_count: 1 },
+            is_ahead: check_height > env.tip.height,
+        };
         // A larger entry would stay at the head of its queue, and would never cost its signer a bond.
         let max_bytes = env.limits.max_payload_bytes.saturating_sub(LIST_PREFIX_BYTES);
         for entry in entries.into_iter().filter(|entry| get_encoded_size(entry) <= max_bytes) {
@@ -150,16 +170,17 @@ impl Mempool {
     }
 
     pub fn finish_check(&mut self, env: &mut Environment, verdicts: Vec<EntryVerdict>) {
-        let mut forgers = Vec::new();
-        for ((Origin { peer, route }, (id, entry)), verdict) in
+        let (mut forgers, check_height) = (Vec::new(), self.intake.check_height);
+        for ((Origin { peer, route, is_ahead }, (id, entry)), verdict) in
             self.intake.finish_check().zip(verdicts)
         {
             match verdict {
+                EntryVerdict::Valid(_) if env.tip.keys.has_stale_signer(&entry, check_height) => {}
                 EntryVerdict::Valid(admission) if route.target == env.tip.local_id => {
                     self.candidates.add_entry(env, id, entry, admission);
                 }
                 EntryVerdict::Valid(_) => self.outbox.add_entry(route, entry),
-                EntryVerdict::Forged if !forgers.contains(&peer) => {
+                EntryVerdict::Forged if !is_ahead && !forgers.contains(&peer) => {
                     forgers.push(peer);
                     env.ban_peer(peer, BanCause::ForgedTransaction(id));
                 }
@@ -184,7 +205,12 @@ impl Mempool {
         let proposers = if *height > env.tip.height { proposers.as_slice() } else { &[] };
         for (route, id, entry) in self.router.poll_attempts(env, &self.coverage, proposers) {
             if route.target == local_id {
-                self.intake.add_entry(env, Origin { peer: local_id, route }, id, entry);
+                self.intake.add_entry(
+                    env,
+                    Origin { peer: local_id, route, is_ahead: false },
+                    id,
+                    entry,
+                );
             } else {
                 self.outbox.add_entry(route, entry);
             }
@@ -197,7 +223,7 @@ impl Mempool {
         }
         self.intake.start_check(env);
         self.candidates.start_verification(env);
-        self.outbox.send_entries(env);
+        self.outbox.send_entries(env, self.execution_height.max(env.tip.height));
     }
 
     /// Passes on what arrives just after the local term's end, which saves those entries a retry.

@@ -18,10 +18,10 @@ const RATE_FACTOR: u32 = 2;
 /// Upper bound on the usual time from sending an entry to seeing it, in network delays.
 const MAX_LATENCY_DELAY_COUNT: u32 = 8;
 
-/// Returns the index of the signer. An account and a validator may share one, which is harmless.
+/// Returns the index of the payer. An account and a validator may share one, which is harmless.
 fn get_sender_index(entry: &Entry) -> u32 {
     match entry {
-        Entry::Account(transaction) => transaction.body.sender.0,
+        Entry::Account(transaction) => transaction.body.get_payer().0,
         Entry::Validator(transaction) => transaction.body.validator.0,
     }
 }
@@ -63,6 +63,10 @@ impl Router {
         let max_height =
             env.tip.height.get_next().0 + env.tip.parameters.get_free_expiry_distance();
         let last_height = entry.get_expiry().min(Height(max_height));
+        // After a key change, the same ID can arrive with new signatures.
+        if self.entries.get(&id).is_some_and(|held| held.entry != entry) {
+            self.remove_entries(&[id]);
+        }
         self.entries.entry(id).and_modify(|held| held.last_height = last_height).or_insert_with(
             || {
                 queue_entry(&mut self.new_ids, id, &entry);

@@ -41,7 +41,7 @@ fn prepare_relay_flood() -> (Network, ValidatorId, Content) {
     let [relay, target, ..] = network.list_non_producers()[..] else { unreachable!() };
     network.connect_nodes(relay, target);
     let entries = (0..33).map(|salt| create_entry(2, salt, 3000)).collect();
-    (network, relay, Content::Forward { target, relay_count: 1, entries })
+    (network, relay, Content::Forward { target, relay_count: 1, check_height: Height(0), entries })
 }
 
 #[test]
@@ -90,7 +90,12 @@ fn neither_checks_nor_relays_an_entry_that_fits_no_batch() {
     let [sender, relay, ..] = network.list_non_producers()[..] else { unreachable!() };
     for (salt, term) in network.schedule.get_terms().to_vec().into_iter().enumerate() {
         let entries = vec![create_entry(FIRST_VALIDATOR_SENDER, salt, MAX_BATCH_BYTES + 100)];
-        let content = Content::Forward { target: term.producer, relay_count: 1, entries };
+        let content = Content::Forward {
+            target: term.producer,
+            relay_count: 1,
+            check_height: Height(0),
+            entries,
+        };
         network.inject_message(sender, term.producer, content.clone());
         network.inject_message(sender, relay, content);
     }

@@ -218,7 +218,12 @@ fn producer_takes_an_entry_again_after_the_lane_that_covered_it_equivocates() {
     let (mut network, term, node) = prepare_faulty_term(20);
     let (target, batches) = (network.schedule.get_terms()[1].producer, sign_chain(&term, 1, 1, 80));
     let entries = Vec::from_iter(batches[0].payload.iter_entries());
-    let forward = Content::Forward { target, relay_count: 0, entries: entries.clone() };
+    let forward = Content::Forward {
+        target,
+        relay_count: 0,
+        check_height: Height(0),
+        entries: entries.clone(),
+    };
     network.send_request(target, LaneRequest::SetFenceHeight(Height(1)));
     network.inject_message(node, target, forward.clone());
     push_batches(&mut network, &term, target, &batches);
@@ -252,7 +257,11 @@ fn one_balance_pays_for_at_most_one_entry_in_each_lane() {
         let entries =
             (0..10).map(|salt| create_entry(POOR_SENDER, 10 * index + salt, 80)).collect();
         let target = term.producer;
-        network.inject_message(peer, target, Content::Forward { target, relay_count: 0, entries });
+        network.inject_message(
+            peer,
+            target,
+            Content::Forward { target, relay_count: 0, check_height: Height(0), entries },
+        );
     }
     network.run_for(ROUND_INTERVAL);
     assert_eq!(network.final_entry_count, LANE_COUNT);

@@ -13,7 +13,11 @@ use crate::node::{
 fn forward_to_producer(network: &mut Network, entries: Vec<Entry>) -> (ValidatorId, ValidatorId) {
     let target = network.schedule.get_terms()[0].producer;
     let sender = ValidatorId((target.0 + 1) % network.nodes.len() as u32);
-    network.inject_message(sender, target, Content::Forward { target, relay_count: 0, entries });
+    network.inject_message(
+        sender,
+        target,
+        Content::Forward { target, relay_count: 0, check_height: Height(0), entries },
+    );
     (sender, target)
 }
 
@@ -116,8 +120,12 @@ fn free_and_invalid_entries_displace_no_other_kind_and_take_only_their_share() {
                 let entries = senders.flat_map(|sender| {
                     [0, 1].map(|salt| create_entry(sender, first_salt + salt, 100))
                 });
-                let content =
-                    Content::Forward { target, relay_count: 0, entries: entries.collect() };
+                let content = Content::Forward {
+                    target,
+                    relay_count: 0,
+                    check_height: Height(0),
+                    entries: entries.collect(),
+                };
                 network.inject_message(ValidatorId(peer_index as u32), target, content);
             }
         }

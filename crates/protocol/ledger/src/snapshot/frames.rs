@@ -1,8 +1,9 @@
 //! A tree as a stream that authenticates itself from the root down.
 //!
-//! Nodes appear in pre-order. A node of at most 256 leaves is a frame: a little-endian `u32` size,
-//! then each leaf's encoding as a byte string. A larger node is the hashes of its children. A node
-//! whose hash is that of an empty subtree is omitted.
+//! Nodes appear in pre-order. A node of at most 256 leaves, or 16 draws, is a frame: a
+//! little-endian `u32` size, then each leaf's encoding as a byte string.
+//! A larger node is the hashes of its children. A node whose hash is that of an empty subtree is
+//! omitted.
 
 use std::io::{self, Read, Write};
 
@@ -15,8 +16,10 @@ use super::{SnapshotError, require_match};
 use crate::tree::{EMPTY_LEAF, LeafArray, Span, Tree, combine_hashes, get_empty_hash};
 
 /// The level of a node with 256 leaves.
-const FRAME_LEVEL: usize = 2;
-/// The largest leaf is a draw of under 6 KiB.
+pub(super) const FRAME_LEVEL: usize = 2;
+/// The level of a node with 16 leaves. A draw with its winners has up to 125 KiB.
+pub(super) const DRAW_FRAME_LEVEL: usize = 1;
+/// Any other leaf has less than 8 KiB.
 pub(super) const MAX_FRAME_BYTES: usize = 2 << 20;
 
 /// The index, hash and value of each leaf of a frame that is not empty.
@@ -44,12 +47,13 @@ impl Traversal {
 pub(super) fn write_tree<A: LeafArray>(
     writer: &mut dyn Write,
     tree: &Tree<A>,
+    frame_level: usize,
     encode_leaf: &impl Fn(u64, &A::Leaf, &mut Vec<u8>),
 ) -> io::Result<()> {
     let mut traversal = Traversal::new(&tree.get_root());
     let (mut frame, mut leaf_bytes) = (Vec::new(), Vec::new());
     while let Some((span, _)) = traversal.pop_node() {
-        if span.level > FRAME_LEVEL {
+        if span.level > frame_level {
             let hashes = &tree.get_child_hashes(span)[..span.count_children()];
             hashes.iter().try_for_each(|hash| writer.write_all(&hash.0))?;
             traversal.push_children(span, hashes);
@@ -75,11 +79,12 @@ pub(super) fn write_tree<A: LeafArray>(
 pub(super) fn read_tree<T: DeserializeOwned>(
     reader: &mut dyn Read,
     root: &MerkleRoot,
+    frame_level: usize,
     add_leaves: &mut dyn FnMut(Leaves<T>) -> Result<(), SnapshotError>,
 ) -> Result<(), SnapshotError> {
     let (mut traversal, mut frame) = (Traversal::new(root), Vec::new());
     while let Some((span, hash)) = traversal.pop_node() {
-        if span.level > FRAME_LEVEL {
+        if span.level > frame_level {
             let hashes = (0..span.count_children()).map(|_| read_array(reader).map(Hash));
             let hashes = hashes.collect::<io::Result<Vec<_>>>()?;
             require_match(combine_hashes(&hashes) == hash)?;

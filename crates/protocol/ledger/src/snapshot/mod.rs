@@ -11,11 +11,11 @@ use std::sync::Arc;
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::encoding::{DecodeError, append_encoding};
-use dervanta_types::{
-    ACCOUNT_STATE_BYTES, Draw, DrawId, LedgerSummary, PURCHASES_PER_LEAF, Record, TicketLeaf,
-};
+use dervanta_types::{ACCOUNT_STATE_BYTES, Draw, DrawId, LedgerSummary, Record, TicketLeaf};
 
-use self::frames::{Leaves, MAX_FRAME_BYTES, read_array, read_tree, write_tree};
+use self::frames::{
+    DRAW_FRAME_LEVEL, FRAME_LEVEL, Leaves, MAX_FRAME_BYTES, read_array, read_tree, write_tree,
+};
 use crate::draws::{DrawLayout, Draws, edit_draw};
 use crate::invariants::CheckedRecord;
 use crate::replay_set::{MAX_BUCKET_LENGTH, ReplaySet, Run};
@@ -69,38 +69,57 @@ impl Ledger {
     }
 
     fn write_trees(&self, writer: &mut dyn Write) -> io::Result<()> {
-        write_table(writer, &self.accounts)?;
-        write_table(writer, &self.items)?;
-        write_table(writer, self.draws.get_table())?;
+        write_table(writer, &self.accounts, FRAME_LEVEL)?;
+        write_table(writer, &self.items, FRAME_LEVEL)?;
+        write_table(writer, &self.collections, FRAME_LEVEL)?;
+        write_table(writer, self.draws.get_table(), DRAW_FRAME_LEVEL)?;
         for (_, draw) in self.draws.iter_draws() {
-            write_tree(writer, &draw.tickets, &|_, leaf, buffer| {
+            write_tree(writer, &draw.tickets, FRAME_LEVEL, &|_, leaf, buffer| {
                 append_encoding(leaf.as_ref().expect("a ticket list has no empty leaf"), buffer);
             })?;
         }
         let buckets = self.replay_set.get_buckets();
-        write_tree(writer, buckets, &|_, bucket, buffer| buffer.extend(bucket.encode_leaf()))?;
+        write_tree(writer, buckets, FRAME_LEVEL, &|_, bucket, buffer| {
+            buffer.extend(bucket.encode_leaf())
+        })?;
         let mut runs = buckets.iter_leaves(0).flat_map(|(_, bucket)| &bucket.runs);
         runs.try_for_each(|run| writer.write_all(run.entries.as_flattened()))
     }
 
     fn read_trees(reader: &mut dyn Read, summary: &LedgerSummary) -> Result<Self, SnapshotError> {
         let LedgerSummary { height, bonds, burned, congestion, prices, .. } = *summary;
-        let accounts = read_table(reader, summary)?;
+        let accounts = read_table(reader, summary, FRAME_LEVEL)?;
         // Accounts are never removed.
         let account_bytes = ACCOUNT_STATE_BYTES * u64::from(summary.account_count);
         require_match(accounts.get_state_bytes() == account_bytes)?;
-        let items = read_table(reader, summary)?;
+        let items = read_table(reader, summary, FRAME_LEVEL)?;
+        let collections = read_table(reader, summary, FRAME_LEVEL)?;
         let draws = read_draws(reader, summary)?;
         let replay_set = read_replay_set(reader, summary.replay_set_hash)?;
-        let ledger =
-            Self { height, accounts, items, draws, replay_set, bonds, burned, congestion, prices };
+        let ledger = Self {
+            height,
+            accounts,
+            items,
+            collections,
+            draws,
+            replay_set,
+            bonds,
+            burned,
+            congestion,
+            prices,
+            trace: None,
+        };
         ledger.check_invariants()?;
         require_match(ledger.get_summary() == *summary).map(|()| ledger)
     }
 }
 
-fn write_table<L: Layout>(writer: &mut dyn Write, table: &Table<L>) -> io::Result<()> {
-    write_tree(writer, table.get_tree(), &|index, leaf, buffer| {
+fn write_table<L: Layout>(
+    writer: &mut dyn Write,
+    table: &Table<L>,
+    frame_level: usize,
+) -> io::Result<()> {
+    write_tree(writer, table.get_tree(), frame_level, &|index, leaf, buffer| {
         table.encode_leaf(index, leaf, buffer);
     })
 }
@@ -108,13 +127,14 @@ fn write_table<L: Layout>(writer: &mut dyn Write, table: &Table<L>) -> io::Resul
 fn read_table<L: Layout<Record: CheckedRecord>>(
     reader: &mut dyn Read,
     summary: &LedgerSummary,
+    frame_level: usize,
 ) -> Result<Table<L>, SnapshotError> {
     let row_count = L::Record::get_record_count(summary);
     require_match(row_count <= L::MAX_ROW_COUNT)?;
     let mut table = Table::<L>::with_row_count(row_count);
     let root = L::Record::get_table_root(summary);
     require_match(table.get_root().leaf_count == root.leaf_count)?;
-    read_tree(reader, root, &mut |leaves: Leaves<Vec<L::Record>>| {
+    read_tree(reader, root, frame_level, &mut |leaves: Leaves<Vec<L::Record>>| {
         for (leaf_index, _, records) in &leaves {
             require_match(records.len() == table.count_leaf_rows(*leaf_index))?;
             records.iter().try_for_each(CheckedRecord::check_fields)?;
@@ -126,18 +146,17 @@ fn read_table<L: Layout<Record: CheckedRecord>>(
 }
 
 fn read_draws(reader: &mut dyn Read, summary: &LedgerSummary) -> Result<Draws, SnapshotError> {
-    let mut table: Table<DrawLayout> = read_table(reader, summary)?;
+    let mut table: Table<DrawLayout> = read_table(reader, summary, DRAW_FRAME_LEVEL)?;
     let has_list = |draw: &Draw| !draw.is_finished() && draw.purchase_count > 0;
     let roots: Vec<_> = (table.iter_rows())
         .filter_map(|(index, row)| {
             let record = Some(&row.as_ref()?.record).filter(|record| has_list(record))?;
-            let leaf_count = u64::from(record.purchase_count).div_ceil(PURCHASES_PER_LEAF as u64);
-            Some((DrawId(index), MerkleRoot { leaf_count, hash: record.ticket_list_hash }))
+            Some((DrawId(index), record.get_ticket_root()))
         })
         .collect();
     for (id, root) in roots {
         let mut tickets = TicketList::default();
-        read_tree(reader, &root, &mut |leaves: Leaves<TicketLeaf>| {
+        read_tree(reader, &root, FRAME_LEVEL, &mut |leaves: Leaves<TicketLeaf>| {
             tickets.set_leaves(leaves.into_iter().map(|(index, hash, leaf)| {
                 (index, LeafUpdate { value: Some(Arc::new(leaf)), hash })
             }));
@@ -151,10 +170,15 @@ fn read_draws(reader: &mut dyn Read, summary: &LedgerSummary) -> Result<Draws, S
 
 fn read_replay_set(reader: &mut dyn Read, hash: Hash) -> Result<ReplaySet, SnapshotError> {
     let mut buckets: Leaves<Vec<(usize, Hash)>> = Vec::new();
-    read_tree(reader, &MerkleRoot { leaf_count: MAX_LEAF_COUNT, hash }, &mut |leaves| {
-        buckets.extend(leaves);
-        Ok(())
-    })?;
+    read_tree(
+        reader,
+        &MerkleRoot { leaf_count: MAX_LEAF_COUNT, hash },
+        FRAME_LEVEL,
+        &mut |leaves| {
+            buckets.extend(leaves);
+            Ok(())
+        },
+    )?;
     let mut replay_set = ReplaySet::default();
     for (expiry, _, runs) in buckets {
         for (length, hash) in runs {

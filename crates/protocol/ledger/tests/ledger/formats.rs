@@ -43,7 +43,7 @@ fn encodings_and_ids_match_their_specification() {
 }
 
 #[test]
-fn group_decodes_with_its_signatures_and_is_refused_by_name() {
+fn group_decodes_with_its_signatures_and_refuses_a_registry_operation_by_name() {
     let group = AtomicGroup {
         cosigners: vec![Cosigner::Account(AccountId(1)), Cosigner::Key(get_public_key())],
         payer_index: 1,
@@ -60,9 +60,10 @@ fn group_decodes_with_its_signatures_and_is_refused_by_name() {
     assert_eq!(Transaction::from_bytes(&bytes).as_ref(), Ok(&transaction));
     assert!(Transaction::from_bytes(&bytes[..bytes.len() - 64]).is_err());
 
+    transaction.body.operation = Operation::Exit { validator: ValidatorId(0) };
     let mut fixture = Fixture::new();
     let message = fixture.check_transaction(&transaction, 0).unwrap_err().to_string();
-    assert!(message.starts_with("groups, cosigners and sponsors are reserved"), "{message}");
+    assert!(message.starts_with("operation 0: a group cannot bond, exit"), "{message}");
     assert_eq!(fixture.execute_transactions(&[transaction]), []);
 }
 

@@ -179,7 +179,7 @@ fn every_operation_pays_its_quote_at_the_lowest_and_the_highest_prices() {
                 Charge { payer: AccountId(0), fee, balance: Amount(fixture.get_balance(0)) };
             assert_eq!(fixture.check_transaction(&transaction, 0), Ok(charge), "{operation:?}");
 
-            let receipt = fixture.execute_block(&[transaction]).results.receipts[0];
+            let receipt = fixture.execute_block(&[transaction]).results.receipts[0].clone();
             assert_eq!(matches!(receipt.outcome, Outcome::Applied(_)), *is_applied, "{receipt:?}");
             assert_eq!(receipt.fee, Some(fee), "{operation:?}");
             assert_eq!(sum_holdings(&initial) - sum_holdings(&fixture), fee.0, "{operation:?}");
@@ -193,7 +193,7 @@ fn failed_creation_pays_for_no_state() {
     let mut fixture = create_fixture();
     let creation =
         build_next_transaction(&fixture, 0, build_draw(1, 1, 9, &[Prize::Item(ItemId(1))]));
-    let receipt = fixture.execute_block(&[creation]).results.receipts[0];
+    let receipt = fixture.execute_block(&[creation]).results.receipts[0].clone();
     assert_eq!(
         (receipt.outcome, receipt.fee),
         (Outcome::Failed(Failure::NotItemOwner), Some(Amount(FEE)))

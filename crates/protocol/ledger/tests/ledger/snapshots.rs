@@ -81,8 +81,11 @@ fn rejects_an_inconsistent_draw() {
         (|item, _, _| item.price = Some(Amount(1)), "item 40 is not both"),
         (|item, _, _| *item = build_item(0), "item 40 is not both"),
         (|_, draw, _| draw.terms.prizes.extend_from_within(..), "item 40 is not both"),
-        (|item, _, _| item.edition = Some(Edition { collection: 0, serial: 0 }), "edition"),
-        (|_, draw, _| draw.rules.push(DrawRule::FixedDate), "rules of a draw"),
+        (
+            |item, _, _| item.edition = Some(Edition { collection: CollectionId(0), serial: 0 }),
+            "edition",
+        ),
+        (|_, draw, _| draw.rules.push(DrawRule::AccountLimit(0)), "invalid terms: account_limit"),
         (|_, draw, _| draw.creator = AccountId(99), "creator account 99"),
         (|_, draw, _| draw.terms.prizes.clear(), "invalid terms"),
         (|_, draw, _| draw.terms.ticket_cap = 2, "status of draw 0"),

@@ -24,7 +24,7 @@ pub(super) fn migrate_executed_block(source: version1::ledger::ExecutedBlock) ->
 fn migrate_results(source: &version1::types::BlockResults) -> BlockResults {
     let migrate_receipt = |receipt| {
         let (transaction_id, outcome) = reencode(receipt);
-        Receipt { transaction_id, outcome, fee: None }
+        Receipt { transaction_id, outcome, fee: None, group: None }
     };
     BlockResults {
         height: source.height,

@@ -1,13 +1,18 @@
 //! Transactions that accounts sign.
 
 mod extension;
+mod form;
+mod group;
 mod operation;
+mod reference;
 mod wire;
 
 use dervanta_crypto::Ed25519Signature;
 use dervanta_crypto::ed25519::SigningKey;
 
 pub use self::extension::*;
+pub use self::form::*;
+pub use self::group::*;
 pub use self::operation::*;
 use crate::encoding::{get_encoded_size, hash_value};
 use crate::{AccountId, Amount, ChainId, Height, Parameters, TransactionId};
@@ -18,7 +23,7 @@ pub const MAX_EXPIRY_DISTANCE: u64 = 60;
 pub const MAX_TRANSACTION_BYTES: usize = 4096;
 /// Width of a salt and of a listing's sequence number, which a JSON number holds exactly.
 pub const SALT_BIT_COUNT: u32 = 53;
-/// Ed25519 namespace of transactions. The signed payload is the [`TransactionId`].
+/// Ed25519 namespace of transactions. The payload is a [`SignerPayload`].
 pub const TRANSACTION_NAMESPACE: &[u8] = b"dervanta/transaction";
 
 /// Returns whether `expiry` is from 0 to [`MAX_EXPIRY_DISTANCE`] above `height`.
@@ -29,7 +34,7 @@ pub fn is_within_validity_window(expiry: Height, height: Height) -> bool {
 /// The part of a transaction that its ID and signatures cover.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct TransactionBody {
-    /// The first signer, which requests `operation` and pays the fee.
+    /// The first signer, which requests `operation`. It pays the fee unless a group names a payer.
     pub sender: AccountId,
     /// Last height at which the transaction may execute.
     pub expiry: Height,
@@ -65,7 +70,7 @@ impl TransactionBody {
         TransactionId(hash_value(domain, &(chain_id, self)).0)
     }
 
-    /// Signs the body with the sender's `key`.
+    /// Signs the body with the sender's `key`. Cosigners then use [`Transaction::sign_as`].
     pub fn sign(self, chain_id: &ChainId, key: &SigningKey) -> Transaction {
         let signature = key.sign(TRANSACTION_NAMESPACE, &self.compute_id(chain_id).0);
         Transaction::new(self, signature)
@@ -81,10 +86,17 @@ impl TransactionBody {
             return Err(FormError::InvalidExtensions);
         }
         self.extensions.iter().try_for_each(TransactionExtension::check_form)?;
-        self.operation.check_form()
+        match (self.get_group(), &self.operation) {
+            (Some(group), _) => self.check_group(group)?,
+            (None, operation @ Operation::CreateDrawWithRules { .. }) => operation.check_form()?,
+            // The limits of its fields keep any other transaction below the maximum size.
+            (None, operation) => return self.check_operation(operation),
+        }
+        let size_bytes = self.get_signed_size() as u64;
+        check_maximum("the signed size in bytes", size_bytes, MAX_TRANSACTION_BYTES as u64)
     }
 
-    /// Returns the sequence number of the listing or cancellation in `operation`.
+    /// Returns the sequence number of each listing or cancellation among the operations.
     ///
     /// Without the extension, the transaction counts as signed at the lowest height at which a node
     /// would accept its expiry in format 1. It then never replaces a listing that was signed later.
@@ -98,7 +110,7 @@ impl TransactionBody {
     /// Returns the greatest distance from an including block to `expiry`. A listing that is ordered
     /// by its expiry has the limit of format 1, since its item stores no higher sequence number.
     pub fn get_max_expiry_distance(&self, parameters: &Parameters) -> u64 {
-        let is_ordered_by_expiry = self.operation.is_listing_change()
+        let is_ordered_by_expiry = self.iter_operations().any(Operation::is_listing_change)
             && !matches!(self.extensions.first(), Some(TransactionExtension::ListingSequence(_)));
         if self.max_fee.is_none() || is_ordered_by_expiry {
             return MAX_EXPIRY_DISTANCE;
@@ -108,19 +120,41 @@ impl TransactionBody {
 
     /// Returns the encoded size of the transaction, with its format byte and signatures.
     pub fn get_signed_size(&self) -> usize {
-        1 + get_encoded_size(self) + (1 + self.count_cosigners()) * size_of::<Ed25519Signature>()
+        1 + get_encoded_size(self)
+            + (1 + self.get_cosigners().len()) * size_of::<Ed25519Signature>()
     }
 
-    fn count_cosigners(&self) -> usize {
-        match self.extensions.last() {
-            Some(TransactionExtension::Group(group)) => group.cosigners.len(),
-            _ => 0,
+    fn check_operation(&self, operation: &Operation) -> Result<(), FormError> {
+        operation.check_form()?;
+        match *operation {
+            Operation::ChangeKey { public_key } | Operation::RecoverAccount { public_key, .. }
+                if !self.has_cosigning_key(public_key) =>
+            {
+                Err(FormError::NewKeyNotCosigner)
+            }
+            _ => Ok(()),
         }
     }
 }
 
-fn check_width(field: &'static str, value: u64, bit_count: u32) -> Result<(), FormError> {
-    (value >> bit_count == 0).then_some(()).ok_or(FormError::IntegerTooLarge(field, bit_count))
+/// What one signer of a transaction signs: the ID, and for a cosigner also its index.
+///
+/// One key can hold several roles in a transaction. The index limits a signature to one of them.
+#[derive(Debug, Clone, Copy)]
+pub struct SignerPayload([u8; 33]);
+
+impl SignerPayload {
+    /// Returns the payload of the signer at `signer_index` of the transaction `id`.
+    pub fn new(id: &TransactionId, signer_index: u8) -> Self {
+        let mut bytes = [signer_index; 33];
+        bytes[..32].copy_from_slice(&id.0);
+        Self(bytes)
+    }
+
+    /// Returns the signed bytes.
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.strip_suffix(&[0]).unwrap_or(&self.0)
+    }
 }
 
 /// A signed transaction. Its encoding starts with its format, 1 or 2.
@@ -130,13 +164,39 @@ pub struct Transaction {
     pub body: TransactionBody,
     /// The sender's signature on the ID, in [`TRANSACTION_NAMESPACE`].
     pub signature: Ed25519Signature,
-    /// One such signature for each of [`AtomicGroup::cosigners`].
+    /// The signature of each of [`AtomicGroup::cosigners`] on its [`SignerPayload`].
     pub cosignatures: Box<[Ed25519Signature]>,
 }
 
 impl Transaction {
-    /// Returns a transaction whose only signer is its sender.
+    /// Returns a transaction with the `signature` of its sender. Any cosignatures are zero.
     pub fn new(body: TransactionBody, signature: Ed25519Signature) -> Self {
-        Self { body, signature, cosignatures: Box::default() }
+        let cosignatures = body.get_cosigners().iter().map(|_| Ed25519Signature([0; 64])).collect();
+        Self { body, signature, cosignatures }
     }
+
+    /// Sets the signature of the signer at `signer_index`, where 0 is the sender.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the transaction has no such signer.
+    pub fn sign_as(&mut self, chain_id: &ChainId, signer_index: u8, key: &SigningKey) {
+        let payload = SignerPayload::new(&self.body.compute_id(chain_id), signer_index);
+        let signature = key.sign(TRANSACTION_NAMESPACE, payload.as_bytes());
+        match usize::from(signer_index).checked_sub(1) {
+            None => self.signature = signature,
+            Some(index) => self.cosignatures[index] = signature,
+        }
+    }
+}
+
+/// A transaction of a block, as execution takes it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CheckedTransaction {
+    /// The ID of `body`.
+    pub id: TransactionId,
+    /// Height of the state whose keys verified the signatures, as the batch states it.
+    pub check_height: Height,
+    /// Signed content.
+    pub body: TransactionBody,
 }

@@ -1,21 +1,14 @@
-//! The operations that a transaction can request, and the limits of their form.
+//! The operations that a transaction can request.
 
 use dervanta_crypto::Ed25519PublicKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::check_width;
+use crate::encoding::deserialize_bounded_list;
 use crate::{
-    AccountId, Amount, BondRequest, DrawId, DrawTerms, Evidence, ItemId, MAX_ADDRESS_BYTES,
-    MAX_MEMO_BYTES, Prize, ValidatorId,
+    AccountId, Amount, BondRequest, CollectionId, CollectionTerms, DrawId, DrawRule, DrawTerms,
+    Evidence, ItemId, MAX_RULE_COUNT, ValidatorId,
 };
-
-/// Maximum length of an item or draw name, in UTF-8 bytes.
-pub const MAX_NAME_BYTES: usize = 128;
-/// Width of an item or draw ID in an operation, which JSON readers must not round.
-const ID_BIT_COUNT: u32 = 53;
-/// Maximum number of prizes in one draw.
-pub const MAX_PRIZE_COUNT: usize = 256;
 
 /// The effect that a transaction requests.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -99,43 +92,51 @@ pub enum Operation {
         /// An item that the sender owns.
         item: ItemId,
     },
-}
-
-/// Reason that a transaction is invalid in every state.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum FormError {
-    /// An item or draw name is too long.
-    #[error("name has {0} bytes; the maximum is {MAX_NAME_BYTES}")]
-    NameTooLong(usize),
-    /// A draw has no prize or too many.
-    #[error("draw has {0} prizes; expected 1 to {MAX_PRIZE_COUNT}")]
-    PrizeCountOutOfRange(usize),
-    /// The address of a bond request is too long.
-    #[error("address has {0} bytes; the maximum is {MAX_ADDRESS_BYTES}")]
-    AddressTooLong(usize),
-    /// The named field is zero.
-    #[error("{0} must be at least 1")]
-    ZeroCount(&'static str),
-    /// A draw has a prize that no ticket could win.
-    #[error("draw has {prize_count} prizes, but ticket_cap {ticket_cap} allows fewer winners")]
-    UnwinnablePrize {
-        /// Number of prizes.
-        prize_count: usize,
-        /// Maximum number of tickets.
-        ticket_cap: u32,
+    /// Replaces the sender's key.
+    ChangeKey {
+        /// The new key, which must cosign.
+        public_key: Ed25519PublicKey,
     },
-    /// The memo is too long.
-    #[error("memo has {0} bytes; the maximum is {MAX_MEMO_BYTES}")]
-    MemoTooLong(usize),
-    /// The named field has more than the stated number of bits.
-    #[error("{0} must be below 2^{1}")]
-    IntegerTooLarge(&'static str, u32),
-    /// The extensions are repeated or out of order, or belong to a transaction of format 1.
-    #[error("extensions need a max_fee, and must be distinct and in ascending order of index")]
-    InvalidExtensions,
-    /// The named feature has an encoding, but no rules yet.
-    #[error("{0} are reserved, and this protocol version does not execute them")]
-    Reserved(&'static str),
+    /// Sets or removes the sender's recovery key. An existing one must cosign.
+    SetRecoveryKey {
+        /// The key that may replace the sender's from now on.
+        recovery_key: Option<Ed25519PublicKey>,
+    },
+    /// Replaces the key of any account whose recovery key cosigns.
+    RecoverAccount {
+        /// An account with a recovery key.
+        account: AccountId,
+        /// The new key, which must also cosign.
+        public_key: Ed25519PublicKey,
+    },
+    /// Creates a collection that the sender issues.
+    CreateCollection(Box<CollectionTerms>),
+    /// Creates the next items of a collection.
+    MintEditions {
+        /// A collection that the sender issues.
+        collection: CollectionId,
+        /// Number of items, from 1 to 10,000.
+        count: u32,
+        /// Their first owner.
+        recipient: AccountId,
+    },
+    /// Performs `CreateDraw` for a draw with optional rules.
+    CreateDrawWithRules {
+        /// The terms. They need no prize if `rules` has a tier.
+        terms: Box<DrawTerms>,
+        /// The rules.
+        #[serde(deserialize_with = "deserialize_bounded_list::<MAX_RULE_COUNT, _, _>")]
+        rules: Vec<DrawRule>,
+    },
+    /// Performs `BuyTickets` only at the price that the buyer expects.
+    BuyTicketsWithTotal {
+        /// An open draw.
+        draw: DrawId,
+        /// Number of tickets, at least 1.
+        ticket_count: u32,
+        /// Must equal the price of all the tickets.
+        total: Amount,
+    },
 }
 
 impl Operation {
@@ -144,49 +145,31 @@ impl Operation {
         matches!(self, Self::ListItem { .. } | Self::CancelListing { .. })
     }
 
-    /// Checks the limits that do not depend on state.
-    pub fn check_form(&self) -> Result<(), FormError> {
-        self.check_ids()?;
-        match self {
-            Self::MintItem { name } => check_name(name),
-            Self::CreateDraw(terms) if terms.ticket_cap == 0 => {
-                Err(FormError::ZeroCount("ticket_cap"))
-            }
-            Self::CreateDraw(terms) if !(1..=MAX_PRIZE_COUNT).contains(&terms.prizes.len()) => {
-                Err(FormError::PrizeCountOutOfRange(terms.prizes.len()))
-            }
-            Self::CreateDraw(terms) if terms.prizes.len() > terms.ticket_cap as usize => {
-                let (prize_count, ticket_cap) = (terms.prizes.len(), terms.ticket_cap);
-                Err(FormError::UnwinnablePrize { prize_count, ticket_cap })
-            }
-            Self::CreateDraw(terms) => check_name(&terms.name),
-            Self::BuyTickets { ticket_count: 0, .. } => Err(FormError::ZeroCount("ticket_count")),
-            Self::Bond(request) if request.address.len() > MAX_ADDRESS_BYTES => {
-                Err(FormError::AddressTooLong(request.address.len()))
-            }
-            _ => Ok(()),
+    /// Returns the draw and the ticket count, if the operation buys tickets.
+    pub fn get_purchase(&self) -> Option<(DrawId, u32)> {
+        match *self {
+            Self::BuyTickets { draw, ticket_count }
+            | Self::BuyTicketsWithTotal { draw, ticket_count, .. } => Some((draw, ticket_count)),
+            _ => None,
         }
     }
 
-    fn check_ids(&self) -> Result<(), FormError> {
+    /// Returns the terms and the rules, if the operation creates a draw.
+    pub fn get_draw_terms(&self) -> Option<(&DrawTerms, &[DrawRule])> {
         match self {
-            Self::TransferItem { item, .. }
-            | Self::ListItem { item, .. }
-            | Self::CancelListing { item }
-            | Self::BuyItem { item, .. }
-            | Self::BurnItem { item } => check_width("item", item.0, ID_BIT_COUNT),
-            Self::BuyTickets { draw, .. } | Self::CancelDraw { draw } => {
-                check_width("draw", draw.0, ID_BIT_COUNT)
-            }
-            Self::CreateDraw(terms) => terms.prizes.iter().try_for_each(|prize| match prize {
-                Prize::Item(item) => check_width("item", item.0, ID_BIT_COUNT),
-                Prize::Coins(_) => Ok(()),
-            }),
-            _ => Ok(()),
+            Self::CreateDraw(terms) => Some((terms, &[])),
+            Self::CreateDrawWithRules { terms, rules } => Some((terms, rules)),
+            _ => None,
         }
     }
-}
 
-fn check_name(name: &str) -> Result<(), FormError> {
-    if name.len() > MAX_NAME_BYTES { Err(FormError::NameTooLong(name.len())) } else { Ok(()) }
+    /// Returns the key that the operation assigns to an account, if any.
+    pub fn get_assigned_key(&self) -> Option<Ed25519PublicKey> {
+        match *self {
+            Self::CreateAccount { public_key, .. }
+            | Self::ChangeKey { public_key }
+            | Self::RecoverAccount { public_key, .. } => Some(public_key),
+            _ => None,
+        }
+    }
 }

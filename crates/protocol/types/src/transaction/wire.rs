@@ -123,7 +123,7 @@ impl<'de> Visitor<'de> for Format2Visitor {
             fields.next_element()?.ok_or_else(|| Error::missing_field("signature"))
         };
         let signature = read_signature()?;
-        let cosignatures = (0..body.count_cosigners()).map(|_| read_signature());
+        let cosignatures = body.get_cosigners().iter().map(|_| read_signature());
         Ok(Transaction { signature, cosignatures: cosignatures.collect::<Result<_, _>>()?, body })
     }
 }

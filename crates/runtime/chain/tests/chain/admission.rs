@@ -189,11 +189,11 @@ async fn verifies_batches_and_filters_candidates() {
     let entries = [&executable[..], &not_executable].concat();
     let expected_ids: Vec<_> = entries.iter().map(|entry| entry.compute_id(chain_id)).collect();
     let batch = Batch::from_entries(&entries);
-    assert!(node.chain.verify_batch(&batch));
+    assert!(node.chain.verify_batch(&batch, Height(0)));
     assert_eq!(batch.get_entry_ids(&node.chain.read_state().chain_id), expected_ids);
     for entry in invalid.clone() {
         let entries = [entries.clone(), vec![entry]].concat();
-        assert!(!node.chain.verify_batch(&Batch::from_entries(&entries)));
+        assert!(!node.chain.verify_batch(&Batch::from_entries(&entries), Height(0)));
     }
     let check_entry =
         |entry: &Entry| node.chain.check_entries(&[(entry.compute_id(chain_id), entry.clone())])[0];

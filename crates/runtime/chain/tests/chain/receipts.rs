@@ -20,7 +20,11 @@ fn verify_response(response: &ReceiptsResponse) -> Vec<TransactionStatus> {
         assert_eq!(expiry_proof.is_some(), *status == Expired);
         if let Some(ReceiptProof { receipt, history }) = receipt_proof {
             check_leaf(history, &response.state.unwrap().summary.history);
-            check_leaf(receipt, &history.leaf.receipt_root);
+            assert!(
+                receipt
+                    .path
+                    .verify_leaf(receipt.leaf.compute_leaf_hash(), &history.leaf.receipt_root)
+            );
             assert_eq!(receipt.leaf.transaction_id, *id);
         }
         if let Some(ExpiryProof { predecessor, successor, history }) = expiry_proof {

@@ -44,7 +44,7 @@ pub fn scan_events(chain: &TestChain, height: Height) -> Vec<Event> {
         }
     }
     let (transactions, results) = chain.blocks.lock()[height.to_index() - 1].clone();
-    for &Receipt { transaction_id: id, outcome, fee } in &results.receipts {
+    for &Receipt { transaction_id: id, outcome, fee, .. } in &results.receipts {
         let has_id = |transaction: &Transaction| transaction.body.compute_id(&CHAIN_ID) == id;
         let index = transactions.iter().position(has_id).unwrap();
         let TransactionBody { sender, expiry, salt, max_fee, operation, extensions } =

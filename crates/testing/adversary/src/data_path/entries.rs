@@ -111,7 +111,12 @@ impl EntryFaults {
 
 /// Returns the input that passes `entries` to the local producer.
 pub fn create_local_forward(env: &Environment, entries: Vec<Entry>) -> Input {
-    let content = Content::Forward { target: env.tip.local_id, relay_count: 0, entries };
+    let content = Content::Forward {
+        target: env.tip.local_id,
+        relay_count: 0,
+        check_height: Height(0),
+        entries,
+    };
     Input::Message(env.tip.local_id, Message { tips: Vec::new(), content })
 }
 

@@ -218,7 +218,7 @@ async fn current_checkpoint_proves_early_history_and_refuses_forgeries_by_a_reti
     let error = archive.get_key_path(Height(0), GroupId(0)).await.unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::Pruned));
 
-    let forgery = Forgery::new(network.devnet.get_manifest(), draw_proof.clone(), *receipt);
+    let forgery = Forgery::new(network.devnet.get_manifest(), draw_proof.clone(), receipt.clone());
     // The forgery is valid for a verifier whose clock reads the genesis timestamp.
     let genesis_ms = draw_proof.genesis.timestamp_ms;
     forgery.draw_proof.verify_offline(draw_proof.chain_id, None, genesis_ms, &|_| ()).unwrap();

@@ -45,7 +45,7 @@ impl Forgery {
         let mut record = anchor.draw.record.leaf;
         record.draw.creator = AccountId(7);
         receipt.outcome = Outcome::Failed(Failure::SoldOut);
-        let receipt_tree = MerkleTree::from_leaves([hash_leaf_value(&receipt)]);
+        let receipt_tree = MerkleTree::from_leaves([receipt.compute_leaf_hash()]);
 
         let mut state = anchor.certification.unwrap().state;
         let (block_id, timestamp_ms) = (state.certificate.statement.block_id, get_unix_time_ms());

@@ -99,7 +99,7 @@ fn recompute_winners(
     if beacon.height != beacon_height {
         return Err(Error::HeightMismatch { expected: beacon_height, actual: beacon.height });
     }
-    let winners = select_winners(&beacon.randomness, draw_id, purchases, draw.terms.prizes.len());
+    let winners = select_winners(&beacon.randomness, draw_id, purchases, draw.count_prizes());
     match &draw.status {
         DrawStatus::Settled { winners: settled, .. } if *settled != winners => {
             Err(Error::WinnersMismatch(draw_id))
@@ -108,12 +108,12 @@ fn recompute_winners(
     }
 }
 
-/// Returns the height of the beacon that decides `draw`, or `None` if it is open or cancelled.
+/// Returns the height of the beacon that decides `draw`, or `None` if none does.
 fn get_beacon_height(draw: &Draw) -> Option<Height> {
     match draw.status {
         DrawStatus::Closed { closing_height } | DrawStatus::Settled { closing_height, .. } => {
             Some(closing_height.get_next())
         }
-        DrawStatus::Open | DrawStatus::Cancelled => None,
+        DrawStatus::Open | DrawStatus::Cancelled | DrawStatus::Refunded { .. } => None,
     }
 }

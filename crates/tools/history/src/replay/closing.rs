@@ -2,10 +2,29 @@
 
 use dervanta_types::*;
 
+use super::fees::count_prizes;
 use super::model::Model;
 
 pub(super) fn is_sold_out(draw: &Draw) -> bool {
     draw.ticket_count == draw.terms.ticket_cap || draw.purchase_count == MAX_PURCHASE_COUNT
+}
+
+fn closes_early(draw: &Draw) -> bool {
+    is_sold_out(draw) && !draw.rules.contains(&DrawRule::FixedDate)
+}
+
+fn misses_minimum(draw: &Draw) -> bool {
+    draw.rules.iter().any(|rule| match *rule {
+        DrawRule::MinTicketCount(minimum) => minimum > draw.ticket_count,
+        _ => false,
+    })
+}
+
+/// Returns the settlement cost of `draw`.
+pub(super) fn compute_cost(draw: &Draw) -> u64 {
+    let purchase_cost = if misses_minimum(draw) { 17 } else { 1 };
+    let unit_count = 1 + count_prizes(&draw.terms, &draw.rules) + 2 * draw.rules.len();
+    PRIZE_SETTLEMENT_COST * unit_count as u64 + purchase_cost * u64::from(draw.purchase_count)
 }
 
 impl Model {
@@ -27,7 +46,7 @@ impl Model {
 
     /// Closes the sold-out draws until the block's budget for them is spent.
     pub(super) fn close_sold_out_draws(&mut self) {
-        for id in self.list_open_draws(is_sold_out) {
+        for id in self.list_open_draws(closes_early) {
             if self.totals.sold_out_cost < CLOSING_BUDGET {
                 self.totals.sold_out_cost += self.close_draw(id);
             }
@@ -37,7 +56,7 @@ impl Model {
     pub(super) fn close_due_draws(&mut self, timestamp_ms: u64) {
         let due_time_ms = timestamp_ms.saturating_sub(self.get_tolerance_ms());
         let mut ids = self
-            .list_open_draws(|draw| !is_sold_out(draw) && draw.terms.close_time_ms <= due_time_ms);
+            .list_open_draws(|draw| !closes_early(draw) && draw.terms.close_time_ms <= due_time_ms);
         ids.sort_by_key(|id| (self.draws.get_records()[id.to_index()].terms.close_time_ms, *id));
         let mut total_cost = 0;
         for id in ids {
@@ -60,9 +79,13 @@ impl Model {
     fn close_draw(&mut self, id: DrawId) -> u64 {
         let closing_height = self.get_height();
         let draw = self.draws.edit_record(id.to_index());
-        draw.status = DrawStatus::Closed { closing_height };
-        draw.status_height = closing_height;
-        let prize_cost = PRIZE_SETTLEMENT_COST * draw.terms.prizes.len() as u64;
-        PRIZE_SETTLEMENT_COST + prize_cost + self.ticket_lists[&id].len() as u64
+        let cost = compute_cost(draw);
+        if misses_minimum(draw) {
+            self.finish_draw(id, DrawStatus::Refunded { closing_height });
+        } else {
+            draw.status = DrawStatus::Closed { closing_height };
+            draw.status_height = closing_height;
+        }
+        cost
     }
 }

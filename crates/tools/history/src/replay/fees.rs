@@ -10,32 +10,62 @@ pub(super) fn measure_item(name: &str) -> u64 {
     32 + name.len() as u64
 }
 
-pub(super) fn measure_draw(terms: &DrawTerms) -> u64 {
-    (512 + terms.name.len() + 24 * terms.prizes.len()) as u64
+pub(super) fn count_prizes(terms: &DrawTerms, rules: &[DrawRule]) -> usize {
+    let count_winners = |rule: &DrawRule| match rule {
+        DrawRule::PrizeTier(tier) => tier.winner_count as usize,
+        _ => 0,
+    };
+    terms.prizes.len() + rules.iter().map(count_winners).sum::<usize>()
 }
 
-pub(super) fn measure_reservation(terms: &DrawTerms) -> u64 {
-    10 * u64::from(terms.ticket_cap.min(MAX_PURCHASE_COUNT))
+pub(super) fn measure_draw(terms: &DrawTerms, rules: &[DrawRule]) -> u64 {
+    let mut size_bytes =
+        512 + terms.name.len() + 24 * count_prizes(terms, rules) + 64 * rules.len();
+    for rule in rules {
+        if let DrawRule::Document(document) = rule {
+            size_bytes += document.uri.len();
+        }
+    }
+    size_bytes as u64
+}
+
+pub(super) fn measure_reservation(terms: &DrawTerms, rules: &[DrawRule]) -> u64 {
+    let has_limit = rules.iter().any(|rule| matches!(rule, DrawRule::AccountLimit(_)));
+    u64::from(terms.ticket_cap.min(MAX_PURCHASE_COUNT)) * if has_limit { 34 } else { 10 }
+}
+
+/// Returns the bytes of state that `operation` pays for.
+pub(super) fn measure_operation(operation: &Operation) -> u64 {
+    match operation {
+        Operation::CreateAccount { .. } => ACCOUNT_STATE_BYTES,
+        Operation::ChangeKey { .. } | Operation::SetRecoveryKey { .. } => KEY_STATE_BYTES,
+        Operation::MintItem { name } => measure_item(name),
+        Operation::MintEditions { count, .. } => u64::from(*count) * measure_item(""),
+        Operation::CreateCollection(terms) => {
+            (256 + terms.name.len() + terms.metadata.uri.len()) as u64
+        }
+        Operation::CreateDraw(terms) => measure_draw(terms, &[]),
+        Operation::CreateDrawWithRules { terms, rules } => measure_draw(terms, rules),
+        _ => 0,
+    }
 }
 
 impl Model {
-    /// Executes `body`, which is not a replay. Returns its outcome and fee, or `None` for a no-op.
+    /// Executes `body`, which is not a replay. Returns its receipt, or `None` for a no-op.
     pub(super) fn charge_and_apply(
         &mut self,
+        transaction_id: TransactionId,
         body: &TransactionBody,
-        timestamp_ms: u64,
         registry: &mut dyn ValidatorRegistry,
-    ) -> Option<(Outcome, Amount)> {
+    ) -> Option<Receipt> {
         body.check_form().ok()?;
-        let balance = u128::from(self.accounts.get_record(body.sender.to_index())?.balance.0);
+        let payer = body.get_payer();
+        let balance = u128::from(self.accounts.get_record(payer.to_index())?.balance.0);
         let replay_bytes = self.measure_replay_entry(body)?;
-        let new_bytes = match &body.operation {
-            Operation::CreateAccount { .. } => ACCOUNT_STATE_BYTES,
-            Operation::MintItem { name } => measure_item(name),
-            Operation::CreateDraw(terms) => measure_draw(terms),
-            _ => 0,
-        };
-        let size_bytes = 1 + get_encoded_size(body) as u64 + 64;
+        let new_bytes: u64 = body.iter_operations().map(measure_operation).sum();
+        let operation_count = body.get_group_operations().len() as u64;
+        let group_bytes = 128 * (operation_count + body.get_cosigners().len() as u64);
+        let size_bytes = 1 + get_encoded_size(body) as u64 + 64 + group_bytes;
         let unit_count = size_bytes.div_ceil(SPACE_UNIT_BYTES);
         let compute_fee = |Prices { space_unit, state_byte }, state_bytes: u64| {
             u128::from(unit_count) * u128::from(space_unit.0)
@@ -50,6 +80,11 @@ impl Model {
         }
 
         let Parameters { max_block_bytes, max_state_bytes, transaction_fee, .. } = self.parameters;
+        if operation_count > 0 && 128 * self.totals.group_operation_count >= max_block_bytes.into()
+        {
+            return None;
+        }
+        let (mut created, mut group) = (Vec::new(), None);
         let result = if max_fee < full_fee {
             Err(FeeBelowPrice)
         } else if balance < full_fee {
@@ -59,15 +94,19 @@ impl Model {
         } else if self.totals.created_bytes + new_bytes > max_block_bytes.into() {
             Err(BlockLimitExceeded)
         } else {
-            self.debit_account(body.sender, full_fee).expect("the balance covers full_fee");
-            let result = self.apply_operation(body, timestamp_ms, registry);
-            self.credit_account(body.sender, full_fee as u64);
+            self.debit_account(payer, full_fee).expect("the balance covers full_fee");
+            let result = self.apply_operations(body, &mut created, registry);
+            self.totals.group_operation_count += operation_count;
+            group = (operation_count > 0).then(|| match result {
+                Ok(()) => GroupOutcome::Applied(created.clone()),
+                Err(_) => GroupOutcome::Failed { operation_index: created.len() as u8 },
+            });
+            self.credit_account(payer, full_fee as u64);
             result
         };
         let fee = if result.is_ok() { full_fee } else { inclusion_fee.min(max_fee).min(balance) };
-        self.debit_account(body.sender, fee).expect("the balance covers fee");
+        self.debit_account(payer, fee).expect("the balance covers fee");
         if result.is_ok() {
-            self.state_bytes += new_bytes;
             self.totals.created_bytes += new_bytes;
         }
         self.burned += fee as u64;
@@ -78,7 +117,13 @@ impl Model {
                 self.burned -= unit_count * transaction_fee.0;
             }
         }
-        Some((result.map_or_else(Outcome::Failed, Outcome::Applied), Amount(fee as u64)))
+        let outcome = result.map_or_else(Outcome::Failed, |()| Outcome::Applied(created[0]));
+        Some(Receipt {
+            transaction_id,
+            outcome,
+            fee: Some(Amount(fee as u64)),
+            group: group.map(Box::new),
+        })
     }
 
     /// Returns the bytes that `body` pays for in the replay set, or `None` if that does not admit it.
@@ -88,7 +133,7 @@ impl Model {
         let default_distance = 60_000_u64.div_ceil(interval_ms).clamp(12, 120);
         let max_count = if distance <= default_distance { 5_000_000 } else { 500_000 };
         let is_free = distance <= 60 || 4 * distance <= 5 * default_distance;
-        let lacks_sequence = body.operation.is_listing_change()
+        let lacks_sequence = body.iter_operations().any(Operation::is_listing_change)
             && !matches!(body.extensions[..], [TransactionExtension::ListingSequence(_), ..]);
         let is_admitted = self.counts_by_expiry.get(&body.expiry) < Some(&max_count)
             && (is_free

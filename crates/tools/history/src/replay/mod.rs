@@ -6,6 +6,7 @@
 mod block_source;
 mod closing;
 mod fees;
+mod groups;
 mod model;
 mod operations;
 mod table;

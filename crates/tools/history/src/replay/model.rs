@@ -6,7 +6,7 @@ use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::*;
 
-use super::fees::{measure_draw, measure_item, measure_reservation};
+use super::fees::{count_prizes, measure_draw, measure_item, measure_reservation};
 use super::table::Table;
 use super::winners::compute_winners;
 
@@ -33,6 +33,8 @@ pub struct Model {
     pub accounts: Table<Account>,
     /// The item table.
     pub items: Table<Item>,
+    /// The collection table.
+    pub collections: Table<Collection>,
     /// The draw table.
     pub draws: Table<Draw>,
     /// The coins that are bonded or forfeited.
@@ -44,7 +46,8 @@ pub struct Model {
     finished_draw_bytes: u64,
     pub(super) totals: BlockTotals,
     pub(super) burned: u64,
-    pub(super) state_bytes: u64,
+    /// Size of the live state.
+    pub state_bytes: u64,
     pub(super) congestion: u64,
     /// The prices of the next block.
     pub prices: Prices,
@@ -63,6 +66,7 @@ pub(super) struct BlockTotals {
     pub sold_out_cost: u64,
     pub cancellation_cost: u64,
     pub created_bytes: u64,
+    pub group_operation_count: u64,
     pub paid_bytes: u64,
     pub reward: u64,
 }
@@ -75,6 +79,7 @@ impl Model {
             state_bytes: ACCOUNT_STATE_BYTES * accounts.len() as u64 + item_bytes.sum::<u64>(),
             accounts: Table::new(accounts),
             items: Table::new(items),
+            collections: Table::new(Vec::new()),
             draws: Table::new(Vec::new()),
             bonds: header.state.get_summary().expect("genesis has version 2").ledger.bonds,
             ticket_lists: BTreeMap::new(),
@@ -117,7 +122,7 @@ impl Model {
         for id in self.ticket_lists.keys() {
             let draw = &self.draws.get_records()[id.to_index()];
             total += u128::from(draw.ticket_count) * u128::from(draw.terms.ticket_price.0);
-            total += sum_coin_prizes(&draw.terms.prizes) + u128::from(draw.deposit.0);
+            total += sum_coin_prizes(&draw.terms, &draw.rules) + u128::from(draw.deposit.0);
         }
         total
             + u128::from(self.bonds.bonded.0)
@@ -131,16 +136,18 @@ impl Model {
         self.bonds.forfeited.0 += penalties.0;
     }
 
-    /// Executes the next block. `registry` decides who may bond, exit and withdraw.
+    /// Executes the next block, whose `transactions` come with their batches' check heights.
+    /// `registry` decides who may bond, exit and withdraw.
     pub fn apply_block<'a>(
         &mut self,
         input: &BlockInput,
-        transactions: impl IntoIterator<Item = &'a TransactionBody>,
+        transactions: impl IntoIterator<Item = (Height, &'a TransactionBody)>,
         registry: &mut dyn ValidatorRegistry,
     ) -> ReplayedBlock<'a> {
         self.timestamps_ms.push(input.timestamp_ms);
         self.accounts.begin_block();
         self.items.begin_block();
+        self.collections.begin_block();
         self.draws.begin_block();
         let height = self.get_height();
 
@@ -149,15 +156,15 @@ impl Model {
         self.settle_closed_draws(&input.randomness);
         self.close_sold_out_draws();
         let mut executions = Vec::new();
-        for body in transactions {
+        for (check_height, body) in transactions {
             let transaction_id = body.compute_id(&self.chain_id);
             if !self.receipts.contains_key(&transaction_id)
-                && let Some((outcome, fee)) =
-                    self.charge_and_apply(body, input.timestamp_ms, registry)
+                && self.has_current_signers(body, check_height)
+                && let Some(receipt) = self.charge_and_apply(transaction_id, body, registry)
             {
-                self.receipts.insert(transaction_id, (height, outcome));
+                self.receipts.insert(transaction_id, (height, receipt.outcome));
                 *self.counts_by_expiry.entry(body.expiry).or_default() += 1;
-                executions.push((body, Receipt { transaction_id, outcome, fee: Some(fee) }));
+                executions.push((body, receipt));
             }
         }
         self.hash_ticket_lists();
@@ -189,7 +196,8 @@ impl Model {
         while self.finished_draw_bytes > self.parameters.recent_draw_bytes.into()
             && let Some((_, id)) = self.finished_draws.pop_first()
         {
-            let size_bytes = measure_draw(&self.draws.get_records()[id.to_index()].terms);
+            let draw = &self.draws.get_records()[id.to_index()];
+            let size_bytes = measure_draw(&draw.terms, &draw.rules);
             self.finished_draw_bytes -= size_bytes;
             self.state_bytes -= size_bytes;
             self.draws.remove_record(id.to_index());
@@ -200,8 +208,12 @@ impl Model {
         for id in self.ticket_lists.keys().copied().collect::<Vec<_>>() {
             let draw = &self.draws.get_records()[id.to_index()];
             let DrawStatus::Closed { closing_height } = draw.status else { continue };
-            let winners =
-                compute_winners(randomness, id, &self.ticket_lists[&id], draw.terms.prizes.len());
+            let winners = compute_winners(
+                randomness,
+                id,
+                &self.ticket_lists[&id],
+                count_prizes(&draw.terms, &draw.rules),
+            );
             self.finish_draw(id, DrawStatus::Settled { closing_height, winners });
         }
     }
@@ -211,7 +223,16 @@ impl Model {
         let height = self.get_height();
         let draw = self.draws.edit_record(id.to_index());
         (draw.status, draw.status_height) = (status, height);
-        let Draw { creator, terms, ticket_count, deposit, status, .. } = draw.clone();
+        let Draw { creator, terms, ticket_count, deposit, status, rules, .. } = draw.clone();
+        let purchases = self.ticket_lists.remove(&id).expect("the draw was unfinished");
+        let revenue = u64::from(ticket_count) * terms.ticket_price.0;
+        let mut remainder = revenue + deposit.0;
+        if let DrawStatus::Refunded { .. } = status {
+            for Purchase { buyer, ticket_count } in purchases {
+                self.credit_account(buyer, u64::from(ticket_count) * terms.ticket_price.0);
+            }
+            remainder -= revenue;
+        }
         let winners =
             if let DrawStatus::Settled { winners, .. } = status { winners } else { vec![] };
         for (index, prize) in terms.prizes.iter().enumerate() {
@@ -221,11 +242,22 @@ impl Model {
                 Prize::Item(item) => self.move_item(item, creator, recipient),
             }
         }
-        self.credit_account(creator, u64::from(ticket_count) * terms.ticket_price.0 + deposit.0);
-        self.ticket_lists.remove(&id);
-        self.state_bytes -= measure_reservation(&terms);
+        let mut later_winners = winners.iter().skip(terms.prizes.len());
+        for rule in &rules {
+            let DrawRule::PrizeTier(tier) = rule else { continue };
+            remainder += u64::from(tier.winner_count) * tier.amount.0;
+            let share = u128::from(revenue) * u128::from(tier.revenue_share_ppm) / 1_000_000;
+            let winners: Vec<_> = later_winners.by_ref().take(tier.winner_count as usize).collect();
+            for winner in &winners {
+                let amount = tier.amount.0 + share as u64 / winners.len() as u64;
+                self.credit_account(winner.account, amount);
+                remainder -= amount;
+            }
+        }
+        self.credit_account(creator, remainder);
+        self.state_bytes -= measure_reservation(&terms, &rules);
         self.finished_draws.insert((height, id));
-        self.finished_draw_bytes += measure_draw(&terms);
+        self.finished_draw_bytes += measure_draw(&terms, &rules);
     }
 
     /// Gives `item`, which `holder` held last, to `recipient` and cancels its listing.
@@ -257,10 +289,14 @@ impl Model {
     }
 }
 
-pub(super) fn sum_coin_prizes(prizes: &[Prize]) -> u128 {
+pub(super) fn sum_coin_prizes(terms: &DrawTerms, rules: &[DrawRule]) -> u128 {
     let get_coins = |prize: &Prize| match prize {
         Prize::Coins(amount) => u128::from(amount.0),
         Prize::Item(_) => 0,
     };
-    prizes.iter().map(get_coins).sum()
+    let get_tier_coins = |rule: &DrawRule| match rule {
+        DrawRule::PrizeTier(tier) => u128::from(tier.amount.0) * u128::from(tier.winner_count),
+        _ => 0,
+    };
+    terms.prizes.iter().map(get_coins).chain(rules.iter().map(get_tier_coins)).sum()
 }

@@ -2,24 +2,39 @@
 //!
 //! The model omits `CapacityExceeded`, since it cannot hold 2^32 - 1 records in memory.
 
-use dervanta_crypto::Hash;
 use dervanta_crypto::ed25519::is_weak_key;
+use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::Failure::*;
 use dervanta_types::*;
 
-use super::closing::is_sold_out;
-use super::fees::{measure_draw, measure_item, measure_reservation};
+use super::closing::{compute_cost, is_sold_out};
+use super::fees::{measure_draw, measure_item, measure_operation, measure_reservation};
 use super::model::{Model, sum_coin_prizes};
 
 impl Model {
     pub(super) fn apply_operation(
         &mut self,
         body: &TransactionBody,
-        timestamp_ms: u64,
+        sender: AccountId,
+        operation: &Operation,
         registry: &mut dyn ValidatorRegistry,
     ) -> Result<Created, Failure> {
-        let sender = body.sender;
-        match body.operation {
+        let created = self.change_records(body, sender, operation, registry)?;
+        // `edit_key_change` counts the record of these, which an account has at most once.
+        if !matches!(operation, Operation::ChangeKey { .. } | Operation::SetRecoveryKey { .. }) {
+            self.state_bytes += measure_operation(operation);
+        }
+        Ok(created)
+    }
+
+    fn change_records(
+        &mut self,
+        body: &TransactionBody,
+        sender: AccountId,
+        operation: &Operation,
+        registry: &mut dyn ValidatorRegistry,
+    ) -> Result<Created, Failure> {
+        match *operation {
             Operation::CreateAccount { public_key, amount } => {
                 require(!is_weak_key(&public_key), WeakPublicKey)?;
                 self.debit_account(sender, amount.0.into())?;
@@ -62,15 +77,51 @@ impl Model {
                     return Err(ItemNotListed);
                 };
                 require(price == asking_price, PriceMismatch)?;
+                let collection = self.find_royalty_collection(record);
+                let royalty_ppm = collection.map_or(0, |collection| collection.terms.royalty_ppm);
+                let royalty = (u128::from(price.0) * u128::from(royalty_ppm) / 1_000_000) as u64;
+                let payee = collection.map_or(seller, |collection| collection.issuer);
                 self.debit_account(sender, price.0.into())?;
-                self.credit_account(seller, price.0);
+                self.credit_account(payee, royalty);
+                self.credit_account(seller, price.0 - royalty);
                 self.move_item(item, seller, sender);
             }
-            Operation::CreateDraw(ref terms) => {
-                return self.create_draw(sender, terms, timestamp_ms);
+            Operation::ChangeKey { public_key } => self.set_key(sender, public_key),
+            Operation::SetRecoveryKey { recovery_key } => {
+                let key = self.get_recovery_key(sender)?;
+                require(key.is_none_or(|key| body.has_cosigning_key(key)), RecoveryKeyRequired)?;
+                self.edit_key_change(sender).recovery_key = recovery_key;
+            }
+            Operation::RecoverAccount { account, public_key } => {
+                let key = self.get_recovery_key(account)?;
+                require(key.is_some_and(|key| body.has_cosigning_key(key)), RecoveryKeyRequired)?;
+                self.set_key(account, public_key);
+            }
+            Operation::CreateCollection(ref terms) => {
+                let collection =
+                    Collection { issuer: sender, terms: *terms.clone(), minted_count: 0 };
+                return Ok(Created::Collection(CollectionId(
+                    self.collections.push_record(collection),
+                )));
+            }
+            Operation::MintEditions { collection, count, recipient } => {
+                return self.mint_editions(sender, collection, count, recipient);
+            }
+            Operation::CreateDraw(ref terms) => return self.create_draw(sender, terms, &[]),
+            Operation::CreateDrawWithRules { ref terms, ref rules } => {
+                return self.create_draw(sender, terms, rules);
             }
             Operation::BuyTickets { draw, ticket_count } => {
-                return self.buy_tickets(draw, Purchase { buyer: sender, ticket_count });
+                return self.buy_tickets(
+                    body,
+                    draw,
+                    Purchase { buyer: sender, ticket_count },
+                    None,
+                );
+            }
+            Operation::BuyTicketsWithTotal { draw, ticket_count, total } => {
+                let purchase = Purchase { buyer: sender, ticket_count };
+                return self.buy_tickets(body, draw, purchase, Some(total));
             }
             Operation::CancelDraw { draw } => self.cancel_draw(sender, draw)?,
             Operation::Bond(ref request) => {
@@ -91,6 +142,54 @@ impl Model {
             Operation::SubmitEvidence(ref evidence) => registry.submit_evidence(evidence)?,
         }
         Ok(Created::Nothing)
+    }
+
+    /// Returns the collection of `item`, if its sale by its current owner pays a royalty.
+    pub(super) fn find_royalty_collection(&self, item: &Item) -> Option<&Collection> {
+        let collection = &self.collections.get_records()[item.edition?.collection.to_index()];
+        (collection.terms.royalty_ppm > 0 && item.owner != Owner::Account(collection.issuer))
+            .then_some(collection)
+    }
+
+    fn mint_editions(
+        &mut self,
+        sender: AccountId,
+        id: CollectionId,
+        count: u32,
+        recipient: AccountId,
+    ) -> Result<Created, Failure> {
+        let collection = self.collections.get_record(id.to_index()).ok_or(UnknownCollection)?;
+        require(collection.issuer == sender, NotCollectionIssuer)?;
+        let remaining_count = collection.terms.supply_cap - collection.minted_count;
+        require(u64::from(count) <= remaining_count, SupplyCapExceeded)?;
+        self.accounts.get_record(recipient.to_index()).ok_or(UnknownAccount)?;
+        let first_item = ItemId(self.items.get_records().len() as u64);
+        for _ in 0..count {
+            let collection = self.collections.edit_record(id.to_index());
+            let mut item = Item::new(sender, String::new());
+            item.owner = Owner::Account(recipient);
+            item.edition = Some(Edition { collection: id, serial: collection.minted_count });
+            collection.minted_count += 1;
+            self.items.push_record(item);
+        }
+        Ok(Created::Items { first_item })
+    }
+
+    fn get_recovery_key(&self, id: AccountId) -> Result<Option<Ed25519PublicKey>, Failure> {
+        let account = self.accounts.get_record(id.to_index()).ok_or(UnknownAccount)?;
+        Ok(account.key_change.and_then(|change| change.recovery_key))
+    }
+
+    fn edit_key_change(&mut self, id: AccountId) -> &mut AccountKeyChange {
+        self.accounts.edit_record(id.to_index()).key_change.get_or_insert_with(|| {
+            self.state_bytes += KEY_STATE_BYTES;
+            AccountKeyChange::default()
+        })
+    }
+
+    fn set_key(&mut self, id: AccountId, public_key: Ed25519PublicKey) {
+        self.edit_key_change(id).height = self.get_height();
+        self.accounts.edit_record(id.to_index()).public_key = public_key;
     }
 
     fn get_owned_item(&self, sender: AccountId, id: ItemId) -> Result<&Item, Failure> {
@@ -124,8 +223,9 @@ impl Model {
         &mut self,
         creator: AccountId,
         terms: &DrawTerms,
-        timestamp_ms: u64,
+        rules: &[DrawRule],
     ) -> Result<Created, Failure> {
+        let timestamp_ms = self.get_timestamp_ms(self.get_height()).expect("the block has begun");
         require(terms.close_time_ms > timestamp_ms, CloseTimePassed)?;
         let mut prize_items = Vec::new();
         for prize in &terms.prizes {
@@ -135,11 +235,11 @@ impl Model {
                 prize_items.push(item);
             }
         }
-        let reserved_bytes = measure_reservation(terms);
-        let state_bytes = self.state_bytes + measure_draw(terms) + reserved_bytes;
+        let reserved_bytes = measure_reservation(terms, rules);
+        let state_bytes = self.state_bytes + measure_draw(terms, rules) + reserved_bytes;
         require(state_bytes <= self.parameters.max_state_bytes, StateFull)?;
         let deposit = u128::from(reserved_bytes) * u128::from(self.get_byte_price(state_bytes).0);
-        self.debit_account(creator, sum_coin_prizes(&terms.prizes) + deposit)?;
+        self.debit_account(creator, sum_coin_prizes(terms, rules) + deposit)?;
         self.state_bytes += reserved_bytes;
         let id = DrawId(self.draws.push_record(Draw {
             creator,
@@ -152,7 +252,7 @@ impl Model {
             status_height: self.get_height(),
             open_time_ms: timestamp_ms,
             deposit: Amount(deposit as u64),
-            rules: Vec::new(),
+            rules: rules.to_vec(),
         }));
         self.ticket_lists.insert(id, Vec::new());
         for item in prize_items {
@@ -162,7 +262,13 @@ impl Model {
         Ok(Created::Draw(id))
     }
 
-    fn buy_tickets(&mut self, id: DrawId, purchase: Purchase) -> Result<Created, Failure> {
+    fn buy_tickets(
+        &mut self,
+        body: &TransactionBody,
+        id: DrawId,
+        purchase: Purchase,
+        total: Option<Amount>,
+    ) -> Result<Created, Failure> {
         let draw = self.draws.get_record(id.to_index()).ok_or(UnknownDraw)?;
         require(!self.draws.is_removed(id.to_index()), DrawNotOpen)?;
         let first_ticket = draw.ticket_count;
@@ -171,6 +277,16 @@ impl Model {
         require(self.is_on_sale(draw), DrawNotOpen)?;
         require(purchase.ticket_count <= remaining_count, SoldOut)?;
         let cost = u128::from(draw.terms.ticket_price.0) * u128::from(purchase.ticket_count);
+        require(total.is_none_or(|total| cost == total.0.into()), PriceMismatch)?;
+        let lacks_signature = |rule: &DrawRule| matches!(*rule, DrawRule::AdmissionKey(key) if !body.has_cosigning_key(key));
+        require(!draw.rules.iter().any(lacks_signature), AdmissionKeyRequired)?;
+        for rule in &draw.rules {
+            let DrawRule::AccountLimit(limit) = *rule else { continue };
+            let purchases = self.ticket_lists[&id].iter().chain([&purchase]);
+            let own_purchases = purchases.filter(|other| other.buyer == purchase.buyer);
+            let ticket_count: u32 = own_purchases.map(|other| other.ticket_count).sum();
+            require(ticket_count <= limit, AccountLimitExceeded)?;
+        }
         self.debit_account(purchase.buyer, cost)?;
 
         self.ticket_lists.entry(id).or_default().push(purchase);
@@ -187,13 +303,12 @@ impl Model {
         require(self.is_on_sale(draw), DrawNotOpen)?;
         require(draw.ticket_count == 0, DrawHasTickets)?;
         require(self.totals.cancellation_cost < CLOSING_BUDGET, BlockLimitExceeded)?;
-        self.totals.cancellation_cost +=
-            PRIZE_SETTLEMENT_COST * (1 + draw.terms.prizes.len() as u64);
+        self.totals.cancellation_cost += compute_cost(draw);
         self.finish_draw(id, DrawStatus::Cancelled);
         Ok(())
     }
 }
 
-fn require(condition: bool, failure: Failure) -> Result<(), Failure> {
+pub(super) fn require(condition: bool, failure: Failure) -> Result<(), Failure> {
     if condition { Ok(()) } else { Err(failure) }
 }

@@ -20,6 +20,8 @@ pub struct Table<R> {
     height: Height,
     /// One entry for each recent block, the newest last.
     undo_log: VecDeque<UndoEntry<R>>,
+    /// What the group in progress overwrote.
+    savepoint: Option<UndoEntry<R>>,
     changed_indices: BTreeSet<usize>,
     /// The height at which each removed record left the state. It stays in `records`.
     removal_heights: BTreeMap<usize, Height>,
@@ -28,7 +30,14 @@ pub struct Table<R> {
 impl<R: Record + Clone> Table<R> {
     pub(super) fn new(records: Vec<R>) -> Self {
         let (undo_log, changed_indices, removal_heights) = Default::default();
-        Self { records, height: Height(0), undo_log, changed_indices, removal_heights }
+        Self {
+            records,
+            height: Height(0),
+            undo_log,
+            savepoint: None,
+            changed_indices,
+            removal_heights,
+        }
     }
 
     /// Returns the current records.
@@ -91,6 +100,25 @@ impl<R: Record + Clone> Table<R> {
         self.undo_log.push_back(UndoEntry { previous_length, previous_records: BTreeMap::new() });
     }
 
+    pub(super) fn begin_group(&mut self) {
+        let previous_length = self.records.len();
+        self.savepoint = Some(UndoEntry { previous_length, previous_records: BTreeMap::new() });
+    }
+
+    /// Undoes the writes since [`Self::begin_group`], unless the group `is_applied`.
+    pub(super) fn end_group(&mut self, is_applied: bool) {
+        let Some(savepoint) = self.savepoint.take().filter(|_| !is_applied) else { return };
+        for (index, record) in savepoint.previous_records {
+            self.records[index] = record;
+            self.removal_heights.remove(&index);
+        }
+        let length = savepoint.previous_length;
+        self.records.truncate(length);
+        self.changed_indices.split_off(&length);
+        let entry = self.undo_log.back_mut().expect("begin_block precedes every group");
+        entry.previous_records.split_off(&length);
+    }
+
     /// Appends `record` and returns its index.
     pub(super) fn push_record(&mut self, record: R) -> u64 {
         self.records.push(record);
@@ -102,7 +130,9 @@ impl<R: Record + Clone> Table<R> {
     /// Returns the existing record at `index` for modification in the current block.
     pub(super) fn edit_record(&mut self, index: usize) -> &mut R {
         let entry = self.undo_log.back_mut().expect("begin_block precedes every write");
-        entry.previous_records.entry(index).or_insert_with(|| self.records[index].clone());
+        for entry in [entry].into_iter().chain(&mut self.savepoint) {
+            entry.previous_records.entry(index).or_insert_with(|| self.records[index].clone());
+        }
         self.changed_indices.insert(index);
         &mut self.records[index]
     }

@@ -59,7 +59,8 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
         let mut model_state = state.clone();
         let mut execution = model_state.begin_block(&context);
         let input = BlockInput { timestamp_ms: 0, randomness, fee_recipient: owner };
-        let replayed_block = model.apply_block(&input, &bodies, &mut execution);
+        let replayed_block =
+            model.apply_block(&input, bodies.iter().map(|body| (Height(0), body)), &mut execution);
         model.forfeit_bonds(sum_penalties(&execution.finish_block([].iter())));
 
         let mut execution = state.begin_block(&context);

@@ -10,11 +10,11 @@ use dervanta_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-fn sample_amount(rng: &mut ChaCha8Rng) -> Amount {
+pub fn sample_amount(rng: &mut ChaCha8Rng) -> Amount {
     Amount([0, 1, 1, 2, 2, 150, u64::MAX][rng.random_range(0..7)])
 }
 
-fn sample_operation(rng: &mut ChaCha8Rng, model: &Model, now_ms: u64) -> Operation {
+pub fn sample_operation(rng: &mut ChaCha8Rng, model: &Model, now_ms: u64) -> Operation {
     let recipient = AccountId(rng.random_range(0..=model.accounts.get_records().len() as u32));
     let item = ItemId(rng.random_range(0..=model.items.get_records().len() as u64));
     let draw =

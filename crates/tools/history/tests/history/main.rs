@@ -6,4 +6,5 @@ mod bonds;
 mod checker;
 mod closing;
 mod differential;
+mod differential_groups;
 mod exchange_log;

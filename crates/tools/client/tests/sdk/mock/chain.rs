@@ -351,7 +351,7 @@ impl MockChain {
         let &(height, index) = self.receipt_positions.get(id)?;
         let block = &self.blocks[height.to_index() - 1];
         let path = block.receipt_tree.prove_leaf(index)?;
-        let receipt = LeafProof { leaf: block.results.receipts[index], path };
+        let receipt = LeafProof { leaf: block.results.receipts[index].clone(), path };
         Some(ReceiptProof { receipt, history: self.prove_history(height, None)? })
     }
 

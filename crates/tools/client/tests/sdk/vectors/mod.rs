@@ -2,6 +2,7 @@
 //!
 //! `DERVANTA_UPDATE_VECTORS=1 cargo test -p dervanta-client vectors` rewrites the file.
 
+mod marketplace;
 mod primitives;
 mod proofs;
 mod transactions;
@@ -26,6 +27,7 @@ fn matches_committed_vectors() {
         "transactions": transactions::list_transactions(),
         "malformed_operations": transactions::list_malformed_operations(),
         "outcomes": transactions::list_outcomes(),
+        "marketplace": marketplace::list_vectors(),
         "proofs": proofs::list_proofs(),
         "trust": trust::list_trust_cases(),
     });

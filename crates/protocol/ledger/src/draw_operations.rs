@@ -1,0 +1,188 @@
+//! The operations on draws, and the coins and items that enter and leave their escrow.
+
+use dervanta_crypto::Hash;
+use dervanta_types::*;
+
+use crate::balances::Counterparty;
+use crate::execution::BlockScope;
+use crate::prices::compute_state_price;
+use crate::{BlockContext, Ledger};
+
+impl Ledger {
+    pub(crate) fn create_draw(
+        &mut self,
+        creator: AccountId,
+        terms: &DrawTerms,
+        rules: &[DrawRule],
+        context: &BlockContext,
+    ) -> Result<DrawId, Failure> {
+        let id = DrawId(self.draws.get_table().get_next_index()?);
+        if terms.close_time_ms <= context.timestamp_ms {
+            return Err(Failure::CloseTimePassed);
+        }
+        for prize in &terms.prizes {
+            let Prize::Item(item) = *prize else { continue };
+            self.items.edit_owned_item(item, creator, |row| {
+                (row.owner, row.price) = (Owner::Draw(id), None);
+            })?;
+        }
+        // The price includes this reservation. At the block's price, a few draws in one block could
+        // reserve the whole state.
+        let reserved_bytes = terms.get_reserved_bytes(rules);
+        let new_bytes = terms.get_record_bytes(rules) + reserved_bytes;
+        let state_bytes = self.check_capacity(context.parameters, new_bytes)?;
+        let price = compute_state_price(context.parameters, state_bytes);
+        self.escrow_coins(creator, terms.sum_coin_prizes(rules), BalanceCause::DrawEscrow, id)?;
+        let deposit = u128::from(price.0) * u128::from(reserved_bytes);
+        let deposit = self.escrow_coins(creator, deposit, BalanceCause::DrawDeposit, id)?;
+        self.draws.open_draw(Draw {
+            creator,
+            terms: terms.clone(),
+            ticket_count: 0,
+            purchase_count: 0,
+            ticket_list_hash: Hash::ZERO,
+            status: DrawStatus::Open,
+            ticket_list_format: TicketListFormat::Tree,
+            status_height: context.height,
+            open_time_ms: context.timestamp_ms,
+            deposit,
+            rules: rules.to_vec(),
+        })
+    }
+
+    pub(crate) fn buy_tickets(
+        &mut self,
+        body: &TransactionBody,
+        id: DrawId,
+        purchase: Purchase,
+        expected_total: Option<Amount>,
+        context: &BlockContext,
+    ) -> Result<Created, Failure> {
+        let stored_draw = self.draws.get_draw(id)?;
+        let draw = &stored_draw.record;
+        let (first_ticket, remaining_count) = (draw.ticket_count, draw.count_remaining_tickets());
+        if !is_on_sale(draw, context) && remaining_count > 0 {
+            return Err(Failure::DrawNotOpen);
+        }
+        if purchase.ticket_count > remaining_count {
+            return Err(Failure::SoldOut);
+        }
+        let cost = draw.terms.compute_ticket_cost(purchase.ticket_count);
+        if expected_total.is_some_and(|total| u128::from(total.0) != cost) {
+            return Err(Failure::PriceMismatch);
+        }
+        if draw.get_admission_key().is_some_and(|key| !body.has_cosigning_key(key)) {
+            return Err(Failure::AdmissionKeyRequired);
+        }
+        if stored_draw.exceeds_account_limit(purchase) {
+            return Err(Failure::AccountLimitExceeded);
+        }
+        self.escrow_coins(purchase.buyer, cost, BalanceCause::TicketPurchase, id)?;
+        // A second reference would make the write copy the draw.
+        drop(stored_draw);
+        self.draws.add_purchase(id, purchase);
+        Ok(Created::Tickets { first_ticket })
+    }
+
+    pub(crate) fn cancel_draw(
+        &mut self,
+        sender: AccountId,
+        id: DrawId,
+        scope: &mut BlockScope,
+    ) -> Result<(), Failure> {
+        let draw = &self.draws.get_draw(id)?.record;
+        if draw.creator != sender {
+            return Err(Failure::NotDrawCreator);
+        }
+        if !is_on_sale(draw, scope.context) {
+            return Err(Failure::DrawNotOpen);
+        }
+        if draw.ticket_count > 0 {
+            return Err(Failure::DrawHasTickets);
+        }
+        if !scope.cancellation_budget.charge_draw(draw) {
+            return Err(Failure::BlockLimitExceeded);
+        }
+        self.draws.cancel_draw(id);
+        self.return_escrow(id, draw, 0, Amount(0));
+        Ok(())
+    }
+
+    /// Pays the winners and the creator of a `draw` that has just settled.
+    pub(crate) fn pay_winners(&mut self, id: DrawId, draw: &Draw) {
+        let DrawStatus::Settled { winners, .. } = &draw.status else {
+            unreachable!("draw {id} is not settled");
+        };
+        let (source, mut paid_coins) = (Counterparty::Draw(id), 0);
+        for (&Winner { account, .. }, prize) in winners.iter().zip(draw.iter_awarded_prizes()) {
+            match prize {
+                Prize::Coins(amount) => {
+                    self.credit_coins(account, amount, BalanceCause::Prize, source);
+                    paid_coins += amount.0;
+                }
+                Prize::Item(item) => self.release_item(item, draw, account),
+            }
+        }
+        let shares = draw.sum_revenue_shares();
+        let revenue = Amount(draw.compute_revenue().0 - shares.0);
+        self.credit_coins(draw.creator, revenue, BalanceCause::DrawRevenue, source);
+        self.return_escrow(id, draw, winners.len(), Amount(paid_coins - shares.0));
+    }
+
+    /// Returns the price of each of `purchases` to its buyer, and the rest to the creator.
+    pub(crate) fn pay_refunds(&mut self, id: DrawId, purchases: &[Purchase]) {
+        let draw = &self.draws.get_draw(id).expect("the draw finished in this block").record;
+        for &Purchase { buyer, ticket_count } in purchases {
+            let cost = convert_escrowed_coins(draw.terms.compute_ticket_cost(ticket_count));
+            self.credit_coins(buyer, cost, BalanceCause::TicketRefund, Counterparty::Draw(id));
+        }
+        self.return_escrow(id, draw, 0, Amount(0));
+    }
+
+    /// Returns the deposit and the prizes after the first `winner_count` to the creator. Those
+    /// winners took `awarded_coins` of the escrowed prizes.
+    fn return_escrow(
+        &mut self,
+        id: DrawId,
+        draw: &Draw,
+        winner_count: usize,
+        awarded_coins: Amount,
+    ) {
+        for prize in draw.terms.prizes.iter().skip(winner_count) {
+            if let Prize::Item(item) = *prize {
+                self.release_item(item, draw, draw.creator);
+            }
+        }
+        let escrowed_coins = convert_escrowed_coins(draw.terms.sum_coin_prizes(&draw.rules));
+        let (remainder, source) =
+            (Amount(escrowed_coins.0 - awarded_coins.0), Counterparty::Draw(id));
+        self.credit_coins(draw.creator, remainder, BalanceCause::DrawEscrow, source);
+        self.credit_coins(draw.creator, draw.deposit, BalanceCause::DrawDeposit, source);
+    }
+
+    fn release_item(&mut self, item: ItemId, draw: &Draw, recipient: AccountId) {
+        self.items.edit_row(item.0, |row| row.set_owner(recipient, draw.creator));
+    }
+
+    /// Debits and returns a `cost` that may exceed every possible balance.
+    fn escrow_coins(
+        &mut self,
+        account: AccountId,
+        cost: u128,
+        cause: BalanceCause,
+        draw: DrawId,
+    ) -> Result<Amount, Failure> {
+        let cost = Amount(u64::try_from(cost).map_err(|_| Failure::InsufficientBalance)?);
+        self.debit_coins(account, cost, cause, Counterparty::Draw(draw)).map(|()| cost)
+    }
+}
+
+fn convert_escrowed_coins(coins: u128) -> Amount {
+    Amount(coins.try_into().expect("the supply fits u64"))
+}
+
+/// Returns whether the block of `context` can sell tickets of `draw`, or cancel it.
+fn is_on_sale(draw: &Draw, context: &BlockContext) -> bool {
+    draw.is_active(context.parameters, context.parent_timestamp_ms)
+        && context.timestamp_ms.saturating_sub(draw.terms.close_time_ms) <= MAX_SALE_DELAY_MS
+}

@@ -1,0 +1,138 @@
+//! The optional rules of a draw, and the prizes that follow from them.
+
+use dervanta_crypto::Ed25519PublicKey;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Amount, Document, Draw, DrawTerms, Prize};
+
+/// Maximum number of rules of one draw.
+pub const MAX_RULE_COUNT: usize = 32;
+/// Maximum number of prizes of one draw, including those of its tiers.
+pub const MAX_WINNER_COUNT: usize = 12_000;
+/// Maximum of [`DrawRule::MinTicketCount`]. It bounds the refunds of one draw.
+pub const MAX_REFUND_COUNT: u32 = 1_000_000;
+
+/// Equal prizes, drawn after those of the terms and of earlier tiers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PrizeTier {
+    /// Number of prizes.
+    pub winner_count: u32,
+    /// Coins from the creator's balance for each winner.
+    pub amount: Amount,
+    /// Millionths of the ticket revenue that the tier's winners also share equally.
+    pub revenue_share_ppm: u32,
+}
+
+/// An optional rule of a draw. Only `PrizeTier` may repeat.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DrawRule {
+    /// Further prizes.
+    PrizeTier(PrizeTier),
+    /// Maximum number of tickets for each account.
+    AccountLimit(u32),
+    /// Number of tickets below which the close refunds every buyer.
+    MinTicketCount(u32),
+    /// The draw waits for its close time even if it is sold out.
+    FixedDate,
+    /// Key that must cosign each purchase.
+    AdmissionKey(Ed25519PublicKey),
+    /// The promoter's rules.
+    Document(Document),
+}
+
+fn iter_tiers(rules: &[DrawRule]) -> impl Iterator<Item = &PrizeTier> {
+    rules.iter().filter_map(|rule| match rule {
+        DrawRule::PrizeTier(tier) => Some(tier),
+        _ => None,
+    })
+}
+
+pub(crate) fn find_account_limit(rules: &[DrawRule]) -> Option<u32> {
+    rules.iter().find_map(|rule| match *rule {
+        DrawRule::AccountLimit(limit) => Some(limit),
+        _ => None,
+    })
+}
+
+impl DrawTerms {
+    /// Returns the number of prizes, including those of the tiers in `rules`.
+    pub fn count_prizes(&self, rules: &[DrawRule]) -> usize {
+        let winner_counts = iter_tiers(rules).map(|tier| tier.winner_count as usize);
+        winner_counts.fold(self.prizes.len(), usize::saturating_add)
+    }
+
+    /// Returns the coins that the creator escrows for the prizes and for the tiers in `rules`.
+    pub fn sum_coin_prizes(&self, rules: &[DrawRule]) -> u128 {
+        let amounts = self.prizes.iter().map(|prize| match prize {
+            Prize::Coins(amount) => u128::from(amount.0),
+            Prize::Item(_) => 0,
+        });
+        let tier_amounts =
+            iter_tiers(rules).map(|tier| u128::from(tier.amount.0) * u128::from(tier.winner_count));
+        amounts.chain(tier_amounts).sum()
+    }
+
+    /// Returns the price of `ticket_count` tickets.
+    pub fn compute_ticket_cost(&self, ticket_count: u32) -> u128 {
+        u128::from(self.ticket_price.0) * u128::from(ticket_count)
+    }
+}
+
+impl Draw {
+    /// Returns the number of prizes, including those of the tiers.
+    pub fn count_prizes(&self) -> usize {
+        self.terms.count_prizes(&self.rules)
+    }
+
+    /// Returns the maximum number of tickets for each account, if there is one.
+    pub fn get_account_limit(&self) -> Option<u32> {
+        find_account_limit(&self.rules)
+    }
+
+    /// Returns the key that must cosign each purchase, if there is one.
+    pub fn get_admission_key(&self) -> Option<Ed25519PublicKey> {
+        self.rules.iter().find_map(|rule| match *rule {
+            DrawRule::AdmissionKey(key) => Some(key),
+            _ => None,
+        })
+    }
+
+    /// Returns whether the draw is refunded if it closes with its current tickets.
+    pub fn is_below_minimum(&self) -> bool {
+        (self.rules.iter()).any(
+            |rule| matches!(*rule, DrawRule::MinTicketCount(count) if self.ticket_count < count),
+        )
+    }
+
+    /// Returns the price of all sold tickets. In a valid state it is at most the supply.
+    pub fn compute_revenue(&self) -> Amount {
+        Amount(self.terms.ticket_price.0.saturating_mul(self.ticket_count.into()))
+    }
+
+    /// Returns the prize of each winner, in order, if the draw settles with its current tickets.
+    pub fn iter_awarded_prizes(&self) -> impl Iterator<Item = Prize> {
+        let tier_prizes = self.iter_tier_awards().flat_map(|(tier, winner_count, share)| {
+            let prize = Prize::Coins(Amount(tier.amount.0.saturating_add(share.0)));
+            std::iter::repeat_n(prize, winner_count as usize)
+        });
+        self.terms.prizes.iter().copied().take(self.ticket_count as usize).chain(tier_prizes)
+    }
+
+    /// Returns the part of [`Self::iter_awarded_prizes`] that the ticket revenue pays.
+    pub fn sum_revenue_shares(&self) -> Amount {
+        Amount(self.iter_tier_awards().map(|(_, count, share)| u64::from(count) * share.0).sum())
+    }
+
+    /// Returns each tier that has a winner, the number of those, and the revenue share of each.
+    fn iter_tier_awards(&self) -> impl Iterator<Item = (&PrizeTier, u32, Amount)> {
+        let mut remaining_count = self.ticket_count.saturating_sub(self.terms.prizes.len() as u32);
+        iter_tiers(&self.rules).map_while(move |tier| {
+            let winner_count = tier.winner_count.min(remaining_count);
+            remaining_count -= winner_count;
+            let total_share = self.compute_revenue().compute_share(tier.revenue_share_ppm);
+            Some((tier, winner_count, Amount(total_share.0.checked_div(winner_count.into())?)))
+        })
+    }
+}

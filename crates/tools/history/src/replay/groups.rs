@@ -1,0 +1,145 @@
+//! Signers and atomic groups, written from their specification.
+
+use std::collections::HashMap;
+
+use dervanta_types::*;
+
+use super::fees::measure_operation;
+use super::model::Model;
+use super::operations::require;
+
+impl Model {
+    /// Returns whether each account that signs `body` exists, with the key it had at `check_height`.
+    pub(super) fn has_current_signers(&self, body: &TransactionBody, check_height: Height) -> bool {
+        body.iter_signers().filter_map(Cosigner::get_account).all(|id| {
+            let account = self.accounts.get_record(id.to_index());
+            account.is_some_and(|account| {
+                account.key_change.unwrap_or_default().height <= check_height
+            })
+        })
+    }
+
+    /// Applies all operations of `body` or none. `created` gets the result of each that succeeded.
+    pub(super) fn apply_operations(
+        &mut self,
+        body: &TransactionBody,
+        created: &mut Vec<Created>,
+        registry: &mut dyn ValidatorRegistry,
+    ) -> Result<(), Failure> {
+        if body.get_group().is_none() {
+            created.push(self.apply_operation(body, body.sender, &body.operation, registry)?);
+            return Ok(());
+        }
+        let state_bytes = self.state_bytes;
+        self.accounts.begin_group();
+        self.items.begin_group();
+        self.collections.begin_group();
+        self.draws.begin_group();
+        let result = self.apply_group(body, created, registry);
+        self.accounts.end_group(result.is_ok());
+        self.items.end_group(result.is_ok());
+        self.collections.end_group(result.is_ok());
+        self.draws.end_group(result.is_ok());
+        if result.is_err() {
+            self.state_bytes = state_bytes;
+            self.ticket_lists.retain(|id, purchases| {
+                let draw = self.draws.get_record(id.to_index());
+                draw.inspect(|draw| purchases.truncate(draw.purchase_count as usize)).is_some()
+            });
+        }
+        result
+    }
+
+    fn apply_group(
+        &mut self,
+        body: &TransactionBody,
+        created: &mut Vec<Created>,
+        registry: &mut dyn ValidatorRegistry,
+    ) -> Result<(), Failure> {
+        let operation = body.operation.clone();
+        let mut entries = vec![GroupOperation { signer_index: 0, operation, reference_mask: 0 }];
+        entries.extend_from_slice(body.get_group_operations());
+        let signers: Vec<_> = body.iter_signers().collect();
+        let (mut accounts_by_key, mut sellers, mut payees) = (HashMap::new(), vec![], vec![]);
+        for GroupOperation { signer_index, mut operation, reference_mask } in entries {
+            replace_references(&mut operation, reference_mask, created);
+            let signer = match signers[usize::from(signer_index)] {
+                Cosigner::Account(account) => account,
+                Cosigner::Key(key) => accounts_by_key[&key],
+            };
+            let new_bytes = measure_operation(&operation);
+            let has_space = self.state_bytes + new_bytes <= self.parameters.max_state_bytes;
+            require(new_bytes == 0 || has_space, Failure::StateFull)?;
+            let next_account = AccountId(self.accounts.get_records().len() as u32);
+            match operation {
+                Operation::CreateAccount { public_key, .. } => {
+                    _ = accounts_by_key.insert(public_key, next_account)
+                }
+                Operation::ChangeKey { public_key } => {
+                    _ = accounts_by_key.insert(public_key, signer)
+                }
+                Operation::RecoverAccount { account, public_key } => {
+                    _ = accounts_by_key.insert(public_key, account)
+                }
+                Operation::Transfer { recipient, amount } if amount.0 > 0 => payees.push(recipient),
+                Operation::TransferItem { item, .. } | Operation::BuyItem { item, .. } => {
+                    let item = self.items.get_record(item.to_index());
+                    let item = item.filter(|item| self.find_royalty_collection(item).is_some());
+                    sellers.extend(item.and_then(|item| item.owner.get_account()));
+                }
+                _ => {}
+            }
+            let result = self.apply_operation(body, signer, &operation, registry)?;
+            require(
+                sellers.iter().all(|seller| !payees.contains(seller)),
+                Failure::RoyaltyBypassed,
+            )?;
+            created.push(result);
+        }
+        Ok(())
+    }
+}
+
+/// The form check has verified the index and the kind of each reference.
+fn replace_references(operation: &mut Operation, mut reference_mask: u32, created: &[Created]) {
+    use Operation::*;
+
+    let mut resolve_id = |id: u64| {
+        let is_reference = reference_mask % 2 == 1;
+        reference_mask /= 2;
+        match is_reference.then(|| created[id as usize]) {
+            Some(Created::Account(account)) => account.0.into(),
+            Some(Created::Item(item) | Created::Items { first_item: item }) => item.0,
+            Some(Created::Draw(draw)) => draw.0,
+            Some(Created::Collection(collection)) => collection.0,
+            _ => id,
+        }
+    };
+    match operation {
+        Transfer { recipient: account, .. } | RecoverAccount { account, .. } => {
+            account.0 = resolve_id(account.0.into()) as u32;
+        }
+        TransferItem { item: ItemId(id), recipient }
+        | MintEditions { collection: CollectionId(id), recipient, .. } => {
+            *id = resolve_id(*id);
+            recipient.0 = resolve_id(recipient.0.into()) as u32;
+        }
+        ListItem { item, .. }
+        | CancelListing { item }
+        | BuyItem { item, .. }
+        | BurnItem { item } => {
+            item.0 = resolve_id(item.0);
+        }
+        BuyTickets { draw, .. } | BuyTicketsWithTotal { draw, .. } | CancelDraw { draw } => {
+            draw.0 = resolve_id(draw.0);
+        }
+        CreateDraw(terms) | CreateDrawWithRules { terms, .. } => {
+            for prize in &mut terms.prizes {
+                if let Prize::Item(item) = prize {
+                    item.0 = resolve_id(item.0);
+                }
+            }
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,218 @@
+//! The model against the ledger, on groups, keys, collections and draws with rules.
+
+use std::collections::HashSet;
+use std::mem::discriminant;
+use std::sync::LazyLock;
+
+use dervanta_crypto::ed25519::SigningKey;
+use dervanta_crypto::{Ed25519PublicKey, Hash};
+use dervanta_history::fixture::{GENESIS_TIME_MS, TestChain};
+use dervanta_history::replay::Model;
+use dervanta_ledger::{BalanceChange, Ledger, TraceEvent};
+use dervanta_types::*;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::differential::{sample_amount, sample_operation};
+
+const ACCOUNT_COUNT: u32 = 3;
+
+static KEYS: LazyLock<[Ed25519PublicKey; 2]> =
+    LazyLock::new(|| [3, 4].map(|byte| SigningKey::from_seed(&[byte; 32]).get_public_key()));
+
+fn sample_rules(rng: &mut ChaCha8Rng) -> Vec<DrawRule> {
+    let mut rules = Vec::from_iter((0..2).map(|_| {
+        DrawRule::PrizeTier(PrizeTier {
+            winner_count: rng.random_range(1..4),
+            amount: sample_amount(rng),
+            revenue_share_ppm: rng.random_range(0..=500_000),
+        })
+    }));
+    rules.extend([
+        DrawRule::AccountLimit(rng.random_range(1..5)),
+        DrawRule::MinTicketCount(rng.random_range(1..6)),
+        DrawRule::FixedDate,
+        DrawRule::AdmissionKey(KEYS[0]),
+        DrawRule::Document(Document { uri: "rules".into(), hash: Hash::ZERO }),
+    ]);
+    rules.retain(|_| rng.random_bool(0.4));
+    rules
+}
+
+fn sample_any_operation(rng: &mut ChaCha8Rng, model: &Model, now_ms: u64) -> Operation {
+    let (public_key, account) =
+        (*KEYS.choose(rng).unwrap(), AccountId(rng.random_range(0..=ACCOUNT_COUNT)));
+    match (rng.random_range(0..100), sample_operation(rng, model, now_ms)) {
+        (0, _) => Operation::ChangeKey { public_key },
+        (1, _) => Operation::RecoverAccount { account, public_key },
+        (2..5, _) => {
+            Operation::SetRecoveryKey { recovery_key: rng.random_bool(0.8).then_some(public_key) }
+        }
+        (5, _) => Operation::CreateCollection(Box::new(CollectionTerms {
+            name: "name".into(),
+            supply_cap: rng.random_range(1..6),
+            metadata: Document { uri: "uri".into(), hash: Hash::ZERO },
+            royalty_ppm: *[0, 333_333, 500_000, MAX_SHARE_PPM].choose(rng).unwrap(),
+        })),
+        (6..16, _) => Operation::MintEditions {
+            collection: CollectionId(
+                rng.random_range(0..=model.collections.get_records().len() as u64),
+            ),
+            count: rng.random_range(1..3),
+            recipient: account,
+        },
+        (_, Operation::CreateDraw(mut terms)) => {
+            (terms.ticket_cap, terms.close_time_ms) =
+                (terms.ticket_cap + 4, terms.close_time_ms + 4);
+            Operation::CreateDrawWithRules { terms, rules: sample_rules(rng) }
+        }
+        (..40, Operation::BuyTickets { draw, ticket_count }) => {
+            Operation::BuyTicketsWithTotal { draw, ticket_count, total: sample_amount(rng) }
+        }
+        (_, operation) => operation,
+    }
+}
+
+/// Returns an operation and a `reference_mask` with which it names the record that `first` creates.
+fn sample_reference(rng: &mut ChaCha8Rng, first: &Operation) -> Option<(Operation, u32)> {
+    let (item, recipient, amount) = (ItemId(0), AccountId(0), sample_amount(rng));
+    Some(match first {
+        Operation::CreateAccount { .. } => (Operation::TransferItem { item, recipient }, 2),
+        Operation::MintItem { .. } | Operation::MintEditions { .. } => {
+            (Operation::ListItem { item, price: amount }, 1)
+        }
+        Operation::CreateCollection(_) => {
+            (Operation::MintEditions { collection: CollectionId(0), count: 1, recipient }, 1)
+        }
+        Operation::CreateDrawWithRules { .. } => {
+            (Operation::BuyTickets { draw: DrawId(0), ticket_count: 2 }, 1)
+        }
+        _ => return None,
+    })
+}
+
+fn sample_body(rng: &mut ChaCha8Rng, model: &Model, now_ms: u64) -> TransactionBody {
+    let (sender, expiry) =
+        (AccountId(rng.random_range(0..ACCOUNT_COUNT)), model.get_height().get_next());
+    let operation = sample_any_operation(rng, model, now_ms);
+    let body = TransactionBody::new(sender, expiry, 0, Amount(u64::MAX), operation);
+    if rng.random_bool(0.4) {
+        return body;
+    }
+    let accounts = (0..ACCOUNT_COUNT).map(AccountId).filter(|&account| account != sender);
+    let mut cosigners = Vec::from_iter(accounts.map(Cosigner::Account));
+    cosigners.extend(KEYS.map(Cosigner::Key).into_iter().filter(|_| rng.random_bool(0.8)));
+    let signer_count = if body.operation.get_assigned_key().is_some() { 5 } else { 3 };
+    let mut operations = Vec::from_iter(sample_reference(rng, &body.operation));
+    operations
+        .extend((0..rng.random_range(0..3)).map(|_| (sample_any_operation(rng, model, now_ms), 0)));
+    if let Operation::TransferItem { .. } = body.operation {
+        operations
+            .insert(0, (Operation::Transfer { recipient: sender, amount: sample_amount(rng) }, 0));
+    }
+    let operations =
+        Vec::from_iter(operations.into_iter().map(|(operation, reference_mask)| GroupOperation {
+            signer_index: rng.random_range(0..signer_count),
+            operation,
+            reference_mask,
+        }));
+    body.with_group(AtomicGroup { cosigners, payer_index: rng.random_range(0..3), operations })
+}
+
+/// Asserts that the trace leads from `balances` to those of `ledger`.
+fn check_trace(ledger: &mut Ledger, balances: &mut Vec<i128>) {
+    balances.resize(ledger.get_summary().account_count as usize, 0);
+    for event in ledger.take_trace() {
+        let TraceEvent::Balance(change) = event else { continue };
+        balances[change.account.to_index()] += change.amount;
+        assert_eq!(balances[change.account.to_index()], change.balance.0.into());
+    }
+    for (account, &balance) in (0..).map(AccountId).zip(&*balances) {
+        assert_eq!(balance, ledger.get_account(account).unwrap().balance.0.into());
+    }
+}
+
+/// Asserts that the items are those of genesis and of applied mints, without the burned ones, and
+/// that no edition repeats.
+fn check_items(ledger: &Ledger, expected_count: usize) {
+    let items =
+        Vec::from_iter(ledger.iter_item_holdings().map(|(id, ..)| ledger.get_item(id).unwrap()));
+    assert_eq!(items.len(), expected_count);
+    let mut editions = HashSet::new();
+    for Edition { collection, serial } in items.iter().filter_map(|item| item.edition) {
+        assert!(editions.insert((collection, serial)));
+    }
+}
+
+#[test]
+fn agrees_with_ledger_and_conserves_coins_and_items() {
+    let (mut failures, mut applied_kinds) = (HashSet::new(), HashSet::new());
+    let [mut royalty_count, mut refund_count, mut share_count, mut rollback_count] = [0; 4];
+    for seed in 0..24_u64 {
+        let parameters = Parameters {
+            network_delay_ms: 0,
+            max_block_bytes: if seed % 4 == 0 { 2_000 } else { 1 << 20 },
+            max_state_bytes: if seed % 4 == 1 { 9_000 } else { 1 << 30 },
+            recent_draw_bytes: 1_200,
+            ..Parameters::default()
+        };
+        let mut chain = TestChain::with_parameters(ACCOUNT_COUNT, 2, 1 << 40, parameters);
+        let (mut rng, supply) =
+            (ChaCha8Rng::seed_from_u64(seed), chain.ledger.compute_total_coins());
+        let (mut balances, mut item_count) = (vec![1 << 40; ACCOUNT_COUNT as usize], 2);
+        for now_ms in GENESIS_TIME_MS + 1..GENESIS_TIME_MS + 60 {
+            let bodies =
+                Vec::from_iter((0..40).map(|_| sample_body(&mut rng, &chain.model, now_ms)));
+            chain.ledger.start_trace();
+            for (body, receipt) in chain.execute_block(now_ms, &bodies).executions {
+                if let Outcome::Failed(failure) = receipt.outcome {
+                    failures.insert(failure);
+                    let group = receipt.group.as_deref();
+                    rollback_count += usize::from(matches!(
+                        group,
+                        Some(GroupOutcome::Failed { operation_index: 1.. })
+                    ));
+                    continue;
+                }
+                for operation in body.iter_operations() {
+                    applied_kinds.insert(discriminant(operation));
+                    match *operation {
+                        Operation::MintItem { .. } => item_count += 1,
+                        Operation::MintEditions { count, .. } => item_count += count as usize,
+                        Operation::BurnItem { .. } => item_count -= 1,
+                        _ => {}
+                    }
+                }
+            }
+            for event in chain.ledger.clone().take_trace() {
+                let TraceEvent::Balance(change @ BalanceChange { amount: 1.., .. }) = event else {
+                    continue;
+                };
+                royalty_count += usize::from(change.cause == BalanceCause::Royalty);
+                refund_count += usize::from(change.cause == BalanceCause::TicketRefund);
+            }
+            check_trace(&mut chain.ledger, &mut balances);
+            check_items(&chain.ledger, item_count);
+            assert_eq!(chain.ledger.compute_total_coins(), supply, "seed {seed}");
+            // Loading also checks the invariants. Odd seeds keep what execution has derived.
+            let mut snapshot = Vec::new();
+            chain.ledger.write_snapshot(&mut snapshot).unwrap();
+            let restored =
+                Ledger::read_snapshot(&snapshot[..], &chain.ledger.get_summary()).unwrap();
+            if seed % 2 == 0 {
+                chain.ledger = restored;
+            }
+        }
+        let is_shared = |draw: &&Draw| {
+            matches!(draw.status, DrawStatus::Settled { .. }) && draw.sum_revenue_shares().0 > 0
+        };
+        share_count += chain.model.draws.get_records().iter().filter(is_shared).count();
+    }
+    let counts = [royalty_count, refund_count, share_count, rollback_count];
+    assert!(counts.iter().all(|&count| count > 0), "{counts:?}");
+    assert_eq!(applied_kinds.len(), 17, "expected all but CreateDraw and the registry's");
+    let specific_failures =
+        failures.iter().filter(|&&failure| failure as u8 >= Failure::RecoveryKeyRequired as u8);
+    assert_eq!(specific_failures.count(), 7, "{failures:?}");
+}
