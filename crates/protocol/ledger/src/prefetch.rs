@@ -22,3 +22,10 @@ pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
 pub(crate) fn prefetch_reference_count<T>(value: &Arc<T>) {
     branches::prefetch_read_data::<_, 0>(Arc::as_ptr(value).cast::<usize>().wrapping_sub(2));
 }
+
+/// Starts to load `value` and its reference count.
+#[inline]
+pub(crate) fn prefetch_shared_value<T>(value: &Arc<T>) {
+    prefetch_reference_count(value);
+    prefetch_value::<T>(value);
+}

@@ -10,7 +10,7 @@ use dervanta_types::{Failure, LeafProof, Record, RecordProof};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use crate::tree::{Children, EMPTY_LEAF, LeafArray, MAX_LEAF_COUNT, NodePool, Tree};
+use crate::tree::{EMPTY_LEAF, LeafArray, MAX_LEAF_COUNT, Tree, TreePool};
 use crate::write_set::{Extent, WriteSet};
 
 /// Number of leaves by which [`Layout::prefetch_encoding`] precedes the encoding.
@@ -72,7 +72,7 @@ pub(crate) struct Table<L: Layout> {
     write_set: WriteSet<L::Row>,
     extent: Extent,
     /// Shared by all clones.
-    pool: Arc<Mutex<NodePool<Children<L::Leaves>>>>,
+    pool: Arc<Mutex<TreePool<L::Leaves>>>,
 }
 
 impl<L: Layout> Table<L> {
@@ -191,14 +191,13 @@ impl<L: Layout> Table<L> {
                 encode_leaf(layout, indices, leaves.get_leaf(child), buffer);
             })
         });
-        pool.finish_update();
     }
 
     /// Fills empty leaves, each given by its index, its hash and all of its records, ascending.
     pub fn load_leaves(&mut self, leaves: Vec<(u64, Hash, Vec<L::Record>)>) {
         let leaf_indices: Vec<_> = leaves.iter().map(|&(leaf_index, ..)| leaf_index).collect();
         let (mut tree, mut leaves) = (std::mem::take(&mut self.tree), leaves.into_iter());
-        tree.edit_leaves(&leaf_indices, &mut NodePool::default(), |batch, cursor| {
+        tree.edit_leaves(&leaf_indices, &mut TreePool::default(), |batch, cursor| {
             Vec::from_iter(leaves.by_ref().take(batch.len()).map(|(leaf_index, hash, records)| {
                 let (leaves, child) = cursor.seek_leaf(leaf_index);
                 for (offset, record) in records.into_iter().enumerate() {

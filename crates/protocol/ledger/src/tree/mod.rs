@@ -19,9 +19,8 @@ use dervanta_crypto::merkle::{MerklePath, MerkleRoot};
 use self::hashes::ChildHashes;
 pub(crate) use self::hashes::{EMPTY_LEAF, combine_hashes, get_empty_hash};
 pub(crate) use self::leaf_array::{ByteStrings, LeafArray};
-pub(crate) use self::node::Children;
-use self::node::{Node, Subtrees};
-pub(crate) use self::node_pool::NodePool;
+use self::node::{Children, Node, Subtrees};
+pub(crate) use self::node_pool::TreePool;
 pub(crate) use self::span::{FANOUT, MAX_LEAF_COUNT, Span};
 use self::update::LeafCursor;
 use crate::prefetch::prefetch_value;
@@ -147,7 +146,7 @@ impl<A: LeafArray> Tree<A> {
     pub fn set_leaves(&mut self, leaves: impl IntoIterator<Item = (u64, LeafUpdate<A::Value>)>) {
         let (indices, updates): (Vec<_>, Vec<_>) = leaves.into_iter().unzip();
         let mut updates = updates.into_iter();
-        self.edit_leaves(&indices, &mut NodePool::default(), |indices, cursor| {
+        self.edit_leaves(&indices, &mut TreePool::default(), |indices, cursor| {
             Vec::from_iter(indices.iter().zip(&mut updates).map(|(&index, update)| {
                 let (leaves, child) = cursor.seek_leaf(index);
                 leaves.set_leaf(child, update.value);
@@ -156,15 +155,18 @@ impl<A: LeafArray> Tree<A> {
         });
     }
 
-    /// Performs [`Self::set_leaves`] for the leaves at `indices`, and copies shared nodes of level 1
+    /// Performs [`Self::set_leaves`] for the leaves at `indices`, and copies shared nodes
     /// through `pool`. `edit_batch` seeks and edits each leaf of a batch, and returns their hashes.
     pub fn edit_leaves(
         &mut self,
         indices: &[u64],
-        pool: &mut NodePool<Children<A>>,
+        pool: &mut TreePool<A>,
         edit_batch: impl FnMut(&[u64], &mut LeafCursor<A>) -> Vec<Hash>,
     ) {
-        let Some(last_index) = indices.last() else { return };
+        let Some(last_index) = indices.last() else {
+            *pool = TreePool::default();
+            return;
+        };
         let span = Span::for_root(self.root.leaf_count.max(last_index + 1));
         if self.root.leaf_count > 0 {
             for level in Span::for_root(self.root.leaf_count).level..span.level {

@@ -9,7 +9,7 @@ use super::leaf_array::LeafArray;
 use super::span::{Changes, FANOUT, split_changes};
 use crate::prefetch::prefetch_reference_count;
 
-pub(crate) struct Children<T> {
+pub(super) struct Children<T> {
     pub(super) values: T,
     pub(super) hashes: ChildHashes,
 }
@@ -71,27 +71,42 @@ impl<A: LeafArray> Node<A> {
 #[derive(Default)]
 pub(super) struct Subtrees<A>(pub [Node<A>; FANOUT]);
 
-impl<A> Subtrees<A> {
-    fn prefetch_reference_counts(&self) {
-        for node in &self.0 {
-            match node {
-                Node::Empty => {}
-                Node::Leaves(children) => prefetch_reference_count(children),
-                Node::Branches(children) => prefetch_reference_count(children),
-            }
+impl<A> Node<A> {
+    fn prefetch_reference_count(&self) {
+        match self {
+            Self::Empty => {}
+            Self::Leaves(children) => prefetch_reference_count(children),
+            Self::Branches(children) => prefetch_reference_count(children),
         }
+    }
+
+    fn shares_leaves(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Leaves(left), Self::Leaves(right)) if Arc::ptr_eq(left, right))
     }
 }
 
 impl<A: Clone> Clone for Subtrees<A> {
     fn clone(&self) -> Self {
-        self.prefetch_reference_counts();
+        self.0.iter().for_each(Node::prefetch_reference_count);
         Self(self.0.clone())
+    }
+
+    fn clone_from(&mut self, source: &Self) {
+        let pairs = self.0.iter().zip(&source.0);
+        for (node, source) in pairs.filter(|(node, source)| !node.shares_leaves(source)) {
+            node.prefetch_reference_count();
+            source.prefetch_reference_count();
+        }
+        for (node, source) in self.0.iter_mut().zip(&source.0) {
+            if !node.shares_leaves(source) {
+                *node = source.clone();
+            }
+        }
     }
 }
 
 impl<A> Drop for Subtrees<A> {
     fn drop(&mut self) {
-        self.prefetch_reference_counts();
+        self.0.iter().for_each(Node::prefetch_reference_count);
     }
 }

@@ -3,10 +3,33 @@
 //! A block copies thousands of nodes of over 1 KiB, and their originals become free with the parent
 //! state. The allocator would sort, merge and split each of those, and return some to the kernel.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use super::node::{Children, Subtrees};
+use crate::prefetch::prefetch_shared_value;
+
+/// The reusable nodes of one tree and its clones.
+#[derive(Default)]
+pub(crate) struct TreePool<A> {
+    /// Nodes of level 1.
+    pub(super) leaves: NodePool<Children<A>>,
+    /// Nodes of level 2.
+    pub(super) branches: PositionPool<Children<Subtrees<A>>>,
+}
+
+/// Replaces `node` with a copy, in `candidate` if no state refers to that. Returns the original.
+fn replace_with_copy<T: Clone>(node: &mut Arc<T>, candidate: Option<Arc<T>>) -> Arc<T> {
+    let reused_node = candidate.and_then(|mut candidate| {
+        Arc::get_mut(&mut candidate)?.clone_from(node);
+        Some(candidate)
+    });
+    let copy = reused_node.unwrap_or_else(|| Arc::new(T::clone(node)));
+    std::mem::replace(node, copy)
+}
+
 /// The nodes that one update of a tree can overwrite, and those that it has replaced.
-pub(crate) struct NodePool<T> {
+pub(super) struct NodePool<T> {
     candidates: Vec<Arc<T>>,
     replaced_nodes: Vec<Arc<T>>,
 }
@@ -21,12 +44,7 @@ impl<T: Clone> NodePool<T> {
     /// Performs [`Arc::make_mut`], and copies into a candidate if no state refers to that any more.
     pub fn make_mut<'a>(&mut self, node: &'a mut Arc<T>) -> &'a mut T {
         if Arc::strong_count(node) > 1 {
-            let reused_node = self.candidates.pop().and_then(|mut candidate| {
-                Arc::get_mut(&mut candidate)?.clone_from(node);
-                Some(candidate)
-            });
-            let copy = reused_node.unwrap_or_else(|| Arc::new(T::clone(node)));
-            self.replaced_nodes.push(std::mem::replace(node, copy));
+            self.replaced_nodes.push(replace_with_copy(node, self.candidates.pop()));
         }
         Arc::make_mut(node)
     }
@@ -38,6 +56,47 @@ impl<T: Clone> NodePool<T> {
 
     /// Releases the unused candidates, and makes the replaced nodes those of the next update.
     pub fn finish_update(&mut self) {
+        self.candidates = std::mem::take(&mut self.replaced_nodes);
+    }
+}
+
+/// A [`NodePool`] that prefers the previous version of the same node. Most of its children are
+/// unchanged, so the copy does not touch their reference counts.
+pub(super) struct PositionPool<T> {
+    /// Nodes with the index of their first leaf, ascending.
+    candidates: VecDeque<(u64, Arc<T>)>,
+    replaced_nodes: VecDeque<(u64, Arc<T>)>,
+    /// Candidates whose position the update has passed.
+    unmatched_candidates: Vec<Arc<T>>,
+}
+
+impl<T> Default for PositionPool<T> {
+    fn default() -> Self {
+        let (candidates, replaced_nodes, unmatched_candidates) = Default::default();
+        Self { candidates, replaced_nodes, unmatched_candidates }
+    }
+}
+
+impl<T: Clone> PositionPool<T> {
+    /// Performs [`NodePool::make_mut`]. Within an update, `position` ascends.
+    pub fn make_mut<'a>(&mut self, position: u64, node: &'a mut Arc<T>) -> &'a mut T {
+        if Arc::strong_count(node) > 1 {
+            while let Some((_, candidate)) = self.candidates.pop_front_if(|next| next.0 <= position)
+            {
+                self.unmatched_candidates.push(candidate);
+            }
+            if let Some((_, next_candidate)) = self.candidates.front() {
+                prefetch_shared_value(next_candidate);
+            }
+            let original = replace_with_copy(node, self.unmatched_candidates.pop());
+            self.replaced_nodes.push_back((position, original));
+        }
+        Arc::make_mut(node)
+    }
+
+    /// Performs [`NodePool::finish_update`].
+    pub fn finish_update(&mut self) {
+        self.unmatched_candidates.clear();
         self.candidates = std::mem::take(&mut self.replaced_nodes);
     }
 }
@@ -60,5 +119,19 @@ mod tests {
             assert_eq!(first_state, is_retained.then(|| Arc::new(1)));
             assert_eq!(Arc::as_ptr(&node) != first_address, is_retained);
         }
+    }
+
+    #[test]
+    fn prefers_the_previous_version_of_the_same_position() {
+        let (mut pool, mut nodes) = (PositionPool::default(), [0, 1, 2].map(Arc::new));
+        let (first_state, first_address) = (nodes.clone(), Arc::as_ptr(&nodes[1]));
+        (0..).zip(&mut nodes).for_each(|(position, node)| *pool.make_mut(position, node) += 10);
+        pool.finish_update();
+        drop(first_state);
+
+        let second_state = nodes.clone();
+        *pool.make_mut(1, &mut nodes[1]) += 10;
+        assert_eq!((*second_state[1], *nodes[1]), (11, 21));
+        assert_eq!(Arc::as_ptr(&nodes[1]), first_address);
     }
 }

@@ -76,3 +76,31 @@ fn copies_one_path_for_an_update_and_frees_empty_subtrees() {
     set_values(&mut tree, (1..count_leaves(4)).map(|index| (index, 0)));
     assert_eq!(count_unshared_nodes(&tree.node), 4);
 }
+
+#[test]
+fn reuse_of_nodes_changes_no_retained_version() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let (mut tree, mut values) = (Tree::default(), vec![1; 1_100]);
+    set_values(&mut tree, (0..).zip(values.clone()));
+    let (mut pool, mut versions) = (TreePool::default(), Vec::new());
+    for _ in 0..60 {
+        let parent = (tree.clone(), values.clone());
+        let change_count = rng.random_range(0..20_u32).pow(2);
+        let indices = Vec::from_iter((0..1_100).filter(|_| rng.random_ratio(change_count, 1_100)));
+        tree.edit_leaves(&indices, &mut pool, |indices, cursor| {
+            Vec::from_iter(indices.iter().map(|&index| {
+                let ((leaves, child), value) = (cursor.seek_leaf(index), rng.random());
+                (leaves[child], values[index as usize]) = (value, value);
+                hash_leaf(&[value])
+            }))
+        });
+        match rng.random_range(0..8) {
+            0 => versions.push(parent),
+            // The block does not become final.
+            1 => (tree, values) = parent,
+            _ => {}
+        }
+    }
+    versions.push((tree, values));
+    versions.iter().for_each(|(tree, values)| assert_matches_plain_tree(tree, values));
+}

@@ -6,10 +6,10 @@ use dervanta_crypto::Hash;
 
 use super::hashes::{ChildHashes, get_empty_hash, hash_level};
 use super::leaf_array::LeafArray;
-use super::node::{Children, Node};
-use super::node_pool::NodePool;
+use super::node::{Children, Node, Subtrees};
+use super::node_pool::{NodePool, PositionPool, TreePool};
 use super::span::{Changes, split_changes};
-use crate::prefetch::{prefetch_reference_count, prefetch_value};
+use crate::prefetch::prefetch_shared_value;
 
 /// Number of leaves that are hashed together. Their nodes stay in the processor's cache meanwhile.
 const BATCH_LENGTH: usize = 128;
@@ -45,10 +45,7 @@ impl<A: LeafArray> LeafCursor<'_, A> {
             let source = self.remaining_nodes.as_slice().get(distance).map(|(node, _)| &**node);
             source.into_iter().chain(self.pool.get_candidate(distance))
         };
-        for node in iter_nodes(2 * PREFETCH_DISTANCE) {
-            prefetch_reference_count(node);
-            prefetch_value::<Children<A>>(node);
-        }
+        iter_nodes(2 * PREFETCH_DISTANCE).for_each(prefetch_shared_value);
         iter_nodes(PREFETCH_DISTANCE).for_each(|node| node.values.prefetch_buffer());
     }
 
@@ -72,13 +69,17 @@ impl<A: LeafArray> Node<A> {
     pub(super) fn edit_leaves(
         &mut self,
         changes @ (_, mut indices): Changes,
-        pool: &mut NodePool<Children<A>>,
+        pool: &mut TreePool<A>,
         mut edit_batch: impl FnMut(&[u64], &mut LeafCursor<A>) -> Vec<Hash>,
     ) -> Hash {
         let mut upper_levels = Vec::new();
-        let remaining_nodes = self.copy_branches(changes, &mut upper_levels).into_iter();
+        let remaining_nodes =
+            self.copy_branches(changes, &mut pool.branches, &mut upper_levels).into_iter();
+        // The unused branches still refer to candidates of level 1.
+        pool.branches.finish_update();
         let mut node_hashes = Vec::with_capacity(remaining_nodes.len());
-        let mut cursor = LeafCursor { remaining_nodes, edited_nodes: Vec::new(), pool };
+        let mut cursor =
+            LeafCursor { remaining_nodes, edited_nodes: Vec::new(), pool: &mut pool.leaves };
         let mut has_empty_leaf = false;
         while let Some(batch @ [_, ..]) = indices.split_off(..cursor.count_batch_leaves()) {
             let leaf_hashes = edit_batch(batch, &mut cursor);
@@ -88,6 +89,7 @@ impl<A: LeafArray> Node<A> {
             node_hashes.extend(hash_level(leaf_hashes, nodes.collect()));
         }
         drop(cursor);
+        pool.leaves.finish_update();
         let hash = upper_levels.into_iter().rfold(node_hashes, hash_level)[0];
         if has_empty_leaf {
             self.remove_empty_nodes(changes, hash);
@@ -100,18 +102,28 @@ impl<A: LeafArray> Node<A> {
     fn copy_branches<'a>(
         &'a mut self,
         changes: Changes<'a>,
+        pool: &mut PositionPool<Children<Subtrees<A>>>,
         levels: &mut Vec<Vec<(&'a mut ChildHashes, Changes<'a>)>>,
     ) -> Vec<SharedNode<'a, A>> {
         let (mut nodes, mut leaf_nodes) = (vec![(self, changes)], Vec::new());
         loop {
             let mut level = Vec::new();
-            for (node, changes @ (span, _)) in std::mem::take(&mut nodes) {
+            let mut parents = std::mem::take(&mut nodes).into_iter();
+            while let Some((node, changes @ (span, _))) = parents.next() {
+                if let Some((Self::Branches(later_node), _)) =
+                    parents.as_slice().get(PREFETCH_DISTANCE)
+                {
+                    prefetch_shared_value(later_node);
+                }
                 node.expand_if_empty(span.level);
                 match node {
                     Self::Empty => unreachable!("the node has been expanded"),
                     Self::Leaves(children) => leaf_nodes.push((children, changes)),
                     Self::Branches(children) => {
-                        let Children { values, hashes } = Arc::make_mut(children);
+                        let Children { values, hashes } = match span.level {
+                            2 => pool.make_mut(span.start, children),
+                            _ => Arc::make_mut(children),
+                        };
                         let mut values = values.0.iter_mut().enumerate();
                         for (child, changes) in split_changes(changes) {
                             let value = values.find(|(index, _)| *index == child);
