@@ -18,6 +18,8 @@ pub enum ChainError {
     DrawIndex(std::io::Error),
     #[error(transparent)]
     Storage(#[from] StorageError),
+    #[error("cannot start the thread that executes blocks: {0}")]
+    ThreadStart(#[from] rayon::ThreadPoolBuildError),
     #[error("cannot load the genesis state: {0}")]
     Genesis(#[from] GenesisError),
     #[error("cannot read {path}: {cause}")]

@@ -13,6 +13,7 @@ mod backend;
 pub mod clock;
 mod error;
 mod events;
+mod execution_thread;
 mod finished_draws;
 pub mod genesis;
 mod head;
@@ -52,6 +53,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use self::clock::NodeClock;
 pub use self::error::ChainError;
+use self::execution_thread::ExecutionThread;
 use self::genesis::Genesis;
 use self::head::Head;
 pub use self::history_proofs::HistoryReader;
@@ -116,7 +118,9 @@ pub fn open_chain(
 ) -> Result<(Arc<Chain>, ChainWriter), ChainError> {
     let clock = Arc::new(NodeClock::new(&genesis.header.parameters));
     let store = Store::open(&options.data_directory, &genesis.chain_id, options.is_archive)?;
-    let state = recovery::recover_state(&genesis, &options.rules, &store)?;
+    let execution_thread = ExecutionThread::start_thread()?;
+    let state =
+        execution_thread.run_task(|| recovery::recover_state(&genesis, &options.rules, &store))?;
     let chain = Arc::new(Chain {
         head: Mutex::new(Head::new(&genesis, &state, clock.clone())),
         clock,
@@ -132,7 +136,7 @@ pub fn open_chain(
         submit,
         is_overloaded: AtomicBool::new(false),
     });
-    Ok((chain.clone(), ChainWriter::new(chain)))
+    Ok((chain.clone(), ChainWriter::new(chain, execution_thread)))
 }
 
 /// Recovers the data directory of a stopped node, and returns the state after its newest block.

@@ -7,8 +7,9 @@ use std::thread::{self, JoinHandle};
 
 use dervanta_state::check_field;
 use dervanta_types::encoding::encode_versioned;
-use dervanta_types::{Block, BlockId, FinalBlock, Height};
+use dervanta_types::{Block, FinalBlock, Height};
 
+use super::execution_thread::{Execution, ExecutionThread};
 use super::{AppliedBlock, Chain, ChainError, ChainState, VerifiedSnapshot};
 use crate::priority::{SNAPSHOT_NICE_INCREMENT, lower_thread_priority};
 
@@ -22,18 +23,20 @@ pub struct ChainWriter {
     chain: Arc<Chain>,
     /// The tip's results, until they are in the results log. Readers have them in memory.
     unwritten_results: Option<AppliedBlock>,
-    /// The thread that executes a block that is not final yet. Nothing else sees its result.
-    speculation: Option<(BlockId, JoinHandle<(ChainState, AppliedBlock)>)>,
+    execution_thread: ExecutionThread,
+    /// The execution of a block that is not final yet.
+    speculation: Option<Execution>,
     /// The tip's parent, which is freed after the tip is published.
     parent_state: Option<Arc<ChainState>>,
     snapshot_thread: Option<JoinHandle<Result<(), ChainError>>>,
 }
 
 impl ChainWriter {
-    pub(super) fn new(chain: Arc<Chain>) -> Self {
+    pub(super) fn new(chain: Arc<Chain>, execution_thread: ExecutionThread) -> Self {
         Self {
             chain,
             unwritten_results: None,
+            execution_thread,
             speculation: None,
             parent_state: None,
             snapshot_thread: None,
@@ -43,20 +46,17 @@ impl ChainWriter {
     /// Starts to execute a verified candidate for the next block, whose result
     /// [`Self::apply_block`] reuses. It changes nothing that a reader or a restart can see.
     pub fn prepare_block(&mut self, block: Block) {
-        _ = self.speculation.take().map(|(_, thread)| thread.join());
-        let (chain, block_id) = (self.chain.clone(), block.header.compute_id());
-        let mut state = ChainState::clone(&chain.read_state());
-        if chain.options.rules.check_next_block(&state).is_err()
-            || state.check_header(&block.header).is_err()
-        {
-            return;
-        }
-        // The thread keeps the normal priority, because a final block waits for it.
-        let thread = thread::Builder::new().name("executor".into()).spawn(move || {
-            let applied_block = state.execute_block(&chain.options.rules, &block);
-            (state, applied_block)
-        });
-        self.speculation = thread.ok().map(|thread| (block_id, thread));
+        _ = self.speculation.take().map(Execution::wait_for_result);
+        self.speculation = self.start_execution(block).ok();
+    }
+
+    /// Starts to execute `block`, if it extends the tip.
+    fn start_execution(&self, block: Block) -> Result<Execution, ChainError> {
+        let (state, rules) =
+            (ChainState::clone(&self.chain.read_state()), self.chain.options.rules);
+        rules.check_next_block(&state)?;
+        state.check_header(&block.header)?;
+        Ok(self.execution_thread.start_execution(rules, state, block))
     }
 
     /// Makes the next block durable, executes it and publishes the new state.
@@ -66,28 +66,14 @@ impl ChainWriter {
     pub fn apply_block(&mut self, block: &FinalBlock) -> Result<AppliedBlock, ChainError> {
         self.write_results()?;
         let (chain, header) = (&*self.chain, &block.block.header);
-        let mut state = ChainState::clone(&chain.read_state());
-        chain.options.rules.check_next_block(&state)?;
-        state.check_header(header)?;
-        let speculation =
-            self.speculation.take().filter(|(block_id, _)| *block_id == header.compute_id());
-        // Nobody sees the clone before the block is durable, so the two steps overlap.
-        let applied_block = thread::scope(|scope| {
-            let write = scope.spawn(|| {
-                chain.store.blocks.append(header.height.0, &encode_versioned(block))?;
-                chain.store.blocks.sync()
-            });
-            let applied_block = match speculation {
-                Some((_, thread)) => {
-                    let (next_state, applied_block) =
-                        thread.join().unwrap_or_else(|panic| resume_unwind(panic));
-                    state = next_state;
-                    applied_block
-                }
-                None => state.execute_block(&chain.options.rules, &block.block),
-            };
-            write.join().unwrap_or_else(|panic| resume_unwind(panic)).map(|()| applied_block)
-        })?;
+        let execution = match self.speculation.take() {
+            Some(execution) if execution.block_id == header.compute_id() => execution,
+            _ => self.start_execution(block.block.clone())?,
+        };
+        // Nobody sees the result before the block is durable, so the two steps overlap.
+        chain.store.blocks.append(header.height.0, &encode_versioned(block))?;
+        chain.store.blocks.sync()?;
+        let (mut state, applied_block) = execution.wait_for_result();
         state.replicated.tip.certificate = Some(block.certificate.clone());
         let results = &applied_block.results;
         self.parent_state =
