@@ -4,7 +4,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
-use dervanta_client::{MAX_CHECKPOINT_BYTES, parse_checkpoint};
+use dervanta_http_client::{MAX_CHECKPOINT_BYTES, parse_checkpoint};
 use dervanta_sync::{CheckpointError, PinnedBlock};
 use dervanta_types::Checkpoint;
 

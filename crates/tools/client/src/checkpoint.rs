@@ -5,23 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, fs};
 
-use dervanta_types::{ChainId, Checkpoint, GenesisHeader, ParseCheckpointError, TrustError};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use dervanta_http_client::CheckpointUrlError;
+pub use dervanta_http_client::{MAX_CHECKPOINT_BYTES, parse_checkpoint};
+use dervanta_types::{ChainId, Checkpoint, GenesisHeader};
 
-use crate::node::download_document;
-use crate::{ClientError, NodeError};
+use crate::ClientError;
 
-/// Maximum size of a checkpoint file or response. One of format version 1 lists every group key.
-pub const MAX_CHECKPOINT_BYTES: usize = 4 * 1024 * 1024;
 /// Number of times that a stored checkpoint is replaced within the lifetime of its keys.
 const RENEWAL_COUNT: u64 = 1024;
-
-/// Parses the text form of a checkpoint, or its JSON object in any format version.
-pub fn parse_checkpoint(text: &str) -> Result<Checkpoint, ParseCheckpointError> {
-    let text = text.trim_start_matches('\u{feff}');
-    text.parse().or_else(|error| serde_json::from_str(text).map_err(|_| error))
-}
 
 /// Requests all of the trusted `urls` at once, and returns the first checkpoint to arrive that has
 /// not expired at `now_ms` on the chain of `genesis`.
@@ -30,29 +21,12 @@ pub async fn fetch_checkpoint(
     genesis: &GenesisHeader,
     now_ms: u64,
 ) -> Result<Checkpoint, ClientError> {
-    let fetch_url = async |url: &String| {
-        let body = download_document(url, MAX_CHECKPOINT_BYTES).await;
-        let checkpoint = body.and_then(|body| {
-            parse_checkpoint(&String::from_utf8_lossy(&body))
-                .map_err(|error| NodeError::InvalidResponse(error.to_string()))
-        });
-        let checkpoint = checkpoint.map_err(ClientError::CheckpointUrl)?;
-        if checkpoint.is_expired(genesis, now_ms) {
-            return Err(ClientError::Verification(TrustError::Expired(checkpoint.height).into()));
-        }
-        Ok(checkpoint)
-    };
-    let mut requests = FuturesUnordered::new();
-    for url in urls {
-        requests.push(fetch_url(url));
-    }
-    let mut result = Err(ClientError::NoEndpoints);
-    while result.is_err()
-        && let Some(next_result) = requests.next().await
+    dervanta_http_client::fetch_checkpoint(urls, genesis, now_ms).await.map_err(|error| match error
     {
-        result = next_result;
-    }
-    result
+        CheckpointUrlError::NoUrls => ClientError::NoEndpoints,
+        CheckpointUrlError::Request(error) => ClientError::CheckpointUrl(error.into()),
+        CheckpointUrlError::Untrusted(error) => ClientError::Verification(error.into()),
+    })
 }
 
 /// Returns `dervanta/checkpoints` in `$XDG_STATE_HOME`, or else in `~/.local/state`.

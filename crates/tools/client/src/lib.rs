@@ -28,7 +28,6 @@ mod endpoint_url;
 mod endpoints;
 mod error;
 mod history;
-mod http;
 mod keys;
 mod marketplace;
 mod node;
@@ -38,6 +37,8 @@ mod signer;
 mod trusted_keys;
 mod verifier;
 mod wallet;
+
+pub use dervanta_http_client::create_http_client_builder;
 
 pub use beacon::{VerifiedBeacon, get_beacon_key_height};
 pub use checkpoint::{
@@ -52,7 +53,6 @@ pub use draw::{
 };
 pub use endpoint_url::{EndpointError, EndpointUrl};
 pub use error::{ClientError, NodeError, VerificationError};
-pub use http::create_http_client_builder;
 pub use marketplace::List;
 pub use node::{Exchange, NodeClient, Observer};
 pub use send::{SendOptions, SendOutcome};

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
+use dervanta_http_client::{RequestError, read_body_within};
 use dervanta_types::api::*;
 use dervanta_types::*;
 use parking_lot::Mutex;
@@ -382,32 +383,17 @@ impl RemoteRecord for Draw {
     const KIND: &'static str = "draw";
 }
 
-/// Returns the body at the complete `url`, which need not be a node's.
-pub(crate) async fn download_document(url: &str, max_bytes: usize) -> Result<Bytes, NodeError> {
-    let client = create_http_client_builder().timeout(DEFAULT_REQUEST_TIMEOUT).build();
-    let response = client.map_err(convert_error)?.get(url).send().await.map_err(convert_error)?;
-    let Response { status, body, .. } = read_response(response, max_bytes).await?;
-    if status.is_success() {
-        Ok(body)
-    } else {
-        Err(NodeError::InvalidResponse(format!("HTTP {status}")))
-    }
-}
-
 async fn read_response(
-    mut response: reqwest::Response,
+    response: reqwest::Response,
     max_bytes: usize,
 ) -> Result<Response, NodeError> {
     let retry_after = (response.headers().get(RETRY_AFTER))
         .and_then(|value| parse_retry_after(value.to_str().ok()?));
-    let mut body = BytesMut::new();
-    while let Some(chunk) = response.chunk().await.map_err(convert_error)? {
-        if body.len() + chunk.len() > max_bytes {
-            return Err(NodeError::InvalidResponse(format!("the body exceeds {max_bytes} bytes")));
-        }
-        body.extend_from_slice(&chunk);
-    }
-    Ok(Response { status: response.status(), retry_after, body: body.freeze() })
+    Ok(Response {
+        status: response.status(),
+        retry_after,
+        body: read_body_within(response, max_bytes).await?,
+    })
 }
 
 /// Parses a number of seconds or an HTTP date.
@@ -417,16 +403,18 @@ fn parse_retry_after(text: &str) -> Option<Duration> {
     text.parse().ok().map(Duration::from_secs).or_else(parse_date)
 }
 
+impl From<RequestError> for NodeError {
+    fn from(error: RequestError) -> Self {
+        match error {
+            RequestError::Connect(cause) => Self::Connect(cause),
+            RequestError::Transport(cause) => Self::Transport(cause),
+            RequestError::InvalidResponse(cause) => Self::InvalidResponse(cause),
+        }
+    }
+}
+
 fn convert_error(error: reqwest::Error) -> NodeError {
-    let mut cause: &dyn std::error::Error = &error;
-    while let Some(source) = cause.source() {
-        cause = source;
-    }
-    if error.is_connect() || error.is_builder() {
-        NodeError::Connect(cause.to_string())
-    } else {
-        NodeError::Transport(cause.to_string())
-    }
+    RequestError::from(error).into()
 }
 
 fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeError> {

@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use dervanta_client::fetch_checkpoint;
+use dervanta_http_client::fetch_checkpoint;
 use dervanta_storage::write_file_atomically;
 use dervanta_types::{Checkpoint, GenesisHeader};
 
