@@ -10,6 +10,7 @@ mod candidates;
 pub mod ceremony;
 mod event;
 mod execution;
+mod exit_queue;
 mod group;
 mod groups;
 mod hashed;
@@ -28,11 +29,12 @@ mod table;
 mod upgrade;
 mod validator;
 
-pub use admission::Rejection;
-pub use arithmetic::{CurveArithmetic, DealingArithmetic};
 pub use dervanta_types::{
     DkgPhase as Phase, MAX_ADDRESS_BYTES, NetworkKey, ValidatorStage, ValidatorStatus,
 };
+
+pub use admission::Rejection;
+pub use arithmetic::{CurveArithmetic, DealingArithmetic};
 pub use event::{Event, Offence, RemovalCause, sum_penalties};
 pub use execution::{
     BlockContext, BlockExecution, MAX_BOND_CHECKS_PER_BLOCK, MAX_EVIDENCE_CHECKS_PER_BLOCK,

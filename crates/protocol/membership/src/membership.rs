@@ -1,13 +1,15 @@
 //! The public interface of the state machine.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dervanta_crypto::bls::VoteScheme;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_types::encoding::{Versioned, get_encoded_size, hash_value};
 use dervanta_types::{
-    Amount, CertifiedState, ChainId, Entry, GroupId, GroupKey, Height, LaneSchedule, Parameters,
-    Region, ValidatorId, ValidatorPriority, ValidatorTransaction, ValidatorTransactionBody,
+    Amount, CertifiedState, ChainId, Entry, ExitWaitReason, GroupId, GroupKey, Height,
+    LaneSchedule, Parameters, Region, ValidatorId, ValidatorPriority, ValidatorTransaction,
+    ValidatorTransactionBody,
 };
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -124,6 +126,11 @@ impl Membership {
             group_count: tenure.group_count,
             last_seen_height: registry.get_last_seen_height(validator),
         })
+    }
+
+    /// Returns what each requested exit without an `exit_height` waits for.
+    pub fn list_exit_wait_reasons(&self) -> BTreeMap<ValidatorId, ExitWaitReason> {
+        self.state.list_exit_wait_reasons()
     }
 
     /// Returns the sum of all bonds, which equals the ledger's bonded coins.

@@ -91,6 +91,8 @@ pub struct ValidatorView {
     /// Its state, whose fields appear at the top level.
     #[serde(flatten)]
     pub status: ValidatorStatus,
+    /// Why its requested exit has no `exit_height` yet.
+    pub exit_wait_reason: Option<ExitWaitReason>,
     /// Account that owns the bond.
     pub owner: AccountId,
     /// The `host:port` that peers dial.
@@ -99,6 +101,22 @@ pub struct ValidatorView {
     pub identity_key: Ed25519PublicKey,
     /// Authenticates its connections.
     pub network_key: NetworkKey,
+}
+
+/// What a requested exit waits for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ExitWaitReason {
+    /// It is first in the queue, which advances at the end of an epoch.
+    EpochEnd,
+    /// Other validators requested their exits earlier.
+    EarlierExits,
+    /// It would leave too few fit groups, so it waits until new groups are active.
+    TooFewGroups,
+    /// It would leave fewer than four validators, so it waits until another joins.
+    TooFewValidators,
+    /// The validator has yet to join the set.
+    PendingJoin,
 }
 
 /// The stage of a group's life cycle after its DKG.

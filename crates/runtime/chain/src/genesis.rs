@@ -17,7 +17,7 @@ use dervanta_ledger::{Ledger, SnapshotError};
 use dervanta_membership::ceremony::CeremonyOutput;
 use dervanta_membership::{Membership, hash_polynomial, validate_parameters};
 use dervanta_state::{State, compute_summary, migration};
-use dervanta_storage::{DirectoryLock, StorageError, write_file_atomically};
+use dervanta_storage::{DirectoryLock, StorageError, read_file_within, write_file_atomically};
 use dervanta_types::encoding::{
     Versioned, decode_with_version, encode_versioned, encode_with_version,
 };
@@ -31,6 +31,8 @@ const MEMBERSHIP_FILE_NAME: &str = "membership.bin";
 const LEDGER_FILE_NAME: &str = "ledger.bin";
 const POLYNOMIAL_VERSION: u8 = 1;
 const FILE_MODE: u32 = 0o644;
+/// Maximum size of each file other than the ledger, which is streamed.
+const MAX_FILE_BYTES: u64 = 256 << 20;
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// Reason that a genesis directory cannot be written or read.
@@ -248,7 +250,7 @@ fn write_ledger(path: &Path, ledger: &Ledger) -> Result<(), GenesisError> {
 }
 
 fn read_file(path: &Path) -> Result<Vec<u8>, GenesisError> {
-    fs::read(path).map_err(|cause| GenesisError::new_io(path, cause))
+    read_file_within(path, MAX_FILE_BYTES).map_err(|cause| GenesisError::new_io(path, cause))
 }
 
 fn read_versioned_file<T: DeserializeOwned>(path: &Path, version: u8) -> Result<T, GenesisError> {

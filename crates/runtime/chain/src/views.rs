@@ -10,10 +10,12 @@ pub(super) fn list_validators(
     limit: usize,
 ) -> ViewPage<ValidatorView> {
     let validators = membership.iter_validators().skip_while(|(id, _)| id.0 < cursor);
+    let exit_wait_reasons = membership.list_exit_wait_reasons();
     let views = validators.filter_map(|(id, validator)| {
         Some(ValidatorView {
             validator: id,
             status: membership.get_validator_status(id)?,
+            exit_wait_reason: exit_wait_reasons.get(&id).copied(),
             owner: validator.owner,
             address: validator.address.clone(),
             identity_key: validator.identity_key,

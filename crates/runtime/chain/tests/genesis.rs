@@ -88,3 +88,12 @@ fn refuses_unknown_owner_and_existing_genesis() {
     assert!(matches!(result, Err(GenesisError::AlreadyExists { .. })));
     load_all_files(directory.path()).unwrap();
 }
+
+#[test]
+fn refuses_an_oversized_header() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = std::fs::File::create(directory.path().join("genesis.json")).unwrap();
+    file.set_len((256 << 20) + 1).unwrap();
+    let message = Genesis::open(directory.path()).unwrap_err().to_string();
+    assert!(message.ends_with("the file exceeds 268435456 bytes"), "{message}");
+}

@@ -6,19 +6,19 @@
 use std::any::TypeId;
 use std::error::Error;
 use std::ffi::{OsStr, OsString};
-use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
+use dervanta_storage::read_file_within;
 use toml::de::{DeTable, DeValue};
 
 use crate::NodeOptions;
 
-const MAX_FILE_BYTES: usize = 1024 * 1024;
+const MAX_FILE_BYTES: u64 = 1024 * 1024;
 
 /// Reason that a configuration file is not usable.
 #[derive(Debug, thiserror::Error)]
@@ -144,11 +144,7 @@ fn read_entries(path: &Path) -> Result<Vec<Entry>, ConfigurationError> {
 }
 
 fn read_text(path: &Path) -> io::Result<String> {
-    let text = io::read_to_string(File::open(path)?.take(MAX_FILE_BYTES as u64 + 1))?;
-    if text.len() > MAX_FILE_BYTES {
-        return Err(io::Error::other(format!("it exceeds {MAX_FILE_BYTES} bytes")));
-    }
-    Ok(text)
+    io::read_to_string(&read_file_within(path, MAX_FILE_BYTES)?[..])
 }
 
 fn parse_entries(text: &str, directory: &Path) -> Result<Vec<Entry>, Defect> {

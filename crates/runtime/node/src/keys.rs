@@ -3,14 +3,14 @@
 //! The two are created together and live outside the data directory, so that restoring or deleting
 //! the data never makes a validator forget what it has signed.
 
-use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use dervanta_crypto::serde_array;
 use dervanta_membership::Identity;
 use dervanta_storage::{
-    DirectoryLock, SafetyLog, StorageError, create_directory_with_mode, write_file_atomically,
+    DirectoryLock, SafetyLog, StorageError, create_directory_with_mode, read_file_within,
+    write_file_atomically,
 };
 use dervanta_types::ChainId;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ const SAFETY_LOG_FILE_NAME: &str = "safety.log";
 const CHAIN_FILE_NAME: &str = "chain.json";
 const IDENTITY_FILE_VERSION: u32 = 1;
 const CHAIN_FILE_VERSION: u32 = 1;
+const MAX_FILE_BYTES: u64 = 4096;
 
 /// Reason that a key directory cannot be created or opened.
 #[derive(Debug, thiserror::Error)]
@@ -34,10 +35,15 @@ pub enum KeyError {
     #[error("{path} is not an identity file of version {IDENTITY_FILE_VERSION}")]
     Malformed { path: PathBuf },
     #[error(
-        "{path} does not name chain {chain_id}, so the safety log beside it is of another chain. \
-         Correct the genesis directory, or use a new key directory for this chain"
+        "{path} names chain {actual}, not {expected}, so the safety log beside it is of another \
+         chain. Correct the genesis directory, or use a new key directory for this chain"
     )]
-    OtherChain { path: PathBuf, chain_id: ChainId },
+    OtherChain { path: PathBuf, actual: ChainId, expected: ChainId },
+    #[error(
+        "cannot parse {path}: {cause}. If this key directory has been used on no other chain, delete \
+         that file; the node writes it again"
+    )]
+    MalformedChainFile { path: PathBuf, cause: String },
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
@@ -49,7 +55,7 @@ struct IdentityFile {
     seed: [u8; 32],
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct ChainFile {
     version: u32,
     chain_id: ChainId,
@@ -135,13 +141,23 @@ impl KeyDirectory {
     /// Returns whether the directory is bound to `chain_id`, and fails if it is bound to another.
     pub fn check_chain(&self, chain_id: ChainId) -> Result<bool, KeyError> {
         let path = self.directory.join(CHAIN_FILE_NAME);
-        let expected = ChainFile { version: CHAIN_FILE_VERSION, chain_id };
-        match fs::read(&path) {
-            Ok(bytes) if serde_json::from_slice(&bytes).ok() == Some(expected) => Ok(true),
-            Ok(_) => Err(KeyError::OtherChain { path, chain_id }),
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(false),
-            Err(cause) => Err(KeyError::Io { path, cause }),
-        }
+        let bytes = match read_file_within(&path, MAX_FILE_BYTES) {
+            Ok(bytes) => bytes,
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(false),
+            Err(cause) => return Err(KeyError::Io { path, cause }),
+        };
+        let cause = match serde_json::from_slice(&bytes) {
+            Ok(ChainFile { version: CHAIN_FILE_VERSION, chain_id: actual }) => {
+                let error = KeyError::OtherChain { path, actual, expected: chain_id };
+                return if actual == chain_id { Ok(true) } else { Err(error) };
+            }
+            Ok(ChainFile { version, .. }) => {
+                format!("version is {version}; expected {CHAIN_FILE_VERSION}")
+            }
+            Err(_) if bytes.is_empty() => "the file is empty".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        Err(KeyError::MalformedChainFile { path, cause })
     }
 
     /// Binds the directory to `chain_id`, unless it is bound to another chain.
@@ -170,7 +186,7 @@ impl KeyDirectory {
 
 fn read_identity_file(directory: &Path) -> Result<IdentityFile, KeyError> {
     let path = directory.join(IDENTITY_FILE_NAME);
-    let bytes = match fs::read(&path) {
+    let bytes = match read_file_within(&path, MAX_FILE_BYTES) {
         Ok(bytes) => Zeroizing::new(bytes),
         Err(cause) => return Err(KeyError::Io { path, cause }),
     };

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tracing::{info, warn};
 
 use crate::extension::Extension;
+use crate::json_file::read_json_file;
 use crate::logging::log_ban;
 use crate::mailbox::{LaneMailbox, Mailbox};
 use crate::metrics::Metrics;
@@ -129,15 +130,15 @@ impl Peers {
     pub async fn follow_partition_file(self, path: PathBuf) {
         let mut blocked_peers: Vec<ValidatorId> = Vec::new();
         loop {
-            let text = std::fs::read(&path).unwrap_or_else(|_| b"[]".to_vec());
-            match serde_json::from_slice::<Vec<ValidatorId>>(&text) {
+            let result = read_json_file::<Vec<ValidatorId>>(&path);
+            match result.or_else(|error| if path.exists() { Err(error) } else { Ok(Vec::new()) }) {
                 Ok(peers) if peers == blocked_peers => {}
                 Ok(peers) => {
                     info!(unreachable_count = peers.len(), "the emulated partition changed");
                     self.network.set_blocked_peers(to_peer_ids(&peers));
                     blocked_peers = peers;
                 }
-                Err(error) => warn!(path = %path.display(), %error, "invalid partition file"),
+                Err(error) => warn!(error = format!("{error:#}"), "invalid partition file"),
             }
             tokio::time::sleep(PARTITION_POLL_INTERVAL).await;
         }

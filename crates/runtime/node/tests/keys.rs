@@ -74,3 +74,40 @@ fn syncs_the_parent_of_a_new_key_directory() {
     while events.next().expect("the parent was not opened").file_name().is_some() {}
     assert_eq!(fs::metadata(directory).unwrap().permissions().mode() & 0o777, 0o700);
 }
+
+#[test]
+fn names_the_defect_of_a_damaged_chain_file() {
+    let directory = tempdir().unwrap();
+    let (keys, path) =
+        (KeyDirectory::create(directory.path()).unwrap(), directory.path().join("chain.json"));
+    let chain_id = ChainId([1; 32]);
+    let newer_file = format!(r#"{{"version": 2, "chain_id": "{chain_id}"}}"#);
+    for (content, expected) in
+        [("", "the file is empty"), ("{", "EOF while parsing"), (&newer_file, "version is 2")]
+    {
+        fs::write(&path, content).unwrap();
+        let error = keys.bind_chain(chain_id).unwrap_err();
+        assert!(
+            matches!(&error, KeyError::MalformedChainFile { cause, .. } if cause.starts_with(expected)),
+            "{error}"
+        );
+        assert_eq!(fs::read_to_string(&path).unwrap(), content);
+    }
+    fs::remove_file(path).unwrap();
+    keys.bind_chain(chain_id).unwrap();
+}
+
+#[test]
+fn refuses_oversized_files() {
+    let directory = tempdir().unwrap();
+    let keys = KeyDirectory::create(directory.path()).unwrap();
+    for name in ["identity.key", "chain.json"] {
+        fs::write(directory.path().join(name), [b' '; 4097]).unwrap();
+    }
+    for error in [
+        KeyDirectory::open(directory.path()).unwrap_err(),
+        keys.check_chain(ChainId([1; 32])).unwrap_err(),
+    ] {
+        assert!(error.to_string().ends_with("the file exceeds 4096 bytes"), "{error}");
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -193,4 +193,21 @@ impl HeightDirectory {
         let height = file_path.file_stem()?.to_str()?.parse().ok()?;
         (self.get_file_path(height) == file_path).then_some(height)
     }
+}
+
+/// Reads the whole file at `path`, and fails if it exceeds `max_bytes`. The buffer of a regular file
+/// is allocated once, so no copy of a secret remains in freed memory.
+pub fn read_file_within(path: &Path, max_bytes: u64) -> io::Result<Vec<u8>> {
+    let check_size = |size_bytes| match size_bytes <= max_bytes {
+        true => Ok(size_bytes as usize),
+        false => Err(io::Error::new(
+            io::ErrorKind::FileTooLarge,
+            format!("the file exceeds {max_bytes} bytes"),
+        )),
+    };
+    let file = File::open(path)?;
+    let mut bytes = Vec::with_capacity(check_size(file.metadata()?.len())?);
+    // A pipe or a device has no size in its metadata.
+    check_size(file.take(max_bytes + 1).read_to_end(&mut bytes)? as u64)?;
+    Ok(bytes)
 }

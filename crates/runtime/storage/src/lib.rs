@@ -20,7 +20,9 @@ mod snapshot;
 mod write_guard;
 
 pub use error::{Result, StorageError};
-pub use file_system::{create_directory, create_directory_with_mode, write_file_atomically};
+pub use file_system::{
+    create_directory, create_directory_with_mode, read_file_within, write_file_atomically,
+};
 pub use height_log::{HeightLog, MAX_HEIGHT_RECORD_BYTES};
 pub use lock::DirectoryLock;
 pub use safety_log::{MAX_SAFETY_RECORD_BYTES, OpenedSafetyLog, SafetyLog};

@@ -1,6 +1,6 @@
 //! The sources of a checkpoint: text, a trusted URL and the client's own store.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, fs};
@@ -54,7 +54,8 @@ impl CheckpointStore {
 
     /// Returns the stored checkpoint, or `None` if it is missing or damaged.
     pub fn load_checkpoint(&self) -> Option<Checkpoint> {
-        let checkpoint = fs::read_to_string(&self.path).ok()?.parse::<Checkpoint>().ok()?;
+        let reader = fs::File::open(&self.path).ok()?.take(MAX_CHECKPOINT_BYTES as u64);
+        let checkpoint = io::read_to_string(reader).ok()?.parse::<Checkpoint>().ok()?;
         self.stored_timestamp_ms.store(checkpoint.timestamp_ms, Ordering::Relaxed);
         Some(checkpoint)
     }

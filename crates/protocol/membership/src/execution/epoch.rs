@@ -144,13 +144,7 @@ impl BlockExecution<'_> {
     /// selectable and unable to sign.
     fn admit_exits(&mut self, draft: &mut Draft) {
         for validator in self.state.list_exiting_validators() {
-            let fit_groups = self.state.groups.iter_logged_entries().filter(|entry| {
-                let is_member = entry.group.find_member_index(validator).is_some();
-                entry.get_departure_allowance() > usize::from(is_member)
-            });
-            if draft.removal_allowance == 0
-                || fit_groups.count() < self.state.parameters.get_minimum_group_count()
-            {
+            if draft.removal_allowance == 0 || !self.state.has_enough_groups_without(validator) {
                 return;
             }
             self.remove_validator(draft, validator);

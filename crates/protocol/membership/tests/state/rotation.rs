@@ -131,3 +131,20 @@ fn retired_groups_leave_the_state_after_the_evidence_period() {
     let retirement_heights = terms.iter().map(|term| term.retirement_height.map(|height| height.0));
     assert_eq!(Vec::from_iter(retirement_heights), [Some(180), Some(196), None, None]);
 }
+
+#[test]
+fn names_what_each_exit_waits_for() {
+    use ExitWaitReason::*;
+
+    let list_reasons =
+        |chain: &TestChain| Vec::from_iter(chain.membership.list_exit_wait_reasons().into_values());
+    let mut chain = TestChain::new(6, create_parameters());
+    chain.scripted_ids.extend(0..6);
+    chain.request_exits(0..3);
+    chain.advance_to(50);
+    assert_eq!(list_reasons(&chain), [TooFewGroups, EarlierExits, TooFewValidators]);
+    chain.scripted_ids.clear();
+    chain.advance_until(100, |chain| list_reasons(chain) == [EpochEnd, TooFewValidators]);
+    chain.advance_until(120, |chain| chain.get_status(1).exit_height.is_some());
+    assert_eq!(list_reasons(&chain), [TooFewValidators]);
+}

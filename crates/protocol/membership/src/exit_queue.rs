@@ -1,0 +1,40 @@
+//! The conditions under which a requested exit waits.
+
+use std::collections::BTreeMap;
+
+use dervanta_types::{ExitWaitReason, ValidatorId};
+
+use crate::state::State;
+
+impl State {
+    /// Returns whether the exit of `validator` leaves the minimum number of logged groups under
+    /// the departure limit.
+    pub(crate) fn has_enough_groups_without(&self, validator: ValidatorId) -> bool {
+        let fit_groups = self.groups.iter_logged_entries().filter(|entry| {
+            let is_member = entry.group.find_member_index(validator).is_some();
+            entry.get_departure_allowance() > usize::from(is_member)
+        });
+        fit_groups.count() >= self.parameters.get_minimum_group_count()
+    }
+
+    pub(crate) fn list_exit_wait_reasons(&self) -> BTreeMap<ValidatorId, ExitWaitReason> {
+        let get_default_reason = |id| match self.registry.get_tenure(id).join_height {
+            Some(height) if height <= self.height.get_next() => ExitWaitReason::TooFewValidators,
+            _ => ExitWaitReason::PendingJoin,
+        };
+        let mut reasons: BTreeMap<_, _> =
+            self.churn.exit_queue.iter().map(|&id| (id, get_default_reason(id))).collect();
+        if reasons.is_empty() {
+            return reasons;
+        }
+        for (index, id) in self.list_exiting_validators().into_iter().enumerate() {
+            let reason = match index {
+                0 if self.has_enough_groups_without(id) => ExitWaitReason::EpochEnd,
+                0 => ExitWaitReason::TooFewGroups,
+                _ => ExitWaitReason::EarlierExits,
+            };
+            reasons.insert(id, reason);
+        }
+        reasons
+    }
+}
