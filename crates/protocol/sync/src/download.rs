@@ -158,7 +158,7 @@ impl Download {
             return;
         }
         if env.now >= self.progress_time + PROGRESS_TIMEOUT {
-            self.sources.iter().for_each(|&peer| env.record_timeout(peer));
+            self.sources.iter().for_each(|&peer| env.record_failure(peer));
         }
         self.sources.retain(|&peer| env.is_usable(peer));
         self.scheduler.retain_requests(|peer, _| self.sources.contains(&peer));

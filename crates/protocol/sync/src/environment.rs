@@ -8,12 +8,12 @@ use bytes::Bytes;
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_overlay::{BAN_DURATION, BanCause, UNREGISTERED_ID};
 use dervanta_transfer::BlockRequest;
-use dervanta_types::{FinalBlock, ValidatorId};
+use dervanta_types::{FinalBlock, Height, ValidatorId};
 
 use crate::message::{Offer, SyncRequest};
 
-/// A timeout proves nothing, so it excludes the peer only briefly and only from synchronization.
-const TIMEOUT_EXCLUSION: Duration = Duration::from_secs(30);
+/// A failure that proves no fault excludes the peer only briefly and only from synchronization.
+const FAILURE_EXCLUSION: Duration = Duration::from_secs(30);
 
 /// An effect that the host carries out, in order.
 #[derive(Debug)]
@@ -40,6 +40,8 @@ pub enum Effect {
     },
     /// Stores a verified block in place of a damaged one.
     RepairBlock(FinalBlock),
+    /// Stores the verified results record of a height in place of a damaged one.
+    RepairResults(Height, Vec<u8>),
 }
 
 pub(crate) struct Environment {
@@ -100,8 +102,8 @@ impl Environment {
         self.effects.push(Effect::BanPeer(peer, cause));
     }
 
-    pub fn record_timeout(&mut self, peer: ValidatorId) {
-        self.exclude_peer(peer, TIMEOUT_EXCLUSION);
+    pub fn record_failure(&mut self, peer: ValidatorId) {
+        self.exclude_peer(peer, FAILURE_EXCLUSION);
     }
 
     fn exclude_peer(&mut self, peer: ValidatorId, duration: Duration) {

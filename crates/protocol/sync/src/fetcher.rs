@@ -13,10 +13,11 @@ use dervanta_overlay::BanCause;
 use dervanta_transfer::BlockResponse;
 use dervanta_types::{Header, Height, ValidatorId};
 
+use crate::block_repair::BlockRepair;
 use crate::download::Download;
 use crate::environment::{Effect, Environment};
 use crate::message::{SyncMessage, SyncRequest};
-use crate::repair::Repair;
+use crate::results_repair::{ResultsDigest, ResultsRepair};
 use crate::survey::Survey;
 use crate::trust::FinalityVerifier;
 use crate::{CheckpointError, PinnedBlock};
@@ -83,7 +84,8 @@ pub struct Fetcher {
     late_peers: BTreeSet<ValidatorId>,
     survey: Option<Survey>,
     download: Option<Download>,
-    repair: Repair,
+    block_repair: BlockRepair,
+    results_repair: ResultsRepair,
 }
 
 impl Fetcher {
@@ -91,7 +93,8 @@ impl Fetcher {
     pub fn new(config: FetcherConfig) -> Self {
         let mut env = Environment::new(config.seed);
         Self {
-            repair: Repair::new(&mut env),
+            block_repair: BlockRepair::new(&mut env),
+            results_repair: ResultsRepair::default(),
             env,
             is_archive: config.is_archive,
             pinned_block: config.pinned_block,
@@ -138,6 +141,9 @@ impl Fetcher {
             (SyncMessage::Chunk(id, chunk), Some(download)) => {
                 download.handle_chunk(env, peer, id, chunk);
             }
+            (SyncMessage::ResultsChunk(id, chunk), _) => {
+                self.results_repair.handle_chunk(env, peer, id, chunk)
+            }
             _ => {}
         }
     }
@@ -150,7 +156,7 @@ impl Fetcher {
         response: BlockResponse,
     ) {
         self.env.now = now;
-        self.repair.handle_response(&mut self.env, peer, response);
+        self.block_repair.handle_response(&mut self.env, peer, response);
     }
 
     /// Asks the seeds and a few validators for the history record of one of `heights`, if that is due.
@@ -165,6 +171,12 @@ impl Fetcher {
         for peer in env.sample_peers_with_seeds(HISTORY_SAMPLE_SIZE) {
             env.send_request(peer, SyncRequest::HistoryRecord(height));
         }
+    }
+
+    /// Keeps the block results of one of `digests` requested.
+    pub fn request_results(&mut self, now: Duration, digests: &[ResultsDigest]) {
+        self.env.now = now;
+        self.results_repair.request_results(&mut self.env, digests);
     }
 
     /// Bans the `supporters` of the snapshot of `height`, which did not match its anchor.
@@ -216,7 +228,7 @@ impl Fetcher {
         let mut heights = local.damaged_heights;
         heights.extend(self.unconfirmed_block.map(|pinned_block| pinned_block.height));
         heights.sort_unstable();
-        for block in self.repair.poll_blocks(&mut self.env, verifier, heights) {
+        for block in self.block_repair.poll_blocks(&mut self.env, verifier, heights) {
             self.check_final_header(&block.block.header)?;
             self.env.effects.push(Effect::RepairBlock(block));
         }

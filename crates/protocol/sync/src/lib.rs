@@ -5,6 +5,7 @@
 //! side, a [`RequestQueue`] paces the responses, and an [`OfferCache`] lists the snapshots. They read
 //! the host's chain through [`LocalChain`].
 
+mod block_repair;
 mod download;
 mod environment;
 mod error;
@@ -13,9 +14,9 @@ mod local_chain;
 mod message;
 mod offers;
 mod pinned_block;
-mod repair;
 mod request_queue;
 mod required_checkpoints;
+mod results_repair;
 mod survey;
 #[cfg(test)]
 mod tests;
@@ -30,4 +31,5 @@ pub use offers::OfferCache;
 pub use pinned_block::PinnedBlock;
 pub use request_queue::RequestQueue;
 pub use required_checkpoints::RequiredCheckpoints;
+pub use results_repair::{RESULTS_CHUNK_BYTES, ResultsDigest};
 pub use trust::{FinalityVerifier, TrustRoot, verify_tip_certificate};

@@ -18,7 +18,7 @@ pub(crate) const MAX_OFFER_COUNT: usize = 2;
 /// A request or its response. A request may be dropped, so the requester needs a timeout.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SyncMessage {
-    /// Asks for offers, a chunk, a dealing or a history record.
+    /// Asks for stored data.
     Request(SyncRequest),
     /// Answers [`SyncRequest::Offers`].
     Offers(Offers),
@@ -28,6 +28,8 @@ pub enum SyncMessage {
     Dealing(Option<Arc<Dealing>>),
     /// Answers [`SyncRequest::HistoryRecord`]; `None` if the peer does not hold it.
     HistoryRecord(Option<Arc<HistoryRecord>>),
+    /// Answers [`SyncRequest::ResultsChunk`]; `None` if the peer does not hold it.
+    ResultsChunk(ChunkId, Option<Bytes>),
 }
 
 /// What a node asks of a peer's disk.
@@ -48,14 +50,16 @@ pub enum SyncRequest {
     Dealing(DealingId),
     /// The history record of a height.
     HistoryRecord(Height),
+    /// One chunk of a block's encoded results.
+    ResultsChunk(ChunkId),
 }
 
-/// Names one chunk of a snapshot.
+/// Names one chunk of a snapshot or of a block's results.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkId {
-    /// Height of the snapshot.
+    /// Height of the snapshot or block.
     pub height: Height,
-    /// Index in the manifest.
+    /// Index of the chunk.
     pub index: usize,
 }
 
@@ -108,6 +112,7 @@ impl SyncMessage {
             Self::Chunk(..) => "snapshot_chunk",
             Self::Dealing(_) => "dealing",
             Self::HistoryRecord(_) => "history_record",
+            Self::ResultsChunk(..) => "results_chunk",
         }
     }
 }

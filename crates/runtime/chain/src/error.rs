@@ -16,6 +16,8 @@ use crate::genesis::GenesisError;
 pub enum ChainError {
     #[error("cannot write the file draw-heights: {0}")]
     DrawIndex(std::io::Error),
+    #[error("cannot write results-digests: {0}")]
+    ResultsDigests(std::io::Error),
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error("cannot start the thread that executes blocks: {0}")]

@@ -30,6 +30,8 @@ pub mod priority;
 mod receipts;
 mod recent;
 mod recovery;
+mod results_digests;
+mod results_repair;
 mod shared_diagnosis;
 mod state;
 mod store;

@@ -1,6 +1,6 @@
 //! The data directory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::{fs, io};
@@ -12,6 +12,7 @@ use dervanta_state::migration::decode_results;
 use dervanta_storage::{
     DirectoryLock, HeightLog, MAX_HEIGHT_RECORD_BYTES, SnapshotStore, write_file_atomically,
 };
+use dervanta_sync::ResultsDigest;
 use dervanta_types::encoding::{
     decode_versioned, decode_with_version, encode_versioned, encode_with_version,
 };
@@ -19,6 +20,7 @@ use dervanta_types::{BlockResults, ChainId, FinalBlock, Height};
 use parking_lot::Mutex;
 
 use super::history_store::HistoryStore;
+use super::results_digests::DigestFile;
 use super::{AppliedBlock, ChainError};
 
 /// Version of the data directory. It rises with each new format of a record, so that an older
@@ -38,6 +40,9 @@ pub(super) struct Store {
     /// One [`BlockResults`] for each height. It is durable up to the newest snapshot, and recovery
     /// recomputes the rest.
     pub results: HeightLog,
+    /// Only an archive has them, and so repairs its results.
+    pub results_digests: Option<DigestFile>,
+    pub damaged_results: Mutex<BTreeMap<Height, ResultsDigest>>,
     pub history: HistoryStore,
     pub snapshots: SnapshotStore,
     /// The lowest height that a peer has fetched since the last pruning.
@@ -57,9 +62,12 @@ impl Store {
     ) -> Result<Self, ChainError> {
         let lock = DirectoryLock::acquire(directory)?;
         check_marker(directory, chain_id)?;
+        let results_digests = is_archive.then(|| DigestFile::open(directory)).transpose();
         Ok(Self {
             blocks: HeightLog::open(directory.join("blocks"))?,
             results: HeightLog::open(directory.join("results"))?,
+            results_digests: results_digests.map_err(ChainError::ResultsDigests)?,
+            damaged_results: Mutex::default(),
             history: HistoryStore::open(directory, is_archive)?,
             snapshots: SnapshotStore::open(directory.join("snapshots"))?,
             lowest_requested_height: AtomicU64::new(u64::MAX),
@@ -89,11 +97,21 @@ impl Store {
     }
 
     pub fn read_results(&self, height: Height) -> Option<BlockResults> {
-        let record = self.results.read(height.0);
-        let record =
-            record.inspect_err(|error| tracing::debug!(%height, %error, "cannot read results"));
+        let record = self.results.read(height.0).inspect_err(|error| {
+            if !error.is_corruption() || self.mark_results_damaged(height) {
+                tracing::warn!(height = height.0, %error, "cannot read block results");
+            }
+        });
         let results = decode_results(&record.ok()??).ok()?;
         (results.height == height).then_some(results)
+    }
+
+    /// Queues the repair of the results of `height` if it can, and returns `false` if it already was.
+    fn mark_results_damaged(&self, height: Height) -> bool {
+        let digest = self.results_digests.as_ref().and_then(|file| file.read_digest(height));
+        let mut damaged_results = self.damaged_results.lock();
+        let digest = digest.filter(|_| damaged_results.len() < MAX_DAMAGED_HEIGHT_COUNT);
+        digest.is_none_or(|digest| damaged_results.insert(height, digest).is_none())
     }
 
     /// Appends the results and the history records of `block`.
@@ -101,7 +119,14 @@ impl Store {
         let results = &*block.results;
         block.history_records.iter().try_for_each(|record| self.history.append_record(record))?;
         self.index_finished_draws(results)?;
-        Ok(self.results.append(results.height.0, &encode_versioned(results))?)
+        let record = encode_versioned(results);
+        if let Some(file) = &self.results_digests {
+            let digest = ResultsDigest::from_record(results.height, &record);
+            file.write_digest(&digest).map_err(ChainError::ResultsDigests)?;
+            // Recovery recomputes the damaged results above its snapshot.
+            self.damaged_results.lock().remove(&results.height);
+        }
+        Ok(self.results.append(results.height.0, &record)?)
     }
 
     pub fn index_finished_draws(&self, results: &BlockResults) -> Result<(), ChainError> {

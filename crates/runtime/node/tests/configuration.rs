@@ -112,5 +112,5 @@ fn errors_name_the_file_line_and_key() {
     let error = resolve_options(directory.path(), "genesis = 'g'", &[]).unwrap_err();
     assert_eq!(error, "node.toml: missing key `key_directory`; add it, or pass --key-directory");
     let error = resolve_options(directory.path(), &"#".repeat(2 << 20), &[]).unwrap_err();
-    assert_eq!(error, "cannot read node.toml: it exceeds 1048576 bytes");
+    assert_eq!(error, "cannot read node.toml: the file exceeds 1048576 bytes");
 }

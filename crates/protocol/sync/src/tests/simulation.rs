@@ -301,6 +301,9 @@ impl Simulation {
                 let delay = Duration::from_millis(50 + self.sampler.sample_below(800));
                 self.queue_response(self.now + delay, peer, Response::Block(response));
             }
+            Effect::RepairResults(height, _) => {
+                panic!("the results of height {height} are not damaged")
+            }
             Effect::BanPeer(peer, cause) => {
                 assert_ne!(self.get_behavior(peer), Behavior::Correct, "peer {peer}: {cause:?}");
                 self.banned_peers.insert(peer);
@@ -380,7 +383,9 @@ impl Simulation {
                 SyncMessage::Chunk(id, is_held.then(|| get_chunk(index, is_true)))
             }
             SyncRequest::Dealing(_) => SyncMessage::Dealing(None),
-            SyncRequest::HistoryRecord(_) => SyncMessage::HistoryRecord(None),
+            SyncRequest::HistoryRecord(_) | SyncRequest::ResultsChunk(_) => {
+                SyncMessage::HistoryRecord(None)
+            }
         }
     }
 }

@@ -356,3 +356,33 @@ async fn settles_4_200_draws_in_bounded_records_across_a_restart() {
     }
     assert!(settled_ids.into_iter().eq(0..DRAW_COUNT.into()));
 }
+
+/// The digests of a directory that an earlier release wrote are missing, as they are here.
+#[tokio::test]
+async fn repairs_results_only_with_the_record_whose_digest_the_scrub_restored() {
+    use std::os::unix::fs::FileExt;
+
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    node.commit_transactions(&[fixture.sign_transfer(0, 5, 1)]);
+    node.commit_empty_blocks(2);
+    let (chain, height) = (&node.chain, Height(1));
+    let record = chain.read_results_record(height).unwrap();
+    std::fs::write(fixture.get_data_path("results-digests"), []).unwrap();
+    assert_eq!(chain.scrub_results(height).unwrap(), record.len());
+
+    let entries = std::fs::read_dir(fixture.get_data_path("results")).unwrap();
+    let path = entries.map(|entry| entry.unwrap().path()).min().unwrap();
+    let offset =
+        std::fs::read(&path).unwrap().windows(record.len()).position(|bytes| bytes == record);
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[!record[0]], offset.unwrap() as u64).unwrap();
+    let false_record = chain.read_results_record(Height(2)).unwrap();
+    for candidate in [&false_record, &record] {
+        assert_eq!(chain.read_results_record(height), None);
+        assert_eq!(chain.list_damaged_results().len(), 1);
+        chain.repair_results(height, candidate).unwrap();
+    }
+    assert_eq!(chain.read_results_record(height), Some(record));
+    assert_eq!(chain.list_damaged_results(), []);
+}

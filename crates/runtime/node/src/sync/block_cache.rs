@@ -10,9 +10,9 @@ use dervanta_chain::Chain;
 
 const MAX_CACHED_BYTES: usize = 48 << 20;
 const MAX_CACHED_BLOCK_COUNT: usize = 4 * MAX_HEIGHT_COUNT;
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Reading this many bytes costs a peer as much as receiving one, which bounds reads to 160 MiB/s.
-const READ_BYTES_PER_CHARGED_BYTE: usize = 32;
+pub(super) const READ_BYTES_PER_CHARGED_BYTE: usize = 32;
 
 struct Entry {
     height: Height,

@@ -6,6 +6,7 @@ mod block_cache;
 mod checkpoint_sources;
 mod checkpoint_urls;
 mod confirmation;
+mod results_cache;
 mod scrub;
 mod server;
 #[cfg(test)]
@@ -37,7 +38,7 @@ use crate::peers::Peers;
 
 /// Starts the synchronization and scrub threads, which report a failure to the executor's mailbox.
 ///
-/// Returns the inbox for frames that hold a [`SyncMessage`], a block's request or response, or a
+/// Returns the inbox for frames that hold a [`SyncMessage`](dervanta_sync::SyncMessage), a block's request or response, or a
 /// status that is ahead. Call it before the executor applies a block.
 pub(crate) fn start_sync(
     options: &NodeOptions,
@@ -82,18 +83,28 @@ pub(crate) fn start_sync(
         server: Server::new(chain.clone(), key_setup.store.clone()),
         key_setup,
     };
-    thread::Builder::new().name("sync".into()).spawn(move || {
-        if let Err(error) = worker.run_until_failure() {
-            mailbox.post_event(Event::Failure(error));
-        }
-    })?;
+    spawn_thread("sync", &mailbox, move || worker.run_until_failure())?;
 
     let round_interval_ms = genesis.header.parameters.round_interval_ms;
     let snapshot_interval = options.get_snapshot_interval(&genesis.header.parameters);
     let pass_interval = Duration::from_millis(round_interval_ms.saturating_mul(snapshot_interval));
-    let scrub_thread = thread::Builder::new().name("scrub".into());
-    scrub_thread.spawn(move || scrub::scrub_storage(&chain, pass_interval))?;
+    spawn_thread("scrub", &mailbox, move || scrub::scrub_storage(&chain, pass_interval))?;
     Ok(inbox)
+}
+
+/// Runs `run` on a new thread, and posts its error to `mailbox`.
+fn spawn_thread(
+    name: &str,
+    mailbox: &Arc<Mailbox>,
+    run: impl FnOnce() -> Result<()> + Send + 'static,
+) -> Result<()> {
+    let mailbox = mailbox.clone();
+    thread::Builder::new().name(name.into()).spawn(move || {
+        if let Err(error) = run() {
+            mailbox.post_event(Event::Failure(error));
+        }
+    })?;
+    Ok(())
 }
 
 /// Returns whether the stored chain confirms `pinned_block`, and fails if it contradicts it.

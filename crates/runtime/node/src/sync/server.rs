@@ -11,6 +11,7 @@ use dervanta_transfer::BlockRequest;
 use dervanta_types::encoding::get_encoded_size;
 
 use super::block_cache::BlockCache;
+use super::results_cache::ResultsCache;
 use crate::key_setup::FileStore;
 use crate::wire::PeerMessage;
 
@@ -25,19 +26,23 @@ pub(super) struct Server {
     group_store: FileStore,
     offers: OfferCache,
     blocks: BlockCache,
+    results: ResultsCache,
     snapshots: SnapshotLeases,
 }
 
 impl Server {
     pub fn new(chain: Arc<Chain>, group_store: FileStore) -> Self {
-        let (offers, blocks, snapshots) = Default::default();
-        Self { chain, group_store, offers, blocks, snapshots }
+        let (offers, blocks, results, snapshots) = Default::default();
+        Self { chain, group_store, offers, blocks, results, snapshots }
     }
 
     /// Returns the response with its cost in bytes.
     pub fn answer_request(&mut self, now: Duration, request: DiskRequest) -> (PeerMessage, usize) {
         let (response, read_cost_bytes) = match request {
-            DiskRequest::Sync(request) => (PeerMessage::Sync(self.answer_sync_request(request)), 0),
+            DiskRequest::Sync(request) => {
+                let (response, cost_bytes) = self.answer_sync_request(now, request);
+                (PeerMessage::Sync(response), cost_bytes)
+            }
             DiskRequest::Block(request) => {
                 let (response, cost_bytes) = self.blocks.answer_request(&self.chain, now, request);
                 (PeerMessage::Consensus(Message::BlockResponse(response)), cost_bytes)
@@ -49,11 +54,16 @@ impl Server {
 
     pub fn release_unused_data(&mut self, now: Duration) {
         self.blocks.remove_expired(now);
+        self.results.remove_expired(now);
         self.snapshots.remove_expired(&self.chain);
     }
 
-    fn answer_sync_request(&mut self, request: SyncRequest) -> SyncMessage {
-        match request {
+    fn answer_sync_request(&mut self, now: Duration, request: SyncRequest) -> (SyncMessage, usize) {
+        let response = match request {
+            SyncRequest::ResultsChunk(id) => {
+                let (chunk, cost_bytes) = self.results.read_chunk(&self.chain, now, id);
+                return (SyncMessage::ResultsChunk(id, chunk), cost_bytes);
+            }
             SyncRequest::Offers { tip_height, trusted_height, pinned_height } => {
                 SyncMessage::Offers(self.offers.list_offers(
                     &*self.chain,
@@ -72,6 +82,7 @@ impl Server {
             SyncRequest::Dealing(DealingId { group_id, dealing_hash }) => {
                 SyncMessage::Dealing(self.group_store.read_dealing(group_id, &dealing_hash))
             }
-        }
+        };
+        (response, 0)
     }
 }

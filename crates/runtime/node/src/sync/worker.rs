@@ -52,6 +52,7 @@ impl Worker {
             self.checkpoints.poll_checkpoints()?;
             let history_heights = self.chain.list_repairable_history_heights();
             self.fetcher.request_history_record(self.origin.elapsed(), &history_heights);
+            self.fetcher.request_results(self.origin.elapsed(), &self.chain.list_damaged_results());
             let (local_state, trust_root) =
                 (self.read_local_state(), &mut self.checkpoints.trust_root);
             for effect in
@@ -175,6 +176,7 @@ impl Worker {
                 self.install_snapshot(&offer, &supporters)?;
                 self.chain.get_shared_diagnosis().set_snapshot_progress(None);
             }
+            Effect::RepairResults(height, record) => self.chain.repair_results(height, &record)?,
             Effect::RepairBlock(block) => self.executor.lock().writer.repair_block(&block)?,
         }
         Ok(())

@@ -5,7 +5,10 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use dervanta_state::migration::decode_results;
+use dervanta_storage::HeightLog;
 use dervanta_types::Height;
+use dervanta_types::api::{ReceiptQuery, ReceiptsRequest, TransactionStatus};
 
 use crate::polling::wait_until;
 use crate::support::{Cluster, INSTALLATION_MESSAGE, list_files};
@@ -87,4 +90,42 @@ async fn failed_write_stops_node_which_recovers_afterwards() {
         assert!(message.contains("File too large"), "{message}");
         cluster.restart_and_check(3).await;
     }
+}
+
+/// No client reads the results before their repair, so only the scrub can find the damage.
+#[tokio::test]
+async fn archive_repairs_block_results_and_serves_their_receipts() {
+    let mut cluster = Cluster::start(true).await;
+    cluster.send_load().await;
+    // Recovery recomputes the results above a snapshot, and only the other archive keeps these.
+    cluster.wait_until_pruned(&[2, 3], cluster.get_status(0).await.height).await;
+    cluster.devnet.kill_node(1);
+    let directory = cluster.get_data_directory(1).join("results");
+    let read_record = |height| HeightLog::open(&directory).unwrap().read(height).unwrap().unwrap();
+    let (results, expected_record) = ((1..).map(read_record))
+        .map(|record| (decode_results(&record).unwrap(), record))
+        .find(|(results, _)| !results.receipts.is_empty())
+        .unwrap();
+    let id = results.receipts[0].transaction_id;
+    let is_damaged = list_files(&directory, "segment").iter().any(|path| {
+        let offset = std::fs::read(path).unwrap().windows(32).position(|bytes| bytes == id.0);
+        let file = File::options().write(true).open(path).unwrap();
+        offset.inspect(|&offset| file.write_all_at(&[0; 32], offset as u64).unwrap()).is_some()
+    });
+    assert!(is_damaged);
+
+    cluster.restart_and_check(1).await;
+    wait_until("the repair", async || {
+        cluster.count_log_messages(1, "repaired damaged block results") == 1
+    })
+    .await;
+    let block = cluster.get_client(0).get_block_body(results.height).await.unwrap().block;
+    let chain_id = cluster.devnet.get_manifest().chain_id;
+    let transaction = block.iter_identified_transactions(&chain_id).find(|entry| entry.id == id);
+    let queries = vec![ReceiptQuery { id, expiry: Some(transaction.unwrap().body.expiry) }];
+    let request = ReceiptsRequest { queries, wait_ms: 10_000 };
+    let response = cluster.get_client(1).get_receipts(&request).await.unwrap();
+    assert_eq!(response.results[0].status, TransactionStatus::Final);
+    cluster.devnet.kill_node(1);
+    assert!(read_record(results.height.0) == expected_record);
 }

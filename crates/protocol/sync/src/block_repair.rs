@@ -25,9 +25,9 @@ impl<V: FinalityVerifier> OutlineVerifier for RepairVerifier<'_, V> {
     }
 }
 
-pub(crate) struct Repair(BlockFetcher);
+pub(crate) struct BlockRepair(BlockFetcher);
 
-impl Repair {
+impl BlockRepair {
     pub fn new(env: &mut Environment) -> Self {
         Self(BlockFetcher::new(NETWORK_DELAY, env.sample_seed()))
     }
