@@ -148,3 +148,26 @@ install_chromium() {
     install_packages chromium chromium chromium chromium
   }
 }
+
+# Installs the package $2 unless the command $1 exists. Debian starts a new package's service, which
+# the tests do not use.
+install_server_package() {
+  PATH=$PATH:/usr/sbin has_command "$1" && return
+  echo "dev: installing $2" >&2
+  install_packages "$2" "$2" "$2" "$2"
+  if [[ -d /run/systemd/system ]]; then
+    run_as_root systemctl disable --now "$2"
+  fi
+}
+
+# Installs the programs against which the files in deploy/ and the metrics are tested.
+install_deployment_tools() {
+  install_server_package nginx nginx
+  install_server_package haproxy haproxy
+  has_command promtool && return
+  if has_command apt-cache && apt-cache show promtool 2>/dev/null | grep '^Package:' >/dev/null; then
+    install_packages promtool promtool promtool promtool
+  else
+    install_server_package promtool prometheus
+  fi
+}

@@ -5,11 +5,12 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use axum::Router;
+use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use dervanta_api::serve_router;
 use dervanta_chain::Chain;
 use dervanta_network::Network;
-use prometheus_client::encoding::text;
+use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -133,7 +134,10 @@ impl Metrics {
         chain: Arc<Chain>,
     ) -> std::io::Result<()> {
         tokio::spawn(sample_upload_rate(network.clone(), self.upload_rates.clone()));
-        let handler = move || std::future::ready(self.encode_text(&network, &chain));
+        let handler = move || {
+            let headers = [(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)];
+            std::future::ready((headers, self.encode_text(&network, &chain)))
+        };
         let router = Router::new().route("/metrics", get(handler));
         serve_router(listener, router, MAX_CONNECTION_COUNT, HEADER_TIMEOUT).await
     }
@@ -146,10 +150,10 @@ impl Metrics {
         self.network_received_bytes.inner().store(statistics.bytes_received, Relaxed);
         self.connections.set(statistics.connection_count as i64);
         let mut output = String::new();
-        text::encode_registry(&mut output, &read_process_metrics())
-            .and_then(|()| text::encode_registry(&mut output, &read_diagnosis_metrics(chain)))
-            .and_then(|()| text::encode_registry(&mut output, &read_protocol_metrics(chain)))
-            .and_then(|()| text::encode(&mut output, &self.registry))
+        prometheus_text::encode(&mut output, &read_process_metrics())
+            .and_then(|()| prometheus_text::encode(&mut output, &read_diagnosis_metrics(chain)))
+            .and_then(|()| prometheus_text::encode(&mut output, &read_protocol_metrics(chain)))
+            .and_then(|()| prometheus_text::encode(&mut output, &self.registry))
             .expect("writing to a string does not fail");
         output
     }

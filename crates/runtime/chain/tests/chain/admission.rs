@@ -203,3 +203,37 @@ async fn verifies_batches_and_filters_candidates() {
     assert_eq!(check_entry(&invalid[1]), EntryVerdict::Unusable);
     assert_eq!(check_entry(&invalid[2]), EntryVerdict::Forged);
 }
+
+/// Every thread of the verification pool is blocked, so the submission waits inside its check.
+#[tokio::test]
+async fn applies_blocks_while_a_bond_request_awaits_its_verification() {
+    use std::sync::{Arc, Barrier, mpsc};
+    use std::time::Duration;
+
+    use dervanta_api::{Access, Backend};
+
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let request = get_identity(9).create_bond_request(
+        &fixture.genesis.chain_id,
+        AccountId(0),
+        "node9.test:7000".into(),
+    );
+    let bond =
+        EncodedTransaction::from(&fixture.sign_operation(0, 40, Operation::Bond(request.into())));
+    let pool = &fixture.options.verification_pool;
+    let barrier = Arc::new(Barrier::new(pool.current_num_threads() + 1));
+    let pool_barrier = barrier.clone();
+    pool.spawn_broadcast(move |_| (0..2).for_each(|_| _ = pool_barrier.wait()));
+    barrier.wait();
+
+    let (chain, (sender, receiver)) = (node.chain.clone(), mpsc::channel());
+    let submission =
+        std::thread::spawn(move || chain.submit_transactions(&[bond], Access::Disk).ok());
+    std::thread::spawn(move || sender.send(node.commit_empty_blocks(20).len()));
+    assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(20));
+    assert!(!submission.is_finished());
+    barrier.wait();
+    let response = submission.join().unwrap().unwrap();
+    assert_eq!(response.results[0].status, Pending, "{response:?}");
+}

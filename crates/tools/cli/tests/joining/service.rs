@@ -1,6 +1,7 @@
 //! A node that is run as a service: from a configuration file, with JSON logs.
 
 use std::fs::{self, File};
+use std::os::unix::fs::symlink;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
 
@@ -67,4 +68,27 @@ async fn node_starts_with_a_checkpoint_file_in_utf16() {
     fs::write(&path, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
     node.start_process(&["--checkpoint-file", path.to_str().unwrap()]);
     wait_for_status(&node.api, |status| status.synced).await;
+}
+
+#[tokio::test]
+async fn unit_waits_until_the_clock_is_synchronized() {
+    let unit = include_str!("../../../../../deploy/dervanta.service");
+    let script = unit.lines().find_map(|line| line.strip_prefix("ExecStartPre=-+")).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let stub_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/timedatectl.sh");
+    symlink(stub_path, directory.path().join("timedatectl")).unwrap();
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("PATH=$PWD:$PATH; {script}")]).current_dir(&directory);
+    assert!(command.status().await.unwrap().success());
+    let calls = fs::read_to_string(directory.path().join("calls")).unwrap();
+    assert_eq!(calls, "show --property=NTPSynchronized\n".repeat(2));
+}
+
+#[test]
+fn documented_cargo_install_has_the_flags_of_a_checkout() {
+    let mut settings = include_str!("../../../../../.cargo/config.toml").lines();
+    let flags = settings.find_map(|line| line.strip_prefix("rustflags = ")).unwrap();
+    let flags = serde_json::from_str::<Vec<String>>(flags).unwrap().join(" ");
+    let expected = format!("_RUSTFLAGS='{flags}' \\\n  cargo install --git");
+    assert!(include_str!("../../../../../docs/installing.md").contains(&expected), "{expected}");
 }
