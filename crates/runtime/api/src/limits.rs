@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustix::process::{self, getrlimit};
 
+use crate::proxies::TrustedProxy;
 use crate::quota::{Quotas, Resource};
 
 /// This much of a request body or a response is bounded by the connection count alone, so that a
@@ -48,6 +49,8 @@ pub struct ApiLimits {
     pub read_wait_timeout: Duration,
     /// Time without an event after which a stream sends a comment.
     pub keep_alive_interval: Duration,
+    /// Their requests are charged to the clients that they name.
+    pub trusted_proxies: Vec<TrustedProxy>,
 }
 
 impl Default for ApiLimits {
@@ -69,6 +72,7 @@ impl Default for ApiLimits {
             body_timeout: Duration::from_secs(10),
             read_wait_timeout: Duration::from_secs(2),
             keep_alive_interval: Duration::from_secs(5),
+            trusted_proxies: Vec::new(),
         }
     }
 }

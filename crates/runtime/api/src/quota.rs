@@ -1,6 +1,6 @@
 //! Shares a server's resources between client addresses.
 //!
-//! One address may use all of a resource, as a proxy must. Once a resource is exhausted, an address
+//! One address may use all of a resource. Once a resource is exhausted, an address
 //! takes what it needs from the one that holds the most, by closing that one's connections. Every
 //! address can therefore get an equal share, however many others compete.
 
@@ -89,6 +89,11 @@ struct ClientEntry {
     turns: Arc<[Arc<Semaphore>; POOL_COUNT]>,
 }
 
+struct ClientHandle {
+    address: IpAddr,
+    turns: Arc<[Arc<Semaphore>; POOL_COUNT]>,
+}
+
 #[derive(Default)]
 struct Table {
     capacities: Usage,
@@ -142,8 +147,35 @@ impl Table {
 
     /// Releases everything that the connection holds, and tells its task to close it.
     fn remove_connection(&mut self, address: IpAddr, id: u64) {
-        let Some(client) = self.clients.get_mut(&address) else { return };
-        let Some(connection) = client.connections.remove(&id) else { return };
+        if let Some(connection) = self.take_connection(address, id) {
+            connection.eviction.notify_one();
+        }
+    }
+
+    /// Charges `connection` and everything that it holds to `address`.
+    fn insert_connection(
+        &mut self,
+        address: IpAddr,
+        id: u64,
+        connection: ConnectionEntry,
+    ) -> ClientHandle {
+        let client = self.clients.entry(address).or_insert_with(|| ClientEntry {
+            usage: Usage::default(),
+            connections: HashMap::new(),
+            turns: Arc::new(std::array::from_fn(|_| Semaphore::new(MAX_CLIENT_CALL_COUNT).into())),
+        });
+        for (index, unit_count) in connection.usage.into_iter().enumerate() {
+            client.usage[index] += unit_count;
+            self.usage[index] += unit_count;
+        }
+        client.connections.insert(id, connection);
+        ClientHandle { address, turns: client.turns.clone() }
+    }
+
+    /// Reverses [`Self::insert_connection`].
+    fn take_connection(&mut self, address: IpAddr, id: u64) -> Option<ConnectionEntry> {
+        let client = self.clients.get_mut(&address)?;
+        let connection = client.connections.remove(&id)?;
         for (index, unit_count) in connection.usage.into_iter().enumerate() {
             client.usage[index] -= unit_count;
             self.usage[index] -= unit_count;
@@ -151,12 +183,12 @@ impl Table {
         if client.connections.is_empty() {
             self.clients.remove(&address);
         }
-        connection.eviction.notify_one();
+        Some(connection)
     }
 
     /// Does nothing for a connection that is evicted.
     fn add_usage(&mut self, connection: &Connection, resource: Resource, unit_count: isize) {
-        let Some(client) = self.clients.get_mut(&connection.client) else { return };
+        let Some(client) = self.clients.get_mut(&connection.get_address()) else { return };
         let Some(entry) = client.connections.get_mut(&connection.id) else { return };
         self.sequence += 1;
         entry.last_sequence = self.sequence;
@@ -188,19 +220,13 @@ impl Quotas {
         let mut table = self.0.lock();
         table.free_units(client, Resource::Connections, 1)?;
         let id = table.sequence;
-        let client_entry = table.clients.entry(client).or_insert_with(|| ClientEntry {
-            usage: Usage::default(),
-            connections: HashMap::new(),
-            turns: Arc::new(std::array::from_fn(|_| Semaphore::new(MAX_CLIENT_CALL_COUNT).into())),
-        });
         let entry = ConnectionEntry {
             usage: Usage::default(),
             last_sequence: id,
             eviction: eviction.clone(),
         };
-        client_entry.connections.insert(id, entry);
-        let turns = client_entry.turns.clone();
-        let connection = Connection { quotas: self.clone(), client, id, eviction, turns };
+        let client = Mutex::new(table.insert_connection(client, id, entry));
+        let connection = Connection { quotas: self.clone(), client, id, eviction };
         table.add_usage(&connection, Resource::Connections, 1);
         Ok(Arc::new(connection))
     }
@@ -223,10 +249,10 @@ tokio::task_local! {
 /// The account to which a connection's requests are charged.
 pub(crate) struct Connection {
     quotas: Quotas,
-    client: IpAddr,
+    /// It changes only under the lock of `quotas`.
+    client: Mutex<ClientHandle>,
     id: u64,
     eviction: Arc<Notify>,
-    turns: Arc<[Arc<Semaphore>; POOL_COUNT]>,
 }
 
 impl Connection {
@@ -259,11 +285,26 @@ impl Connection {
 
     /// Waits until the client may queue another call in `pool`.
     pub async fn wait_for_turn(&self, pool: Pool) -> OwnedSemaphorePermit {
-        acquire_permit(&self.turns[pool as usize]).await
+        let turns = self.client.lock().turns.clone();
+        acquire_permit(&turns[pool as usize]).await
+    }
+
+    /// Charges the connection to `address` from now on. A proxy reuses one for many clients.
+    pub fn assign_client(&self, address: IpAddr) {
+        let (address, mut table) = (identify_client(address), self.quotas.0.lock());
+        if address != self.get_address()
+            && let Some(entry) = table.take_connection(self.get_address(), self.id)
+        {
+            *self.client.lock() = table.insert_connection(address, self.id, entry);
+        }
+    }
+
+    fn get_address(&self) -> IpAddr {
+        self.client.lock().address
     }
 
     pub fn close_socket(&self) {
-        self.quotas.0.lock().remove_connection(self.client, self.id);
+        self.quotas.0.lock().remove_connection(self.get_address(), self.id);
     }
 }
 
@@ -284,7 +325,7 @@ impl Permit {
         if unit_count > self.unit_count {
             let added_count = unit_count - self.unit_count;
             let mut table = self.connection.quotas.0.lock();
-            table.free_units(self.connection.client, self.resource, added_count)?;
+            table.free_units(self.connection.get_address(), self.resource, added_count)?;
             table.add_usage(&self.connection, self.resource, added_count as isize);
             self.unit_count = unit_count;
         }

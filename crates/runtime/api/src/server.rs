@@ -1,12 +1,16 @@
 //! The accept loop.
 
 use std::io;
+use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::{HeaderMap, Request};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
@@ -15,7 +19,8 @@ use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 
 use crate::context::Context;
-use crate::quota::{Quotas, Resource};
+use crate::proxies::{TrustedProxy, find_client_address};
+use crate::quota::{Connection, Quotas, Resource};
 use crate::routes::build_router;
 use crate::{ApiLimits, Backend, IndexBackend};
 
@@ -52,13 +57,14 @@ pub async fn serve_api_with_limits(
 ) -> io::Result<()> {
     tracing::info!(address = %listener.local_addr()?, "serving the HTTP API");
     let (quotas, header_timeout) = (limits.create_quotas(), limits.header_timeout);
+    let proxies = limits.trusted_proxies.as_slice().into();
     let context = Arc::new(Context::new(backend, index, limits));
     let router = build_router(context.clone());
     tokio::select! {
         () = context.events.relay_notifications(&*context.backend) => {
             Err(io::Error::other("the backend has stopped"))
         }
-        result = accept_connections(listener, router, quotas, header_timeout) => result,
+        result = accept_connections(listener, router, quotas, proxies, header_timeout) => result,
     }
 }
 
@@ -71,13 +77,14 @@ pub async fn serve_router(
     header_timeout: Duration,
 ) -> io::Result<()> {
     let quotas = Quotas::new([(Resource::Connections, max_connection_count)]);
-    accept_connections(listener, router, quotas, header_timeout).await
+    accept_connections(listener, router, quotas, Arc::default(), header_timeout).await
 }
 
 async fn accept_connections(
     listener: TcpListener,
     router: Router,
     quotas: Quotas,
+    proxies: Arc<[TrustedProxy]>,
     header_timeout: Duration,
 ) -> io::Result<()> {
     report_option_failure(SockRef::from(&listener).listen(LISTEN_BACKLOG));
@@ -86,25 +93,35 @@ async fn accept_connections(
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
-            Some(result) = connections.join_next() => {
-                if let Ok(Some(Err(error))) = result {
-                    tracing::debug!(%error, "an API connection failed");
-                }
-            }
-            result = listener.accept(), if connections.len() < max_socket_count => {
-                match result {
-                    Ok((stream, address)) => {
-                        if let Ok(connection) = quotas.admit_connection(address.ip()) {
-                            let serve = serve_connection(stream, router.clone(), header_timeout);
-                            connections.spawn(connection.run_until_evicted(serve));
+                    Some(result) = connections.join_next() => {
+                        if let Ok(Some(Err(error))) = result {
+                            tracing::debug!(%error, "an API connection failed");
                         }
                     }
-                    Err(error) => {
-                        tracing::warn!(%error, "cannot accept an API connection");
-                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    result = listener.accept(), if connections.len() < max_socket_count => {
+                        match result {
+                            Ok((stream, address)) => {
+                                if let Ok(connection) = quotas.admit_connection(address.ip()) {
+                                    let identify = create_client_hook(proxies.clone(), address.ip());
+        let serve = serve_connection(stream, router.clone(), identify, header_timeout);
+                                    connections.spawn(connection.run_until_evicted(serve));
+                                }
+                            }
+                            Err(error) => {
+                                tracing::warn!(%error, "cannot accept an API connection");
+                                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                            }
+                        }
                     }
                 }
-            }
+    }
+}
+
+/// Returns a function that charges the connection of `peer` to the client of each request.
+fn create_client_hook(proxies: Arc<[TrustedProxy]>, peer: IpAddr) -> impl Fn(&HeaderMap) {
+    move |headers| {
+        if !proxies.is_empty() {
+            Connection::get_current().assign_client(find_client_address(&proxies, peer, headers));
         }
     }
 }
@@ -120,6 +137,7 @@ fn report_option_failure(result: io::Result<()>) {
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + AsFd + Unpin,
     router: Router,
+    inspect_headers: impl Fn(&HeaderMap),
     header_timeout: Duration,
 ) -> io::Result<()> {
     let socket = SockRef::from(&stream);
@@ -129,11 +147,16 @@ async fn serve_connection(
         report_option_failure(socket.set_tcp_user_timeout(Some(SEND_TIMEOUT)));
         report_option_failure(socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES));
     }
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |request: Request<Incoming>| {
+        inspect_headers(request.headers());
+        router.call(request)
+    });
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(header_timeout)
         .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(stream), service)
         .await
         .map_err(io::Error::other)
 }
@@ -149,7 +172,7 @@ mod tests {
     async fn serves_a_socket_that_supports_no_tcp_option() {
         let (mut client, stream) = UnixStream::pair().unwrap();
         client.write_all(b"GET / HTTP/1.1\r\nconnection: close\r\n\r\n").await.unwrap();
-        serve_connection(stream, Router::new(), Duration::from_secs(60)).await.unwrap();
+        serve_connection(stream, Router::new(), |_| {}, Duration::from_secs(60)).await.unwrap();
         let mut response = String::new();
         client.read_to_string(&mut response).await.unwrap();
         assert!(response.starts_with("HTTP/1.1 404"), "{response}");

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{Arg, ArgAction};
+use dervanta_api::TrustedProxy;
 use dervanta_network::{Peer, parse_address};
 use dervanta_sync::PinnedBlock;
 use dervanta_types::{Checkpoint, Parameters, REGION_COUNT};
@@ -44,6 +45,9 @@ pub struct NodeOptions {
     /// Address of the HTTP API.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7001")]
     pub api_listen: SocketAddr,
+    /// IP address or CIDR prefix of a reverse proxy whose X-Forwarded-For names the client. Repeatable.
+    #[arg(long = "trusted-proxy", value_name = "ADDRESS")]
+    pub trusted_proxies: Vec<TrustedProxy>,
     /// Address of the Prometheus metrics; off by default.
     #[arg(long, value_name = "ADDRESS")]
     pub metrics_listen: Option<SocketAddr>,

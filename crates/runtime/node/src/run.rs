@@ -8,6 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use dervanta_api::{ApiLimits, serve_api_with_limits};
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use dervanta_chain::{ChainOptions, SubmitCallback, open_chain};
@@ -114,7 +115,9 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let listener = bind_listener(&client_runtime, options.api_listen)?;
     let backend = peers.extension.wrap_backend(chain.clone());
     let index = options.index.then(|| start_index(&chain, &options, &client_runtime));
-    let server = dervanta_api::serve_api(listener, backend, index.transpose()?);
+    let limits =
+        ApiLimits { trusted_proxies: options.trusted_proxies.clone(), ..ApiLimits::default() };
+    let server = serve_api_with_limits(listener, backend, index.transpose()?, limits);
     client_runtime.spawn(report_failure(server, &mailbox));
     if let Some(address) = options.metrics_listen {
         let listener = bind_listener(&client_runtime, address)?;

@@ -46,6 +46,7 @@ fn example_has_every_option_with_its_default() {
         region: None,
         signal_version: None,
         seeds: Vec::new(),
+        trusted_proxies: Vec::new(),
         threads: None,
         index_retention: None,
         snapshot_interval: None,

@@ -87,6 +87,7 @@ fn describe_api(limits: &ApiLimits) -> String {
         body_timeout,
         read_wait_timeout,
         keep_alive_interval,
+        trusted_proxies: _,
     } = limits;
     format!(
         "A node reports only what is final and durable, and the verified beacon of the next height. \

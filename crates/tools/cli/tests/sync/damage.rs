@@ -8,7 +8,7 @@ use std::path::Path;
 use dervanta_state::migration::decode_results;
 use dervanta_storage::HeightLog;
 use dervanta_types::Height;
-use dervanta_types::api::{ReceiptQuery, ReceiptsRequest, TransactionStatus};
+use dervanta_types::api::{ReceiptQuery, ReceiptsRequest};
 
 use crate::polling::wait_until;
 use crate::support::{Cluster, INSTALLATION_MESSAGE, list_files};
@@ -125,7 +125,7 @@ async fn archive_repairs_block_results_and_serves_their_receipts() {
     let queries = vec![ReceiptQuery { id, expiry: Some(transaction.unwrap().body.expiry) }];
     let request = ReceiptsRequest { queries, wait_ms: 10_000 };
     let response = cluster.get_client(1).get_receipts(&request).await.unwrap();
-    assert_eq!(response.results[0].status, TransactionStatus::Final);
+    assert!(response.results[0].receipt_proof.is_some(), "{response:?}");
     cluster.devnet.kill_node(1);
     assert!(read_record(results.height.0) == expected_record);
 }
