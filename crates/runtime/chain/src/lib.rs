@@ -108,6 +108,7 @@ pub struct Chain {
     diagnosis: SharedDiagnosis,
     submit: SubmitCallback,
     is_overloaded: AtomicBool,
+    snapshot_count: AtomicU64,
     /// Pruning keeps the blocks above this height, which the marketplace index has yet to store.
     indexed_height: AtomicU64,
 }
@@ -137,6 +138,7 @@ pub fn open_chain(
         store,
         submit,
         is_overloaded: AtomicBool::new(false),
+        snapshot_count: AtomicU64::new(0),
     });
     Ok((chain.clone(), ChainWriter::new(chain, execution_thread)))
 }
@@ -190,6 +192,11 @@ impl Chain {
     /// Sets whether admission refuses new transactions because the lanes are full.
     pub fn set_overloaded(&self, is_overloaded: bool) {
         self.is_overloaded.store(is_overloaded, Ordering::Relaxed);
+    }
+
+    /// Returns the number of snapshots that this process has written.
+    pub fn get_snapshot_count(&self) -> u64 {
+        self.snapshot_count.load(Ordering::Relaxed)
     }
 
     /// Sets the `voting` field of the status.

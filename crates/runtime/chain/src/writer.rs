@@ -190,6 +190,7 @@ fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainErro
     store.results.sync()?;
     store.history.sync_files()?;
     snapshot.finish()?;
+    chain.snapshot_count.fetch_add(1, Ordering::Relaxed);
     store.snapshots.retain_newest(RETAINED_SNAPSHOT_COUNT)?;
     // With a single snapshot the fallback is genesis, which needs the whole log.
     if let [older_height, _, ..] = store.snapshots.list_heights()[..]

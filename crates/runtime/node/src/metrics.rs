@@ -44,6 +44,7 @@ pub(crate) struct Metrics {
     network_sent_bytes: Counter,
     network_received_bytes: Counter,
     connections: Gauge,
+    snapshots: Counter,
     stages: HistogramByStage,
     pub commit_to_beacon: Histogram,
     upload_rates: Histogram,
@@ -103,6 +104,7 @@ impl Metrics {
                 "Socket bytes received",
             ),
             connections: register_metric(target, "network_connections", "Open peer connections"),
+            snapshots: register_metric(target, "snapshots_written", "Snapshots of the own state"),
             stages,
             commit_to_beacon,
             upload_rates,
@@ -148,6 +150,7 @@ impl Metrics {
         let statistics = network.get_statistics();
         self.network_sent_bytes.inner().store(statistics.bytes_sent, Relaxed);
         self.network_received_bytes.inner().store(statistics.bytes_received, Relaxed);
+        self.snapshots.inner().store(chain.get_snapshot_count(), Relaxed);
         self.connections.set(statistics.connection_count as i64);
         let mut output = String::new();
         prometheus_text::encode(&mut output, &read_process_metrics())

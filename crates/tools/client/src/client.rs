@@ -87,11 +87,12 @@ impl Client {
     }
 
     /// Returns a client that shares only what is verified about the chain. It has no connection,
-    /// knows nothing about any node, and has its own resend budget.
+    /// knows nothing about any node, and has its own resend budget. It is meant for one send, and
+    /// closes an idle connection within a second.
     #[must_use]
     pub fn reset_endpoints(self) -> Self {
         Self {
-            endpoints: Arc::new(Endpoints::new(&self.config).expect("`connect` accepted `config`")),
+            endpoints: Arc::new(self.endpoints.reset_connections()),
             pacing: Arc::new(Pacing::new(&self.get_genesis().parameters)),
             ..self
         }
@@ -126,10 +127,18 @@ impl Client {
             Some(state) => state,
             None => self.get_state().await?.value,
         };
+        Ok(self.create_quote(&state))
+    }
+
+    /// Returns the prices in the highest verified state, whatever its age. It makes no request.
+    pub fn get_known_quote(&self) -> Option<Quote> {
+        self.highest_state.lock().as_ref().map(|state| self.create_quote(state))
+    }
+
+    fn create_quote(&self, state: &VerifiedState) -> Quote {
         let StateStatement { height, timestamp_ms, .. } = *state.get_statement();
-        let (prices, parameters) =
-            (state.get_ledger().prices, self.get_genesis().parameters.clone());
-        Ok(Quote { height, timestamp_ms, prices, parameters })
+        let parameters = self.get_genesis().parameters.clone();
+        Quote { height, timestamp_ms, prices: state.get_ledger().prices, parameters }
     }
 
     /// Returns the expiry of a new transaction that stays valid for about a minute, and for at most

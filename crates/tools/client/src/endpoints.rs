@@ -1,6 +1,7 @@
 //! Endpoint health, selection and failover.
 
 use std::collections::HashSet;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use dervanta_types::api::ErrorCode;
@@ -30,6 +31,8 @@ const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 5;
 /// Maximum number of nodes that must repeat an unverifiable answer. Eight random nodes are all
 /// faulty with probability `0.3^8`, below `10^-4`.
 const MAX_CONFIRMATION_COUNT: usize = 8;
+/// Number of random endpoints that a selection tries before it scans all.
+const SAMPLE_COUNT: usize = 8;
 
 #[derive(Clone, Copy)]
 struct Health {
@@ -50,7 +53,11 @@ struct ReadAttempt {
 
 /// The configured nodes, which share one connection pool.
 pub(crate) struct Endpoints {
-    nodes: Vec<NodeClient>,
+    /// The URLs and settings, which [`Self::reset_connections`] shares.
+    templates: Arc<[NodeClient]>,
+    pool: NodeClient,
+    /// Each is created at its first use, because a send uses five of up to 10,000.
+    nodes: Vec<OnceLock<Box<NodeClient>>>,
     health: Mutex<Vec<Health>>,
     /// The node that answered the last read, to which a connection is probably open.
     connected_index: Mutex<Option<usize>>,
@@ -64,11 +71,25 @@ impl Endpoints {
         }
         // A repeated URL must not count as a second confirmation.
         let mut seen_endpoints = HashSet::new();
-        let nodes: Vec<_> = (NodeClient::create_clients(&config.endpoints).into_iter())
+        let templates: Arc<[_]> = (NodeClient::create_clients(&config.endpoints).into_iter())
             .filter(|node| seen_endpoints.insert(node.get_endpoint().to_owned()))
             .map(|node| node.with_timeout(config.request_timeout))
             .map(|node| node.with_observer(config.observer.clone()))
             .collect();
+        Ok(Self::from_templates(templates[0].clone(), templates, config.read_timeout))
+    }
+
+    /// Returns the same endpoints, without any connection or knowledge of their health.
+    pub fn reset_connections(&self) -> Self {
+        let pool = self.pool.with_short_lived_pool();
+        Self::from_templates(pool, self.templates.clone(), self.read_timeout)
+    }
+
+    fn from_templates(
+        pool: NodeClient,
+        templates: Arc<[NodeClient]>,
+        read_timeout: Duration,
+    ) -> Self {
         let now = Instant::now();
         let health = Health {
             failure_count: 0,
@@ -77,13 +98,14 @@ impl Endpoints {
             unresponsive_until: now,
             lacks_index: false,
         };
-        let health = Mutex::new(vec![health; nodes.len()]);
-        Ok(Self {
-            nodes,
-            health,
+        Self {
+            health: Mutex::new(vec![health; templates.len()]),
+            nodes: vec![OnceLock::new(); templates.len()],
             connected_index: Mutex::default(),
-            read_timeout: config.read_timeout,
-        })
+            templates,
+            pool,
+            read_timeout,
+        }
     }
 
     pub fn count_nodes(&self) -> usize {
@@ -91,7 +113,8 @@ impl Endpoints {
     }
 
     pub fn get_node(&self, endpoint_index: usize) -> &NodeClient {
-        &self.nodes[endpoint_index]
+        let create_node = || Box::new(self.templates[endpoint_index].with_pool_of(&self.pool));
+        self.nodes[endpoint_index].get_or_init(create_node)
     }
 
     /// Returns the number of distinct nodes that must refuse a transaction: more than 30% of them,
@@ -107,7 +130,7 @@ impl Endpoints {
 
     /// Avoids the node for a time.
     pub fn record_failure(&self, endpoint_index: usize, error: &NodeError) {
-        let endpoint = self.nodes[endpoint_index].get_endpoint();
+        let endpoint = self.get_node(endpoint_index).get_endpoint();
         // The debug format escapes the text that the node supplied.
         tracing::debug!(endpoint, ?error, "failing over");
         let now = Instant::now();
@@ -192,7 +215,7 @@ impl Endpoints {
         let read = &read;
         let run_attempt = |endpoint_index: usize, start_time| async move {
             wait_until(start_time).await;
-            (endpoint_index, read(&self.nodes[endpoint_index]).await)
+            (endpoint_index, read(self.get_node(endpoint_index)).await)
         };
         let attempts = async {
             let (mut running_attempts, mut results) = (Vec::new(), FuturesUnordered::new());
@@ -239,14 +262,14 @@ impl Endpoints {
             (_, None) => Err(ClientError::Timeout(read_timeout)),
             (_, Some((endpoint_index, error))) => Err(ClientError::Exhausted {
                 attempt_count: request_count,
-                endpoint: self.nodes[endpoint_index].get_endpoint().to_owned(),
+                endpoint: self.get_node(endpoint_index).get_endpoint().to_owned(),
                 error,
             }),
         }
     }
 
     fn is_unresponsive(&self, attempt: &ReadAttempt) -> bool {
-        !self.nodes[attempt.endpoint_index].has_responded_since(attempt.start_time)
+        !self.get_node(attempt.endpoint_index).has_responded_since(attempt.start_time)
     }
 
     /// Such a node may only be distant. Sends ignore the record, so that faulty nodes cannot attract
@@ -334,6 +357,15 @@ impl Rotation<'_> {
         // are avoided, and the failure count alone separates the faulty ones.
         let get_failure_count =
             |index: &usize| if self.attempt_count == 0 { 0 } else { health[*index].failure_count };
+        // Most endpoints are of the best class, and rejection sampling spares three passes over all.
+        let is_best = |index: &usize| {
+            !self.is_tried[*index] && get_failure_count(index) == 0 && is_healthy(index)
+        };
+        if let Some(index) =
+            (0..SAMPLE_COUNT).map(|_| rand::random_range(0..health.len())).find(is_best)
+        {
+            return (index, health[index].retry_time);
+        }
         let min_failure_count = untried.clone().map(|index| get_failure_count(&index)).min();
         let untried = untried.filter(|index| Some(get_failure_count(index)) == min_failure_count);
         let endpoint_index = (untried.clone().filter(is_healthy).choose(&mut rand::rng()))

@@ -55,7 +55,7 @@ pub use endpoint_url::{EndpointError, EndpointUrl};
 pub use error::{ClientError, NodeError, VerificationError};
 pub use marketplace::List;
 pub use node::{Exchange, NodeClient, Observer};
-pub use send::{SendOptions, SendOutcome};
+pub use send::{SendEvent, SendOptions, SendOutcome};
 pub use signer::{Quote, Signer};
 pub use verifier::{VerifiedState, Verifier};
 pub use wallet::{Wallet, WalletError, WalletFile};

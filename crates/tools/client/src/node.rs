@@ -115,6 +115,17 @@ impl NodeClient {
         }
     }
 
+    /// Returns a client for the same node, with a new pool that keeps idle connections briefly.
+    pub(crate) fn with_short_lived_pool(&self) -> Self {
+        self.with_pool_of(&Self::create_pool("", SHORT_IDLE_CONNECTION_TIMEOUT))
+    }
+
+    /// Returns a client for the same node that uses the connection pool of `other`.
+    pub(crate) fn with_pool_of(&self, other: &Self) -> Self {
+        let http_client = other.http_client.clone();
+        Self { http_client, last_response_time: Arc::default(), ..self.clone() }
+    }
+
     /// Sets the timeout of a request, to which its long-poll time is added.
     pub fn with_timeout(self, request_timeout: Duration) -> Self {
         Self { request_timeout, ..self }

@@ -7,8 +7,6 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use dervanta_chain::genesis::Genesis;
 use dervanta_client::Wallet;
-use dervanta_crypto::ed25519::SigningKey;
-use dervanta_crypto::{Hash, hash_parts};
 use dervanta_ledger::{Ledger, LedgerBuilder};
 use dervanta_membership::Identity;
 use dervanta_membership::ceremony::{Ceremony, CeremonyOutput};
@@ -18,6 +16,7 @@ use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Account, AccountId, Amount, Item, Region};
 use rayon::prelude::*;
 
+use super::account_keys::{derive_account_seed, derive_public_keys};
 use super::configuration::Configuration;
 use super::layout::Layout;
 use super::ports::Service;
@@ -30,11 +29,6 @@ const ITEM_NAME_COUNT: u32 = 1000;
 const WALLET_COUNT: u32 = 4;
 /// A ceremony with fewer steps ends too soon for progress messages to be useful.
 const MIN_REPORTED_STEP_COUNT: usize = 1000;
-
-/// Returns the Ed25519 seed of the genesis account `account`.
-pub fn derive_account_seed(account_seed: &Hash, account: AccountId) -> [u8; 32] {
-    hash_parts("dervanta/devnet-account", &[&account_seed.0, &account.0.to_be_bytes()]).0
-}
 
 /// Creates a chain of random identities that starts now; see [`create_chain`].
 pub fn create_devnet(layout: &Layout, configuration: &Configuration) -> Result<()> {
@@ -132,19 +126,16 @@ pub fn open_genesis(genesis_directory: &Path) -> Result<Genesis> {
 fn build_ledger(configuration: &Configuration) -> Result<Ledger> {
     let Configuration { node_count, account_count, item_count, account_seed, .. } = configuration;
     eprintln!("Genesis ledger: {account_count} accounts, {item_count} items");
-    let public_keys: Vec<_> = (0..account_count + node_count)
-        .into_par_iter()
-        .map(|index| derive_account_seed(account_seed, AccountId(index)))
-        .map(|seed| SigningKey::from_seed(&seed).get_public_key())
-        .collect();
+    let public_keys = derive_public_keys(account_seed, account_count + node_count);
     let mut builder = LedgerBuilder::new();
     builder.set_bonded_coins(Amount(configuration.parameters.bond.0 * u64::from(*node_count)));
     for public_key in public_keys {
         builder.add_account(Account::new(public_key, ACCOUNT_BALANCE));
     }
+    let names: Vec<_> = (0..ITEM_NAME_COUNT).map(|index| format!("Item type {index}")).collect();
     for index in 0..*item_count {
         let issuer = AccountId(index % account_count);
-        let name = format!("Item type {}", index % ITEM_NAME_COUNT);
+        let name = names[(index % ITEM_NAME_COUNT) as usize].clone();
         builder.add_item(Item::new(issuer, name));
     }
     Ok(builder.build(&configuration.parameters)?)

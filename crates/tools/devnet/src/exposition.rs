@@ -2,30 +2,52 @@
 
 use std::collections::BTreeMap;
 
-/// Returns the labels and the value of each sample of the metric `name`.
-fn list_samples<'a>(page: &'a str, name: &'a str) -> impl Iterator<Item = (&'a str, f64)> {
-    page.lines().filter_map(move |line| {
-        let remainder = line.strip_prefix(name).filter(|rest| rest.starts_with([' ', '{']))?;
-        let (labels, values) = remainder.rsplit_once('}').unwrap_or(("", remainder));
-        Some((labels.trim_start_matches('{'), values.split_whitespace().next()?.parse().ok()?))
-    })
-}
+use prometheus_parse::{Labels, Sample, Scrape, Value};
 
-fn find_label<'a>(labels: &'a str, name: &str) -> Option<&'a str> {
-    let mut pairs = labels.split(',').filter_map(|pair| pair.split_once('='));
-    pairs.find(|&(key, _)| key == name).map(|(_, value)| value.trim_matches('"'))
-}
+/// The samples of one scrape.
+pub struct MetricsPage(Vec<Sample>);
 
-/// Returns the sum over all label sets of the counter `name`.
-pub fn sum_counter(page: &str, name: &str) -> Option<f64> {
-    list_samples(page, name).map(|(_, value)| value).reduce(|sum, value| sum + value)
-}
+impl MetricsPage {
+    /// Parses `text`, and omits malformed lines.
+    pub fn parse_text(text: &str) -> Self {
+        let scrape = Scrape::parse(text.lines().map(|line| Ok(line.to_owned())));
+        Self(scrape.expect("only the source of the lines can fail").samples)
+    }
 
-/// Returns the counter `name` for each value of `label`.
-pub fn parse_counters(page: &str, name: &str, label: &str) -> BTreeMap<String, f64> {
-    list_samples(page, name)
-        .filter_map(|(labels, value)| Some((find_label(labels, label)?.to_owned(), value)))
-        .collect()
+    /// Returns the sum over all label sets of the counter or gauge `name`.
+    pub fn sum_values(&self, name: &str) -> Option<f64> {
+        self.list_values(name).map(|(_, value)| value).reduce(|sum, value| sum + value)
+    }
+
+    /// Returns the counter or gauge `name` for each value of `label`.
+    pub fn group_values(&self, name: &str, label: &str) -> BTreeMap<String, f64> {
+        (self.list_values(name))
+            .filter_map(|(labels, value)| Some((labels.get(label)?.to_owned(), value)))
+            .collect()
+    }
+
+    /// Returns the histogram `name`, or its series that has the name and value in `label`. An
+    /// absent one has no buckets.
+    pub fn get_histogram(&self, name: &str, label: Option<(&str, &str)>) -> Histogram {
+        let sample = self.0.iter().find(|sample| {
+            sample.metric == name
+                && label.is_none_or(|(key, value)| sample.labels.get(key) == Some(value))
+        });
+        let Some(Sample { value: Value::Histogram(buckets), .. }) = sample else {
+            return Histogram::default();
+        };
+        Histogram(buckets.iter().map(|bucket| (bucket.less_than, bucket.count)).collect())
+    }
+
+    fn list_values(&self, name: &str) -> impl Iterator<Item = (&Labels, f64)> {
+        let samples = self.0.iter().filter(move |sample| sample.metric == name);
+        samples.filter_map(|sample| match sample.value {
+            Value::Counter(value) | Value::Gauge(value) | Value::Untyped(value) => {
+                Some((&sample.labels, value))
+            }
+            Value::Histogram(_) | Value::Summary(_) => None,
+        })
+    }
 }
 
 /// Pairs of upper bound and cumulative count, in ascending order. The last bound is infinite.
@@ -33,17 +55,6 @@ pub fn parse_counters(page: &str, name: &str, label: &str) -> BTreeMap<String, f
 pub struct Histogram(pub Vec<(f64, f64)>);
 
 impl Histogram {
-    /// Reads the histogram `name`, or its series that has the name and value in `label`.
-    pub fn parse_page(page: &str, name: &str, label: Option<(&str, &str)>) -> Self {
-        let bucket_name = format!("{name}_bucket");
-        let buckets = list_samples(page, &bucket_name)
-            .filter(|(labels, _)| {
-                label.is_none_or(|(key, value)| find_label(labels, key) == Some(value))
-            })
-            .filter_map(|(labels, count)| Some((find_label(labels, "le")?.parse().ok()?, count)));
-        Self(buckets.collect())
-    }
-
     /// Adds the observations between two scrapes of one process. `first` may lack the series.
     pub fn add_increase(&mut self, first: &Self, last: &Self) {
         for (index, &(bound, count)) in last.0.iter().enumerate() {
@@ -80,17 +91,19 @@ mod tests {
     #[test]
     fn reads_counter_over_label_sets() {
         let page = "# TYPE bytes counter\nbytes{kind=\"a b\"} 5\nbytes 2.5e1 1700\nbytes_max 9\n";
-        assert_eq!(sum_counter(page, "bytes"), Some(30.0));
-        assert_eq!(sum_counter(page, "absent"), None);
-        assert_eq!(parse_counters(page, "bytes", "kind"), [("a b".to_owned(), 5.0)].into());
+        let page = MetricsPage::parse_text(page);
+        assert_eq!(page.sum_values("bytes"), Some(30.0));
+        assert_eq!(page.sum_values("absent"), None);
+        assert_eq!(page.group_values("bytes", "kind"), [("a b".to_owned(), 5.0)].into());
     }
 
     fn create_histogram(cumulative_counts: [u32; 3]) -> Histogram {
-        let mut page = "time_bucket{le=\"1.0\",stage=\"other\"} 77\n".to_owned();
+        let mut page =
+            "# TYPE time histogram\ntime_bucket{le=\"1.0\",stage=\"other\"} 77\n".to_owned();
         for (bound, count) in ["1.0", "3.0", "+Inf"].into_iter().zip(cumulative_counts) {
             page += &format!("time_bucket{{le=\"{bound}\",stage=\"body\"}} {count}\n");
         }
-        Histogram::parse_page(&page, "time", Some(("stage", "body")))
+        MetricsPage::parse_text(&page).get_histogram("time", Some(("stage", "body")))
     }
 
     #[test]

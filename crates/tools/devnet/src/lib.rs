@@ -3,6 +3,7 @@
 //! [`run_devnet`] is the `devnet` command. Tests and fault runners use the [`Devnet`] handle.
 //! `docs/devnet.md` describes the directory and the flags.
 
+mod account_keys;
 pub mod command;
 pub mod configuration;
 pub mod creation;
@@ -21,8 +22,8 @@ mod site;
 mod supervisor;
 pub mod views;
 
+pub use self::account_keys::derive_account_seed;
 pub use self::command::ARCHIVE_NODE_COUNT;
-pub use self::creation::derive_account_seed;
 pub use self::handle::Devnet;
 pub use self::manifest::{DevnetManifest, NodeManifest};
 pub use self::options::{ChainFlags, DevnetOptions};

@@ -15,7 +15,7 @@ use super::configuration::Configuration;
 use super::derive_account_seed;
 use super::layout::Layout;
 use super::ports::Service;
-use crate::exposition::sum_counter;
+use crate::exposition::MetricsPage;
 use crate::files::{check_version, read_json_file};
 
 const MANIFEST_VERSION: u32 = 1;
@@ -75,7 +75,9 @@ impl NodeManifest {
     pub async fn fetch_metric(&self, name: &str) -> Result<f64> {
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?;
         let page = client.get(&self.metrics_url).send().await?.text().await?;
-        sum_counter(&page, name).with_context(|| format!("{} has no {name}", self.metrics_url))
+        MetricsPage::parse_text(&page)
+            .sum_values(name)
+            .with_context(|| format!("{} has no {name}", self.metrics_url))
     }
 
     /// Returns the entry of node `index` with only its URLs.

@@ -151,12 +151,16 @@ pub async fn run_until_signal(supervisor: impl Future<Output = Result<()>>) -> R
 }
 
 /// Raises the soft limit on open files, which children inherit, to the hard limit, or warns.
-pub fn raise_open_file_limit() {
-    let result = getrlimit(Resource::RLIMIT_NOFILE).and_then(|(soft_limit, hard_limit)| {
-        let raised_limit = hard_limit.min(MAX_OPEN_FILE_LIMIT).max(soft_limit);
-        setrlimit(Resource::RLIMIT_NOFILE, raised_limit, hard_limit)
-    });
-    if let Err(error) = result {
+/// Returns the resulting limit, up to `2^20`.
+pub fn raise_open_file_limit() -> u64 {
+    let (soft_limit, hard_limit) =
+        getrlimit(Resource::RLIMIT_NOFILE).expect("every Unix has RLIMIT_NOFILE");
+    let raised_limit = hard_limit.min(MAX_OPEN_FILE_LIMIT);
+    if soft_limit < raised_limit
+        && let Err(error) = setrlimit(Resource::RLIMIT_NOFILE, raised_limit, hard_limit)
+    {
         eprintln!("warning: cannot raise the limit on open files: {error}");
+        return soft_limit;
     }
+    raised_limit
 }

@@ -353,7 +353,7 @@ impl Checker {
         }
     }
 
-    fn compare_root<R: Record + Clone>(
+    fn compare_root<R: Record + Clone + Sync>(
         &mut self,
         sample: &Sample,
         table_name: &str,

@@ -23,7 +23,8 @@ pub use final_check::MAX_FINAL_READ_COUNT;
 pub use height_values::{Field, HeightValues};
 pub use live::History;
 pub use record::{
-    BlockStatistics, Observation, Sample, Source, Timeline, TransactionRecord, TransactionTags,
+    BlockStatistics, Observation, Rejections, Sample, Source, Timeline, TransactionRecord,
+    TransactionTags,
 };
 pub use summary::{OutcomeKind, ReceiptTiming, Summarize, TransactionSummary};
 pub use violation::{Violation, ViolationKind};

@@ -11,6 +11,7 @@ use dervanta_state::State;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
+use rayon::prelude::*;
 use tokio::sync::watch;
 
 use super::{BlockStatistics, Checker, Observation, Sample, Source, ViolationKind};
@@ -42,8 +43,15 @@ impl History {
         );
         let State { ledger, membership, .. } =
             genesis.load_state().context("cannot load the genesis state")?;
-        let accounts = (0..).map_while(|index| ledger.get_account(AccountId(index))).collect();
-        let items = (0..).map_while(|index| ledger.get_item(ItemId(index))).collect();
+        let summary = ledger.get_summary();
+        let accounts = (0..Account::get_record_count(&summary) as u32)
+            .into_par_iter()
+            .map(|index| ledger.get_account(AccountId(index)).expect("genesis removes no account"))
+            .collect();
+        let items = (0..Item::get_record_count(&summary) as usize)
+            .into_par_iter()
+            .map(|index| ledger.get_item(ItemId(index as u64)).expect("genesis removes no item"))
+            .collect();
         let model = Model::new(&genesis.header, accounts, items);
 
         let verifier = BlockVerifier::from_membership(genesis.chain_id, &membership)?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use dervanta_client::SendOutcome;
 use dervanta_crypto::{BlsSignature, Hash};
-use dervanta_types::api::{BeaconResponse, BlockResponse, StatusResponse};
+use dervanta_types::api::{BeaconResponse, BlockResponse, ErrorCode, StatusResponse};
 use dervanta_types::*;
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,19 @@ pub struct TransactionTags {
     pub is_closing_purchase: bool,
     /// Its sender is the plan's `tracked_sender`.
     pub is_tracked: bool,
+    /// It was meant for a new player, and went through the shared client for lack of descriptors.
+    pub is_diverted: bool,
+}
+
+/// The answers of the nodes that did not accept a transaction, before its outcome.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejections {
+    /// The code of the last one.
+    pub last_code: Option<ErrorCode>,
+    /// Whether any was `overloaded`.
+    pub has_overload: bool,
+    /// Number of such responses to its batch. Only the first transaction of a batch counts them.
+    pub overload_response_count: u16,
 }
 
 /// One transaction that a client sent.
@@ -102,6 +115,8 @@ pub struct TransactionRecord {
     pub latency: Option<Duration>,
     /// Its subsets, as far as they are known before the outcome.
     pub tags: TransactionTags,
+    /// Its rejections.
+    pub rejections: Rejections,
 }
 
 /// The identity and the figures of one final block.

@@ -6,7 +6,7 @@ use dervanta_client::SendOutcome;
 use dervanta_types::{Failure, Height, Outcome};
 use serde::{Deserialize, Serialize};
 
-use super::{TransactionRecord, TransactionTags};
+use super::{Rejections, TransactionRecord, TransactionTags};
 
 /// A [`SendOutcome`] without its details.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +57,10 @@ pub struct TransactionSummary {
     pub receipt: Option<ReceiptTiming>,
     /// Its subsets.
     pub tags: TransactionTags,
+    /// The cause in a failure receipt.
+    pub failure: Option<Failure>,
+    /// Its rejections.
+    pub rejections: Rejections,
 }
 
 impl TransactionSummary {
@@ -86,16 +90,19 @@ impl Summarize for TransactionRecord {
             }
             _ => None,
         };
-        let is_sold_out = matches!(
-            self.outcome,
-            SendOutcome::Final { outcome: Outcome::Failed(Failure::SoldOut), .. }
-        );
-        let is_closing_purchase = self.tags.is_closing_purchase && !is_sold_out;
+        let failure = match self.outcome {
+            SendOutcome::Final { outcome: Outcome::Failed(failure), .. } => Some(failure),
+            _ => None,
+        };
+        let is_closing_purchase =
+            self.tags.is_closing_purchase && failure != Some(Failure::SoldOut);
         TransactionSummary {
             scheduled_ms: self.scheduled_ms,
             send_lag_ms: round_up_to_ms(self.send_lag),
             outcome: OutcomeKind::from(&self.outcome),
             receipt,
+            failure,
+            rejections: self.rejections,
             tags: TransactionTags { is_closing_purchase, ..self.tags },
         }
     }

@@ -1,18 +1,40 @@
 //! The keys with which the load generator signs.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{Ed25519PublicKey, Hash, hash_parts};
 use dervanta_devnet::derive_account_seed;
 use dervanta_history::replay::Model;
 use dervanta_types::AccountId;
+use parking_lot::Mutex;
 
 use super::Shard;
 
 /// Number of keys that created accounts share. The keys depend only on the devnet's account seed,
 /// so a later run can sign for the accounts of an earlier one.
 const CREATED_KEY_COUNT: u32 = 1024;
+/// Senders are Zipf-like, so the first distinct ones include the busiest.
+const MAX_CACHED_KEY_COUNT: usize = 100_000;
+
+/// Expanded signing keys by seed. An expansion costs as much as a signature.
+#[derive(Default)]
+pub(crate) struct KeyCache(Mutex<HashMap<[u8; 32], Arc<SigningKey>>>);
+
+impl KeyCache {
+    pub fn get_key(&self, seed: &[u8; 32]) -> Arc<SigningKey> {
+        if let Some(key) = self.0.lock().get(seed) {
+            return key.clone();
+        }
+        let key = Arc::new(SigningKey::from_seed(seed));
+        let mut keys = self.0.lock();
+        if keys.len() < MAX_CACHED_KEY_COUNT {
+            keys.insert(*seed, key.clone());
+        }
+        key
+    }
+}
 
 /// Signing key seeds of the genesis accounts and of the accounts that the workload creates.
 pub struct Keyring {
@@ -73,9 +95,14 @@ impl Keyring {
             return None;
         }
         if account.0 < self.genesis_account_count {
-            return Some(derive_account_seed(&self.account_seed, account));
+            return Some(self.derive_genesis_seed(account));
         }
         self.find_created_seed(model, account)
+    }
+
+    /// Returns the seed of the signing key of the genesis account `account`.
+    pub fn derive_genesis_seed(&self, account: AccountId) -> [u8; 32] {
+        derive_account_seed(&self.account_seed, account)
     }
 
     fn find_created_seed(&self, model: &Model, account: AccountId) -> Option<[u8; 32]> {

@@ -1,16 +1,19 @@
 //! `dervanta bench`: open-loop marketplace load, with a check of the resulting history.
 
+mod chain_view;
 mod intervals;
 mod keyring;
 mod large_draw;
-mod load;
 mod options;
+mod outcomes;
 mod rate;
 mod reads;
 mod records;
 mod report;
+mod request;
 mod resources;
 mod run;
+mod schedule;
 mod sender;
 mod session;
 mod shard;
@@ -18,22 +21,25 @@ mod stages;
 mod statistics;
 mod trace;
 mod traffic;
+mod usage;
 mod workload;
 
 pub use intervals::{Interval, Intervals, Recovery};
 pub use keyring::Keyring;
 pub use large_draw::{LargeDrawOptions, LargeDrawReport, create_large_draw};
-pub use load::Schedule;
 pub use options::{BenchControl, BenchOptions, PlayerOptions};
+pub use outcomes::{Causes, SendFigures};
 pub use rate::MAX_RATE;
 pub use rate::{RateProfile, Rush};
 pub use reads::{ReadBenchOptions, ReadBenchReport, ReadPhase, run_read_bench};
 pub use records::RecordLog;
 pub use report::BenchReport;
+pub use request::Request;
 pub use resources::{NodeSample, ResourceSnapshot};
 pub use resources::{NodeStatistic, ResourceUsage};
 pub use run::MAX_OFFERED_COUNT;
 pub use run::{run_bench, run_controlled_bench};
+pub use schedule::Schedule;
 pub use sender::EXPIRY_DISTANCE;
 pub use session::Session;
 pub use shard::Shard;
@@ -41,4 +47,5 @@ pub use stages::{CriticalPath, Stage, StageOrigin, StagePercentiles, StageTotals
 pub use statistics::{BlockSummary, LatencyPercentiles, OutcomeCounts};
 pub use trace::{TraceEntry, TraceError, parse_trace};
 pub use traffic::{KindTotals, KindTraffic, Traffic};
-pub use workload::{Request, Workload};
+pub use usage::{BlockUsage, create_flood_operation};
+pub use workload::Workload;

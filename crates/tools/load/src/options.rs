@@ -60,7 +60,7 @@ pub struct PlayerOptions {
     /// Send each batch through a new client, which has no connection and knows nothing about any node
     #[arg(long)]
     pub new_players: bool,
-    /// Maximum number of transactions in a batch [default: all that are due at once]
+    /// Maximum number of transactions in a batch [default: all that are due at once, up to 128]
     #[arg(long, value_name = "COUNT")]
     pub batch_length: Option<NonZeroUsize>,
     /// The account whose transactions are tagged.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use dervanta_client::SendOutcome;
 use dervanta_history::{OutcomeKind, Summarize, TransactionRecord, TransactionSummary};
+use dervanta_types::api::ErrorCode;
 use parking_lot::Mutex;
 
 use super::OutcomeCounts;
@@ -47,6 +48,19 @@ impl RecordLog {
         let record = &mut state.records[index];
         record.latency = matches!(outcome, SendOutcome::Final { .. }).then_some(elapsed);
         record.outcome = outcome;
+    }
+
+    /// Records that a node rejected the transaction at `index` with `code`.
+    pub fn record_rejection(&self, index: usize, code: ErrorCode) {
+        let rejections = &mut self.0.lock().records[index].rejections;
+        rejections.last_code = Some(code);
+        rejections.has_overload |= code == ErrorCode::Overloaded;
+    }
+
+    /// Counts an `overloaded` response to the batch that starts at `first_index`.
+    pub fn count_overload_response(&self, first_index: usize) {
+        let count = &mut self.0.lock().records[first_index].rejections.overload_response_count;
+        *count = count.saturating_add(1);
     }
 
     /// Returns the number of records with each outcome.

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::{
     BlockSummary, CriticalPath, Intervals, LatencyPercentiles, NodeStatistic, OutcomeCounts,
-    Recovery, ResourceUsage, Traffic,
+    Recovery, ResourceUsage, SendFigures, Traffic,
 };
 
 /// The result of a run whose checks were all completed.
@@ -25,6 +25,11 @@ pub struct BenchReport {
     pub violations: u64,
     /// Time from the scheduled send time to the verified receipt.
     pub latency_ms: LatencyPercentiles,
+    /// Send lag, rejections and causes.
+    #[serde(flatten)]
+    pub sends: SendFigures,
+    /// Each reason that the latencies measure the generator, and not only the network.
+    pub generator_warnings: Vec<String>,
     /// Receipts divided by the time from the start of the load to the last receipt.
     pub finalized_per_second: f64,
     /// The blocks of the run.
@@ -71,8 +76,19 @@ impl fmt::Display for BenchReport {
         let [p50, p99, max] = [p50, p99, max]
             .map(|latency| latency.map_or("infinite".to_owned(), |ms| format!("{ms} ms")));
         let BlockSummary { count, mean_bytes, view_zero_count, .. } = self.blocks;
+        for warning in &self.generator_warnings {
+            writeln!(formatter, "The latencies are not valid: {warning}\n")?;
+        }
         writeln!(formatter, "{}\n{}\n{}", self.traffic_per_block, self.stages, self.intervals)?;
         writeln!(formatter, "Transactions    {}", self.counts)?;
+        for (outcome, counts) in self.sends.causes.format_counts() {
+            writeln!(formatter, "{outcome:<16}{counts}")?;
+        }
+        let SendFigures { overloaded_count, overload_response_count, .. } = self.sends;
+        writeln!(
+            formatter,
+            "Overloaded      {overloaded_count} transactions, {overload_response_count} responses"
+        )?;
         writeln!(formatter, "Latency         p50 {p50}, p99 {p99}, max {max}")?;
         if let Some(recovery) = self.rush_recovery {
             writeln!(formatter, "Recovery        {recovery}")?;

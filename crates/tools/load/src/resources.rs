@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use dervanta_devnet::exposition::{Histogram, sum_counter};
+use dervanta_devnet::exposition::{Histogram, MetricsPage};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 
@@ -91,6 +91,8 @@ pub struct NodeSample {
     pub connection_count: Option<f64>,
     /// Number of bans of peers.
     pub ban_count: Option<f64>,
+    /// Number of snapshots written.
+    pub snapshot_count: Option<f64>,
     upload_rates: Histogram,
     /// Histograms of the stages.
     pub stages: StageSample,
@@ -101,25 +103,23 @@ pub struct NodeSample {
 impl NodeSample {
     /// Reads the metrics `page`, which was scraped at `time`.
     pub fn parse_page(page: &str, time: Instant) -> Self {
+        let page = &MetricsPage::parse_text(page);
         Self {
             time,
-            process_start_seconds: sum_counter(page, "process_start_time_seconds"),
-            cpu_seconds: sum_counter(page, "process_cpu_seconds_total"),
-            dkg_cpu_seconds: sum_counter(page, "dervanta_dkg_cpu_seconds_total"),
-            dkg_count: sum_counter(page, "dervanta_dkgs_total"),
-            resident_bytes: sum_counter(page, "process_resident_memory_bytes"),
-            peak_resident_bytes: sum_counter(page, "process_resident_memory_max_bytes"),
-            sent_bytes: sum_counter(page, "dervanta_network_sent_bytes_total"),
-            received_bytes: sum_counter(page, "dervanta_network_received_bytes_total"),
-            height: sum_counter(page, "dervanta_consensus_height"),
-            view: sum_counter(page, "dervanta_consensus_view"),
-            connection_count: sum_counter(page, "dervanta_network_connections"),
-            ban_count: sum_counter(page, "dervanta_peer_bans_total"),
-            upload_rates: Histogram::parse_page(
-                page,
-                "dervanta_network_upload_bytes_per_second",
-                None,
-            ),
+            process_start_seconds: page.sum_values("process_start_time_seconds"),
+            cpu_seconds: page.sum_values("process_cpu_seconds_total"),
+            dkg_cpu_seconds: page.sum_values("dervanta_dkg_cpu_seconds_total"),
+            dkg_count: page.sum_values("dervanta_dkgs_total"),
+            resident_bytes: page.sum_values("process_resident_memory_bytes"),
+            peak_resident_bytes: page.sum_values("process_resident_memory_max_bytes"),
+            sent_bytes: page.sum_values("dervanta_network_sent_bytes_total"),
+            received_bytes: page.sum_values("dervanta_network_received_bytes_total"),
+            height: page.sum_values("dervanta_consensus_height"),
+            view: page.sum_values("dervanta_consensus_view"),
+            connection_count: page.sum_values("dervanta_network_connections"),
+            ban_count: page.sum_values("dervanta_peer_bans_total"),
+            snapshot_count: page.sum_values("dervanta_snapshots_written_total"),
+            upload_rates: page.get_histogram("dervanta_network_upload_bytes_per_second", None),
             stages: StageSample::parse_page(page),
             traffic: TrafficSample::parse_page(page),
         }

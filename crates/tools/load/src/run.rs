@@ -96,7 +96,7 @@ impl Run {
         let model = session.history.read_model();
         for TraceEntry { line_number, request: Request { sender, .. }, .. } in entries {
             ensure!(
-                session.keyring.has_account(&model, *sender),
+                session.view.keyring.has_account(&model, *sender),
                 "trace line {line_number}: the devnet has no key for sender {sender}"
             );
         }
@@ -140,13 +140,17 @@ impl Run {
         let rush_recovery = self.options.rush.map(|rush| {
             intervals.measure_recovery(rush.get_end(), self.options.get_latency_limit())
         });
+        let latency_ms = LatencyPercentiles::compute_percentiles(&records);
+        let sends = SendFigures::summarize_records(&records);
         let checker = history.lock_checker();
         Ok(BenchReport {
             version: BenchReport::VERSION,
             seed: self.seed,
             counts,
             violations: checker.get_violation_count(),
-            latency_ms: LatencyPercentiles::compute_percentiles(&records),
+            latency_ms,
+            generator_warnings: sends.list_warnings(latency_ms),
+            sends,
             finalized_per_second: compute_finalized_rate(&records),
             blocks: BlockSummary::summarize_blocks(&blocks),
             nodes: end_snapshot.compute_usage(&start_snapshot, blocks.len() as u64),

@@ -1,74 +1,96 @@
 //! Signs and sends batches, and records their outcomes.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_client::{Client, SendOptions, SendOutcome};
-use dervanta_crypto::ed25519::SigningKey;
-use dervanta_history::replay::Model;
-use dervanta_history::{TransactionRecord, TransactionTags};
-use dervanta_types::api::MAX_REQUEST_ENTRY_COUNT;
+use dervanta_client::{Client, Quote, SendEvent, SendOptions, SendOutcome};
+use dervanta_devnet::process::raise_open_file_limit;
+use dervanta_history::{Rejections, TransactionRecord, TransactionTags};
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{Height, MAX_EXPIRY_DISTANCE, Operation};
+use dervanta_types::{Height, MAX_EXPIRY_DISTANCE};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::{PlayerOptions, RecordLog, Request, Session};
+use crate::chain_view::ChainView;
+use crate::keyring::KeyCache;
+use crate::{PlayerOptions, RecordLog, Request};
 
 /// Greatest distance from the known height to the expiry, which bounds the wait for an outcome.
 pub const EXPIRY_DISTANCE: u64 = MAX_EXPIRY_DISTANCE - 10;
-/// Time from a closing purchase to its draw's close.
-const CLOSING_LEAD_MS: Range<u64> = 10_000..15_000;
 /// Longer than any run: [`Sender::drain_batches`] decides when a batch is abandoned.
 const SEND_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+/// The SDK sends this many transactions in one request, so a batch needs one set of connections.
+const MAX_BATCH_LENGTH: usize = 128;
+/// A send holds five connections. The sixth allows for those that it is closing.
+const DESCRIPTORS_PER_PLAYER: u64 = 6;
+/// The part of the open file limit that new players may use. The rest is for the shared client,
+/// the monitor, the replay and floods.
+const PLAYER_DESCRIPTOR_PERCENT: u64 = 75;
+
+/// A request with all that is needed to sign it.
+pub(crate) struct ScheduledRequest {
+    /// Send time after the sender's start.
+    pub offset: Duration,
+    pub request: Request,
+    /// Seed of the sender's signing key.
+    pub seed: [u8; 32],
+    pub is_closing_purchase: bool,
+}
 
 /// The sender of the setup or of the load.
 pub struct Sender<'a> {
-    session: &'a Session,
+    view: &'a ChainView,
     client: &'a Client,
     players: PlayerOptions,
     /// One reading of both clocks. Send times derive from it, so they never decrease.
     clock_origin: (Instant, u64),
     records: Arc<RecordLog>,
+    keys: Arc<KeyCache>,
     batches: JoinSet<()>,
+    /// One for each further new player that the open file limit allows.
+    player_permits: Arc<Semaphore>,
 }
 
 impl<'a> Sender<'a> {
     /// Returns a sender that appends to `records`, and whose clock starts now.
-    pub(super) fn new(
-        session: &'a Session,
+    pub(crate) fn new(
+        view: &'a ChainView,
         client: &'a Client,
         players: PlayerOptions,
         records: Arc<RecordLog>,
     ) -> Self {
-        let clock_origin = (Instant::now(), get_unix_time_ms());
-        Self { session, client, players, clock_origin, records, batches: JoinSet::new() }
+        let descriptor_count = raise_open_file_limit() * PLAYER_DESCRIPTOR_PERCENT / 100;
+        let player_count = (descriptor_count / DESCRIPTORS_PER_PLAYER) as usize;
+        Self {
+            view,
+            client,
+            players,
+            clock_origin: (Instant::now(), get_unix_time_ms()),
+            records,
+            keys: Arc::default(),
+            batches: JoinSet::new(),
+            player_permits: Arc::new(Semaphore::new(player_count)),
+        }
     }
 
-    /// Returns the time from which send times are rounded to milliseconds.
-    pub(super) fn get_start_time(&self) -> Instant {
-        self.clock_origin.0
-    }
-
-    pub(super) fn has_new_players(&self) -> bool {
-        self.players.new_players
+    /// Returns the time of offset 0, and the same in Unix milliseconds.
+    pub(crate) fn get_clock_origin(&self) -> (Instant, u64) {
+        self.clock_origin
     }
 
     /// Returns the number of batches that still lack an outcome.
-    pub(super) fn count_pending_batches(&mut self) -> usize {
+    pub(crate) fn count_pending_batches(&mut self) -> usize {
         while self.batches.try_join_next().is_some() {}
         self.batches.len()
     }
 
-    /// Sends `requests` in the background, none before its scheduled send time. The keyring must
-    /// hold the key of every sender.
-    pub(super) fn send_requests(&mut self, requests: Vec<(Instant, Request)>) {
+    /// Signs and sends `requests` in the background.
+    pub(crate) fn send_requests(&mut self, requests: Vec<ScheduledRequest>) {
         let batch_length = self.players.batch_length.map_or(usize::MAX, usize::from);
-        let batch_length = batch_length.min(MAX_REQUEST_ENTRY_COUNT);
-        let mut requests = requests.into_iter();
+        let (quote, mut requests) = (self.get_quote(), requests.into_iter());
         while requests.len() > 0 {
-            self.send_batch(requests.by_ref().take(batch_length).collect());
+            self.send_batch(&quote, requests.by_ref().take(batch_length.min(MAX_BATCH_LENGTH)));
         }
     }
 
@@ -79,58 +101,70 @@ impl<'a> Sender<'a> {
         self.batches.shutdown().await;
     }
 
-    fn send_batch(&mut self, requests: Vec<(Instant, Request)>) {
-        let Session { history, keyring, manifest, .. } = self.session;
-        let (model, chain_id) = (history.read_model(), manifest.chain_id);
-        let mut quote = self.session.create_quote(&model);
-        quote.height = quote.height.max(self.client.get_highest_height());
+    /// A player reads the prices just before it signs. Receipts bring the same certified state,
+    /// even while the replay is behind; the replay brings it while no transaction gets a receipt.
+    fn get_quote(&self) -> Quote {
+        let replayed = self.view.quote.lock().clone();
+        self.client
+            .get_known_quote()
+            .filter(|quote| quote.height > replayed.height)
+            .unwrap_or(replayed)
+    }
+
+    fn send_batch(&mut self, quote: &Quote, requests: impl Iterator<Item = ScheduledRequest>) {
+        let chain_id = self.client.get_chain_id();
         let expiry = quote.get_default_expiry().min(Height(quote.height.0 + EXPIRY_DISTANCE));
         let (origin, origin_ms) = self.clock_origin;
+        let permit = (self.players.new_players)
+            .then(|| self.player_permits.clone().try_acquire_owned().ok())
+            .flatten();
+        let is_diverted = self.players.new_players && permit.is_none();
         let (mut new_records, mut scheduled_times, mut bodies) = (vec![], vec![], vec![]);
-        for (scheduled_time, Request { sender, operation }) in requests {
-            let body = quote.create_body(sender, expiry, operation);
-            let scheduled_ms = origin_ms + (scheduled_time - origin).as_millis() as u64;
-            let tags = TransactionTags {
-                is_closing_purchase: is_closing_purchase(&model, &body.operation, scheduled_ms),
-                is_tracked: self.players.tracked_sender == Some(sender),
-            };
+        for ScheduledRequest { offset, request, seed, is_closing_purchase } in requests {
+            let is_tracked = self.players.tracked_sender == Some(request.sender);
+            let body = quote.create_body(request.sender, expiry, request.operation);
             new_records.push(TransactionRecord {
                 id: body.compute_id(&chain_id),
-                scheduled_ms,
+                scheduled_ms: origin_ms + offset.as_millis() as u64,
                 send_lag: Duration::ZERO,
                 outcome: SendOutcome::Unknown,
                 latency: None,
-                tags,
+                tags: TransactionTags { is_closing_purchase, is_tracked, is_diverted },
+                rejections: Rejections::default(),
             });
-            let seed = keyring.find_seed(&model, sender).expect("the keyring has the sender");
-            scheduled_times.push(scheduled_time);
+            scheduled_times.push(origin + offset);
             bodies.push((body, seed));
         }
         let first_index = self.records.append_records(new_records);
 
-        let (client, records) = (self.client.clone(), self.records.clone());
-        let is_new_player = self.players.new_players;
+        let (client, records, keys) =
+            (self.client.clone(), self.records.clone(), self.keys.clone());
         self.batches.spawn(async move {
-            if let Some(&time) = scheduled_times.last().filter(|&&time| time > Instant::now()) {
-                tokio::time::sleep_until(time).await;
-            }
-            let client = if is_new_player { client.reset_endpoints() } else { client };
+            let client = if permit.is_some() { client.reset_endpoints() } else { client };
             let transactions: Vec<_> = (bodies.into_iter())
-                .map(|(body, seed)| body.sign(&chain_id, &SigningKey::from_seed(&seed)))
+                .map(|(body, seed)| body.sign(&chain_id, &keys.get_key(&seed)))
                 .collect();
             records.set_send_lags(first_index, scheduled_times.iter().map(Instant::elapsed));
-            let record_outcome = |index: usize, outcome| {
-                records.set_outcome(first_index + index, outcome, scheduled_times[index].elapsed());
+            // In an overload each transaction is rejected every second, mostly with the same code.
+            let mut last_codes = vec![None; transactions.len()];
+            let record_event = |event| match event {
+                SendEvent::Resolved { index, outcome } => {
+                    records.set_outcome(
+                        first_index + index,
+                        outcome,
+                        scheduled_times[index].elapsed(),
+                    );
+                }
+                SendEvent::Rejected { index, code } => {
+                    if last_codes[index].replace(code) != Some(code) {
+                        records.record_rejection(first_index + index, code);
+                    }
+                }
+                SendEvent::Overloaded => records.count_overload_response(first_index),
             };
             let options = SendOptions { timeout: SEND_TIMEOUT, first_endpoint_index: None };
-            client.send_transactions(&transactions, options, record_outcome).await;
+            client.send_with_events(&transactions, options, record_event).await;
+            drop(permit);
         });
     }
-}
-
-fn is_closing_purchase(model: &Model, operation: &Operation, scheduled_ms: u64) -> bool {
-    let Operation::BuyTickets { draw, .. } = operation else { return false };
-    (model.draws.get_record(draw.to_index())).is_some_and(|draw| {
-        CLOSING_LEAD_MS.contains(&draw.terms.close_time_ms.saturating_sub(scheduled_ms))
-    })
 }

@@ -10,16 +10,16 @@ use dervanta_client::{Client, ClientConfig, NodeClient, Observer, Quote};
 use dervanta_devnet::DevnetManifest;
 use dervanta_devnet::creation::open_genesis;
 use dervanta_devnet::process::raise_open_file_limit;
-use dervanta_history::replay::{BlockSource, Model};
+use dervanta_history::replay::BlockSource;
 use dervanta_history::{History, MAX_FINAL_READ_COUNT};
 use dervanta_types::Parameters;
 use dervanta_types::clock::get_unix_time_ms;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use super::load::SharedWorkload;
-use super::sender::Sender;
-use super::{Keyring, PlayerOptions, RecordLog, Schedule, Shard, Workload};
+use super::chain_view::ChainView;
+use super::sender::{ScheduledRequest, Sender};
+use super::{BlockUsage, Keyring, PlayerOptions, RecordLog, Schedule, Shard, Workload};
 
 /// One generator's replay of a chain, and what it has sent. Dropping it aborts the replay.
 pub struct Session {
@@ -33,8 +33,7 @@ pub struct Session {
     pub setup_records: Arc<RecordLog>,
     /// The transactions of the load.
     pub load_records: Arc<RecordLog>,
-    pub(super) keyring: Arc<Keyring>,
-    pub(super) workload: SharedWorkload,
+    pub(crate) view: Arc<ChainView>,
     nodes: Vec<NodeClient>,
     observer: Option<Observer>,
     _replay_task: JoinSet<()>,
@@ -65,14 +64,12 @@ impl Session {
         let nodes = NodeClient::create_clients(&manifest.list_api_urls());
         let nodes: Vec<_> =
             nodes.into_iter().map(|node| node.with_observer(observer.clone())).collect();
-        let workload = SharedWorkload::default();
-        let (source, replay_workload) =
-            (BlockSource::new(nodes.clone(), verifier), workload.clone());
+        let keyring = Keyring::new(account_seed, account_count).restrict_to_shard(shard);
+        let view = Arc::new(ChainView::new(&genesis.header, history.clone(), keyring));
+        let (source, replay_view) = (BlockSource::new(nodes.clone(), verifier), view.clone());
         let mut replay_task = JoinSet::new();
         replay_task.spawn(history.clone().follow_blocks(source, move |model, block| {
-            if let Some(workload) = replay_workload.lock().as_mut() {
-                workload.observe_block(model, block);
-            }
+            replay_view.observe_block(model, block);
         }));
         Ok(Self {
             manifest,
@@ -80,8 +77,7 @@ impl Session {
             history,
             setup_records: Arc::default(),
             load_records: Arc::default(),
-            keyring: Arc::new(Keyring::new(account_seed, account_count).restrict_to_shard(shard)),
-            workload,
+            view,
             nodes,
             observer,
             _replay_task: replay_task,
@@ -99,16 +95,19 @@ impl Session {
         Ok(client)
     }
 
-    /// Returns the height and the prices with which to sign after the replayed state `model`.
-    pub fn create_quote(&self, model: &Model) -> Quote {
-        let height = model.get_height();
-        let timestamp_ms = model.get_timestamp_ms(height).expect("the height is replayed");
-        Quote { height, timestamp_ms, prices: model.prices, parameters: self.parameters.clone() }
+    /// Returns the height and the prices with which to sign after the last replayed block.
+    pub fn get_quote(&self) -> Quote {
+        self.view.quote.lock().clone()
+    }
+
+    /// Returns the usage of each replayed block, from height 1.
+    pub fn list_block_usages(&self) -> Vec<BlockUsage> {
+        self.view.usages.lock().clone()
     }
 
     /// Monitors the nodes of the shard until the returned set is dropped.
     pub fn start_monitor(&self) -> JoinSet<()> {
-        let shard = self.keyring.get_shard();
+        let shard = self.view.keyring.get_shard();
         let nodes = self.nodes.iter().cloned().enumerate();
         let nodes = nodes.filter(|&(index, _)| shard.contains_index(index as u32)).collect();
         let mut tasks = JoinSet::new();
@@ -125,16 +124,26 @@ impl Session {
         rate: u32,
         timeout: Duration,
     ) -> Result<()> {
-        let requests = {
+        let requests: Vec<_> = {
             let model = self.history.read_model();
-            let workload = Workload::new(seed, self.keyring.clone(), &model, &self.parameters);
-            self.workload.lock().insert(workload).generate_setup(&model, rate, get_unix_time_ms())
+            let mut workload =
+                Workload::new(seed, self.view.keyring.clone(), &model, &self.parameters);
+            let requests = workload.generate_setup(rate, get_unix_time_ms()).into_iter();
+            let requests = requests
+                .map(|request| ScheduledRequest {
+                    offset: Duration::ZERO,
+                    seed: workload.get_seed(request.sender),
+                    request,
+                    is_closing_purchase: false,
+                })
+                .collect();
+            *self.view.workload.lock() = Some(workload);
+            requests
         };
         eprintln!("seed {seed}: sending {} setup transactions", requests.len());
         let mut sender =
-            Sender::new(self, client, PlayerOptions::default(), self.setup_records.clone());
-        let now = sender.get_start_time();
-        sender.send_requests(requests.into_iter().map(|request| (now, request)).collect());
+            Sender::new(&self.view, client, PlayerOptions::default(), self.setup_records.clone());
+        sender.send_requests(requests);
         sender.drain_batches(timeout).await;
         let counts = self.setup_records.get_counts();
         if counts.applied < counts.offered {
@@ -152,14 +161,14 @@ impl Session {
         schedule: &Schedule,
         stop: &CancellationToken,
     ) -> Sender<'a> {
-        let mut sender = Sender::new(self, client, players, self.load_records.clone());
-        schedule.send_requests(&mut sender, self, stop).await;
+        let mut sender = Sender::new(&self.view, client, players, self.load_records.clone());
+        schedule.send_requests(&mut sender, &self.view, stop).await;
         sender
     }
 
     /// Compares verified reads with the replay. The monitor must have stopped.
     pub async fn check_final_state(&self, client: &Client, timeout: Duration) -> Result<()> {
-        let read_count = self.keyring.get_shard().compute_share(MAX_FINAL_READ_COUNT as u32);
+        let read_count = self.view.keyring.get_shard().compute_share(MAX_FINAL_READ_COUNT as u32);
         let result = self.history.check_final_state(client, read_count as usize, timeout).await;
         result.context("the history checks cannot be completed")
     }

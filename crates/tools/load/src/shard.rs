@@ -49,6 +49,11 @@ impl Shard {
         total.saturating_sub(self.index).div_ceil(self.count)
     }
 
+    /// Returns the rank of `index`, which belongs to this shard.
+    pub fn get_rank(self, index: u32) -> usize {
+        (index / self.count) as usize
+    }
+
     /// Returns the index that has `rank` among those of this shard.
     pub fn get_index_at_rank(self, rank: u32) -> u32 {
         rank * self.count + self.index

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use dervanta_devnet::exposition::Histogram;
+use dervanta_devnet::exposition::{Histogram, MetricsPage};
 use dervanta_history::{ReceiptTiming, Summarize, TransactionSummary};
 use dervanta_types::Height;
 use serde::{Deserialize, Serialize};
@@ -96,11 +96,11 @@ impl Stage {
 pub struct StageSample(Vec<Histogram>);
 
 impl StageSample {
-    pub fn parse_page(page: &str) -> Self {
-        let stages = NODE_STAGES.iter().map(|&(name, _)| {
-            Histogram::parse_page(page, "dervanta_stage_seconds", Some(("stage", name)))
-        });
-        let winners = Histogram::parse_page(page, "dervanta_commit_to_beacon_seconds", None);
+    pub fn parse_page(page: &MetricsPage) -> Self {
+        let stages = NODE_STAGES
+            .iter()
+            .map(|&(name, _)| page.get_histogram("dervanta_stage_seconds", Some(("stage", name))));
+        let winners = page.get_histogram("dervanta_commit_to_beacon_seconds", None);
         Self(stages.chain([winners]).collect())
     }
 }

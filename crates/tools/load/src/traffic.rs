@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use dervanta_devnet::exposition::parse_counters;
+use dervanta_devnet::exposition::MetricsPage;
 use serde::Serialize;
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
@@ -22,8 +22,8 @@ const COUNTER_NAMES: [&str; 4] = [
 pub struct TrafficSample([BTreeMap<String, f64>; 4]);
 
 impl TrafficSample {
-    pub fn parse_page(page: &str) -> Self {
-        Self(COUNTER_NAMES.map(|name| parse_counters(page, name, "kind")))
+    pub fn parse_page(page: &MetricsPage) -> Self {
+        Self(COUNTER_NAMES.map(|name| page.group_values(name, "kind")))
     }
 
     /// Adds the increase since `first` to the `totals` of each kind.
@@ -139,7 +139,7 @@ mod tests {
         let create_sample = |counts: &[(&str, u32)]| {
             let lines = (counts.iter())
                 .map(|(kind, count)| format!("{}{{kind=\"{kind}\"}} {count}\n", COUNTER_NAMES[0]));
-            TrafficSample::parse_page(&lines.collect::<String>())
+            TrafficSample::parse_page(&MetricsPage::parse_text(&lines.collect::<String>()))
         };
         let first = create_sample(&[("status", 5)]);
         let last = create_sample(&[("status", 5), ("vote", 8)]);

@@ -67,6 +67,14 @@ impl Admission {
         }
     }
 
+    pub fn get_error_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Accepted => None,
+            Self::Refused(error) => Some(error.code),
+            Self::Failed(error) => error.get_code(),
+        }
+    }
+
     /// Returns whether the node may hold the transaction.
     pub fn is_possibly_accepted(&self) -> bool {
         !matches!(

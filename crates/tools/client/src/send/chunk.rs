@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use dervanta_types::api::TransactionStatus;
+use dervanta_types::api::{ErrorCode, TransactionStatus};
 use futures::future::select_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use super::admission::{Admission, Submission};
 use super::attempt::{Attempt, Receipts, Reply};
 use super::entry::Entry;
-use super::{SendOptions, SendOutcome};
+use super::{SendEvent, SendOptions, SendOutcome};
 use crate::endpoints::Rotation;
 use crate::{Client, NodeError};
 
@@ -34,7 +34,7 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) struct Chunk<'a, F> {
     client: &'a Client,
     entries: Vec<Entry<'a>>,
-    on_outcome: &'a Mutex<F>,
+    on_event: &'a Mutex<F>,
     rotation: Rotation<'a>,
     /// Oldest first.
     attempts: Vec<Attempt<'a>>,
@@ -46,13 +46,13 @@ pub(super) struct Chunk<'a, F> {
     timeout_count: u32,
 }
 
-impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
+impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
     /// Reports exactly one outcome for each of `entries`.
     pub async fn send_entries(
         client: &'a Client,
         entries: Vec<Entry<'a>>,
         options: SendOptions,
-        on_outcome: &'a Mutex<F>,
+        on_event: &'a Mutex<F>,
     ) {
         let start_time = Instant::now();
         let first_index =
@@ -60,7 +60,7 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
         let mut chunk = Self {
             client,
             entries,
-            on_outcome,
+            on_event,
             rotation: client.endpoints.start_rotation(first_index),
             attempts: Vec::new(),
             start_time,
@@ -233,6 +233,7 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
         let Client { endpoints, pacing, .. } = self.client;
         // Until then, a node may lack a block that the caller knows of through another client.
         let is_refusal_final = attempt.start_time >= self.start_time + pacing.get_spread_delay();
+        self.report_rejections(&attempt.entry_indices, &submission.admissions);
         let mut failure = None;
         let entry_indices = std::mem::take(&mut attempt.entry_indices);
         for (index, admission) in entry_indices.into_iter().zip(submission.admissions) {
@@ -253,6 +254,20 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
         }
         if let Some(error) = failure {
             endpoints.record_failure(attempt.endpoint_index, &error);
+        }
+    }
+
+    fn report_rejections(&self, entry_indices: &[usize], admissions: &[Admission]) {
+        let (mut on_event, mut is_overloaded) = (self.on_event.lock(), false);
+        for (&index, admission) in entry_indices.iter().zip(admissions) {
+            let entry = &self.entries[index];
+            if let Some(code) = admission.get_error_code().filter(|_| !entry.is_resolved) {
+                is_overloaded |= code == ErrorCode::Overloaded;
+                on_event(SendEvent::Rejected { index: entry.index, code });
+            }
+        }
+        if is_overloaded {
+            on_event(SendEvent::Overloaded);
         }
     }
 
@@ -289,7 +304,7 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
         failure.map_or(Ok(has_outcome), |error| Err(error.into()))
     }
 
-    /// Calls `on_outcome`, unless the entry is resolved already.
+    /// Calls `on_event`, unless the entry is resolved already.
     fn report_outcome(&mut self, entry_index: usize, outcome: SendOutcome) {
         let entry = &mut self.entries[entry_index];
         if std::mem::replace(&mut entry.is_resolved, true) {
@@ -300,6 +315,6 @@ impl<'a, F: FnMut(usize, SendOutcome)> Chunk<'a, F> {
                 self.client.endpoints.record_failure(index, &NodeError::FalseRefusal(entry.id));
             }
         }
-        (self.on_outcome.lock())(entry.index, outcome);
+        (self.on_event.lock())(SendEvent::Resolved { index: entry.index, outcome });
     }
 }

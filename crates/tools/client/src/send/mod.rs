@@ -54,6 +54,27 @@ pub enum SendOutcome {
     Unknown,
 }
 
+/// One step of a send. An `index` is that of a transaction in the caller's slice.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum SendEvent {
+    /// The last event of a transaction.
+    Resolved {
+        /// The transaction.
+        index: usize,
+        /// Its outcome.
+        outcome: SendOutcome,
+    },
+    /// One node did not accept a transaction. The answer is unverified, and the send continues.
+    Rejected {
+        /// The transaction.
+        index: usize,
+        /// The node's reason.
+        code: ErrorCode,
+    },
+    /// One response rejected one or more transactions with [`ErrorCode::Overloaded`].
+    Overloaded,
+}
+
 impl Client {
     /// Sends `transaction` and returns its outcome; see [`Self::send_transactions`].
     pub async fn send_transaction(
@@ -76,19 +97,34 @@ impl Client {
         options: SendOptions,
         mut on_outcome: impl FnMut(usize, SendOutcome),
     ) {
+        let on_event = move |event| {
+            if let SendEvent::Resolved { index, outcome } = event {
+                on_outcome(index, outcome);
+            }
+        };
+        self.send_with_events(transactions, options, on_event).await;
+    }
+
+    /// Performs [`Self::send_transactions`], and also reports the nodes' rejections.
+    pub async fn send_with_events(
+        &self,
+        transactions: &[Transaction],
+        options: SendOptions,
+        mut on_event: impl FnMut(SendEvent),
+    ) {
         let mut entries = Vec::with_capacity(transactions.len());
         for (index, transaction) in transactions.iter().enumerate() {
             match self.resolve_locally(&transaction.body) {
-                Some(outcome) => on_outcome(index, outcome),
+                Some(outcome) => on_event(SendEvent::Resolved { index, outcome }),
                 None => entries.push(Entry::new(index, transaction, &self.config.chain_id)),
             }
         }
-        let on_outcome = Mutex::new(on_outcome);
+        let on_event = Mutex::new(on_event);
         let mut chunks = Vec::new();
         let mut entries = entries.into_iter();
         while entries.len() > 0 {
             let entries = entries.by_ref().take(MAX_CHUNK_LENGTH).collect();
-            chunks.push(Chunk::send_entries(self, entries, options, &on_outcome));
+            chunks.push(Chunk::send_entries(self, entries, options, &on_event));
         }
         join_all(chunks).await;
     }

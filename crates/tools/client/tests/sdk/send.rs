@@ -89,6 +89,24 @@ async fn fails_over_from_each_fault_and_avoids_the_endpoint() {
 }
 
 #[tokio::test]
+async fn reports_each_rejection_and_one_overload_for_a_response() {
+    let chain = start_chain(200);
+    let client = connect_client(&chain, &[Overloaded]).await.reset_endpoints();
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let transactions = sign_transfers(&client, 1, 60, 2);
+    let options = SendOptions { timeout: LONG_TIMEOUT, first_endpoint_index: None };
+    let send = client.send_with_events(&transactions, options, |event| _ = sender.send(event));
+    let mut events = Vec::new();
+    tokio::select! {
+        () = send => panic!("the send ended without an event"),
+        _ = receiver.recv_many(&mut events, 3) => {}
+    }
+    let [first, second] =
+        [0, 1].map(|index| SendEvent::Rejected { index, code: ErrorCode::Overloaded });
+    assert_eq!(events, [first, second, SendEvent::Overloaded]);
+}
+
+#[tokio::test]
 async fn reports_unknown_when_no_proof_verifies() {
     let chain = &start_chain(200);
     let check_fault = async |fault| {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_types::{Height, Record, hash_leaf_value};
+use rayon::prelude::*;
 
 /// Number of blocks that a [`Table`] can look back.
 pub const MAX_UNDO_DEPTH: usize = 256;
@@ -71,15 +72,21 @@ impl<R: Record + Clone> Table<R> {
     }
 
     /// Returns the Merkle root of the table after block `height`, which must be retained.
-    pub fn compute_root_at(&self, height: Height) -> MerkleRoot {
-        let records: Vec<&R> = (0..).map_while(|index| self.get_record_at(index, height)).collect();
+    pub fn compute_root_at(&self, height: Height) -> MerkleRoot
+    where
+        R: Sync,
+    {
+        let length = self.get_length_at(height);
         let is_removed = |index| self.removal_heights.get(&index).is_some_and(|at| *at <= height);
-        let hash_records = |(leaf_index, leaf): (usize, &[&R])| {
-            let is_empty = (leaf_index * R::RECORDS_PER_LEAF..).take(leaf.len()).all(is_removed);
-            hash_leaf_value(if is_empty { &[][..] } else { leaf })
+        let hash_records = |start: usize| {
+            let indices = start..length.min(start + R::RECORDS_PER_LEAF);
+            let is_empty = indices.clone().all(is_removed);
+            let records =
+                indices.filter(|_| !is_empty).filter_map(|index| self.get_record_at(index, height));
+            hash_leaf_value(&records.collect::<Vec<_>>()[..])
         };
-        let leaves = records.chunks(R::RECORDS_PER_LEAF).enumerate();
-        MerkleTree::from_leaves(leaves.map(hash_records)).get_root()
+        let starts = (0..length).into_par_iter().step_by(R::RECORDS_PER_LEAF);
+        MerkleTree::from_leaves(starts.map(hash_records).collect::<Vec<_>>()).get_root()
     }
 
     pub(super) fn is_removed(&self, index: usize) -> bool {

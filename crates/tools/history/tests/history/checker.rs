@@ -119,6 +119,7 @@ impl TestHistory {
     fn record_outcome(&mut self, salt: u64, outcome: SendOutcome) {
         let id = create_transfer(salt).compute_id(&self.chain.header.compute_chain_id());
         let record = TransactionRecord {
+            rejections: Default::default(),
             tags: Default::default(),
             id,
             scheduled_ms: 0,

@@ -1,11 +1,14 @@
 //! The draws that are on sale, and the terms of new ones.
 
+use std::collections::HashMap;
+
 use dervanta_history::replay::Model;
-use dervanta_types::{Amount, DrawId, DrawStatus, DrawTerms, Operation, Prize};
+use dervanta_types::{AccountId, Amount, Draw, DrawId, DrawStatus, DrawTerms, Operation, Prize};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Request, sample_zipf_rank};
+use super::zipf::sample_zipf_rank;
+use crate::Request;
 
 /// Lifetimes are multiples of the round interval, or of this time if that is longer.
 const MIN_TIME_UNIT_MS: u64 = 2000;
@@ -64,13 +67,21 @@ pub(super) struct DrawPool {
     time_unit_ms: u64,
     /// Ascending by close time.
     on_sale: Vec<DrawOnSale>,
-    cancellable: Vec<DrawId>,
+    /// Each with its creator.
+    cancellable: Vec<(DrawId, AccountId)>,
+    /// The close time of each draw that was on sale and is still open.
+    close_times_ms: HashMap<DrawId, u64>,
 }
 
 impl DrawPool {
     pub fn new(round_interval_ms: u64) -> Self {
         let time_unit_ms = round_interval_ms.max(MIN_TIME_UNIT_MS);
-        Self { time_unit_ms, on_sale: Vec::new(), cancellable: Vec::new() }
+        Self {
+            time_unit_ms,
+            on_sale: Vec::new(),
+            cancellable: Vec::new(),
+            close_times_ms: HashMap::new(),
+        }
     }
 
     pub fn generate_terms(
@@ -99,11 +110,12 @@ impl DrawPool {
 
     /// Adds the draw `id`, which exists in `model`.
     pub fn add_draw(&mut self, model: &Model, id: DrawId) {
-        let terms = &model.draws.get_records()[id.to_index()].terms;
+        let Draw { terms, creator, .. } = &model.draws.get_records()[id.to_index()];
         if terms.name == DrawKind::Cancellable.get_name() {
-            return self.cancellable.push(id);
+            return self.cancellable.push((id, *creator));
         }
         let (close_time_ms, unreserved_ticket_count) = (terms.close_time_ms, terms.ticket_cap);
+        self.close_times_ms.insert(id, close_time_ms);
         let index = self.on_sale.partition_point(|draw| draw.close_time_ms <= close_time_ms);
         self.on_sale.insert(index, DrawOnSale { id, close_time_ms, unreserved_ticket_count });
     }
@@ -112,12 +124,16 @@ impl DrawPool {
         let is_open =
             |id: DrawId| model.draws.get_records()[id.to_index()].status == DrawStatus::Open;
         self.on_sale.retain(|draw| is_open(draw.id));
-        self.cancellable.retain(|&id| is_open(id));
+        self.close_times_ms.retain(|&id, _| is_open(id));
+        self.cancellable.retain(|&(id, _)| is_open(id));
     }
 
-    pub fn take_cancellation(&mut self, model: &Model) -> Option<Request> {
-        let draw = self.cancellable.pop()?;
-        let sender = model.draws.get_record(draw.to_index())?.creator;
+    pub fn get_close_time_ms(&self, id: DrawId) -> Option<u64> {
+        self.close_times_ms.get(&id).copied()
+    }
+
+    pub fn take_cancellation(&mut self) -> Option<Request> {
+        let (draw, sender) = self.cancellable.pop()?;
         Some(Request { sender, operation: Operation::CancelDraw { draw } })
     }
 

@@ -1,12 +1,12 @@
 //! The items that no request in flight uses.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use dervanta_history::replay::Model;
 use dervanta_types::{AccountId, Amount, ItemId, Owner};
 use rand_chacha::ChaCha8Rng;
 
-use super::sample_zipf_rank;
+use super::zipf::sample_zipf_rank;
 use crate::Keyring;
 
 /// Maximum number of items that enter the pools at the start.
@@ -26,7 +26,7 @@ pub(super) struct ItemPools {
     listed: Vec<ItemId>,
     unlisted: Vec<ItemId>,
     /// The items of both pools.
-    members: HashSet<ItemId>,
+    members: HashMap<ItemId, ReservedItem>,
 }
 
 impl ItemPools {
@@ -48,31 +48,32 @@ impl ItemPools {
 
     /// Adds the item at `index`, if `keyring` can sign for its owner.
     pub fn add_item(&mut self, keyring: &Keyring, model: &Model, index: usize) {
-        let Some(item) = read_item(model, ItemId(index as u64)) else { return };
-        if keyring.has_account(model, item.owner) && self.members.insert(item.id) {
+        let Some(item) = read_item(model, ItemId(index as u64)) else {
+            self.members.remove(&ItemId(index as u64));
+            return;
+        };
+        if keyring.has_account(model, item.owner) && self.members.insert(item.id, item).is_none() {
             if item.price.is_some() { &mut self.listed } else { &mut self.unlisted }.push(item.id);
         }
     }
 
-    pub fn take_listed(&mut self, rng: &mut ChaCha8Rng, model: &Model) -> Option<ReservedItem> {
-        take_item(&mut self.listed, &mut self.members, rng, model)
+    pub fn take_listed(&mut self, rng: &mut ChaCha8Rng) -> Option<ReservedItem> {
+        take_item(&mut self.listed, &mut self.members, rng)
     }
 
-    pub fn take_unlisted(&mut self, rng: &mut ChaCha8Rng, model: &Model) -> Option<ReservedItem> {
-        take_item(&mut self.unlisted, &mut self.members, rng, model)
+    pub fn take_unlisted(&mut self, rng: &mut ChaCha8Rng) -> Option<ReservedItem> {
+        take_item(&mut self.unlisted, &mut self.members, rng)
     }
 }
 
 fn take_item(
     pool: &mut Vec<ItemId>,
-    members: &mut HashSet<ItemId>,
+    members: &mut HashMap<ItemId, ReservedItem>,
     rng: &mut ChaCha8Rng,
-    model: &Model,
 ) -> Option<ReservedItem> {
     let last_index = pool.len().checked_sub(1)?;
     let id = pool.swap_remove(last_index - sample_zipf_rank(rng, pool.len()));
-    members.remove(&id);
-    read_item(model, id)
+    members.remove(&id)
 }
 
 /// Returns `None` for an item in escrow.

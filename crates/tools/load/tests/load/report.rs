@@ -32,6 +32,7 @@ fn counts_missing_receipt_as_infinitely_late() {
 /// Returns a transaction that is final at `height` after `latency_ms`.
 fn create_final_record(scheduled_ms: u64, height: u64, latency_ms: u64) -> TransactionRecord {
     TransactionRecord {
+        rejections: Default::default(),
         tags: Default::default(),
         id: TransactionId([0; 32]),
         send_lag: Duration::ZERO,

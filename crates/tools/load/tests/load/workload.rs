@@ -82,7 +82,7 @@ impl Simulation {
             let shard_rate = keyring.get_shard().compute_share(rate);
             let mut workload =
                 Workload::new(seed + index as u64, keyring, model, &header.parameters);
-            let requests = workload.generate_setup(model, shard_rate, self.now_ms);
+            let requests = workload.generate_setup(shard_rate, self.now_ms);
             setup.extend(requests.into_iter().map(|request| self.create_body(index, request)));
             workloads.push(workload);
         }
@@ -96,7 +96,7 @@ impl Simulation {
             for index in 0..request_count as u64 {
                 let now_ms = self.now_ms + index * 1000 / u64::from(rate);
                 let shard_index = index as usize % workloads.len();
-                let request = workloads[shard_index].generate_request(&self.chain.model, now_ms);
+                let request = workloads[shard_index].generate_request(now_ms);
                 pending.push(self.create_body(shard_index, request));
             }
             self.now_ms += ROUND_MS;

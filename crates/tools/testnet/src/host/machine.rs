@@ -5,33 +5,37 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use nix::sys::statvfs::statvfs;
+use procfs_core::{ExplicitSystemInfo, FromRead, FromReadSI, KernelStats, LoadAverage, Meminfo};
 
 pub(super) const BYTES_PER_MIB: u64 = 1 << 20;
-/// Length of the unit of `/proc/stat`, which Linux fixes for user space.
-const TICK_MS: u64 = 10;
 /// Unit of `st_blocks`.
 const BLOCK_BYTES: u64 = 512;
 
 /// Returns the CPU time that all cores have spent in programs and in the kernel since boot.
 pub(super) fn read_cpu_ms() -> u64 {
-    let text = fs::read_to_string("/proc/stat").unwrap_or_default();
-    let fields: Vec<_> = text.lines().next().unwrap_or_default().split_whitespace().collect();
-    // User, nice, system, interrupt and soft interrupt time.
-    let ticks = [1, 2, 3, 6, 7].iter().filter_map(|&index| fields.get(index)?.parse::<u64>().ok());
-    ticks.sum::<u64>() * TICK_MS
+    // Linux fixes the tick for user space, and the CPU times need no other setting.
+    let system = ExplicitSystemInfo {
+        ticks_per_second: 100,
+        boot_time_secs: 0,
+        page_size: 0,
+        is_little_endian: true,
+    };
+    KernelStats::from_file("/proc/stat", &system).map_or(0, |KernelStats { total, .. }| {
+        let interrupt_ms = total.irq_ms().into_iter().chain(total.softirq_ms()).sum::<u64>();
+        total.user_ms() + total.nice_ms() + total.system_ms() + interrupt_ms
+    })
 }
 
 /// Returns the one-minute load average.
 pub(super) fn read_load_average() -> f32 {
-    let text = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-    text.split(' ').next().and_then(|field| field.parse().ok()).unwrap_or_default()
+    LoadAverage::from_file("/proc/loadavg").map_or(0.0, |average| average.one)
 }
 
-/// Returns the value of `field` in `/proc/meminfo`, such as `MemTotal:`.
-pub(super) fn read_memory_mib(field: &str) -> u64 {
-    let text = fs::read_to_string("/proc/meminfo").unwrap_or_default();
-    let value = text.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next());
-    value.and_then(|size_kib| size_kib.parse::<u64>().ok()).unwrap_or_default() / 1024
+/// Returns the total and the available memory.
+pub(super) fn read_memory_mib() -> (u64, u64) {
+    Meminfo::from_file("/proc/meminfo").map_or((0, 0), |memory| {
+        (memory.mem_total / BYTES_PER_MIB, memory.mem_available.unwrap_or(0) / BYTES_PER_MIB)
+    })
 }
 
 /// Returns the space that is available on the file system of `path`.
@@ -52,4 +56,16 @@ pub(super) fn measure_directory_bytes(directory: &Path) -> u64 {
         })
     });
     sizes.sum()
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_the_cpu_time_and_memory_of_the_machine() {
+        let (total_mib, available_mib) = read_memory_mib();
+        assert!((1..=total_mib).contains(&available_mib), "{available_mib} of {total_mib}");
+        assert!(read_cpu_ms() > 0);
+    }
 }

@@ -37,6 +37,7 @@ impl HostPhase {
             ban_count: compute_increase(|node| node.ban_count) as u64,
             dkg_cpu_ms: (compute_increase(|node| node.dkg_cpu_seconds) * 1e3) as u64,
             dkg_count: compute_increase(|node| node.dkg_count) as u64,
+            snapshot_count: compute_increase(|node| node.snapshot_count) as u64,
             disk_mib: disk_bytes / BYTES_PER_MIB,
         });
         // A node that catches up would add the age of old blocks to the stages.
@@ -63,6 +64,7 @@ mod tests {
              process_cpu_seconds_total {height}\n\
              dervanta_consensus_height {height}\n\
              dervanta_sent_messages_total{{kind=\"vote\"}} {height}\n\
+             # TYPE dervanta_stage_seconds histogram\n\
              dervanta_stage_seconds_bucket{{le=\"1.0\",stage=\"commit\"}} 0\n\
              dervanta_stage_seconds_bucket{{le=\"2.0\",stage=\"commit\"}} {height}\n\
              dervanta_stage_seconds_bucket{{le=\"+Inf\",stage=\"commit\"}} {height}\n"

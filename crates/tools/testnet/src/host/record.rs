@@ -51,7 +51,7 @@ pub struct HostRecord {
 
 impl HostRecord {
     /// The current version.
-    pub const VERSION: u32 = 1;
+    pub const VERSION: u32 = 2;
 }
 
 /// The measurements of one phase.
@@ -108,6 +108,8 @@ pub struct NodePhase {
     pub dkg_count: u64,
     /// Disk space of its directory at the end of the phase.
     pub disk_mib: u64,
+    /// Snapshots that it wrote.
+    pub snapshot_count: u64,
 }
 
 /// The state of a host at one time.
@@ -141,6 +143,12 @@ pub struct HostSample {
     pub available_memory_mib: u64,
     /// Free space on the state directory's file system.
     pub free_disk_mib: u64,
+    /// Highest resident memory of one honest node.
+    pub max_resident_mib: u64,
+    /// Disk space of the running nodes' data and key directories.
+    pub node_disk_mib: u64,
+    /// Highest such space of one honest node that is not an archive.
+    pub max_pruned_disk_mib: u64,
 }
 
 impl fmt::Display for HostSample {

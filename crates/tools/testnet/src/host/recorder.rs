@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use dervanta_client::NodeClient;
 use dervanta_crypto::Hash;
+use dervanta_devnet::ARCHIVE_NODE_COUNT;
 use dervanta_devnet::files::{read_json_file, read_log, read_log_tail, write_compact_json};
 use dervanta_devnet::layout::BEHAVIOUR_COUNTS_FILE_NAME;
 use dervanta_devnet::ports::Service;
@@ -72,7 +73,7 @@ impl<'a> Recorder<'a> {
             host_index: host.options.host_index,
             start_time: timeline.start_time,
             core_count: std::thread::available_parallelism()?.get(),
-            memory_mib: machine::read_memory_mib("MemTotal:"),
+            memory_mib: machine::read_memory_mib().0,
             is_complete: false,
             phases: Vec::new(),
             samples: Vec::new(),
@@ -214,7 +215,21 @@ impl<'a> Recorder<'a> {
         let statuses = || honest_nodes().filter_map(|node| node.status.as_ref());
         let views = honest_nodes().filter_map(|node| node.last_sample.view);
         let resident_bytes: f64 = nodes().filter_map(|node| node.last_sample.resident_bytes).sum();
+        let (mut disk_bytes, mut max_pruned_disk_bytes) = (0, 0);
+        for (&index, node) in &self.nodes {
+            let layout = &self.host.layout;
+            let size_bytes = machine::measure_directory_bytes(&layout.get_data_directory(index))
+                + machine::measure_directory_bytes(&layout.get_key_directory(index));
+            disk_bytes += size_bytes;
+            if index >= ARCHIVE_NODE_COUNT && node.honest_time.is_some() {
+                max_pruned_disk_bytes = max_pruned_disk_bytes.max(size_bytes);
+            }
+        }
+        let honest_sizes = honest_nodes().filter_map(|node| node.last_sample.resident_bytes);
         let sample = HostSample {
+            max_resident_mib: honest_sizes.fold(0.0, f64::max) as u64 / BYTES_PER_MIB,
+            node_disk_mib: disk_bytes / BYTES_PER_MIB,
+            max_pruned_disk_mib: max_pruned_disk_bytes / BYTES_PER_MIB,
             offset_ms: self.timeline.get_offset_ms(),
             running_count: self.nodes.len(),
             lying_count: self.nodes.len() - honest_nodes().count(),
@@ -227,7 +242,7 @@ impl<'a> Recorder<'a> {
             node_resident_mib: resident_bytes as u64 / BYTES_PER_MIB,
             machine_millicores: (cpu_ms.saturating_sub(old_cpu_ms) as f64 / elapsed_seconds) as u64,
             load_average: machine::read_load_average(),
-            available_memory_mib: machine::read_memory_mib("MemAvailable:"),
+            available_memory_mib: machine::read_memory_mib().1,
             free_disk_mib: machine::read_free_disk_mib(&self.host.layout.0),
         };
         print_progress(sample.offset_ms, format!("{phase_name}: {sample}"));

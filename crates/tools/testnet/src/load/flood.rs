@@ -6,7 +6,7 @@ use std::time::Duration;
 use dervanta_client::NodeClient;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_devnet::derive_account_seed;
-use dervanta_load::{Session, Shard};
+use dervanta_load::{Session, Shard, create_flood_operation};
 use dervanta_types::api::{SubmitRequest, TransactionStatus};
 use dervanta_types::*;
 use rand::seq::IndexedRandom;
@@ -75,21 +75,10 @@ fn sign_batch(session: &Session, account_count: u32) -> SubmitRequest {
     let first_account = manifest.account_count.saturating_sub(account_count);
     let sender = AccountId(rand::random_range(first_account..manifest.account_count));
     let key = SigningKey::from_seed(&derive_account_seed(&manifest.account_seed, sender));
-    let quote = session.create_quote(&session.history.read_model());
+    let quote = session.get_quote();
     let transactions = (0..BATCH_LENGTH).map(|_| {
-        let body = quote.create_body(sender, quote.get_default_expiry(), create_operation());
+        let body = quote.create_body(sender, quote.get_default_expiry(), create_flood_operation());
         (&body.sign(&manifest.chain_id, &key)).into()
     });
     SubmitRequest { transactions: transactions.collect() }
-}
-
-/// Returns an operation of 3 kB that pays for its space and then fails, so that it adds no state.
-fn create_operation() -> Operation {
-    Operation::CreateDraw(Box::new(DrawTerms {
-        name: "x".repeat(MAX_NAME_BYTES),
-        ticket_price: Amount(1),
-        ticket_cap: MAX_PRIZE_COUNT as u32,
-        close_time_ms: 0,
-        prizes: vec![Prize::Coins(Amount(u64::MAX)); MAX_PRIZE_COUNT],
-    }))
 }

@@ -117,6 +117,7 @@ pub async fn run_load(options: LoadOptions) -> Result<LoadSummary> {
         violations: Vec::new(),
         floods: Default::default(),
         blocks: Vec::new(),
+        block_usages: Vec::new(),
         transactions: Vec::new(),
     };
     let recorder = Arc::new(LoadRecorder::new(session, options.output.clone(), record));

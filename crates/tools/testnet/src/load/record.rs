@@ -8,10 +8,11 @@ use std::io::{Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use dervanta_history::{
-    BlockStatistics, OutcomeKind, ReceiptTiming, TransactionSummary, TransactionTags, Violation,
+    BlockStatistics, OutcomeKind, ReceiptTiming, Rejections, TransactionSummary, TransactionTags,
+    Violation,
 };
-use dervanta_load::Shard;
-use dervanta_types::{ChainId, Height, encoding};
+use dervanta_load::{BlockUsage, Shard};
+use dervanta_types::{ChainId, Failure, Height, encoding};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
@@ -22,7 +23,7 @@ use crate::Plan;
 const MAGIC: &[u8] = b"dervanta-load";
 const VERSION: u8 = 2;
 /// Maximum size after decompression, which is enough for 100 million transactions.
-const MAX_RECORD_BYTES: u64 = 1 << 30;
+const MAX_RECORD_BYTES: u64 = 1 << 31;
 
 /// How far a load has progressed.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +51,8 @@ pub struct GeneratorSample {
     pub cpu_ms: u64,
     /// Highest resident memory since the start of the process.
     pub peak_resident_mib: u64,
+    /// Number of open file descriptors.
+    pub descriptor_count: usize,
 }
 
 /// The transactions of a flood.
@@ -102,6 +105,8 @@ pub struct LoadRecord {
     pub floods: BTreeMap<usize, FloodCounts>,
     /// The replayed blocks, from height 1.
     pub blocks: Vec<BlockStatistics>,
+    /// Their receipts and prices, from height 1.
+    pub block_usages: Vec<BlockUsage>,
     /// The offered transactions, in order of scheduled send time. A pending one is `Unknown`.
     #[serde(serialize_with = "serialize_rows", deserialize_with = "deserialize_rows")]
     pub transactions: Vec<TransactionSummary>,
@@ -163,6 +168,8 @@ struct Row {
     /// The time of the receipt and its height.
     receipt: Option<(i64, i64)>,
     tags: TransactionTags,
+    failure: Option<Failure>,
+    rejections: Rejections,
 }
 
 /// The latest value of one column.
@@ -192,6 +199,8 @@ fn serialize_rows<S: Serializer>(
             sent_ms: sent.encode_value(add_time(transaction.send_lag_ms)),
             outcome: transaction.outcome,
             tags: transaction.tags,
+            failure: transaction.failure,
+            rejections: transaction.rejections,
             receipt: transaction.receipt.map(|ReceiptTiming { height, latency_ms }| {
                 (received.encode_value(add_time(latency_ms)), heights.encode_value(height.0))
             }),
@@ -211,6 +220,8 @@ fn deserialize_rows<'de, D: Deserializer<'de>>(
             send_lag_ms: get_delay(sent.decode_value(row.sent_ms)),
             outcome: row.outcome,
             tags: row.tags,
+            failure: row.failure,
+            rejections: row.rejections,
             receipt: row.receipt.map(|(time_ms, height)| ReceiptTiming {
                 height: Height(heights.decode_value(height)),
                 latency_ms: get_delay(received.decode_value(time_ms)),

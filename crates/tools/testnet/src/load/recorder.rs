@@ -65,6 +65,7 @@ impl LoadRecorder {
         record.samples.push(sample_process()?);
         record.transactions = load_records.copy_summaries();
         record.blocks = history.get_blocks_after(Height(0));
+        record.block_usages = self.session.list_block_usages();
         let checker = history.lock_checker();
         record.checked_answer_count = checker.get_sample_count();
         record.violation_count = checker.get_violation_count();
@@ -106,5 +107,6 @@ fn sample_process() -> Result<GeneratorSample> {
         time_ms: get_unix_time_ms(),
         cpu_ms: (usage.user_time() + usage.system_time()).num_milliseconds() as u64,
         peak_resident_mib: (usage.max_rss() as u64 * MAX_RSS_UNIT_BYTES) >> 20,
+        descriptor_count: std::fs::read_dir("/dev/fd").map_or(0, Iterator::count),
     })
 }

@@ -36,6 +36,8 @@ pub struct NodeFigures {
     pub connection_count: Option<NodeStatistic>,
     /// Disk space at the end of the phase.
     pub disk_mib: Option<NodeStatistic>,
+    /// Snapshots written, over all nodes.
+    pub snapshot_count: u64,
     /// Bans of peers, over all nodes.
     pub ban_count: u64,
     /// Actions of each faulty behaviour, over the lying nodes and since their processes started.
@@ -79,6 +81,10 @@ impl NodeFigures {
             behaviour_counts,
             connection_count: summarize_nodes(|node| node.connection_count as f64),
             disk_mib: summarize_nodes(|node| node.disk_mib as f64),
+            snapshot_count: nodes
+                .clone()
+                .map(|node| node.snapshot_count)
+                .fold(0, u64::saturating_add),
             ban_count: nodes.clone().map(|node| node.ban_count).fold(0, u64::saturating_add),
             traffic_per_block: average_traffic(phases),
         }

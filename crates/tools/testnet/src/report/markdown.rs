@@ -5,10 +5,10 @@ use std::fmt::{self, Display};
 
 use dervanta_load::{LatencyPercentiles, NodeStatistic, OutcomeCounts, Stage, StagePercentiles};
 
+use super::document::{GeneratorReport, TestnetReport};
 use super::hosts::{NodeFigures, StartTimes};
 use super::phase::{PeriodReport, SubsetReport};
 use super::plots::PLOTS;
-use super::{GeneratorReport, TestnetReport};
 use crate::{NetworkPhase, PacketCounts, StartCause};
 
 /// Maximum length of a list. `report.json` has the other entries.
@@ -26,6 +26,11 @@ impl Display for TestnetReport {
         let Self { chain_id, node_count, host_count, violations, .. } = self;
         let Self { checked_answer_count, compared_value_count, unexpected_exit_count, .. } = self;
         let (rate, round_interval_ms) = (self.plan.rate, self.parameters.round_interval_ms);
+        if !self.generator_warnings.is_empty() {
+            let title = "The latencies of these phases are not valid";
+            let warnings = format_list(title, self.generator_warnings.clone());
+            writeln!(formatter, "{}", warnings.trim_start())?;
+        }
         writeln!(
             formatter,
             "{node_count} validators on {host_count} hosts, {rate} transactions a second, rounds of \
@@ -39,6 +44,8 @@ impl Display for TestnetReport {
         write!(formatter, "{}", format_list("Missing or partial records", self.gaps.clone()))?;
         let tables = [
             format_transactions,
+            format_economy,
+            format_causes,
             format_subsets,
             format_floods,
             format_costs,
@@ -114,6 +121,48 @@ fn format_transactions(report: &TestnetReport) -> String {
     let note = "By send time, in seconds. A transaction without a receipt is infinitely late. \
                 Trimmed figures omit the last three rounds, which can wait through the next fault.";
     format_table("Transactions", note, &headings, rows)
+}
+
+fn format_economy(report: &TestnetReport) -> String {
+    let rows = list_periods(report).map(|PeriodReport { name, sends, economy, .. }| {
+        let [space_price, state_price] =
+            [economy.space_unit_price, economy.state_byte_price].map(|range| {
+                format_option(range.map(|range| format!("{} / {}", range.min, range.max)))
+            });
+        format_cells![
+            name,
+            format_option(economy.goodput_per_second.map(f64::round)),
+            format!("{} / {}", sends.overloaded_count, sends.overload_response_count),
+            space_price,
+            state_price,
+            economy.player_fees,
+            format!("{} / {}", economy.flood_included_count, economy.flood_fees),
+            format_option(sends.send_lag_ms.p99),
+        ]
+    });
+    let headings = [
+        "Phase",
+        "Goodput (tx/s)",
+        "429, transactions / responses",
+        "Space price, min / max",
+        "State price, min / max",
+        "Players' fees",
+        "Flood, included / fees",
+        "Send lag p99 (ms)",
+    ];
+    let note = "Goodput, prices and fees are of the phase's blocks, and goodput is by their \
+                timestamps. A transaction that gets 429 is sent again until it has an outcome.";
+    format_table("Capacity and prices", note, &headings, rows)
+}
+
+fn format_causes(report: &TestnetReport) -> String {
+    let rows = list_periods(report).flat_map(|period| {
+        let causes = period.sends.causes.format_counts().into_iter();
+        causes.map(|(outcome, counts)| format_cells![period.name, outcome, counts])
+    });
+    let note =
+        "The failure in the receipt, or else the last reason that a node gave for a rejection.";
+    format_table("Causes", note, &["Phase", "Outcome", "Transactions"], rows)
 }
 
 fn format_subsets(report: &TestnetReport) -> String {
@@ -277,10 +326,12 @@ fn format_nodes(report: &TestnetReport) -> String {
                 },
             ))
         }));
-        cells.push(phase.nodes.ban_count.to_string());
+        cells.extend(format_cells![phase.nodes.snapshot_count, phase.nodes.ban_count]);
         cells
     });
-    let headings = [&["Phase", "Nodes"][..], &figures.map(|figure| figure.0), &["Bans"]].concat();
+    let headings =
+        [&["Phase", "Nodes"][..], &figures.map(|figure| figure.0), &["Snapshots written", "Bans"]]
+            .concat();
     format_table("Nodes", "Median / busiest of the honest nodes.", &headings, rows)
 }
 
@@ -374,17 +425,19 @@ fn format_behaviours(report: &TestnetReport) -> String {
 
 fn format_generators(report: &TestnetReport) -> String {
     let rows = report.generators.iter().map(|generator| {
-        let GeneratorReport { index, step, core_count, peak_cpu_cores, peak_resident_mib } =
-            *generator;
+        let GeneratorReport { index, step, core_count, peak_cpu_cores, .. } = *generator;
         let cpu = format_option(peak_cpu_cores.map(|cores| format!("{cores:.2}")));
-        format_cells![index, format!("{step:?}"), core_count, cpu, format_option(peak_resident_mib)]
+        let memory = format_option(generator.peak_resident_mib);
+        let descriptors = format_option(generator.peak_descriptor_count);
+        format_cells![index, format!("{step:?}"), core_count, cpu, memory, descriptors]
     });
-    let LatencyPercentiles { p50, p99, max } = report.total.send_lag_ms;
+    let LatencyPercentiles { p50, p99, max } = report.total.sends.send_lag_ms;
     let [p50, p99, max] = [p50, p99, max].map(format_option);
     let note = format!(
         "The send lag, which the latencies include, has p50 {p50} ms, p99 {p99} ms and maximum {max} ms."
     );
-    let headings = ["Index", "Step", "Cores", "Peak CPU (cores)", "Peak memory (MiB)"];
+    let headings =
+        ["Index", "Step", "Cores", "Peak CPU (cores)", "Peak memory (MiB)", "Peak descriptors"];
     format_table("Load machines", &note, &headings, rows)
 }
 

@@ -3,6 +3,8 @@
 mod chain;
 mod chart;
 mod coverage;
+mod document;
+mod economy;
 mod hosts;
 mod inputs;
 mod markdown;
@@ -12,7 +14,6 @@ mod plots;
 mod run;
 mod timeline;
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
@@ -20,22 +21,18 @@ use anyhow::{Context, Result};
 use dervanta_devnet::DevnetManifest;
 use dervanta_devnet::configuration::Configuration;
 use dervanta_devnet::layout::Layout;
-use dervanta_history::{BlockStatistics, Violation};
 use dervanta_storage::write_file_atomically;
-use dervanta_types::{ChainId, Parameters};
-use serde::Serialize;
+use dervanta_types::ChainId;
 
 use self::chain::ChainCheck;
+use self::document::GeneratorReport;
+pub use self::document::TestnetReport;
 use self::hosts::{StartTimes, merge_log_messages};
 use self::inputs::Records;
-use self::phase::{PeriodReport, PhaseReport};
 use self::run::MergedRun;
-use self::timeline::TimelineInterval;
-use super::{LoadRecord, LoadStep, LogMessage, NodeExit, Plan, StartCause};
+use crate::Plan;
 
 const REPORT_VERSION: u32 = 1;
-/// A shorter time between two samples of a generator gives no reliable CPU rate.
-const MIN_CPU_INTERVAL_MS: u64 = 1000;
 
 /// Options of `dervanta testnet report`.
 #[derive(Debug, Clone, clap::Args)]
@@ -52,88 +49,6 @@ pub struct ReportOptions {
     /// Load, host and churn records, or directories that hold them at any depth
     #[arg(required = true, value_name = "INPUT")]
     pub inputs: Vec<PathBuf>,
-}
-
-/// The content of `report.json`. Its [`Display`](std::fmt::Display) form is the start of `report.md`.
-#[derive(Debug, Clone, Serialize)]
-pub struct TestnetReport {
-    /// Version of this format.
-    pub version: u32,
-    /// The chain.
-    pub chain_id: ChainId,
-    /// Its parameters.
-    pub parameters: Parameters,
-    /// Number of genesis validators.
-    pub node_count: usize,
-    /// Number of hosts.
-    pub host_count: usize,
-    /// The plan.
-    pub plan: Plan,
-    /// Start of the first phase, in Unix seconds.
-    pub start_time: u64,
-    /// Each missing machine, partial record and unreadable file. Empty for a complete run.
-    pub gaps: Vec<String>,
-    /// Number of violations, on one load machine or between machines.
-    pub violations: u64,
-    /// The first of those.
-    pub violation_details: Vec<Violation>,
-    /// Number of raw and verified answers that the load machines checked.
-    pub checked_answer_count: u64,
-    /// Number of beacons, block IDs, timestamps and state roots that were compared with an earlier
-    /// report of the same height.
-    pub compared_value_count: u64,
-    /// All phases together.
-    pub total: PeriodReport,
-    /// Each phase.
-    pub phases: Vec<PhaseReport>,
-    /// The nodes that started before the first phase, by cause.
-    pub initial_starts: BTreeMap<StartCause, StartTimes>,
-    /// Number of exits that the plan does not contain, at any time.
-    pub unexpected_exit_count: usize,
-    /// The first of those on each host.
-    pub unexpected_exits: Vec<NodeExit>,
-    /// The most frequent warnings and errors of honest nodes.
-    pub log_messages: Vec<LogMessage>,
-    /// Each load machine.
-    pub generators: Vec<GeneratorReport>,
-    /// The run in steps of 10 s.
-    pub timeline: Vec<TimelineInterval>,
-    /// Every replayed block.
-    pub blocks: Vec<BlockStatistics>,
-}
-
-/// The state and the resource use of one load machine.
-#[derive(Debug, Clone, Serialize)]
-pub struct GeneratorReport {
-    /// Its load index.
-    pub index: u32,
-    /// The step in which its record ends.
-    pub step: LoadStep,
-    /// Number of its cores.
-    pub core_count: usize,
-    /// Highest CPU use between two samples, during the phases.
-    pub peak_cpu_cores: Option<f64>,
-    /// Highest resident memory.
-    pub peak_resident_mib: Option<u64>,
-}
-
-impl GeneratorReport {
-    fn summarize_record(load: &LoadRecord) -> Self {
-        let start_ms = load.start_time * 1000;
-        let period_ms = start_ms..start_ms + load.plan.get_duration().as_millis() as u64;
-        let rates = load.samples.array_windows().filter_map(|[first, last]| {
-            let elapsed_ms = last.time_ms.saturating_sub(first.time_ms);
-            (period_ms.contains(&first.time_ms) && elapsed_ms >= MIN_CPU_INTERVAL_MS)
-                .then(|| last.cpu_ms.saturating_sub(first.cpu_ms) as f64 / elapsed_ms as f64)
-        });
-        Self {
-            index: load.shard.get_index(),
-            step: load.step,
-            core_count: load.core_count,
-            peak_cpu_cores: rates.reduce(f64::max),
-            peak_resident_mib: load.samples.last().map(|sample| sample.peak_resident_mib),
-        }
-    }
 }
 
 /// Merges the inputs, and writes `report.json`, `report.md` and the plots. A violation or a missing
@@ -180,6 +95,7 @@ fn build_report(
         host_count: configuration.hosts.len(),
         plan: records.plan.clone(),
         start_time: records.start_time,
+        generator_warnings: phases.iter().flat_map(|phase| phase.period.list_warnings()).collect(),
         gaps: coverage::list_gaps(records, configuration.hosts.len()),
         violations: check.violation_count,
         violation_details: check.violations,

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use dervanta_history::{TransactionSummary, TransactionTags};
-use dervanta_load::{BlockSummary, CriticalPath, LatencyPercentiles, OutcomeCounts};
+use dervanta_load::{BlockSummary, CriticalPath, LatencyPercentiles, OutcomeCounts, SendFigures};
 use serde::Serialize;
 
+use super::economy::EconomyFigures;
 use super::hosts::{NodeFigures, StartTimes};
 use super::membership::MembershipFigures;
 use super::run::MergedRun;
@@ -36,8 +37,12 @@ pub struct PeriodReport {
     pub closing_purchases: Option<SubsetReport>,
     /// The transactions of the plan's `tracked_sender`.
     pub tracked_sender: Option<SubsetReport>,
-    /// The part of the latency that passed in the generator before the send.
-    pub send_lag_ms: LatencyPercentiles,
+    /// Send lag, rejections and causes.
+    #[serde(flatten)]
+    pub sends: SendFigures,
+    /// Goodput, prices and fees.
+    #[serde(flatten)]
+    pub economy: EconomyFigures,
     /// Time from the start to the first receipt of one of the transactions.
     pub resume_ms: Option<u64>,
     /// The blocks.
@@ -56,6 +61,13 @@ pub struct PeriodReport {
     pub starts: BTreeMap<StartCause, StartTimes>,
     /// Number of described exits that the plan does not contain.
     pub unexpected_exit_count: usize,
+}
+
+impl PeriodReport {
+    pub(super) fn list_warnings(&self) -> impl Iterator<Item = String> {
+        let warnings = self.sends.list_warnings(self.latency_ms).into_iter();
+        warnings.map(|warning| format!("phase {}: {warning}", self.name))
+    }
 }
 
 /// Some of a period's transactions, of which there is at least one.
@@ -138,7 +150,6 @@ impl MergedRun<'_> {
             period_ms.end.saturating_sub(TRIMMED_ROUND_COUNT * self.round_interval_ms);
         let trimmed =
             self.select_transactions(&(period_ms.start..trimmed_end_ms.max(period_ms.start)));
-        let lags_ms = transactions.iter().map(|transaction| transaction.send_lag_ms).collect();
         let first_receipt_ms =
             transactions.iter().filter_map(TransactionSummary::get_receipt_time_ms).min();
         let mut view_counts = BTreeMap::new();
@@ -161,7 +172,8 @@ impl MergedRun<'_> {
                 tags.is_closing_purchase
             }),
             tracked_sender: SubsetReport::summarize_subset(transactions, |tags| tags.is_tracked),
-            send_lag_ms: LatencyPercentiles::rank_times(lags_ms, transactions.len()),
+            sends: SendFigures::summarize_records(transactions),
+            economy: EconomyFigures::summarize_blocks(self, blocks),
             resume_ms: first_receipt_ms.map(|time_ms| time_ms - period_ms.start),
             blocks: BlockSummary::summarize_blocks(blocks),
             view_counts,

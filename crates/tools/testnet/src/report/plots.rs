@@ -12,13 +12,14 @@ use super::timeline::{HostTotals, INTERVAL_MS, TimelineInterval};
 type DrawPlot = fn(&TestnetReport) -> Result<String>;
 
 /// The name of each SVG file, and the function that returns its content.
-pub(super) const PLOTS: [(&str, DrawPlot); 6] = [
+pub(super) const PLOTS: [(&str, DrawPlot); 7] = [
     ("latency", draw_latency),
     ("throughput", draw_throughput),
     ("chain", draw_chain),
     ("nodes", draw_nodes),
     ("stages", draw_stages),
     ("resources", draw_resources),
+    ("growth", draw_growth),
 ];
 
 const INTERVAL_SECONDS: f64 = INTERVAL_MS as f64 / 1000.0;
@@ -99,14 +100,36 @@ fn draw_nodes(report: &TestnetReport) -> Result<String> {
     draw_panels(&create_time_axis(report), &panels)
 }
 
+type GetHostStatistic = fn(&HostTotals) -> Option<NodeStatistic>;
+
+fn create_host_panel(
+    report: &TestnetReport,
+    title: &'static str,
+    get_statistic: GetHostStatistic,
+) -> Panel {
+    let series = vec![
+        trace_hosts(report, "median host", |hosts| Some(get_statistic(hosts)?.median)),
+        trace_hosts(report, "busiest host", |hosts| Some(get_statistic(hosts)?.max)),
+    ];
+    Panel { title, scale: Linear, series }
+}
+
+fn draw_growth(report: &TestnetReport) -> Result<String> {
+    let create_panel =
+        |title, get_statistic: GetHostStatistic| create_host_panel(report, title, get_statistic);
+    let panels = [
+        create_panel("Memory of the largest node (MiB)", |hosts| hosts.max_resident_mib),
+        create_panel("Disk of the largest pruning node (MiB)", |hosts| hosts.max_pruned_disk_mib),
+        create_panel("Mean disk of a host's nodes, with archives (MiB)", |hosts| {
+            hosts.node_disk_mib
+        }),
+    ];
+    draw_panels(&create_time_axis(report), &panels)
+}
+
 fn draw_resources(report: &TestnetReport) -> Result<String> {
-    let create_panel = |title, get_statistic: fn(&HostTotals) -> Option<NodeStatistic>| {
-        let series = vec![
-            trace_hosts(report, "median host", |hosts| Some(get_statistic(hosts)?.median)),
-            trace_hosts(report, "busiest host", |hosts| Some(get_statistic(hosts)?.max)),
-        ];
-        Panel { title, scale: Linear, series }
-    };
+    let create_panel =
+        |title, get_statistic: GetHostStatistic| create_host_panel(report, title, get_statistic);
     let panels = [
         create_panel("Mean CPU of a host's nodes (cores)", |hosts| hosts.node_cpu_cores),
         create_panel("Mean memory of a host's nodes (MiB)", |hosts| hosts.node_resident_mib),

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use dervanta_history::{BlockStatistics, TransactionSummary};
+use dervanta_load::BlockUsage;
 
 use super::chain::merge_blocks;
 use super::inputs::Records;
@@ -16,6 +17,8 @@ pub(super) struct MergedRun<'a> {
     pub transactions: Vec<TransactionSummary>,
     /// In order of height.
     pub blocks: Vec<BlockStatistics>,
+    /// From height 1, of the longest replay.
+    pub block_usages: &'a [BlockUsage],
     /// Time of the newest load record, after which no block could be seen.
     pub end_ms: u64,
 }
@@ -26,8 +29,17 @@ impl<'a> MergedRun<'a> {
         let mut transactions: Vec<_> =
             loads.clone().flat_map(|load| &load.transactions).copied().collect();
         transactions.sort_by_key(|transaction| transaction.scheduled_ms);
+        let usages = loads.clone().map(|load| load.block_usages.as_slice());
+        let block_usages = usages.max_by_key(|usages| usages.len()).unwrap_or_default();
         let end_ms = loads.map(LoadRecord::get_time_ms).max().unwrap_or(0);
-        Self { records, round_interval_ms, transactions, blocks: merge_blocks(records), end_ms }
+        Self {
+            records,
+            round_interval_ms,
+            transactions,
+            blocks: merge_blocks(records),
+            block_usages,
+            end_ms,
+        }
     }
 
     /// Returns the transactions whose scheduled send time is in `period_ms`.

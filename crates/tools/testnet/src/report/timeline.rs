@@ -47,6 +47,12 @@ pub struct HostTotals {
     pub node_cpu_cores: Option<NodeStatistic>,
     /// Mean resident memory of a host's nodes.
     pub node_resident_mib: Option<NodeStatistic>,
+    /// Resident memory of a host's largest honest node.
+    pub max_resident_mib: Option<NodeStatistic>,
+    /// Mean disk space of a host's nodes, without their logs.
+    pub node_disk_mib: Option<NodeStatistic>,
+    /// Disk space of a host's largest honest node that is not an archive.
+    pub max_pruned_disk_mib: Option<NodeStatistic>,
     /// CPU use of the whole machine.
     pub machine_cpu_percent: Option<NodeStatistic>,
     /// Memory of the whole machine that is not available.
@@ -116,6 +122,11 @@ impl MergedRun<'_> {
             node_resident_mib: summarize_hosts(|_, sample| {
                 sample.node_resident_mib as f64 / sample.running_count as f64
             }),
+            max_resident_mib: summarize_hosts(|_, sample| sample.max_resident_mib as f64),
+            node_disk_mib: summarize_hosts(|_, sample| {
+                sample.node_disk_mib as f64 / sample.running_count as f64
+            }),
+            max_pruned_disk_mib: summarize_hosts(|_, sample| sample.max_pruned_disk_mib as f64),
             machine_cpu_percent: summarize_hosts(|host, sample| {
                 sample.machine_millicores as f64 / 10.0 / host.core_count as f64
             }),

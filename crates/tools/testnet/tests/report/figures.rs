@@ -1,7 +1,9 @@
 //! The figures of each phase.
 
-use dervanta_history::OutcomeKind;
+use dervanta_history::{OutcomeKind, Rejections};
 use dervanta_testnet::*;
+use dervanta_types::Failure;
+use dervanta_types::api::ErrorCode;
 use serde_json::{Value, json};
 
 use crate::fixture::TestRun;
@@ -178,4 +180,52 @@ fn reports_tagged_transactions_and_floods_separately() {
     ] {
         assert_eq!(list_values(&report, pointer), expected, "{pointer}");
     }
+}
+
+#[test]
+fn divides_goodput_by_chain_time_and_separates_the_fees_of_floods() {
+    let report = TestRun::new().merge_records().unwrap();
+    for (pointer, expected) in [
+        ("/goodput_per_second", json!([78.0, null, 40.0])),
+        ("/space_unit_price", json!([{"min": 10, "max": 40}, null, {"min": 50, "max": 80}])),
+        ("/player_fees", json!([1000, 0, 2600])),
+        ("/flood_fees", json!([0, 0, 7000])),
+        ("/nodes/snapshot_count", json!([10, 10, 10])),
+    ] {
+        assert_eq!(list_values(&report, pointer), expected, "{pointer}");
+    }
+}
+
+#[test]
+fn counts_overloads_and_the_causes_of_each_outcome() {
+    let mut run = TestRun::new();
+    let [applied, failed, expired, unknown, ..] = &mut run.loads[0].transactions[..] else {
+        unreachable!()
+    };
+    let last_code = Some(ErrorCode::Overloaded);
+    applied.rejections = Rejections { last_code, has_overload: true, overload_response_count: 3 };
+    (failed.outcome, failed.failure) = (OutcomeKind::Failed, Some(Failure::FeeBelowPrice));
+    (expired.outcome, expired.rejections) = (OutcomeKind::Expired, applied.rejections);
+    expired.rejections.last_code = Some(ErrorCode::DrawClosed);
+    unknown.outcome = OutcomeKind::Unknown;
+    let report = run.merge_records().unwrap();
+    assert_eq!(list_values(&report, "/overloaded_count"), json!([2, 0, 0]));
+    assert_eq!(list_values(&report, "/overload_response_count"), json!([6, 0, 0]));
+    let expected = json!({
+        "failed": {"fee_below_price": 1},
+        "refused": {},
+        "expired": {"draw_closed": 1},
+        "unknown": {"none": 1},
+    });
+    assert_eq!(report["phases"][0]["causes"], expected);
+}
+
+#[test]
+fn starts_with_a_warning_if_the_generator_was_late() {
+    let mut run = TestRun::new();
+    assert_eq!(run.merge_records().unwrap()["generator_warnings"], json!([]));
+    run.loads[0].transactions[250..260].iter_mut().for_each(|entry| entry.send_lag_ms = 1400);
+    let expected = "phase heal: the send lag has p99 1400 ms, above the limit of 300 ms";
+    assert_eq!(run.merge_records().unwrap()["generator_warnings"], json!([expected]));
+    assert_eq!(run.read_output("report.md").lines().nth(4), Some(&*format!("- {expected}")));
 }

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 use clap::Parser;
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_history::{BlockStatistics, OutcomeKind, ReceiptTiming, TransactionSummary};
-use dervanta_load::Shard;
+use dervanta_load::{BlockUsage, Shard};
 use dervanta_testnet::*;
-use dervanta_types::{BlockId, ChainId, GroupId, Height, View};
+use dervanta_types::{Amount, BlockId, ChainId, GroupId, Height, Prices, View};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -123,6 +123,16 @@ fn create_block(height: u8) -> BlockStatistics {
     }
 }
 
+fn create_usage(height: u64) -> BlockUsage {
+    BlockUsage {
+        prices: Prices { space_unit: Amount(10 * height), state_byte: Amount(1) },
+        applied_count: 390,
+        player_fees: 100 * height,
+        flood_count: (height == 6).into(),
+        flood_fees: if height == 6 { 7000 } else { 0 },
+    }
+}
+
 /// The two machines alternate every 100 ms. A transaction is in the next block that is sealed.
 fn create_load(chain_id: ChainId, plan: &Plan, index: u32) -> LoadRecord {
     let blocks: Vec<_> = (1..=9).map(create_block).collect();
@@ -131,6 +141,8 @@ fn create_load(chain_id: ChainId, plan: &Plan, index: u32) -> LoadRecord {
         let latency_ms = (block.first_seen_ms - scheduled_ms) as u32;
         let receipt = Some(ReceiptTiming { height: block.height, latency_ms });
         TransactionSummary {
+            failure: None,
+            rejections: Default::default(),
             tags: Default::default(),
             scheduled_ms,
             send_lag_ms: 5,
@@ -143,6 +155,7 @@ fn create_load(chain_id: ChainId, plan: &Plan, index: u32) -> LoadRecord {
         time_ms: START_MS + 1000 * seconds,
         cpu_ms: 250 * seconds,
         peak_resident_mib: 100,
+        descriptor_count: 10 * seconds as usize,
     };
     LoadRecord {
         chain_id,
@@ -159,6 +172,7 @@ fn create_load(chain_id: ChainId, plan: &Plan, index: u32) -> LoadRecord {
         violations: Vec::new(),
         transactions: times_ms.map(create_transaction).collect(),
         blocks,
+        block_usages: (1..=9).map(create_usage).collect(),
     }
 }
 
@@ -171,6 +185,7 @@ fn create_host(chain_id: ChainId, plan: &Plan, index: usize) -> HostRecord {
             elapsed_ms: 20_000,
             block_count: if phase.name == "partition" { 0 } else { 4 },
             cpu_ms: 5000 * scale,
+            snapshot_count: scale,
             resident_mib: 100 * scale,
             sent_bytes: 4000 * scale,
             peak_upload_kbit_per_second: 10_000 * scale,

@@ -104,9 +104,9 @@ fn skips_damaged_files_and_older_copies() {
     let bytes = run.loads[1].encode_record();
     run.write_input("truncated.bin", &bytes[..bytes.len() - 1]);
     run.write_input("truncated.json", "{\"host_index\":");
-    run.hosts[3].version = 2;
+    run.hosts[3].version = 1;
     let gaps = run.merge_records().unwrap()["gaps"].to_string();
-    for text in ["truncated.bin", "truncated.json", "has version 2", "hosts without a record: 3"] {
+    for text in ["truncated.bin", "truncated.json", "has version 1", "hosts without a record: 3"] {
         assert!(gaps.contains(text), "{gaps}");
     }
 }
@@ -123,6 +123,8 @@ fn stores_transaction_in_under_four_bytes() {
         record.transactions.extend((0..8).rev().map(|rank| {
             let (send_lag_ms, has_receipt) = (rank * 4 / 3, rng.random_bool(0.99));
             TransactionSummary {
+                failure: None,
+                rejections: Default::default(),
                 tags: Default::default(),
                 scheduled_ms: sent_ms - u64::from(send_lag_ms),
                 send_lag_ms,
