@@ -7,6 +7,7 @@ mod grid;
 mod guests;
 mod regions;
 mod request_budget;
+mod token_bucket;
 
 pub use ban::{BAN_DURATION, BanCause, BanFields};
 pub use clock::{Clock, Now, Retry};
@@ -14,3 +15,4 @@ pub use grid::Grid;
 pub use guests::{FIRST_GUEST_ID, UNREGISTERED_ID, is_guest};
 pub use regions::sort_rows_by_region;
 pub use request_budget::RequestBudget;
+pub use token_bucket::TokenBucket;

@@ -5,45 +5,46 @@ use std::time::Duration;
 
 use dervanta_types::ValidatorId;
 
-use crate::is_guest;
+use crate::{TokenBucket, is_guest};
 
 /// A peer may run this many network delays ahead of its sustained rate.
 const BURST_DELAY_COUNT: u32 = 8;
 /// All guests together get the rate of this many peers.
 const GUEST_RATE_FACTOR: u32 = 8;
 
-/// Token buckets, each stored as the time at which its past requests are paid off.
+/// A token bucket for each peer, and one for all guests.
 pub struct RequestBudget {
-    max_debt: Duration,
-    debts: BTreeMap<ValidatorId, Duration>,
-    guest_debt: Duration,
+    burst: Duration,
+    buckets: BTreeMap<ValidatorId, TokenBucket>,
+    guest_bucket: TokenBucket,
 }
 
 impl RequestBudget {
     /// Returns a budget whose bursts scale with `network_delay`.
     pub fn new(network_delay: Duration) -> Self {
-        let max_debt = BURST_DELAY_COUNT * network_delay;
-        Self { max_debt, debts: BTreeMap::new(), guest_debt: Duration::ZERO }
+        let burst = BURST_DELAY_COUNT * network_delay;
+        Self { burst, buckets: BTreeMap::new(), guest_bucket: TokenBucket::default() }
     }
 
     /// Charges `peer` for work of which it may ask one unit in each `cost`, and returns whether it
     /// is within its budget.
     pub fn charge_peer(&mut self, peer: ValidatorId, cost: Duration, now: Duration) -> bool {
-        let debt = self.debts.entry(peer).or_default();
-        if *debt > now + self.max_debt || (is_guest(peer) && self.guest_debt > now + self.max_debt)
+        let bucket = self.buckets.entry(peer).or_default();
+        if !bucket.has_tokens(self.burst, now)
+            || (is_guest(peer) && !self.guest_bucket.has_tokens(self.burst, now))
         {
             return false;
         }
-        *debt = now.max(*debt) + cost;
+        bucket.charge_cost(cost, now);
         if is_guest(peer) {
-            self.guest_debt = now.max(self.guest_debt) + cost / GUEST_RATE_FACTOR;
+            self.guest_bucket.charge_cost(cost / GUEST_RATE_FACTOR, now);
         }
         true
     }
 
-    /// Forgets the debt of `peer`.
+    /// Forgets the bucket of `peer`.
     pub fn remove_peer(&mut self, peer: ValidatorId) {
-        self.debts.remove(&peer);
+        self.buckets.remove(&peer);
     }
 }
 

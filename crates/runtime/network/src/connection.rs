@@ -203,7 +203,6 @@ impl Connection {
             let round_trip = self.round_trip.get_estimate();
             if round_trip != old_round_trip && !self.is_closing() {
                 self.stream.set_round_trip(round_trip);
-                state.inbox.lock().round_trip = Some(round_trip);
             }
             if byte_count == 0 {
                 self.is_read_closed = true;

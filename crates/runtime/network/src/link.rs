@@ -126,7 +126,6 @@ impl Link {
         let mut inbox = self.inbox.lock();
         inbox.queue.restart_partial_messages();
         inbox.wire_version = Some(remote.wire_version);
-        inbox.round_trip = Some(connection.round_trip.get_estimate());
         drop(inbox);
         match self.active.replace(connection) {
             Some(previous) => self.close_connection(previous, now),
@@ -145,7 +144,6 @@ impl Link {
     }
 
     fn take_active(&mut self) -> Option<Connection> {
-        self.inbox.lock().round_trip = None;
         self.active.take().inspect(|_| self.shared.handler.handle_link_change(self.peer, false))
     }
 

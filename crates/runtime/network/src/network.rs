@@ -112,12 +112,6 @@ impl Network {
         self.shared.read_link(peer, |inbox| inbox.wire_version)?
     }
 
-    /// Returns the measured round trip to `peer` while it is connected, without queueing delay as
-    /// far as possible. A faulty peer can choose its own value.
-    pub fn get_round_trip(&self, peer: PeerId) -> Option<Duration> {
-        self.shared.read_link(peer, |inbox| inbox.round_trip)?
-    }
-
     /// Returns the current ID of each seed.
     pub fn list_seed_ids(&self) -> Vec<PeerId> {
         self.shared.address_book.read().list_seed_ids()

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use dervanta_overlay::TokenBucket;
 use tokio::time::Instant;
 
 #[derive(Clone, Copy)]
@@ -22,30 +23,32 @@ impl Rate {
 /// Each bucket holds the tokens of this much time.
 const BURST_DURATION: Duration = Duration::from_secs(1);
 
-/// Two token buckets, each stored as the time at which it is full again. Tokens are taken after
-/// a transfer, so a bucket can be in debt by one transfer.
+/// Tokens are taken after a transfer, so a bucket can be in debt by one transfer.
 pub(crate) struct RateLimiter {
     rate: Rate,
-    bytes_full_at: Instant,
-    frames_full_at: Instant,
+    origin: Instant,
+    byte_bucket: TokenBucket,
+    frame_bucket: TokenBucket,
 }
 
 impl RateLimiter {
     pub fn new(rate: Rate, now: Instant) -> Self {
-        Self { rate, bytes_full_at: now, frames_full_at: now }
+        let (byte_bucket, frame_bucket) = Default::default();
+        Self { rate, origin: now, byte_bucket, frame_bucket }
     }
 
     pub fn record_transfer(&mut self, byte_count: u32, frame_count: u32, now: Instant) {
-        self.bytes_full_at = self.bytes_full_at.max(now)
-            + Duration::from_secs(byte_count.into()) / self.rate.bytes_per_second;
-        self.frames_full_at = self.frames_full_at.max(now)
-            + Duration::from_secs(frame_count.into()) / self.rate.frames_per_second;
+        let (time, Rate { bytes_per_second, frames_per_second }) = (now - self.origin, self.rate);
+        let compute_cost = |count: u32, rate: u32| Duration::from_secs(count.into()) / rate;
+        self.byte_bucket.charge_cost(compute_cost(byte_count, bytes_per_second), time);
+        self.frame_bucket.charge_cost(compute_cost(frame_count, frames_per_second), time);
     }
 
     /// Returns the time at which transfers resume, or `None` if both buckets hold tokens.
     pub fn get_resume_time(&self, now: Instant) -> Option<Instant> {
-        let full_at = self.bytes_full_at.max(self.frames_full_at);
-        (full_at > now + BURST_DURATION).then(|| full_at - BURST_DURATION)
+        let buckets = [self.byte_bucket, self.frame_bucket].into_iter();
+        let times = buckets.map(|bucket| self.origin + bucket.get_ready_time(BURST_DURATION));
+        times.max().filter(|&time| time > now)
     }
 }
 

@@ -8,7 +8,6 @@ use std::{
     net::IpAddr,
     sync::{Arc, atomic::AtomicU32},
     task::Waker,
-    time::Duration,
 };
 
 use parking_lot::{Mutex, RwLock};
@@ -41,8 +40,6 @@ pub(crate) struct Inbox {
     pub sessions: Vec<Session>,
     /// The result of the newest handshake.
     pub wire_version: Option<u8>,
-    /// Present while the link has an active connection.
-    pub round_trip: Option<Duration>,
     pub banned_until: Option<Instant>,
     pub is_persistent: bool,
     pub is_blocked: bool,

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
 
+use dervanta_overlay::TokenBucket;
 use dervanta_types::{LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, Term};
 
 use super::{MAX_LOOKAHEAD_COUNT, Report};
@@ -72,8 +72,8 @@ pub(super) struct TermLog {
     unreported_ids: Vec<LaneBatchId>,
     /// Size of the stored batches that are not final.
     pending_bytes: usize,
-    /// When the announced bytes are paid off at the lane's rate.
-    rate_debt: Duration,
+    /// Limits the rate of announcements.
+    bucket: TokenBucket,
 }
 
 impl TermLog {
@@ -87,7 +87,7 @@ impl TermLog {
             announced: (term.final_batch_count, term.final_tip_id),
             unreported_ids: Vec::new(),
             pending_bytes: 0,
-            rate_debt: Duration::ZERO,
+            bucket: TokenBucket::default(),
         }
     }
 
@@ -173,13 +173,13 @@ impl TermLog {
         let burst_duration =
             env.limits.delay / 2 + env.get_pause_duration().min(env.limits.round_interval);
         if batch.header.previous_id != self.announced.1
-            || !env.clock.has_reached(self.rate_debt.saturating_sub(burst_duration))
+            || !env.clock.has_reached(self.bucket.get_ready_time(burst_duration))
         {
             return None;
         }
         let cost = env.limits.compute_lane_time(batch.header.get_size_bytes() as usize);
         let cost = (cost / RATE_FACTOR).max(env.limits.batch_interval / BATCH_COUNT_FACTOR);
-        self.rate_debt = self.rate_debt.max(env.get_time()) + cost;
+        self.bucket.charge_cost(cost, env.get_time());
         self.announced = (self.announced.0 + 1, id);
         self.queue_report(id);
         Some(batch)

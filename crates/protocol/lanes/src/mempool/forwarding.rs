@@ -3,9 +3,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use dervanta_overlay::is_guest;
+use dervanta_overlay::{TokenBucket, is_guest};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Entry, Height, TransactionId, ValidatorId};
 
@@ -95,8 +94,8 @@ pub(super) struct Origin {
 #[derive(Default)]
 struct IntakeQueue {
     entries: FairQueue<ValidatorId, (Origin, (TransactionId, Entry))>,
-    /// When the checked bytes are paid off at the queue's rate.
-    rate_debt: Duration,
+    /// Limits the rate of checks.
+    bucket: TokenBucket,
 }
 
 /// The entries that wait for the host's check.
@@ -144,7 +143,7 @@ impl Intake {
             (&mut self.relay_queue, true),
             (&mut self.guest_queue, true),
         ] {
-            if !env.clock.has_reached(queue.rate_debt.saturating_sub(env.limits.delay)) {
+            if !env.clock.has_reached(queue.bucket.get_ready_time(env.limits.delay)) {
                 continue;
             }
             let mut total_bytes = 0;
@@ -157,7 +156,7 @@ impl Intake {
             }
             if is_limited && total_bytes > 0 {
                 let cost = env.limits.compute_lane_time(total_bytes) / RELAY_LANE_COUNT;
-                queue.rate_debt = queue.rate_debt.max(env.get_time()) + cost;
+                queue.bucket.charge_cost(cost, env.get_time());
             }
         }
         if !entries.is_empty() {

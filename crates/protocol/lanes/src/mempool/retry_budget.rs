@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use dervanta_overlay::TokenBucket;
+
 use crate::environment::Environment;
 
 /// An entry that reaches a lane pays for this many copies. With 30% censoring, 2.6 are needed.
@@ -12,32 +14,30 @@ const RATE_DIVISOR: u32 = 128;
 /// The budget saves up for this long: 64 KiB with the defaults.
 const MAX_CREDIT: Duration = Duration::from_secs(16);
 
-/// A token bucket, stored as the time at which it is full again.
 #[derive(Default)]
 pub(super) struct RetryBudget {
-    full_time: Duration,
+    bucket: TokenBucket,
 }
 
 impl RetryBudget {
     /// Returns the time from which the next retry is allowed.
     pub fn get_ready_time(&self) -> Duration {
-        self.full_time.saturating_sub(MAX_CREDIT)
+        self.bucket.get_ready_time(MAX_CREDIT)
     }
 
     /// Returns whether over half of the budget is left, so that a retry may take several paths.
     pub fn has_reserve(&self, env: &Environment) -> bool {
-        self.full_time < env.get_time() + MAX_CREDIT / 2
+        self.bucket.has_tokens(MAX_CREDIT / 2, env.get_time())
     }
 
     pub fn charge_retry(&mut self, env: &Environment, size_bytes: usize) {
         let cost = RATE_DIVISOR * env.limits.compute_lane_time(size_bytes);
         // The limit keeps one large entry from blocking the retries of all others for long.
-        self.full_time =
-            self.full_time.max(env.get_time()) + cost.min(env.limits.round_interval / 2);
+        self.bucket.charge_cost(cost.min(env.limits.round_interval / 2), env.get_time());
     }
 
     pub fn credit_success(&mut self, env: &Environment, size_bytes: usize) {
         let credit = COPIES_PER_SUCCESS * RATE_DIVISOR * env.limits.compute_lane_time(size_bytes);
-        self.full_time = self.full_time.saturating_sub(credit.min(env.limits.round_interval));
+        self.bucket.refund_cost(credit.min(env.limits.round_interval));
     }
 }

@@ -50,22 +50,3 @@ async fn shares_uplink_between_peers_with_priority() {
     }
     assert!(start.elapsed() >= Duration::from_millis(800));
 }
-
-#[tokio::test]
-async fn reports_the_round_trip_at_both_ends_while_connected() {
-    let cluster = Cluster::new(2);
-    let start_node = |index| {
-        let config = Config { conditions: LinkConditions::wan(), ..cluster.create_config(index) };
-        Node::start(config, Timeouts::default())
-    };
-    let (node, peer) = (start_node(0).await, start_node(1).await);
-    assert_eq!(node.network.get_round_trip(peer.id), None);
-    node.network.prepare_links(&[peer.id]);
-    for (local, remote) in [(&node, &peer), (&peer, &node)] {
-        local.wait_for_link_changes(&[true]).await;
-        assert!(local.network.get_round_trip(remote.id).unwrap().as_millis() >= 65);
-    }
-    peer.network.shutdown();
-    node.wait_for_link_changes(&[true, false]).await;
-    assert_eq!(node.network.get_round_trip(peer.id), None);
-}
