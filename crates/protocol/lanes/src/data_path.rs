@@ -59,9 +59,7 @@ impl DataPath {
                 mempool.remove_peer(peer);
             }
             Input::Request(request) => self.handle_request(request),
-            Input::BatchVerified { term, id, is_valid } => {
-                dissemination.finish_verification(term, id, is_valid);
-            }
+            Input::BatchesVerified(verdicts) => dissemination.finish_verification(&verdicts),
             Input::EntriesChecked(verdicts) => mempool.finish_check(env, verdicts),
             Input::CandidateVerified { is_valid } => mempool.finish_verification(is_valid),
             Input::ExecutionStarted(height) => mempool.set_execution_height(height),
@@ -101,7 +99,8 @@ impl DataPath {
             };
             env.actions.push(Action::Notify(event));
         }
-        mempool.move_entries(env);
+        let is_blocking = dissemination.poll_verification(env, mempool.awaits_entries(env));
+        mempool.move_entries(env, !is_blocking);
         std::mem::take(&mut env.actions)
     }
 
@@ -114,7 +113,7 @@ impl DataPath {
         let Self { env, mempool, dissemination, .. } = self;
         match request {
             LaneRequest::Submit(entries) => mempool.submit_entries(env, entries),
-            LaneRequest::Withdraw(ids) => mempool.withdraw_entries(&ids),
+            LaneRequest::Withdraw(ids) => mempool.withdraw_entries(env, &ids),
             LaneRequest::FetchSegments { segments, holders, is_chosen } => {
                 for segment in segments {
                     dissemination.fetch_segment(env, segment, &holders, is_chosen);

@@ -57,6 +57,12 @@ impl Environment {
         self.get_time().saturating_sub(self.tip_time + 2 * height_duration)
     }
 
+    /// Returns the time until the next block can be proposed.
+    pub fn get_time_to_round_end(&self) -> Duration {
+        let end_ms = self.tip.timestamp_ms.saturating_add(self.tip.parameters.round_interval_ms);
+        self.clock.get_time_until(end_ms)
+    }
+
     pub fn get_time(&self) -> Duration {
         self.clock.get_time()
     }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use dervanta_crypto::{Ed25519Signature, Hash};
 use dervanta_overlay::BanCause;
 use dervanta_types::{
-    Entry, Evidence, GroupId, Height, LaneBatch, LaneBatchId, LaneSchedule, Parameters, TermId,
-    TransactionId, ValidatorId,
+    Entry, Evidence, GroupId, Height, LaneBatch, LaneSchedule, Parameters, TransactionId,
+    ValidatorId,
 };
 
-use crate::{LaneEvent, LaneRequest, Message, Topology};
+use crate::{AdmissionLimit, LaneEvent, LaneRequest, Message, Topology};
 
 /// Identity keys, and the key changes of accounts. A simulator substitutes a cheap signature scheme.
 pub trait LaneKeys: Send + Sync {
@@ -116,15 +116,8 @@ pub enum Input {
     ExecutionStarted(Height),
     /// A request of the replica or of the host.
     Request(LaneRequest),
-    /// Answers [`Action::VerifyBatch`].
-    BatchVerified {
-        /// Term of the batch.
-        term: TermId,
-        /// The batch.
-        id: LaneBatchId,
-        /// Whether all of its entries are valid.
-        is_valid: bool,
-    },
+    /// Answers [`Action::VerifyBatches`]: for each batch, whether all of its entries are valid.
+    BatchesVerified(Vec<bool>),
     /// Answers [`Action::CheckEntries`], with one verdict for each entry.
     EntriesChecked(Vec<EntryVerdict>),
     /// Answers [`Action::VerifyCandidate`].
@@ -160,8 +153,9 @@ pub enum Action {
         /// What the peer sent.
         cause: BanCause,
     },
-    /// Checks the form and signatures of a batch's entries against the newest state.
-    VerifyBatch(LaneBatchId, Arc<LaneBatch>),
+    /// Checks the form and signatures of the batches' entries against the newest state. At most one
+    /// such verification is in progress.
+    VerifyBatches(Vec<Arc<LaneBatch>>),
     /// Checks entries that peers forwarded. At most one check is in progress.
     CheckEntries(Arc<Vec<(TransactionId, Entry)>>),
     /// Performs the costly checks of an entry that the local producer or proposer has queued. At
@@ -171,6 +165,6 @@ pub enum Action {
     Notify(LaneEvent),
     /// Submits verified evidence against a producer.
     ReportEvidence(Box<Evidence>),
-    /// Tells admission whether the lanes are so far behind that it should refuse new transactions.
-    SetOverloaded(bool),
+    /// Replaces what admission may accept. `None` means that the lanes are not full.
+    SetAdmissionLimit(Option<AdmissionLimit>),
 }

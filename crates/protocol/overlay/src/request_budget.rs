@@ -11,11 +11,14 @@ use crate::{TokenBucket, is_guest};
 const BURST_DELAY_COUNT: u32 = 8;
 /// All guests together get the rate of this many peers.
 const GUEST_RATE_FACTOR: u32 = 8;
+/// Half of the guests' burst is reserved for requests within a peer's rate divided by this.
+const RESERVE_RATE_DIVISOR: u32 = 32;
 
 /// A token bucket for each peer, and one for all guests.
 pub struct RequestBudget {
     burst: Duration,
-    buckets: BTreeMap<ValidatorId, TokenBucket>,
+    /// Each peer's own bucket, and the one for its reserve as a guest.
+    buckets: BTreeMap<ValidatorId, [TokenBucket; 2]>,
     guest_bucket: TokenBucket,
 }
 
@@ -29,15 +32,18 @@ impl RequestBudget {
     /// Charges `peer` for work of which it may ask one unit in each `cost`, and returns whether it
     /// is within its budget.
     pub fn charge_peer(&mut self, peer: ValidatorId, cost: Duration, now: Duration) -> bool {
-        let bucket = self.buckets.entry(peer).or_default();
+        let [bucket, reserve] = self.buckets.entry(peer).or_default();
+        let has_reserve = reserve.has_tokens(self.burst / BURST_DELAY_COUNT, now);
+        let guest_burst = if has_reserve { self.burst } else { self.burst / 2 };
         if !bucket.has_tokens(self.burst, now)
-            || (is_guest(peer) && !self.guest_bucket.has_tokens(self.burst, now))
+            || (is_guest(peer) && !self.guest_bucket.has_tokens(guest_burst, now))
         {
             return false;
         }
         bucket.charge_cost(cost, now);
         if is_guest(peer) {
             self.guest_bucket.charge_cost(cost / GUEST_RATE_FACTOR, now);
+            reserve.charge_cost(cost * RESERVE_RATE_DIVISOR * u32::from(has_reserve), now);
         }
         true
     }

@@ -1,7 +1,5 @@
 //! Admission of the transactions that clients submit.
 
-use std::sync::atomic::Ordering;
-
 use dervanta_api::{Access, ReadResult};
 use dervanta_ledger::{Charge, Refusal};
 use dervanta_types::api::*;
@@ -30,12 +28,13 @@ impl Chain {
     ) -> ReadResult<SubmitResponse> {
         let mut results = Vec::new();
         let (mut result_indices, mut entries) = (Vec::new(), Vec::new());
-        let mut verification_count = 0;
+        let (mut verification_count, mut limit) = (0, self.admission_limit.lock().clone());
         for (index, encoded) in encoded_transactions.iter().enumerate() {
             let mut result =
                 SubmitResult { id: None, status: TransactionStatus::Refused, error: None };
             let decoded = self.decode_transaction(&encoded.0, &mut result.id);
             match decoded
+                .and_then(|transaction| self.check_capacity(&mut limit, transaction))
                 .and_then(|transaction| self.verify_proof(transaction, &mut verification_count))
             {
                 Ok(transaction) => {
@@ -174,10 +173,7 @@ impl Chain {
             );
             return Err(self.create_state_error(ErrorCode::InsufficientFee, message));
         }
-        if self.is_overloaded.load(Ordering::Relaxed) {
-            let message = "most lanes are full, and the node has a backlog".to_owned();
-            return Err(self.create_error(ErrorCode::Overloaded, message));
-        }
+
         if !pending.insert_transaction(id, transaction, charge, last_height) {
             let message = format!(
                 "the node is at its limit of {MAX_PENDING_COUNT} pending transactions or \
@@ -185,6 +181,7 @@ impl Chain {
             );
             return Err(self.create_error(ErrorCode::Overloaded, message));
         }
+        self.charge_capacity(transaction);
         Ok(Admission::New)
     }
 

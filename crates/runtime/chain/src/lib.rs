@@ -25,6 +25,7 @@ mod index_source;
 mod key_paths;
 mod lane_admission;
 mod leases;
+mod overload;
 mod pending;
 pub mod priority;
 mod receipts;
@@ -46,9 +47,10 @@ mod writer;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use dervanta_crypto::BlsSignature;
+use dervanta_lanes::AdmissionLimit;
 pub use dervanta_state::{Rules, Tip};
 use dervanta_types::{Height, StateCertificate, Transaction, TransactionId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -107,8 +109,9 @@ pub struct Chain {
     version1_keys: Version1Keys,
     diagnosis: SharedDiagnosis,
     submit: SubmitCallback,
-    is_overloaded: AtomicBool,
     snapshot_count: AtomicU64,
+    admission_limit: Mutex<Option<AdmissionLimit>>,
+    overload_refusal_count: AtomicU64,
     /// Pruning keeps the blocks above this height, which the marketplace index has yet to store.
     indexed_height: AtomicU64,
 }
@@ -137,8 +140,9 @@ pub fn open_chain(
         options,
         store,
         submit,
-        is_overloaded: AtomicBool::new(false),
         snapshot_count: AtomicU64::new(0),
+        admission_limit: Mutex::default(),
+        overload_refusal_count: AtomicU64::new(0),
     });
     Ok((chain.clone(), ChainWriter::new(chain, execution_thread)))
 }
@@ -187,11 +191,6 @@ impl Chain {
     /// Serves a verified state certificate while the state that it signs is current.
     pub fn publish_state_certificate(&self, certificate: StateCertificate) {
         self.head.lock().insert_certificate(certificate);
-    }
-
-    /// Sets whether admission refuses new transactions because the lanes are full.
-    pub fn set_overloaded(&self, is_overloaded: bool) {
-        self.is_overloaded.store(is_overloaded, Ordering::Relaxed);
     }
 
     /// Returns the number of snapshots that this process has written.

@@ -10,6 +10,10 @@ pub const MAX_PENDING_COUNT: usize = 65_536;
 /// Maximum total encoded size of the pending transactions.
 pub const MAX_PENDING_BYTES: usize = 16 << 20;
 
+/// A payer with at most this much pending may exceed both limits by a quarter, so that accounts
+/// which fill the set do not get others refused.
+const MAX_LIGHT_PAYER_BYTES: usize = 1024;
+
 /// The data path holds the transaction itself; this is only what admission accounts for.
 struct PendingEntry {
     payer: AccountId,
@@ -20,10 +24,17 @@ struct PendingEntry {
     size_bytes: u32,
 }
 
+/// The sums over one payer's entries.
+#[derive(Default)]
+struct PayerTotal {
+    fee: u128,
+    size_bytes: usize,
+}
+
 #[derive(Default)]
 pub(super) struct PendingSet {
     entries: HashMap<TransactionId, PendingEntry>,
-    fees_by_payer: HashMap<AccountId, u128>,
+    payers: HashMap<AccountId, PayerTotal>,
     size_bytes: usize,
 }
 
@@ -33,7 +44,7 @@ impl PendingSet {
     }
 
     pub fn sum_fees(&self, payer: AccountId) -> u128 {
-        self.fees_by_payer.get(&payer).copied().unwrap_or(0)
+        self.payers.get(&payer).map_or(0, |total| total.fee)
     }
 
     /// Adds a transaction that is not in the set. Returns `false` if the set is full.
@@ -45,8 +56,10 @@ impl PendingSet {
         last_height: Height,
     ) -> bool {
         let size_bytes = transaction.body.get_signed_size();
-        if self.entries.len() == MAX_PENDING_COUNT
-            || self.size_bytes + size_bytes > MAX_PENDING_BYTES
+        let payer_bytes = self.payers.get(&payer).map_or(0, |total| total.size_bytes);
+        let quarter_count = if payer_bytes <= MAX_LIGHT_PAYER_BYTES { 5 } else { 4 };
+        if self.entries.len() >= MAX_PENDING_COUNT / 4 * quarter_count
+            || self.size_bytes + size_bytes > MAX_PENDING_BYTES / 4 * quarter_count
         {
             return false;
         }
@@ -55,7 +68,9 @@ impl PendingSet {
             id,
             PendingEntry { payer, fee, expiry, last_height, size_bytes: size_bytes as u32 },
         );
-        *self.fees_by_payer.entry(payer).or_default() += u128::from(fee.0);
+        let total = self.payers.entry(payer).or_default();
+        total.fee += u128::from(fee.0);
+        total.size_bytes += size_bytes;
         self.size_bytes += size_bytes;
         true
     }
@@ -81,10 +96,12 @@ impl PendingSet {
     fn release_entries(&mut self, removed: Vec<PendingEntry>) {
         for entry in removed {
             self.size_bytes -= entry.size_bytes as usize;
-            match self.sum_fees(entry.payer) - u128::from(entry.fee.0) {
-                0 => self.fees_by_payer.remove(&entry.payer),
-                total_fee => self.fees_by_payer.insert(entry.payer, total_fee),
-            };
+            let total = self.payers.get_mut(&entry.payer).expect("each entry is in a total");
+            total.fee -= u128::from(entry.fee.0);
+            total.size_bytes -= entry.size_bytes as usize;
+            if total.size_bytes == 0 {
+                self.payers.remove(&entry.payer);
+            }
         }
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! They run on the caller's thread pool, so that work for votes never queues behind clients.
 
+use std::sync::Arc;
+
 use dervanta_crypto::ed25519::{self, SignedMessage};
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
 use dervanta_lanes::EntryVerdict;
@@ -12,7 +14,7 @@ use rayon::prelude::*;
 use super::lane_admission::find_admission;
 use super::{Chain, ChainState};
 
-/// Number of signatures that one thread verifies as a batch.
+/// Number of signatures from which a verification takes a further thread.
 const VERIFICATION_CHUNK_LENGTH: usize = 512;
 
 /// What it takes to verify an entry's signatures without the state.
@@ -74,19 +76,35 @@ impl Chain {
     /// An entry whose signer's key changed after `check_height` is a no-op, and is not verified. A
     /// batch that is valid at its check height thus stays valid at every later height.
     pub fn verify_batch(&self, batch: &Batch, check_height: Height) -> bool {
-        let (entries, mut signed_entries) = (Vec::from_iter(batch.iter_entries()), Vec::new());
-        let (ids, state) = (batch.get_entry_ids(&self.genesis.chain_id), self.read_state());
-        for (&id, entry) in ids.iter().zip(&entries) {
-            match SignedEntry::resolve_keys(&state, id, entry) {
-                Some(_) if has_stale_signer(&state, entry, check_height) => {}
-                Some(signed_entry) => signed_entries.push(signed_entry),
-                None if has_removed_signer(&state, entry) => {}
-                None => return false,
+        self.verify_payloads(&[(batch, check_height)])
+    }
+
+    /// Performs [`Self::verify_batch`] on each of `batches`, with one signature check if all are valid.
+    pub fn verify_lane_batches(&self, batches: &[Arc<LaneBatch>]) -> Vec<bool> {
+        let payloads =
+            Vec::from_iter(batches.iter().map(|batch| (&batch.payload, batch.header.check_height)));
+        let are_all_valid = batches.len() > 1 && self.verify_payloads(&payloads);
+        payloads.chunks(1).map(|payload| are_all_valid || self.verify_payloads(payload)).collect()
+    }
+
+    fn verify_payloads(&self, batches: &[(&Batch, Height)]) -> bool {
+        let entry_lists =
+            Vec::from_iter(batches.iter().map(|(batch, _)| Vec::from_iter(batch.iter_entries())));
+        let (state, mut signed_entries) = (self.read_state(), Vec::new());
+        for (&(batch, check_height), entries) in batches.iter().zip(&entry_lists) {
+            for (&id, entry) in batch.get_entry_ids(&self.genesis.chain_id).iter().zip(entries) {
+                match SignedEntry::resolve_keys(&state, id, entry) {
+                    Some(_) if has_stale_signer(&state, entry, check_height) => {}
+                    Some(signed_entry) => signed_entries.push(signed_entry),
+                    None if has_removed_signer(&state, entry) => {}
+                    None => return false,
+                }
             }
         }
         drop(state);
         let messages = Vec::from_iter(signed_entries.iter().flat_map(SignedEntry::iter_messages));
-        messages.par_chunks(VERIFICATION_CHUNK_LENGTH).all(ed25519::verify_batch)
+        let chunk_length = messages.len().div_ceil(rayon::current_num_threads());
+        messages.par_chunks(chunk_length.max(VERIFICATION_CHUNK_LENGTH)).all(ed25519::verify_batch)
     }
 
     /// Verifies a bond request, evidence or a late complaint, which can take milliseconds.

@@ -72,9 +72,8 @@ impl LaneDriver {
             }
             Action::SetLinks(peers) => self.peers.set_persistent_peers(LinkOwner::DataPath, &peers),
             Action::BanPeer { peer, cause } => self.peers.ban_peer(peer, cause),
-            Action::VerifyBatch(id, batch) => self.spawn_job(&self.workers, move |chain| {
-                let is_valid = chain.verify_batch(&batch.payload, batch.header.check_height);
-                Input::BatchVerified { term: batch.header.term, id, is_valid }
+            Action::VerifyBatches(batches) => self.spawn_job(&self.workers, move |chain| {
+                Input::BatchesVerified(chain.verify_lane_batches(&batches))
             }),
             Action::CheckEntries(entries) => self.spawn_job(&self.workers, move |chain| {
                 Input::EntriesChecked(chain.check_entries(&entries))
@@ -89,7 +88,7 @@ impl LaneDriver {
                 self.replica_mailbox.post_input(dervanta_consensus::Input::Lane(event))
             }
             Action::ReportEvidence(evidence) => self.duties.hold_evidence(evidence),
-            Action::SetOverloaded(is_overloaded) => self.chain.set_overloaded(is_overloaded),
+            Action::SetAdmissionLimit(limit) => self.chain.set_admission_limit(limit),
         }
     }
 

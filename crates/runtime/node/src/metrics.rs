@@ -45,6 +45,7 @@ pub(crate) struct Metrics {
     network_received_bytes: Counter,
     connections: Gauge,
     snapshots: Counter,
+    overload_refusals: Counter,
     stages: HistogramByStage,
     pub commit_to_beacon: Histogram,
     upload_rates: Histogram,
@@ -103,6 +104,11 @@ impl Metrics {
                 "network_received_bytes",
                 "Socket bytes received",
             ),
+            overload_refusals: register_metric(
+                target,
+                "overload_refusals",
+                "Transactions refused because the lanes were full",
+            ),
             connections: register_metric(target, "network_connections", "Open peer connections"),
             snapshots: register_metric(target, "snapshots_written", "Snapshots of the own state"),
             stages,
@@ -152,6 +158,7 @@ impl Metrics {
         self.network_received_bytes.inner().store(statistics.bytes_received, Relaxed);
         self.snapshots.inner().store(chain.get_snapshot_count(), Relaxed);
         self.connections.set(statistics.connection_count as i64);
+        self.overload_refusals.inner().store(chain.count_overload_refusals(), Relaxed);
         let mut output = String::new();
         prometheus_text::encode(&mut output, &read_process_metrics())
             .and_then(|()| prometheus_text::encode(&mut output, &read_diagnosis_metrics(chain)))

@@ -104,9 +104,8 @@ impl Host {
                 let message = PeerMessage::Lane(message);
                 self.outbox.extend(recipients.into_iter().map(|peer| (peer, message.clone())));
             }
-            lanes::Action::VerifyBatch(id, batch) => {
-                let term = batch.header.term;
-                self.deliver_lane_input(lanes::Input::BatchVerified { term, id, is_valid: true });
+            lanes::Action::VerifyBatches(batches) => {
+                self.deliver_lane_input(lanes::Input::BatchesVerified(vec![true; batches.len()]));
             }
             lanes::Action::CheckEntries(entries) => {
                 let payer = Payer { class: 0, index: 0, group_id: None };

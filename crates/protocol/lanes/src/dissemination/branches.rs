@@ -37,6 +37,7 @@ impl Dissemination {
         if segment.batch_count as usize > MAX_LANE_BATCH_COUNT {
             return;
         }
+        self.verifier.is_urgent = true;
         let fetch = self.fetches.entry(segment).or_default();
         fetch.is_chosen |= is_chosen;
         for &holder in holders.iter().filter(|&&holder| holder != env.tip.local_id) {

@@ -8,6 +8,7 @@ mod subscribers;
 mod term_log;
 mod tree;
 mod upload_budget;
+mod verifier;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use self::subscribers::Subscribers;
 use self::term_log::TermLog;
 use self::tree::Trees;
 use self::upload_budget::UploadBudget;
+use self::verifier::Verifier;
 use crate::environment::Environment;
 use crate::{Content, Message, Tip};
 
@@ -65,6 +67,7 @@ pub(crate) struct Dissemination {
     stripes: StripeCollector,
     fetches: BTreeMap<LaneSegment, Fetch>,
     budget: UploadBudget,
+    verifier: Verifier,
     status_timer: Retry,
     /// Number of neighbours that get a status at the next poll.
     due_status_count: usize,
@@ -82,6 +85,7 @@ impl Dissemination {
             stripes: StripeCollector::default(),
             fetches: BTreeMap::new(),
             budget: UploadBudget::new(env),
+            verifier: Verifier::default(),
             status_timer: Retry::default(),
             due_status_count: 0,
             reports: Vec::new(),
@@ -92,6 +96,7 @@ impl Dissemination {
     pub fn follow_tip(&mut self, env: &Environment) {
         self.logs.retain(|&id, _| env.tip.schedule.get_term(id).is_some());
         self.fetches.clear();
+        self.verifier.is_urgent = false;
         self.budget.follow_tip(env);
         self.subscribers.follow_tip(env);
         for &term in env.tip.schedule.get_terms() {
@@ -123,10 +128,14 @@ impl Dissemination {
         }
     }
 
-    pub fn finish_verification(&mut self, term: TermId, id: LaneBatchId, is_valid: bool) {
-        if let Some(log) = self.logs.get_mut(&term) {
-            log.finish_verification(id, is_valid);
-        }
+    /// Starts the verification that is due, and returns whether new entries should wait for it.
+    pub fn poll_verification(&mut self, env: &mut Environment, awaits_entries: bool) -> bool {
+        self.verifier.start_verification(env, &self.logs, awaits_entries);
+        self.verifier.is_blocking(env)
+    }
+
+    pub fn finish_verification(&mut self, verdicts: &[bool]) {
+        self.verifier.finish_verification(&mut self.logs, verdicts);
     }
 
     pub fn handle_message(&mut self, env: &mut Environment, peer: ValidatorId, message: Message) {

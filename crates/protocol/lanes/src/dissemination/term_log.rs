@@ -3,16 +3,17 @@
 //! A batch is *stored* once its signature is checked, *announced* once it extends the main branch,
 //! and *reported* once its entries and those of its predecessors are verified.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dervanta_overlay::TokenBucket;
 use dervanta_types::{LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, Term};
+use foldhash::HashMap;
 
 use super::{MAX_LOOKAHEAD_COUNT, Report};
+use crate::Tip;
 use crate::environment::Environment;
 use crate::limits::{ACCEPTED_WINDOW_COUNT, WINDOW_BATCH_COUNT};
-use crate::{Action, Tip};
 
 /// A node announces a lane at up to this multiple of a correct producer's rate.
 const RATE_FACTOR: u32 = 2;
@@ -21,9 +22,9 @@ const BATCH_COUNT_FACTOR: u32 = 8;
 
 enum Verification {
     Due,
-    InProgress,
     /// The verdict can change with the state, so the next block makes it due again.
     Failed,
+    DueAgain,
     Passed,
     Reported,
 }
@@ -82,7 +83,7 @@ impl TermLog {
             term,
             has_equivocated: false,
             has_evidence: false,
-            batches: HashMap::new(),
+            batches: HashMap::default(),
             main_branch: BTreeMap::new(),
             announced: (term.final_batch_count, term.final_tip_id),
             unreported_ids: Vec::new(),
@@ -211,39 +212,56 @@ impl TermLog {
     }
 
     pub fn finish_verification(&mut self, id: LaneBatchId, is_valid: bool) {
-        if let Some(stored) = self.batches.get_mut(&id) {
+        if let Some(stored) = self.batches.get_mut(&id)
+            && !matches!(stored.verification, Verification::Reported)
+        {
             stored.verification =
                 if is_valid { Verification::Passed } else { Verification::Failed };
         }
     }
 
-    /// Verifies and reports each branch in order, so an invalid batch ends the work on its branch.
-    pub fn poll_reports(&mut self, env: &mut Environment, reports: &mut Vec<Report>) {
-        let Self { batches, term, .. } = self;
-        self.unreported_ids.retain(|&id| {
-            let header = batches[&id].batch.header;
-            let previous = batches.get(&header.previous_id).map(|stored| &stored.verification);
-            let is_next = header.previous_id == term.final_tip_id
-                || matches!(previous, Some(Verification::Reported));
-            if !is_next || header.check_height > env.tip.height {
-                return true;
+    /// Returns the batches that await a verification, predecessors first. An invalid batch ends the
+    /// work on its branch.
+    pub fn list_due_batches(&self, env: &Environment) -> Vec<(LaneBatchId, Arc<LaneBatch>)> {
+        let (mut due_batches, mut previous_id) = (Vec::new(), None);
+        for &id in &self.unreported_ids {
+            let StoredBatch { batch, verification } = &self.batches[&id];
+            if !matches!(verification, Verification::Failed)
+                && batch.header.check_height <= env.tip.height
+                && (previous_id == Some(batch.header.previous_id) || self.is_next(&batch.header))
+            {
+                previous_id = matches!(verification, Verification::Due).then_some(id);
+                due_batches.push((id, batch.clone()));
             }
-            let StoredBatch { batch, verification } =
-                batches.get_mut(&id).expect("an unreported batch is stored");
-            match verification {
-                Verification::Passed => {}
-                Verification::Due if batch.payload.is_empty() => {}
-                Verification::Due => {
-                    *verification = Verification::InProgress;
-                    env.actions.push(Action::VerifyBatch(id, batch.clone()));
-                    return true;
-                }
-                _ => return true,
+        }
+        due_batches
+    }
+
+    /// Reports the verified batches of each branch in order.
+    pub fn poll_reports(&mut self, env: &Environment, reports: &mut Vec<Report>) {
+        let mut unreported_ids = std::mem::take(&mut self.unreported_ids);
+        unreported_ids.retain(|&id| {
+            let StoredBatch { batch, verification } = &self.batches[&id];
+            let is_ready = (matches!(verification, Verification::Passed)
+                || batch.payload.is_empty())
+                && batch.header.check_height <= env.tip.height
+                && self.is_next(&batch.header);
+            if is_ready {
+                reports.push(Report::Verified { id, batch: batch.clone() });
+                self.batches
+                    .entry(id)
+                    .and_modify(|stored| stored.verification = Verification::Reported);
             }
-            *verification = Verification::Reported;
-            reports.push(Report::Verified { id, batch: batch.clone() });
-            false
+            !is_ready
         });
+        self.unreported_ids = unreported_ids;
+    }
+
+    /// Returns whether the predecessor of `header` is final or reported.
+    fn is_next(&self, header: &LaneBatchHeader) -> bool {
+        let previous = self.batches.get(&header.previous_id).map(|stored| &stored.verification);
+        header.previous_id == self.term.final_tip_id
+            || matches!(previous, Some(Verification::Reported))
     }
 
     /// Applies a new final position. The newest block's batches stay, for peers that lack them.
@@ -264,7 +282,7 @@ impl TermLog {
         for stored in self.batches.values_mut().filter(|stored| is_pending(stored)) {
             self.pending_bytes += stored.batch.header.get_size_bytes() as usize;
             if matches!(stored.verification, Verification::Failed) {
-                stored.verification = Verification::Due;
+                stored.verification = Verification::DueAgain;
             }
         }
     }

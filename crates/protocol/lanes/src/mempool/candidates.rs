@@ -1,9 +1,10 @@
 //! The checked entries that wait at a producer or a proposer for a batch.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Entry, Height, TransactionId};
+use foldhash::HashMap;
 
 use super::coverage::Coverage;
 use super::fair_queue::{FairQueue, Ticket};

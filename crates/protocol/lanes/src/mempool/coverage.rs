@@ -1,9 +1,10 @@
 //! What the verified batches show: which entries are on their way into a block, and which lanes run.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use dervanta_types::{Height, LANE_COUNT, LaneBatchHeader, Term, TermId, TransactionId};
+use foldhash::HashMap;
 
 use crate::environment::Environment;
 use crate::limits::WINDOW_BATCH_COUNT;
@@ -11,11 +12,18 @@ use crate::limits::WINDOW_BATCH_COUNT;
 /// The block in progress may be sealed already, but the one after it must hold a verified batch.
 const COVERED_HEIGHT_COUNT: u64 = 2;
 
-/// Where an entry is in a lane.
+/// The first half of a transaction's ID. Finding another transaction with it takes 2^128 hashes.
+type IdPrefix = [u8; 16];
+
+fn get_prefix(id: &TransactionId) -> IdPrefix {
+    *id.0.first_chunk().expect("an ID has 32 bytes")
+}
+
+/// Where a batch is in a lane.
 #[derive(Clone, Copy)]
 struct Location {
     term: TermId,
-    /// The [`Progress::end_offset`] after its batch.
+    /// The [`Progress::end_offset`] after the batch.
     end_offset: u64,
     /// Height of the tip when the batch was verified.
     height: Height,
@@ -44,7 +52,10 @@ impl Progress {
 
 #[derive(Default)]
 pub(super) struct Coverage {
-    locations: HashMap<TransactionId, Location>,
+    /// For each entry, the key of its batch in `locations`.
+    batch_keys: HashMap<IdPrefix, u32>,
+    locations: HashMap<u32, Location>,
+    last_batch_key: u32,
     terms: BTreeMap<TermId, Progress>,
 }
 
@@ -63,11 +74,13 @@ impl Coverage {
         progress.end_offset += u64::from(header.get_size_bytes());
         progress.batches.push_back((header.sequence, progress.end_offset));
         let (term, end_offset, height) = (header.term, progress.end_offset, env.tip.height);
-        for &id in ids {
-            if let Some(earlier) = self.locations.insert(id, Location { term, end_offset, height })
-                && self.is_reliable(env, &earlier)
+        self.last_batch_key = self.last_batch_key.wrapping_add(1);
+        self.locations.insert(self.last_batch_key, Location { term, end_offset, height });
+        for prefix in ids.iter().map(get_prefix) {
+            if let Some(earlier_key) = self.batch_keys.insert(prefix, self.last_batch_key)
+                && self.is_reliable(env, earlier_key)
             {
-                self.locations.insert(id, earlier);
+                self.batch_keys.insert(prefix, earlier_key);
             }
         }
     }
@@ -83,7 +96,7 @@ impl Coverage {
 
     /// Returns whether a coming block must hold `id`, so that nobody needs to send it again.
     pub fn covers_entry(&self, env: &Environment, id: &TransactionId) -> bool {
-        self.locations.get(id).is_some_and(|location| self.is_reliable(env, location))
+        self.batch_keys.get(&get_prefix(id)).is_some_and(|&key| self.is_reliable(env, key))
     }
 
     /// Returns the active terms whose producers are publishing, ascending by lane.
@@ -118,16 +131,19 @@ impl Coverage {
             }
             true
         });
+        let entry_count = self.batch_keys.len();
         self.locations.retain(|_, location| {
             let progress = self.terms.get(&location.term);
             progress.is_some_and(|progress| location.end_offset > progress.final_offset)
         });
-        self.locations.shrink_to(8 * self.locations.len());
+        self.batch_keys.retain(|_, key| self.locations.contains_key(key));
+        self.batch_keys.shrink_to(entry_count);
     }
 
     /// A faulty producer could otherwise hide an entry behind padding or an equivocation, or in a
     /// term that the next block may not name.
-    fn is_reliable(&self, env: &Environment, location: &Location) -> bool {
+    fn is_reliable(&self, env: &Environment, batch_key: u32) -> bool {
+        let location = &self.locations[&batch_key];
         let progress = &self.terms[&location.term];
         !progress.has_equivocated
             && location.term.start_height <= env.tip.height

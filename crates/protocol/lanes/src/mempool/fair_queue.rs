@@ -1,7 +1,9 @@
 //! A queue in which each party gets an equal share of the bytes: self-clocked fair queueing.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::hash::Hash;
+
+use foldhash::HashMap;
 
 /// The priority, the virtual finish time in bytes, and the order of arrival.
 pub(super) type Ticket = (u64, u64, u64);

@@ -4,6 +4,7 @@
 //! producer queues it among its `candidates`, and `coverage` tells all of them when to stop.
 
 mod attempts;
+mod backlog;
 mod candidates;
 mod coverage;
 mod fair_queue;
@@ -20,6 +21,7 @@ use dervanta_overlay::{BanCause, RequestBudget, is_guest};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Batch, Entry, Height, LaneBatch, TermId, TransactionId, ValidatorId};
 
+pub use self::backlog::AdmissionLimit;
 use self::candidates::Candidates;
 use self::coverage::Coverage;
 use self::forwarding::{Intake, MAX_RELAY_COUNT, Origin, Outbox, Route};
@@ -42,7 +44,6 @@ pub(crate) struct Mempool {
     /// The height in progress at the replica, and the best ranks of its view.
     proposers: (Height, Vec<ValidatorId>),
     next_proposer_batch_time: Duration,
-    is_overloaded: bool,
     /// Height of the newest block that the host has started to execute.
     execution_height: Height,
 }
@@ -59,7 +60,6 @@ impl Mempool {
             budget: RequestBudget::new(env.limits.delay),
             proposers: Default::default(),
             next_proposer_batch_time: Duration::ZERO,
-            is_overloaded: false,
             execution_height: Height(0),
         }
     }
@@ -67,13 +67,13 @@ impl Mempool {
     pub fn submit_entries(&mut self, env: &Environment, entries: Vec<(TransactionId, Entry)>) {
         for (id, entry) in entries {
             if entry.get_expiry() > env.tip.height {
-                self.router.hold_entry(env, id, entry);
+                self.router.hold_entry(env, &self.coverage, id, entry);
             }
         }
     }
 
-    pub fn withdraw_entries(&mut self, ids: &[TransactionId]) {
-        self.router.remove_entries(ids);
+    pub fn withdraw_entries(&mut self, env: &Environment, ids: &[TransactionId]) {
+        self.router.remove_entries(env, ids);
     }
 
     pub fn set_execution_height(&mut self, height: Height) {
@@ -114,6 +114,7 @@ impl Mempool {
         }
         self.coverage.record_batch(env, &batch.header, &ids);
         self.router.record_batch(env, batch.header.term, &ids);
+        self.router.backlog.record_batch(env, &batch.payload);
     }
 
     pub fn record_activity(&mut self, env: &Environment, term: TermId) {
@@ -125,15 +126,10 @@ impl Mempool {
     }
 
     pub fn follow_tip(&mut self, env: &mut Environment, included_ids: &[TransactionId]) {
-        let was_saturated = self.coverage.is_saturated(env);
-        self.router.remove_entries(included_ids);
+        self.router.remove_entries(env, included_ids);
         self.router.remove_expired_entries(env);
         self.candidates.follow_tip(env, included_ids);
         self.coverage.follow_tip(env);
-        let is_overloaded = was_saturated && self.router.is_backlogged(env, &self.coverage);
-        if std::mem::replace(&mut self.is_overloaded, is_overloaded) != is_overloaded {
-            env.actions.push(Action::SetOverloaded(is_overloaded));
-        }
     }
 
     /// Takes entries from `peer`, which may forward at the rate of two lanes.
@@ -198,12 +194,19 @@ impl Mempool {
         self.producer.poll_batches(env, &mut self.candidates, &self.coverage)
     }
 
-    /// Moves every entry that is due one step toward a batch.
-    pub fn move_entries(&mut self, env: &mut Environment) {
+    /// Returns whether the node sends or publishes entries unless a verified batch holds them.
+    pub fn awaits_entries(&self, env: &Environment) -> bool {
+        !self.router.backlog.is_empty() || self.producer.is_producing(env)
+    }
+
+    /// Moves every entry that is due one step toward a batch. The node's own wait unless `may_route`.
+    pub fn move_entries(&mut self, env: &mut Environment, may_route: bool) {
+        self.router.backlog.update_limit(env, |env| self.coverage.is_saturated(env));
         let local_id = env.tip.local_id;
         let (height, proposers) = &self.proposers;
         let proposers = if *height > env.tip.height { proposers.as_slice() } else { &[] };
-        for (route, id, entry) in self.router.poll_attempts(env, &self.coverage, proposers) {
+        let attempts = may_route.then(|| self.router.poll_attempts(env, &self.coverage, proposers));
+        for (route, id, entry) in attempts.into_iter().flatten() {
             if route.target == local_id {
                 self.intake.add_entry(
                     env,

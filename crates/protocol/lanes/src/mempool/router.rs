@@ -1,12 +1,14 @@
 //! Holds the entries that were submitted to this node, and sends each until a lane covers it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{Entry, Height, MAX_TRANSACTION_BYTES, TermId, TransactionId, ValidatorId};
+use dervanta_types::{Entry, Height, TermId, TransactionId, ValidatorId};
+use foldhash::HashMap;
 
 use super::attempts::{Attempts, Destinations};
+use super::backlog::Backlog;
 use super::coverage::Coverage;
 use super::fair_queue::FairQueue;
 use super::forwarding::Route;
@@ -34,7 +36,7 @@ fn queue_entry(queue: &mut FairQueue<u32, TransactionId>, id: TransactionId, ent
 
 struct HeldEntry {
     entry: Entry,
-    hold_time: Duration,
+
     /// At most its expiry. Admission, which bounds the held entries, counts one only until then.
     last_height: Height,
     attempts: Attempts,
@@ -46,6 +48,7 @@ struct HeldEntry {
 
 #[derive(Default)]
 pub(super) struct Router {
+    pub backlog: Backlog,
     entries: HashMap<TransactionId, HeldEntry>,
     timers: BTreeSet<(Duration, TransactionId)>,
     /// Entries that wait for their first attempt, and for a retry. Senders take turns.
@@ -59,20 +62,30 @@ pub(super) struct Router {
 }
 
 impl Router {
-    pub fn hold_entry(&mut self, env: &Environment, id: TransactionId, entry: Entry) {
+    pub fn hold_entry(
+        &mut self,
+        env: &Environment,
+        coverage: &Coverage,
+        id: TransactionId,
+        entry: Entry,
+    ) {
         let max_height =
             env.tip.height.get_next().0 + env.tip.parameters.get_free_expiry_distance();
         let last_height = entry.get_expiry().min(Height(max_height));
         // After a key change, the same ID can arrive with new signatures.
         if self.entries.get(&id).is_some_and(|held| held.entry != entry) {
-            self.remove_entries(&[id]);
+            self.remove_entries(env, &[id]);
         }
         self.entries.entry(id).and_modify(|held| held.last_height = last_height).or_insert_with(
             || {
                 queue_entry(&mut self.new_ids, id, &entry);
+                if !coverage.covers_entry(env, &id) {
+                    let (index, size_bytes) = (get_sender_index(&entry), get_encoded_size(&entry));
+                    self.backlog.add_entry(env.get_time(), id, index, size_bytes);
+                }
                 HeldEntry {
                     entry,
-                    hold_time: env.get_time(),
+
                     last_height,
                     attempts: Attempts::default(),
                     is_seen: false,
@@ -82,9 +95,11 @@ impl Router {
         );
     }
 
-    pub fn remove_entries(&mut self, ids: &[TransactionId]) {
+    pub fn remove_entries(&mut self, env: &Environment, ids: &[TransactionId]) {
         for id in ids {
-            if let Some(deadline) = self.entries.remove(id).and_then(|held| held.deadline) {
+            let Some(held) = self.entries.remove(id) else { continue };
+            self.backlog.remove_entry(env.get_time(), id);
+            if let Some(deadline) = held.deadline {
                 self.timers.remove(&(deadline, *id));
             }
         }
@@ -92,23 +107,7 @@ impl Router {
 
     pub fn remove_expired_entries(&mut self, env: &Environment) {
         let expired = self.entries.iter().filter(|(_, held)| held.last_height <= env.tip.height);
-        self.remove_entries(&expired.map(|(&id, _)| id).collect::<Vec<_>>());
-    }
-
-    /// Returns whether over a quarter of the light senders have waited a round for a lane.
-    ///
-    /// Producers serve those first, so accounts that flood the lanes do not get others refused.
-    pub fn is_backlogged(&self, env: &Environment, coverage: &Coverage) -> bool {
-        let mut senders = HashMap::<_, (usize, bool)>::new();
-        for (id, held) in &self.entries {
-            let (size_bytes, is_late) = senders.entry(get_sender_index(&held.entry)).or_default();
-            *size_bytes += get_encoded_size(&held.entry);
-            *is_late |= env.get_time() - held.hold_time > env.limits.round_interval
-                && !coverage.covers_entry(env, id);
-        }
-        senders.retain(|_, (size_bytes, _)| *size_bytes <= MAX_TRANSACTION_BYTES);
-        let late_count = senders.values().filter(|(_, is_late)| *is_late).count();
-        late_count > 1 && 4 * late_count > senders.len()
+        self.remove_entries(env, &expired.map(|(&id, _)| id).collect::<Vec<_>>());
     }
 
     /// Credits the successes in a verified batch, and measures their latency.
@@ -117,6 +116,7 @@ impl Router {
         for id in ids {
             let Some(held) = self.entries.get_mut(id) else { continue };
             if !std::mem::replace(&mut held.is_seen, true) {
+                self.backlog.remove_entry(env.get_time(), id);
                 self.budget.credit_success(env, get_encoded_size(&held.entry));
             }
             latency = latency.into_iter().chain(held.attempts.measure_latency(env, term)).min();
@@ -152,7 +152,9 @@ impl Router {
         if !due_time.is_some_and(|time| env.clock.has_reached(time.max(self.next_send_time))) {
             return sends;
         }
-        let (now, interval) = (env.get_time(), env.limits.delay / 25);
+        // While entries wait at the producers anyway, fewer and larger messages save their CPU.
+        let interval = env.limits.delay / if self.backlog.is_limited() { 4 } else { 25 };
+        let now = env.get_time();
         while let Some(&timer) = self.timers.first().filter(|&&(deadline, _)| deadline <= now) {
             self.timers.remove(&timer);
             self.queue_retry(timer.1);

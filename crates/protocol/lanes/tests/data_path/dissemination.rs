@@ -13,6 +13,8 @@ use crate::node::{create_entry, create_forged_entry, sign_batch};
 /// Offers `kilobyte_rate` for 10 s. Returns the p99 time from a batch's publication until 96% of
 /// the correct nodes hold it, and the bytes that those receive for each final byte.
 fn measure_dissemination(network: &mut Network, kilobyte_rate: u32) -> (Duration, f64) {
+    // A report then shows when a node holds the batch.
+    network.clock_offset = ROUND_INTERVAL;
     let (start_time, start_bytes) = (network.time, network.final_bytes);
     network.nodes.values_mut().for_each(|node| node.received_bytes = 0);
     let ids = network.offer_load(kilobyte_rate, 1000, 10 * SECOND);
@@ -50,6 +52,28 @@ fn spreads_whole_batches() {
 fn spreads_striped_batches() {
     let (spread, ratio) = measure_dissemination(&mut Network::start(200), 920);
     assert!(spread < SECOND * 4 / 10 && ratio < 1.3, "spread {spread:?}, ratio {ratio}");
+}
+
+#[test]
+fn verifies_many_batches_together_and_omits_none_from_a_proposal() {
+    let [(deferred_count, deferred_latency), (immediate_count, immediate_latency)] =
+        [Duration::ZERO, ROUND_INTERVAL].map(|clock_offset| {
+            let mut network = Network::start(40);
+            network.clock_offset = clock_offset;
+            let ids = Vec::from_iter((0..2000).map(|sender| {
+                network.run_for(SECOND / 100);
+                network.submit_entry(ValidatorId(sender % 4), sender, 80)
+            }));
+            network.run_for(2 * ROUND_INTERVAL);
+            let counts = network.nodes.values().map(|node| node.verification_count);
+            let total_latency: Duration = ids.iter().map(|id| network.latencies[id]).sum();
+            (counts.sum::<usize>(), total_latency / ids.len() as u32)
+        });
+    println!(
+        "{deferred_count} and {immediate_count} verifications, {deferred_latency:?} and {immediate_latency:?}"
+    );
+    assert!(deferred_count < immediate_count / 3);
+    assert!(deferred_latency < immediate_latency + SECOND / 50);
 }
 
 fn withhold_and_take_subscriptions(node_count: u32, kilobyte_rate: u32) {

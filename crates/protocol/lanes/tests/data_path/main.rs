@@ -7,3 +7,4 @@ mod incidents;
 mod mempool;
 mod network;
 mod node;
+mod overload;

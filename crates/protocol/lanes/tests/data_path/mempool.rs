@@ -77,7 +77,7 @@ fn serves_players_while_a_few_accounts_fill_every_lane() {
             network.submit_entry(ValidatorId(index % 20), 900_000 + index % 41, 3000);
         }
         ids.extend(network.offer_load(50, 80, SECOND));
-        assert!(network.nodes.values().all(|node| !node.is_overloaded));
+        assert!(network.nodes.values_mut().all(|node| node.charge_entry(&create_entry(1, 0, 80))));
     }
     network.run_for(2 * ROUND_INTERVAL);
     let latency = network.compute_p99_latency(&ids);
@@ -99,7 +99,7 @@ fn keeps_goodput_and_pushes_back_at_twice_the_capacity() {
     let goodput_bytes = (network.latencies.len() - start_count) * 3000 / 2;
     println!("goodput_bytes {goodput_bytes}");
     assert!(goodput_bytes > BLOCK_BYTES * 3 / 4, "goodput_bytes {goodput_bytes}");
-    assert!(network.nodes.values().all(|node| node.is_overloaded));
+    assert!(network.nodes.values_mut().all(|node| !node.charge_entry(&create_entry(1, 0, 3000))));
     assert!(network.latencies[&id] < ROUND_INTERVAL, "another class does not wait for the backlog");
 }
 

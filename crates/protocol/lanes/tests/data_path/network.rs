@@ -1,6 +1,6 @@
 //! Eight regions with 100 Mbit/s uplinks. Each round, one node's verified batches become final.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,7 @@ const MAX_QUEUE_TIME: Duration = Duration::from_secs(2);
 enum Event {
     Input(ValidatorId, Input),
     Timer(ValidatorId),
+    Hedge(ValidatorId, TransactionId, Entry),
     Seal,
     Execute(Vec<Vec<Arc<LaneBatch>>>),
 }
@@ -39,6 +40,12 @@ pub struct Network {
     pub forwarded_bytes: usize,
     /// Number of further nodes that get each entry after a second, as from an SDK.
     pub hedge_count: usize,
+    /// Whether nodes refuse the entries beyond their admission limit.
+    pub has_admission_control: bool,
+    /// The entries that their first node has refused.
+    pub refused_ids: HashSet<TransactionId>,
+    /// Added to the wall clocks. Past the end of a round, nodes verify each batch on arrival.
+    pub clock_offset: Duration,
     /// Whether no block becomes final.
     pub is_paused: bool,
     /// Added to the delay of each pushed batch.
@@ -70,6 +77,9 @@ impl Network {
             uplink_mbit_per_second: 100,
             forwarded_bytes: 0,
             hedge_count: 0,
+            has_admission_control: false,
+            refused_ids: HashSet::new(),
+            clock_offset: Duration::ZERO,
             is_paused: false,
             push_delay: Duration::ZERO,
             batch_delay: Duration::ZERO,
@@ -178,13 +188,24 @@ impl Network {
         let entry = create_entry(sender, self.submit_times.len(), size_bytes);
         let id = entry.compute_id(&CHAIN_ID);
         self.submit_times.insert(id, self.time);
-        let request = LaneRequest::Submit(vec![(id, entry)]);
+        if !self.admit_entry(node, id, entry.clone()) {
+            self.refused_ids.insert(id);
+            return id;
+        }
         for _ in 0..self.hedge_count {
-            let event = Event::Input(self.sample_correct_node(), Input::Request(request.clone()));
+            let event = Event::Hedge(self.sample_correct_node(), id, entry.clone());
             self.schedule_event(self.time + SECOND, event);
         }
-        self.send_request(node, request);
         id
+    }
+
+    fn admit_entry(&mut self, node: ValidatorId, id: TransactionId, entry: Entry) -> bool {
+        let is_admitted =
+            !self.has_admission_control || self.nodes.get_mut(&node).unwrap().charge_entry(&entry);
+        if is_admitted {
+            self.send_request(node, LaneRequest::Submit(vec![(id, entry)]));
+        }
+        is_admitted
     }
 
     /// Submits `rate` entries a second, from distinct senders through random correct nodes.
@@ -219,6 +240,7 @@ impl Network {
                     self.poll_node(id, None)
                 }
                 Event::Timer(_) => {}
+                Event::Hedge(node, id, entry) => _ = self.admit_entry(node, id, entry),
                 Event::Seal if self.is_paused => {}
                 Event::Seal => self.seal_block(),
                 Event::Execute(segments) => self.execute_block(segments),
@@ -283,7 +305,10 @@ impl Network {
     }
 
     fn poll_node(&mut self, id: ValidatorId, input: Option<Input>) {
-        let now = Now { monotonic: self.time, unix_ms: self.time.as_millis() as u64 };
+        let now = Now {
+            monotonic: self.time,
+            unix_ms: (self.time + self.clock_offset).as_millis() as u64,
+        };
         let node = self.nodes.get_mut(&id).unwrap();
         input.into_iter().for_each(|input| node.data_path.handle_input(now, input));
         let (actions, deadline) =
@@ -307,11 +332,12 @@ impl Network {
                 peers.into_iter().for_each(|peer| self.connect_nodes(id, peer))
             }
             Action::BanPeer { peer, .. } => _ = node.banned_peers.insert(peer),
-            Action::VerifyBatch(batch_id, batch) => {
+            Action::VerifyBatches(batches) => {
                 let verify_entry = |entry| check_entry(&entry) != EntryVerdict::Forged;
-                let is_valid = batch.payload.iter_entries().all(verify_entry);
-                let input =
-                    Input::BatchVerified { term: batch.header.term, id: batch_id, is_valid };
+                let verdicts =
+                    batches.iter().map(|batch| batch.payload.iter_entries().all(verify_entry));
+                let input = Input::BatchesVerified(verdicts.collect());
+                node.verification_count += 1;
                 self.schedule_event(answer_time, Event::Input(id, input));
             }
             Action::CheckEntries(entries) => {
@@ -333,7 +359,7 @@ impl Network {
             Action::Notify(LaneEvent::Equivocated(term)) => _ = node.equivocated_terms.insert(term),
             Action::Notify(LaneEvent::ProposerBatch(_, batch)) => node.proposer_batch = Some(batch),
             Action::ReportEvidence(evidence) => node.evidence.push(*evidence),
-            Action::SetOverloaded(is_overloaded) => node.is_overloaded = is_overloaded,
+            Action::SetAdmissionLimit(limit) => node.admission_limit = limit,
         }
     }
 

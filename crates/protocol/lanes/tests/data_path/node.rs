@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_crypto::Ed25519Signature;
-use dervanta_lanes::{Admission, ChainTip, DataPath, EntryVerdict, LaneKeys, Payer};
+use dervanta_lanes::{
+    Admission, AdmissionLimit, ChainTip, DataPath, EntryVerdict, LaneKeys, Payer,
+};
 use dervanta_test_keys::IdentityKeys;
 use dervanta_types::*;
 
@@ -126,7 +128,8 @@ pub struct Node {
     pub proposer_batch: Option<Arc<Batch>>,
     pub evidence: Vec<Evidence>,
     pub banned_peers: BTreeSet<ValidatorId>,
-    pub is_overloaded: bool,
+    pub admission_limit: Option<AdmissionLimit>,
+    pub verification_count: usize,
 }
 
 impl Node {
@@ -146,8 +149,15 @@ impl Node {
             proposer_batch: None,
             evidence: Vec::new(),
             banned_peers: BTreeSet::new(),
-            is_overloaded: false,
+            admission_limit: None,
+            verification_count: 0,
         }
+    }
+
+    /// Returns whether the admission limit permits `entry`, and subtracts it.
+    pub fn charge_entry(&mut self, entry: &Entry) -> bool {
+        let Entry::Account(transaction) = entry else { return true };
+        self.admission_limit.as_mut().is_none_or(|limit| limit.charge_transaction(transaction))
     }
 
     /// Returns the verified batches of `term` that are not final, ascending.

@@ -152,10 +152,34 @@ async fn refuses_transactions_while_the_pending_set_is_full() {
     for chunk in transactions.chunks(300) {
         assert_eq!(node.api.submit_transactions(chunk).await, Ok(vec![Pending; chunk.len()]));
     }
+    // These take the bytes that no further large transaction fits.
+    let fillers = Vec::from_iter((1..=60).map(|amount| fixture.sign_transfer(0, 1, amount)));
+    _ = node.api.submit_transactions(&fillers).await;
     let excess = [sign_large_transaction(0, 9)];
     assert_eq!(node.api.submit_transactions(&excess).await, Err((429, Overloaded)));
+    let transfers = Vec::from_iter((1..=10).map(|amount| fixture.sign_transfer(1, 9, amount)));
+    assert_eq!(node.api.submit_transactions(&transfers).await, Ok(vec![Pending; 10]));
     node.commit_empty_blocks(1);
     assert_eq!(node.api.submit_transactions(&excess).await, Ok(vec![Pending]));
+}
+
+#[tokio::test]
+async fn refuses_only_new_transactions_beyond_the_limit_and_before_their_signatures() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let [included, pending, mut excess] =
+        [1, 2, 3].map(|amount| [fixture.sign_transfer(0, 9, amount)]);
+    node.commit_transactions(&included);
+    assert_eq!(node.api.submit_transactions(&pending).await, Ok(vec![Pending]));
+
+    node.chain.set_admission_limit(Some(Default::default()));
+    excess[0].signature.0[0] ^= 1;
+    assert_eq!(node.api.submit_transactions(&excess).await, Err((429, Overloaded)));
+    assert_eq!(node.api.submit_transactions(&pending).await, Ok(vec![Pending]));
+    assert_eq!(node.api.submit_transactions(&included).await, Ok(vec![Applied]));
+    assert_eq!(node.chain.count_overload_refusals(), 1);
+    node.chain.set_admission_limit(None);
+    assert_eq!(node.api.submit_transactions(&excess).await, Err((400, InvalidSignature)));
 }
 
 #[tokio::test]

@@ -39,12 +39,11 @@ impl Simulation {
                 self.send_message(index, &recipients, Payload::Lane(message))
             }
             Action::SetLinks(peers) => self.set_persistent_peers(index, Machine::DataPath, peers),
-            Action::VerifyBatch(id, batch) => {
-                let is_valid = self.workload.verify_batch(&self.membership, &batch.payload);
-                self.push_lane_answer(
-                    index,
-                    Input::BatchVerified { term: batch.header.term, id, is_valid },
-                );
+            Action::VerifyBatches(batches) => {
+                let verdicts = batches
+                    .iter()
+                    .map(|batch| self.workload.verify_batch(&self.membership, &batch.payload));
+                self.push_lane_answer(index, Input::BatchesVerified(verdicts.collect()));
             }
             Action::CheckEntries(entries) => {
                 let verdicts = entries.iter().map(|(_, entry)| self.check_entry(index, entry));
@@ -55,7 +54,7 @@ impl Simulation {
                 self.deliver_input(index, dervanta_consensus::Input::Lane(event))
             }
             // Only a faulty peer is banned, and it is more harmful while it stays connected.
-            Action::BanPeer { .. } | Action::ReportEvidence(_) | Action::SetOverloaded(_) => {}
+            Action::BanPeer { .. } | Action::ReportEvidence(_) | Action::SetAdmissionLimit(_) => {}
         }
     }
 

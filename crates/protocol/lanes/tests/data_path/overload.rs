@@ -1,0 +1,67 @@
+//! Admission control: the excess is refused, what is admitted is served soon, and floods are isolated.
+
+use dervanta_types::*;
+
+use crate::network::{Network, ROUND_INTERVAL, SECOND};
+
+const BLOCK_BYTES: usize = 5 << 20;
+
+fn start_network(node_count: u32) -> Network {
+    let mut network = Network::start(node_count);
+    network.has_admission_control = true;
+    network.parameters.max_block_bytes = BLOCK_BYTES as u32;
+    network.run_for(ROUND_INTERVAL);
+    network
+}
+
+/// Execution ends 3 s after a seal, as on a saturated core, so the windows are full part of the time.
+#[test]
+fn refuses_the_excess_of_twice_the_capacity_and_recovers_at_once() {
+    let mut network = start_network(40);
+    network.hedge_count = 4;
+
+    network.nodes.values_mut().for_each(|node| node.execution_delay = 2 * SECOND);
+    network.offer_load(500, 3000, 2 * ROUND_INTERVAL);
+    let start_count = network.latencies.len();
+    let mut admitted_ids = network.offer_load(500, 3000, 6 * ROUND_INTERVAL);
+    let goodput_percent = 100 * (network.latencies.len() - start_count) * 3000 / (6 * BLOCK_BYTES);
+    admitted_ids.retain(|id| !network.refused_ids.contains(id));
+    network.nodes.values_mut().for_each(|node| node.execution_delay = Default::default());
+    network.offer_load(200, 3000, 2 * ROUND_INTERVAL);
+    let later_ids = network.offer_load(200, 3000, ROUND_INTERVAL);
+    network.run_for(2 * ROUND_INTERVAL);
+
+    let [latency, later_latency] =
+        [&admitted_ids, &later_ids].map(|ids| network.compute_p99_latency(ids));
+    let copy_percent = 100 * network.final_entry_count / network.latencies.len();
+    let forward_ratio = network.forwarded_bytes as f64 / (3000 * network.latencies.len()) as f64;
+    println!(
+        "goodput {goodput_percent}%, copies {copy_percent}%, forward_ratio {forward_ratio:.1}, \
+         latency {latency:?}, later_latency {later_latency:?}"
+    );
+    assert!(goodput_percent >= 62 && copy_percent <= 103);
+    assert!(latency < 3 * ROUND_INTERVAL && later_latency < ROUND_INTERVAL + SECOND);
+}
+
+/// The flood has the size of a purchase, and no node holds much of it from any one account.
+#[test]
+fn admits_players_while_1000_accounts_flood() {
+    let mut network = start_network(12);
+
+    let mut ids = Vec::new();
+    for step in 0..1000 {
+        for index in 240 * step..240 * (step + 1) {
+            let node = network.sample_correct_node();
+            network.submit_entry(node, 900_000 + index % 1000, 120);
+        }
+        ids.push(network.submit_entry(ValidatorId(step % 12), step, 80));
+        network.run_for(SECOND / 50);
+    }
+    network.run_for(2 * ROUND_INTERVAL);
+    let refused_count = ids.iter().filter(|id| network.refused_ids.contains(id)).count();
+    let (total_count, latency) =
+        (network.refused_ids.len(), network.compute_p99_latency(&ids[500..]));
+    println!("{refused_count} of {total_count} refusals are of players, latency {latency:?}");
+    assert!(total_count > 10_000 && refused_count <= 10);
+    assert!(latency < ROUND_INTERVAL + SECOND * 3 / 2);
+}
