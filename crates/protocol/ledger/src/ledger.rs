@@ -204,3 +204,22 @@ impl fmt::Debug for Ledger {
         formatter.debug_tuple("Ledger").field(&self.get_summary()).finish()
     }
 }
+
+impl Ledger {
+    /// Records the events of the following blocks.
+    pub fn start_trace(&mut self) {
+        self.trace = Some(Vec::new());
+    }
+
+    /// Stops recording, and returns the events since [`Self::start_trace`].
+    pub fn take_trace(&mut self) -> Vec<TraceEvent> {
+        self.trace.take().unwrap_or_default()
+    }
+
+    #[inline]
+    pub(crate) fn record_event(&mut self, create_event: impl FnOnce() -> TraceEvent) {
+        if let Some(events) = &mut self.trace {
+            events.push(create_event());
+        }
+    }
+}

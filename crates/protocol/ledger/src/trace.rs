@@ -2,8 +2,6 @@
 
 use dervanta_types::{AccountId, Amount, BalanceCause, Created, DrawId, Operation};
 
-use crate::Ledger;
-
 /// One debit or credit. A new account starts at 0 coins.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BalanceChange {
@@ -39,23 +37,4 @@ pub enum TraceEvent {
     Receipt,
     /// The end of settlement.
     TransactionsStart,
-}
-
-impl Ledger {
-    /// Records the events of the following blocks.
-    pub fn start_trace(&mut self) {
-        self.trace = Some(Vec::new());
-    }
-
-    /// Stops recording, and returns the events since [`Self::start_trace`].
-    pub fn take_trace(&mut self) -> Vec<TraceEvent> {
-        self.trace.take().unwrap_or_default()
-    }
-
-    #[inline]
-    pub(crate) fn record_event(&mut self, create_event: impl FnOnce() -> TraceEvent) {
-        if let Some(events) = &mut self.trace {
-            events.push(create_event());
-        }
-    }
 }

@@ -12,7 +12,7 @@ use dervanta_types::{
     is_within_validity_window,
 };
 
-use crate::ceremony::find_offender;
+use crate::dkg_tally::find_offender;
 use crate::parameters::VALIDATOR_ID_LIMIT;
 use crate::state::State;
 use crate::validator::{is_valid_address, verify_bond_request};

@@ -13,52 +13,24 @@
 //! Every step is a pure function. The caller is the broadcast channel: it authenticates the author
 //! of each dealing and report, and shows every participant the same ones.
 
-mod plan;
-mod tally;
 mod transcript;
 
 use std::sync::Arc;
 
-use dervanta_crypto::dkg::DkgError;
 use dervanta_crypto::{BlsPublicKey, Hash, Sampler};
 use dervanta_overlay::sort_rows_by_region;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{Amount, GroupId, Parameters, Region, ValidatorId};
 
-pub use self::plan::{AcceptedDealing, GroupPlan};
-pub(crate) use self::tally::{Tally, find_offender};
 pub use self::transcript::{QualifiedGroup, Report, Reporter, Transcript};
+pub use crate::error::CeremonyError;
+pub use crate::group_plan::{AcceptedDealing, GroupPlan};
 use crate::parameters::check_range;
 use crate::state::State;
 use crate::validator::verify_registrations;
 use crate::{
-    MAX_DEALER_COUNT, MAX_VALIDATOR_COUNT, Membership, RangeError, Registration, RegistrationError,
-    StateError, Validator, validate_parameters,
+    MAX_DEALER_COUNT, MAX_VALIDATOR_COUNT, Membership, Registration, Validator, validate_parameters,
 };
-
-/// Reason that a step of the ceremony failed.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "each message describes the fields of its variant")]
-pub enum CeremonyError {
-    #[error(transparent)]
-    Parameter(#[from] RangeError),
-    #[error("registration of validator {validator} is refused: {cause}")]
-    Registration { validator: ValidatorId, cause: RegistrationError },
-    #[error("member_index {member_index} is not a dealer of group {group_id}")]
-    NotDealer { group_id: GroupId, member_index: u16 },
-    #[error("identity is not that of member_index {member_index} in group {group_id}")]
-    NotMember { group_id: GroupId, member_index: u16 },
-    #[error("group {group_id} has {dealing_count} valid dealings; {required_count} are required")]
-    InsufficientDealings { group_id: GroupId, dealing_count: usize, required_count: usize },
-    #[error("group {group_id} has {report_count} reports; {required_count} are required")]
-    InsufficientReports { group_id: GroupId, report_count: usize, required_count: usize },
-    #[error("groups are not the {group_count} groups of this ceremony in order of ID")]
-    GroupListMismatch { group_count: u32 },
-    #[error(transparent)]
-    Dkg(#[from] DkgError),
-    #[error(transparent)]
-    State(#[from] StateError),
-}
 
 /// The verified inputs on which all participants agree.
 #[derive(Debug, Clone)]

@@ -10,7 +10,6 @@ use dervanta_types::{Region, ValidatorId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Group;
-use crate::ceremony::GroupPlan;
 
 /// A value that [`Hashed`] can hold.
 pub(crate) trait Digest: Serialize {
@@ -23,7 +22,6 @@ impl Digest for [ValidatorId] {}
 impl Digest for [Region] {}
 impl Digest for [Complaint] {}
 impl Digest for Group {}
-impl Digest for GroupPlan {}
 
 impl Digest for Dealing {
     fn compute_digest(&self) -> Hash {

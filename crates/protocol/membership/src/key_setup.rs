@@ -9,14 +9,15 @@ use dervanta_types::{Bitmap, GroupId, Height};
 use serde::{Deserialize, Serialize};
 
 use crate::Phase;
-use crate::ceremony::{GroupPlan, Tally};
+use crate::dkg_tally::DkgTally;
+use crate::group_plan::GroupPlan;
 use crate::hashed::Hashed;
 
 /// A DKG that has neither qualified nor been discarded.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeySetup {
     pub(crate) plan: Hashed<GroupPlan>,
-    pub(crate) tally: Tally,
+    pub(crate) tally: DkgTally,
     pub(crate) phase: Phase,
     pub(crate) start_height: Height,
     pub(crate) deal_deadline: Height,

@@ -8,10 +8,13 @@ mod admission;
 mod arithmetic;
 mod candidates;
 pub mod ceremony;
+mod dkg_tally;
+mod error;
 mod event;
 mod execution;
 mod exit_queue;
 mod group;
+mod group_plan;
 mod groups;
 mod hashed;
 mod identity;
@@ -35,6 +38,7 @@ pub use dervanta_types::{
 
 pub use admission::Rejection;
 pub use arithmetic::{CurveArithmetic, DealingArithmetic};
+pub use error::StateError;
 pub use event::{Event, Offence, RemovalCause, sum_penalties};
 pub use execution::{
     BlockContext, BlockExecution, MAX_BOND_CHECKS_PER_BLOCK, MAX_EVIDENCE_CHECKS_PER_BLOCK,
@@ -50,6 +54,5 @@ pub use parameters::{
     MAX_BLOCK_BYTES, MAX_DEALER_COUNT, MAX_GROUP_COUNT, MAX_GROUP_SIZE, MAX_REGISTRY_COUNT,
     MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT, RangeError, validate_parameters,
 };
-pub use state::StateError;
 pub use upgrade::Upgrade;
 pub use validator::{Registration, RegistrationError, Validator, is_valid_address};

@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use rayon::prelude::*;
 
 use crate::Identity;
-use crate::ceremony::{
-    Ceremony, CeremonyError, CeremonyOutput, GroupPlan, QualifiedGroup, Transcript,
-};
+use crate::ceremony::{Ceremony, CeremonyOutput, QualifiedGroup, Transcript};
+use crate::error::CeremonyError;
+use crate::group_plan::GroupPlan;
 
 /// Number of completed dealings and reports, over all groups.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

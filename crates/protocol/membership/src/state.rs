@@ -9,35 +9,13 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::{GroupId, Height, LaneSchedule, Parameters, Region, ValidatorId};
 use serde::{Deserialize, Serialize};
 
+use crate::error::StateError;
 use crate::groups::Groups;
 use crate::hashed::Hashed;
 use crate::pacing::Pace;
 use crate::registry::Registry;
 use crate::status::BondLock;
-use crate::{
-    Group, GroupEntry, KeySetup, RangeError, RegistrationError, Upgrade, Validator,
-    validate_parameters,
-};
-
-/// Reason that decoded data is not a membership state.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "each message describes the fields of its variant")]
-pub enum StateError {
-    #[error(transparent)]
-    Parameter(#[from] RangeError),
-    #[error(transparent)]
-    Registration(#[from] RegistrationError),
-    #[error("a validator set is empty, repeats an ID, or holds one that is not registered")]
-    InvalidValidatorSet,
-    #[error("a queue or a lane names validator {validator}, which is not registered")]
-    UnknownValidator { validator: ValidatorId },
-    #[error("the registry's tables differ in row count, or its IDs do not ascend")]
-    InconsistentRegistry,
-    #[error("there is no active group, or the groups or key setups do not ascend by ID")]
-    InvalidGroupList,
-    #[error("the members, keys and ciphertexts of group {group_id} are inconsistent")]
-    InconsistentGroup { group_id: GroupId },
-}
+use crate::{Group, GroupEntry, KeySetup, Upgrade, Validator, validate_parameters};
 
 /// Everything that is serialized and committed to.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,62 +9,14 @@ use utoipa::ToSchema;
 
 use crate::encoding::{deserialize_bounded_list, hash_value};
 use crate::{
-    Batch, BatchId, BlockId, Certificate, ChainId, CheckedTransaction, Height, LaneBatch,
-    LaneSegment, Transaction, TransactionId, ValidatorId, ValidatorTransaction,
+    Batch, BatchReference, BlockId, Certificate, ChainId, CheckedTransaction, Entry, Height,
+    LaneBatch, LaneSegment, MAX_BATCH_BYTES, Transaction, ValidatorId, ValidatorTransaction,
 };
 
-/// Maximum encoded size of one batch.
-pub const MAX_BATCH_BYTES: usize = 128 * 1024;
 /// Maximum number of a proposer's own batches in one block.
 pub const MAX_BATCH_COUNT: usize = 256;
 /// Maximum number of lane batches in one block.
 pub const MAX_LANE_BATCH_COUNT: usize = 2048;
-
-/// One element of a batch. Its encoding has one variant for each format of a [`Transaction`].
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Entry {
-    /// Executed by the ledger.
-    Account(Transaction),
-    /// Executed by the membership state machine.
-    Validator(Box<ValidatorTransaction>),
-}
-
-impl Entry {
-    /// Returns the ID of the transaction.
-    pub fn compute_id(&self, chain_id: &ChainId) -> TransactionId {
-        match self {
-            Self::Account(transaction) => transaction.body.compute_id(chain_id),
-            Self::Validator(transaction) => transaction.body.compute_id(chain_id),
-        }
-    }
-
-    /// Returns the account transaction, if the entry is one.
-    pub fn into_transaction(self) -> Option<Transaction> {
-        match self {
-            Self::Account(transaction) => Some(transaction),
-            Self::Validator(_) => None,
-        }
-    }
-
-    /// Returns the last height at which the transaction may execute.
-    pub fn get_expiry(&self) -> Height {
-        match self {
-            Self::Account(transaction) => transaction.body.expiry,
-            Self::Validator(transaction) => transaction.body.get_expiry(),
-        }
-    }
-}
-
-/// Names a batch. The size lets a node enforce the block limit before it fetches anything.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
-)]
-pub struct BatchReference {
-    /// Hash of the encoded batch.
-    pub id: BatchId,
-    /// Length of the encoded batch.
-    pub size_bytes: u32,
-}
 
 /// Returns the total size of `batches` in bytes.
 pub fn sum_batch_sizes(batches: &[BatchReference]) -> u64 {

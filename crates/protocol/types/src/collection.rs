@@ -1,11 +1,10 @@
 //! Collections: numbered items with one issuer, one description and one royalty.
 
 use dervanta_crypto::Hash;
-use dervanta_crypto::merkle::MerkleRoot;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AccountId, Amount, CollectionId, LedgerSummary, Record};
+use crate::{AccountId, Amount, CollectionId};
 
 /// Maximum number of items that one operation mints.
 pub const MAX_MINT_COUNT: u32 = 10_000;
@@ -61,17 +60,5 @@ impl Amount {
     pub fn compute_share(self, share_ppm: u32) -> Self {
         let product = u128::from(self.0) * u128::from(share_ppm.min(MAX_SHARE_PPM));
         Self((product / u128::from(MAX_SHARE_PPM)) as u64)
-    }
-}
-
-impl Record for Collection {
-    const RECORDS_PER_LEAF: usize = 1;
-
-    fn get_table_root(summary: &LedgerSummary) -> &MerkleRoot {
-        &summary.collections
-    }
-
-    fn get_record_count(summary: &LedgerSummary) -> u64 {
-        summary.collections.leaf_count
     }
 }

@@ -1,14 +1,13 @@
 //! Lanes: hash chains of batches that sampled producers publish, independently of heights.
 
 use std::fmt;
-use std::sync::Arc;
 
-use dervanta_crypto::{Ed25519Signature, Hash, define_byte_array};
+use dervanta_crypto::{Hash, define_byte_array};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::encoding::hash_value;
-use crate::{Batch, BatchReference, ChainId, Height, MAX_BATCH_BYTES};
+use crate::{BatchReference, ChainId, Height};
 
 /// Number of lanes.
 pub const LANE_COUNT: usize = 8;
@@ -93,70 +92,5 @@ impl LaneBatchHeader {
     /// Returns the bytes that the batch counts toward a block and toward its lane's window.
     pub fn get_size_bytes(&self) -> u32 {
         self.payload.size_bytes.saturating_add(LANE_BATCH_OVERHEAD_BYTES)
-    }
-}
-
-/// A batch with its producer's signature.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LaneBatch {
-    /// Signed content.
-    pub header: LaneBatchHeader,
-    /// The producer's identity signature, in [`LANE_BATCH_NAMESPACE`].
-    pub signature: Ed25519Signature,
-    /// The entries.
-    pub payload: Batch,
-}
-
-impl LaneBatch {
-    /// Returns whether `payload` is the one that the header names, and within the size limit.
-    pub fn is_payload_consistent(&self) -> bool {
-        self.header.payload.size_bytes as usize <= MAX_BATCH_BYTES
-            && self.payload.compute_reference() == self.header.payload
-    }
-}
-
-/// The consecutive batches of one term that a block holds.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
-)]
-pub struct LaneSegment {
-    /// The term.
-    pub term: TermId,
-    /// Sequence number of the first batch.
-    pub first_sequence: u32,
-    /// Number of batches, at least 1.
-    pub batch_count: u32,
-    /// Sum of [`LaneBatchHeader::get_size_bytes`].
-    pub size_bytes: u32,
-    /// ID of the last batch, which commits to the others.
-    pub tip_id: LaneBatchId,
-}
-
-impl LaneSegment {
-    /// Returns the segment of `batches`, or `None` unless they are a non-empty hash chain.
-    pub fn from_batches(batches: &[Arc<LaneBatch>]) -> Option<Self> {
-        let LaneBatchHeader { term, sequence, previous_id, .. } = batches.first()?.header;
-        let mut segment = Self {
-            term,
-            first_sequence: sequence,
-            batch_count: 0,
-            size_bytes: 0,
-            tip_id: previous_id,
-        };
-        for header in batches.iter().map(|batch| &batch.header) {
-            let expected_link = (term, sequence.checked_add(segment.batch_count)?, segment.tip_id);
-            if (header.term, header.sequence, header.previous_id) != expected_link {
-                return None;
-            }
-            segment.batch_count += 1;
-            segment.size_bytes = segment.size_bytes.checked_add(header.get_size_bytes())?;
-            segment.tip_id = header.compute_id();
-        }
-        Some(segment)
-    }
-
-    /// Returns the sequence number that follows the last batch.
-    pub fn get_end_sequence(&self) -> u32 {
-        self.first_sequence.saturating_add(self.batch_count)
     }
 }

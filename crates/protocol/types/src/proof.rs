@@ -1,12 +1,11 @@
 //! Proofs that tie a record or a receipt to a state certificate. The client crate verifies them.
 
-use dervanta_crypto::merkle::{MerklePath, MerkleRoot, MerkleTree};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Draw, DrawId, Header, HistoryEntry, Receipt, StateCertificate, StateSummary, TransactionId,
-    hash_leaf_value,
+    DrawRecord, Header, HistoryEntry, LeafProof, Receipt, StateCertificate, StateSummary,
+    TransactionId,
 };
 
 /// A state root's preimage, with the group's signature on that root.
@@ -16,37 +15,6 @@ pub struct CertifiedState {
     pub certificate: StateCertificate,
     /// Roots of the state's tables.
     pub summary: StateSummary,
-}
-
-/// A leaf's content with its Merkle path.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct LeafProof<T> {
-    /// Value whose encoding is the leaf.
-    pub leaf: T,
-    /// Path from the leaf to the root.
-    pub path: MerklePath,
-}
-
-impl<T: Serialize> LeafProof<T> {
-    /// Returns whether the path leads from the leaf to `root`.
-    #[must_use]
-    pub fn is_under_root(&self, root: &MerkleRoot) -> bool {
-        self.path.verify_leaf(hash_leaf_value(&self.leaf), root)
-    }
-}
-
-/// Returns the Merkle root over `values`.
-pub fn compute_list_root<T: Serialize>(values: &[T]) -> MerkleRoot {
-    MerkleTree::from_leaves(values.iter().map(hash_leaf_value)).get_root()
-}
-
-/// Proves the element at `index` under [`compute_list_root`] of `values`.
-pub fn prove_list_element<T: Serialize + Clone>(
-    values: &[T],
-    index: usize,
-) -> Option<LeafProof<T>> {
-    let path = MerkleTree::from_leaves(values.iter().map(hash_leaf_value)).prove_leaf(index)?;
-    Some(LeafProof { leaf: values[index].clone(), path })
 }
 
 /// Proof of the table leaf that holds a [`Record`](crate::Record).
@@ -70,15 +38,6 @@ pub struct ExpiryProof {
     pub successor: Option<LeafProof<TransactionId>>,
     /// The entry of the transaction's expiry height, under the state's history root.
     pub history: LeafProof<HistoryEntry>,
-}
-
-/// The leaf of a block's tree of finished draws.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct DrawRecord {
-    /// The draw.
-    pub draw_id: DrawId,
-    /// Its final record.
-    pub draw: Draw,
 }
 
 /// Proof that a draw was settled, cancelled or refunded in a final block.

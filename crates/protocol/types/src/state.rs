@@ -1,17 +1,12 @@
 //! Records of the state, and the preimage of the state root.
 
-use dervanta_crypto::merkle::{MerkleRoot, hash_leaf};
+use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::encoding::{encode, hash_value};
-use crate::{AccountId, Amount, BondTotals, DrawId, Edition, Height, Prices};
-
-/// Returns the Merkle leaf hash of the encoding of `value`.
-pub fn hash_leaf_value<T: Serialize + ?Sized>(value: &T) -> Hash {
-    hash_leaf(&encode(value))
-}
+use crate::encoding::hash_value;
+use crate::{AccountId, Amount, BondTotals, Collection, DrawId, Edition, Height, Prices};
 
 /// A record in one of the state's dense tables.
 ///
@@ -196,5 +191,17 @@ impl StateSummary {
     /// Returns the state root.
     pub fn compute_root(&self) -> Hash {
         hash_value("dervanta/state-summary", self)
+    }
+}
+
+impl Record for Collection {
+    const RECORDS_PER_LEAF: usize = 1;
+
+    fn get_table_root(summary: &LedgerSummary) -> &MerkleRoot {
+        &summary.collections
+    }
+
+    fn get_record_count(summary: &LedgerSummary) -> u64 {
+        summary.collections.leaf_count
     }
 }

@@ -11,8 +11,7 @@ use dervanta_types::encoding::{decode_versioned, encode_versioned};
 use dervanta_types::{DrawId, Height, History, HistoryRecord};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::ChainError;
-use super::store::MAX_DAMAGED_HEIGHT_COUNT;
+use super::{ChainError, MAX_DAMAGED_HEIGHT_COUNT};
 
 /// Size of a draw's entry in the draw index: a little-endian height, or 0.
 const DRAW_SLOT_BYTES: u64 = 8;

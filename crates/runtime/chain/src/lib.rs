@@ -72,6 +72,9 @@ pub use self::transfer::VerifiedSnapshot;
 use self::version1_keys::Version1Keys;
 pub use self::writer::ChainWriter;
 
+/// Maximum number of damaged heights that await repair. Others are found again by later reads.
+const MAX_DAMAGED_HEIGHT_COUNT: usize = 4096;
+
 /// Settings of a [`Chain`].
 #[derive(Debug, Clone)]
 pub struct ChainOptions {

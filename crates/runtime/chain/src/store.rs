@@ -21,15 +21,13 @@ use parking_lot::Mutex;
 
 use super::history_store::HistoryStore;
 use super::results_digests::DigestFile;
-use super::{AppliedBlock, ChainError};
+use super::{AppliedBlock, ChainError, MAX_DAMAGED_HEIGHT_COUNT};
 
 /// Version of the data directory. It rises with each new format of a record, so that an older
 /// release refuses the directory: that of version 1 deletes the blocks that it cannot decode.
 const DIRECTORY_VERSION: u8 = 2;
 /// Holds [`DIRECTORY_VERSION`] and the chain ID, followed by their SHA-256.
 const MARKER_FILE_NAME: &str = "chain-id";
-/// Maximum number of damaged heights that await repair. Others are found again by later reads.
-pub(super) const MAX_DAMAGED_HEIGHT_COUNT: usize = 4096;
 
 // Every node would stop at results that it cannot write, and again after a restart.
 const _: () = assert!(compute_max_results_bytes(MAX_BLOCK_BYTES) <= MAX_HEIGHT_RECORD_BYTES as u64);

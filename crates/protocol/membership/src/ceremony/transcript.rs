@@ -7,7 +7,8 @@ use dervanta_crypto::dkg::{Complaint, DealingBatch, DkgError, sum_polynomials};
 use dervanta_types::ValidatorId;
 use serde::{Deserialize, Serialize};
 
-use super::{AcceptedDealing, CeremonyError, GroupPlan, Tally};
+use super::{AcceptedDealing, CeremonyError, GroupPlan};
+use crate::dkg_tally::DkgTally;
 use crate::{CurveArithmetic, Group, Identity, hash_polynomial};
 
 /// The accepted dealings of one DKG at the end of its deal step.
@@ -15,7 +16,7 @@ use crate::{CurveArithmetic, Group, Identity, hash_polynomial};
 pub struct Transcript<'a> {
     plan: &'a GroupPlan,
     dealings: BTreeMap<u16, AcceptedDealing>,
-    tally: Tally,
+    tally: DkgTally,
 }
 
 /// A member's statement that its share of every dealing is valid, except those that it accuses.
@@ -48,7 +49,7 @@ pub struct QualifiedGroup {
 impl<'a> Transcript<'a> {
     /// Collects `dealings`, which `plan` accepted. Fails if a dealer repeats or too few dealt.
     pub fn new(plan: &'a GroupPlan, dealings: Vec<AcceptedDealing>) -> Result<Self, CeremonyError> {
-        let mut transcript = Self { plan, dealings: BTreeMap::new(), tally: Tally::default() };
+        let mut transcript = Self { plan, dealings: BTreeMap::new(), tally: DkgTally::default() };
         for dealing in dealings {
             let dealer_index = dealing.decoded_dealing.get_dealer_index();
             transcript.tally.add_dealing(dealer_index, dealing.dealing.clone());

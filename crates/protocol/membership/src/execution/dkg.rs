@@ -6,7 +6,7 @@ use dervanta_crypto::dkg::{Complaint, Dealing};
 use dervanta_types::{GroupId, Height, ValidatorId};
 
 use super::BlockExecution;
-use crate::ceremony::CeremonyError;
+use crate::error::CeremonyError;
 use crate::pacing::compute_dealing_bytes;
 use crate::state::State;
 use crate::{Event, GroupEntry, KeySetup, Offence, Phase, RemovalCause};

@@ -7,6 +7,7 @@ mod former_validators;
 mod quota;
 mod rotation;
 mod transactions;
+mod upgrades;
 
 use std::cell::LazyCell;
 

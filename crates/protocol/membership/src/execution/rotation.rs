@@ -6,7 +6,8 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::{GroupKey, Height, ValidatorId};
 
 use super::BlockExecution;
-use crate::ceremony::{GroupPlan, Tally};
+use crate::dkg_tally::DkgTally;
+use crate::group_plan::GroupPlan;
 use crate::hashed::Hashed;
 use crate::pacing::Pace;
 use crate::state::State;
@@ -209,7 +210,7 @@ impl BlockExecution<'_> {
         let deal_deadline = Height(self.height.0 + transfer_time + parameters.dkg_phase_length);
         key_setups.push(KeySetup {
             plan: Hashed::new(plan),
-            tally: Tally::default(),
+            tally: DkgTally::default(),
             phase: Phase::Deal,
             start_height: self.height,
             deal_deadline,

@@ -5,8 +5,8 @@ use dervanta_types::encoding::encode;
 use dervanta_types::{BlockRecord, Height, History, HistoryBlock, HistoryEntry, StatePreimage};
 use dervanta_version1 as version1;
 
-use super::reencode;
 use crate::Tip;
+use crate::reencoding::reencode_value;
 
 /// Returns the entries of all heights up to `tip`, the last block of version 1.
 ///
@@ -57,12 +57,12 @@ pub(super) fn migrate_key_log(source: &version1::membership::Membership) -> KeyL
         let summary = &update.state.summary;
         let (ledger, membership_hash) = (encode(&summary.ledger), summary.membership_hash);
         KeyUpdate {
-            certificate: reencode(&update.state.certificate),
+            certificate: reencode_value(&update.state.certificate),
             preimage: StatePreimage::Version1 { ledger, changes: Vec::new(), membership_hash },
-            changes: reencode(&update.changes),
+            changes: reencode_value(&update.changes),
         }
     });
     let (pending_changes, head) =
-        (reencode(&log.pending_changes), (log.change_height, log.group_keys_hash));
+        (reencode_value(&log.pending_changes), (log.change_height, log.group_keys_hash));
     KeyLog::from_version1(source.height, log.pruned_height, updates, pending_changes, head)
 }

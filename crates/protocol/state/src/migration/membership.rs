@@ -4,7 +4,7 @@ use dervanta_membership::{Membership, Upgrade};
 use dervanta_types::{Height, LaneSchedule, Parameters, Region};
 use dervanta_version1::membership as version1;
 
-use super::reencode;
+use crate::reencoding::reencode_value;
 
 /// Converts the state after a block with `timestamp_ms`.
 ///
@@ -45,7 +45,7 @@ pub(super) fn migrate_membership(source: &version1::Membership, timestamp_ms: u6
     let key_log = super::history::migrate_key_log(source);
     let set_regions =
         source.validator_sets.each_ref().map(|set| vec![Region::default(); set.len()]);
-    reencode(&(
+    reencode_value(&(
         (
             migrate_parameters(parameters.into()),
             source.height,

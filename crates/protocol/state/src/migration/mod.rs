@@ -6,61 +6,19 @@
 //! migrate at the same height even if they stopped at different ones.
 
 mod history;
-mod ledger;
 mod membership;
 mod results;
 
 use std::io::Read;
-use std::ops::{Deref, DerefMut};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use dervanta_ledger::Ledger;
 use dervanta_membership::Membership;
 use dervanta_types::{Block, GenesisHeader, History, HistoryRecord};
 use dervanta_version1 as version1;
 
 pub use self::results::decode_results;
+use crate::lazy_ledger::LazyLedger;
 use crate::{BlockOutput, SnapshotError, State, Tip};
-
-/// Dereferences to the [`Ledger`].
-///
-/// Converting a ledger of version 1 takes linear time. It happens at the first access, so that
-/// replaying blocks of that version does not pay for it.
-#[derive(Clone)]
-pub struct LazyLedger {
-    ledger: OnceLock<Arc<Ledger>>,
-    source: Option<Arc<version1::State>>,
-}
-
-impl From<Ledger> for LazyLedger {
-    fn from(ledger: Ledger) -> Self {
-        Self { ledger: Arc::new(ledger).into(), source: None }
-    }
-}
-
-impl LazyLedger {
-    /// Returns the ledger as a pointer that can outlive the state.
-    pub fn load_shared(&self) -> &Arc<Ledger> {
-        let get_source = || self.source.as_ref().expect("ledger or source is set");
-        self.ledger.get_or_init(|| Arc::new(ledger::migrate_ledger(get_source())))
-    }
-}
-
-impl Deref for LazyLedger {
-    type Target = Ledger;
-
-    fn deref(&self) -> &Ledger {
-        self.load_shared()
-    }
-}
-
-impl DerefMut for LazyLedger {
-    fn deref_mut(&mut self) -> &mut Ledger {
-        self.load_shared();
-        self.source = None;
-        Arc::make_mut(self.ledger.get_mut().expect("load_shared has set ledger"))
-    }
-}
 
 /// Converts the membership file of a `genesis` of version 1.
 pub fn read_genesis_membership(
@@ -100,7 +58,7 @@ impl State {
         Self {
             chain_id: source.chain_id,
             tip: create_tip(&membership),
-            ledger: LazyLedger { ledger: OnceLock::new(), source: Some(source.clone()) },
+            ledger: LazyLedger::from_version1(source.clone()),
             membership,
             history: History::default(),
             summary: None,
@@ -124,10 +82,4 @@ impl State {
         let entries = history::list_history_entries(&source, &self.tip);
         entries.into_iter().map(|entry| self.history.append_entry(entry)).collect()
     }
-}
-
-/// Converts `value` to a type of version 2 that has the same encoding.
-fn reencode<T: serde::de::DeserializeOwned>(value: &impl serde::Serialize) -> T {
-    use dervanta_types::encoding::{decode, encode};
-    decode(&encode(value)).expect("version 2 decodes the encoding of version 1")
 }

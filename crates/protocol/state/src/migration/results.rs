@@ -5,7 +5,7 @@ use dervanta_types::encoding::{DecodeError, decode, decode_versioned};
 use dervanta_types::{BlockResults, Receipt};
 use dervanta_version1 as version1;
 
-use super::reencode;
+use crate::reencoding::reencode_value;
 
 /// Decodes a `record` of the results log, whichever release wrote it.
 pub fn decode_results(record: &[u8]) -> Result<BlockResults, DecodeError> {
@@ -23,7 +23,7 @@ pub(super) fn migrate_executed_block(source: version1::ledger::ExecutedBlock) ->
 
 fn migrate_results(source: &version1::types::BlockResults) -> BlockResults {
     let migrate_receipt = |receipt| {
-        let (transaction_id, outcome) = reencode(receipt);
+        let (transaction_id, outcome) = reencode_value(receipt);
         Receipt { transaction_id, outcome, fee: None, group: None }
     };
     BlockResults {
@@ -32,7 +32,7 @@ fn migrate_results(source: &version1::types::BlockResults) -> BlockResults {
         retired_ids: source.retired_ids.clone(),
         inclusion_distances: Vec::new(),
         finished_draws: Vec::new(),
-        settled_draws: reencode(&source.settled_draws),
-        draw_changes: reencode(&source.draw_changes),
+        settled_draws: reencode_value(&source.settled_draws),
+        draw_changes: reencode_value(&source.draw_changes),
     }
 }

@@ -4,8 +4,7 @@ use dervanta_crypto::Ed25519PublicKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::form::check_maximum;
-use super::{FormError, Operation, TransactionBody, TransactionExtension};
+use super::Operation;
 use crate::AccountId;
 use crate::encoding::deserialize_bounded_list;
 
@@ -53,110 +52,5 @@ impl Cosigner {
     /// Returns the signer, if it is an account.
     pub fn get_account(self) -> Option<AccountId> {
         if let Self::Account(account) = self { Some(account) } else { None }
-    }
-}
-
-impl TransactionBody {
-    /// Appends `group`, which is the last extension.
-    #[must_use]
-    pub fn with_group(mut self, group: AtomicGroup) -> Self {
-        self.extensions.push(TransactionExtension::Group(Box::new(group)));
-        self
-    }
-
-    /// Returns the group, if there is one.
-    #[inline]
-    pub fn get_group(&self) -> Option<&AtomicGroup> {
-        match self.extensions.last() {
-            Some(TransactionExtension::Group(group)) => Some(group),
-            _ => None,
-        }
-    }
-
-    /// Returns the signers from 1.
-    #[inline]
-    pub fn get_cosigners(&self) -> &[Cosigner] {
-        self.get_group().map_or(&[], |group| &group.cosigners)
-    }
-
-    /// Returns the operations from 1.
-    #[inline]
-    pub fn get_group_operations(&self) -> &[GroupOperation] {
-        self.get_group().map_or(&[], |group| &group.operations)
-    }
-
-    /// Returns the sender and the cosigners.
-    pub fn iter_signers(&self) -> impl Iterator<Item = Cosigner> {
-        std::iter::once(Cosigner::Account(self.sender)).chain(self.get_cosigners().iter().copied())
-    }
-
-    /// Returns all operations, with their references unresolved.
-    pub fn iter_operations(&self) -> impl Iterator<Item = &Operation> {
-        let operations = self.get_group_operations().iter().map(|entry| &entry.operation);
-        std::iter::once(&self.operation).chain(operations)
-    }
-
-    /// Returns the signer at `signer_index`.
-    pub fn get_signer(&self, signer_index: u8) -> Option<Cosigner> {
-        self.iter_signers().nth(signer_index.into())
-    }
-
-    /// Returns the account that pays the fee; the sender if `payer_index` is malformed.
-    #[inline]
-    pub fn get_payer(&self) -> AccountId {
-        let payer = self.get_group().and_then(|group| self.get_signer(group.payer_index));
-        payer.and_then(Cosigner::get_account).unwrap_or(self.sender)
-    }
-
-    /// Returns whether `key` is a cosigner by itself, and not as the key of an account.
-    pub fn has_cosigning_key(&self, key: Ed25519PublicKey) -> bool {
-        self.get_cosigners().contains(&Cosigner::Key(key))
-    }
-
-    /// Checks the signers and all operations of a body that has `group`.
-    pub(super) fn check_group(&self, group: &AtomicGroup) -> Result<(), FormError> {
-        let AtomicGroup { cosigners, payer_index, operations } = group;
-        let max_count = 1 + MAX_GROUP_LENGTH as u64;
-        check_maximum("the number of signers", 1 + cosigners.len() as u64, max_count)?;
-        check_maximum("the number of operations", 1 + operations.len() as u64, max_count)?;
-        for (signer_index, signer) in self.iter_signers().enumerate() {
-            if self.iter_signers().take(signer_index).any(|other| other == signer) {
-                return Err(FormError::RepeatedSigner(signer_index));
-            }
-        }
-        if self.get_signer(*payer_index).and_then(Cosigner::get_account).is_none() {
-            return Err(FormError::InvalidPayer(*payer_index));
-        }
-        self.iter_operations().enumerate().try_for_each(|(operation_index, operation)| {
-            self.check_group_operation(operation_index, operation)
-                .map_err(|cause| FormError::InOperation { operation_index, cause: cause.into() })
-        })
-    }
-
-    fn check_group_operation(&self, index: usize, operation: &Operation) -> Result<(), FormError> {
-        use Operation::*;
-
-        self.check_operation(operation)?;
-        let entries = self.get_group_operations();
-        match operation {
-            // No write set covers the registry.
-            Bond(_) | Exit { .. } | Withdraw { .. } | SubmitEvidence(_) => {
-                return Err(FormError::RegistryOperationInGroup);
-            }
-            // Their work exceeds their size, and a later failure would leave it unpaid.
-            CancelDraw { .. } | MintEditions { count: 2.., .. } if index < entries.len() => {
-                return Err(FormError::BulkOperationNotLast);
-            }
-            _ => {}
-        }
-        let Some(entry) = entries[..index].last() else { return Ok(()) };
-        let iter_earlier = || self.iter_operations().take(index);
-        match self.get_signer(entry.signer_index) {
-            Some(Cosigner::Account(_)) => {}
-            Some(Cosigner::Key(key))
-                if iter_earlier().any(|earlier| earlier.get_assigned_key() == Some(key)) => {}
-            _ => return Err(FormError::InvalidSigner(entry.signer_index)),
-        }
-        entry.check_references(|earlier_index| iter_earlier().nth(earlier_index))
     }
 }

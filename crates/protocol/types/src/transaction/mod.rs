@@ -1,5 +1,6 @@
 //! Transactions that accounts sign.
 
+mod entry;
 mod extension;
 mod form;
 mod group;
@@ -10,17 +11,17 @@ mod wire;
 use dervanta_crypto::Ed25519Signature;
 use dervanta_crypto::ed25519::SigningKey;
 
+pub use self::entry::*;
 pub use self::extension::*;
 pub use self::form::*;
 pub use self::group::*;
 pub use self::operation::*;
 use crate::encoding::{get_encoded_size, hash_value};
-use crate::{AccountId, Amount, ChainId, Height, Parameters, TransactionId};
+use crate::{
+    AccountId, Amount, ChainId, Height, MAX_EXPIRY_DISTANCE, MAX_TRANSACTION_BYTES, Parameters,
+    TransactionId,
+};
 
-/// Greatest distance from a block to the expiry of a validator transaction or one of format 1.
-pub const MAX_EXPIRY_DISTANCE: u64 = 60;
-/// Upper bound on the encoded size of a well-formed transaction.
-pub const MAX_TRANSACTION_BYTES: usize = 4096;
 /// Width of a salt and of a listing's sequence number, which a JSON number holds exactly.
 pub const SALT_BIT_COUNT: u32 = 53;
 /// Ed25519 namespace of transactions. The payload is a [`SignerPayload`].

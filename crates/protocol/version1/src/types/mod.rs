@@ -23,3 +23,6 @@ pub use self::receipt::*;
 pub use self::records::*;
 pub use self::transaction::*;
 pub use self::validator_transaction::*;
+
+/// A transaction executes at height `h` only if `h <= expiry <= h + MAX_EXPIRY_DISTANCE`.
+pub(crate) const MAX_EXPIRY_DISTANCE: u64 = 60;

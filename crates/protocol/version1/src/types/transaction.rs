@@ -6,11 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::types::encoding::hash_value;
 use crate::types::{
     AccountId, Amount, BondRequest, ChainId, DrawId, DrawTerms, Evidence, Height, ItemId,
-    MAX_ADDRESS_BYTES, TransactionId, ValidatorId, ValidatorTransaction,
+    MAX_ADDRESS_BYTES, MAX_EXPIRY_DISTANCE, TransactionId, ValidatorId, ValidatorTransaction,
 };
 
-/// A transaction executes at height `h` only if `h <= expiry <= h + MAX_EXPIRY_DISTANCE`.
-pub(crate) const MAX_EXPIRY_DISTANCE: u64 = 60;
 /// Maximum length of an item or draw name, in UTF-8 bytes.
 pub(crate) const MAX_NAME_BYTES: usize = 128;
 /// Maximum number of prizes in one draw.

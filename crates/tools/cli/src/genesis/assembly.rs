@@ -100,7 +100,7 @@ impl Assembly {
         let ledger = match &inputs.predecessor {
             Some(predecessor) => (options.previous_chain.load_state()?)
                 .context("the plan is a relaunch; pass --previous-genesis instead of --allocation")?
-                .build_ledger(inputs, predecessor)?,
+                .build_ledger(&inputs.registrations, &inputs.parameters, predecessor)?,
             None => read_allocation(
                 options
                     .allocation

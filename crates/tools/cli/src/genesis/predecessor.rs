@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::files::SignedFile;
-use super::inputs::Inputs;
 use super::registration::Application;
 
 #[derive(clap::Args)]
@@ -98,8 +97,13 @@ impl PreviousState {
     }
 
     /// Builds the genesis ledger, in which each bond that no registration continues is refunded.
-    pub fn build_ledger(&self, inputs: &Inputs, expected: &Predecessor) -> Result<Ledger> {
-        let (Self(state), Inputs { parameters, registrations, .. }) = (self, inputs);
+    pub fn build_ledger(
+        &self,
+        registrations: &[SignedFile<Application>],
+        parameters: &Parameters,
+        expected: &Predecessor,
+    ) -> Result<Ledger> {
+        let Self(state) = self;
         ensure!(
             state.tip.state_root == expected.state_root,
             "--previous-data-directory has state_root {} at height {}; the plan has {} at height {}",

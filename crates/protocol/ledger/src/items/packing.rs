@@ -10,7 +10,7 @@ use std::ops::Range;
 use dervanta_types::encoding::{append_encoding, decode, encode};
 use dervanta_types::{AccountId, Owner};
 
-use crate::items::{ItemRow, Name};
+use super::{ItemRow, Name};
 
 /// The header, and the whole row, of a burned item.
 pub(crate) const BURNED_HEADER: u8 = 0xff;

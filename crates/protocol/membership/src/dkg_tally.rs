@@ -9,13 +9,14 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::{Bitmap, ValidatorId};
 use serde::{Deserialize, Serialize};
 
-use super::{CeremonyError, GroupPlan};
+use crate::error::CeremonyError;
+use crate::group_plan::GroupPlan;
 use crate::hashed::Hashed;
 use crate::{DealingArithmetic, Group, Offence};
 
 /// The dealings, reports and unjudged complaints of one DKG. Every method takes its [`GroupPlan`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Tally {
+pub(crate) struct DkgTally {
     /// By `dealer_index`: the dealings that passed the public check and are not excluded.
     dealings: BTreeMap<u16, Hashed<Dealing>>,
     /// The `member_index` of each dealer that has dealt, even if its dealing is excluded.
@@ -25,7 +26,7 @@ pub(crate) struct Tally {
     complaint_queue: VecDeque<(u16, Hashed<[Complaint]>)>,
 }
 
-impl Tally {
+impl DkgTally {
     pub fn iter_dealings(&self) -> impl Iterator<Item = (u16, &Arc<Dealing>)> {
         self.dealings.iter().map(|(index, dealing)| (*index, &**dealing))
     }

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dervanta_crypto::dkg::{self, Dealing, DecodedDealing, EncryptionKey};
-use dervanta_crypto::{Hash, Sampler};
+use dervanta_crypto::dkg::{Dealing, DecodedDealing, EncryptionKey};
+use dervanta_crypto::{Hash, Sampler, dkg};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{GroupId, ValidatorId};
 use serde::{Deserialize, Serialize};
 
-use super::CeremonyError;
+use crate::error::CeremonyError;
 use crate::group::create_dkg_parameters;
+use crate::hashed::Digest;
 use crate::registry::Registry;
 use crate::{Identity, Validator};
 
@@ -156,3 +157,5 @@ impl GroupPlan {
 fn compute_required_count(count: usize) -> usize {
     (5 * count).div_ceil(8)
 }
+
+impl Digest for GroupPlan {}

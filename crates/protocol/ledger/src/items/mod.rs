@@ -1,14 +1,14 @@
 //! The item table, in 6 to 9 bytes for each unlisted item at millions of accounts.
 
+mod packing;
+
 use std::ops::Range;
 
 use dervanta_types::encoding::{append_encoding, append_varint};
 use dervanta_types::{AccountId, Amount, Edition, Failure, ITEM_STATE_BYTES, Item, ItemId, Owner};
 use serde::{Deserialize, Serialize};
 
-use crate::item_packing::{
-    BURNED_HEADER, PackedRow, PlainItem, iter_packed_rows, locate_row, pack_row,
-};
+use self::packing::{BURNED_HEADER, PackedRow, PlainItem, iter_packed_rows, locate_row, pack_row};
 use crate::names::NameDictionary;
 use crate::table::{Layout, Table};
 use crate::tree::{ByteStrings, LeafArray};

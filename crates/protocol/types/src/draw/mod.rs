@@ -1,14 +1,16 @@
 //! Prize draws and the selection of their winners.
 
+mod rules;
+mod ticket_list;
+
 use dervanta_crypto::{Hash, Sampler};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::rules::*;
+pub use self::ticket_list::*;
 use crate::encoding::{deserialize_bounded_list, hash_value};
-use crate::{
-    AccountId, Amount, DrawId, DrawRule, Height, ItemId, MAX_RULE_COUNT, MAX_TRANSACTION_BYTES,
-    Parameters, Purchase, TicketListFormat,
-};
+use crate::{AccountId, Amount, DrawId, Height, ItemId, MAX_TRANSACTION_BYTES, Parameters};
 
 /// Maximum length of a ticket list. A draw that reaches it is sold out.
 pub const MAX_PURCHASE_COUNT: u32 = 10_000_000;
@@ -207,4 +209,13 @@ pub fn select_winning_tickets(
 ) -> Vec<u64> {
     Sampler::new(hash_value("dervanta/draw", &(randomness, draw)))
         .sample_distinct(ticket_count, prize_count)
+}
+
+/// The leaf of a block's tree of finished draws.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DrawRecord {
+    /// The draw.
+    pub draw_id: DrawId,
+    /// Its final record.
+    pub draw: Draw,
 }

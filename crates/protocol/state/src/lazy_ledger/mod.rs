@@ -1,0 +1,53 @@
+//! The ledger of a state, whichever protocol version its tip has.
+
+mod conversion;
+
+use std::ops::{Deref, DerefMut};
+use std::sync::{Arc, OnceLock};
+
+use dervanta_ledger::Ledger;
+use dervanta_version1 as version1;
+
+/// Dereferences to the [`Ledger`].
+///
+/// Converting a ledger of version 1 takes linear time. It happens at the first access, so that
+/// replaying blocks of that version does not pay for it.
+#[derive(Clone)]
+pub struct LazyLedger {
+    ledger: OnceLock<Arc<Ledger>>,
+    pub(crate) source: Option<Arc<version1::State>>,
+}
+
+impl From<Ledger> for LazyLedger {
+    fn from(ledger: Ledger) -> Self {
+        Self { ledger: Arc::new(ledger).into(), source: None }
+    }
+}
+
+impl LazyLedger {
+    pub(crate) fn from_version1(source: Arc<version1::State>) -> Self {
+        Self { ledger: OnceLock::new(), source: Some(source) }
+    }
+
+    /// Returns the ledger as a pointer that can outlive the state.
+    pub fn load_shared(&self) -> &Arc<Ledger> {
+        let get_source = || self.source.as_ref().expect("ledger or source is set");
+        self.ledger.get_or_init(|| Arc::new(conversion::migrate_ledger(get_source())))
+    }
+}
+
+impl Deref for LazyLedger {
+    type Target = Ledger;
+
+    fn deref(&self) -> &Ledger {
+        self.load_shared()
+    }
+}
+
+impl DerefMut for LazyLedger {
+    fn deref_mut(&mut self) -> &mut Ledger {
+        self.load_shared();
+        self.source = None;
+        Arc::make_mut(self.ledger.get_mut().expect("load_shared has set ledger"))
+    }
+}

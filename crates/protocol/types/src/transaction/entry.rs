@@ -1,0 +1,38 @@
+//! The entries of a batch.
+
+use crate::{ChainId, Height, Transaction, TransactionId, ValidatorTransaction};
+
+/// One element of a batch. Its encoding has one variant for each format of a [`Transaction`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Entry {
+    /// Executed by the ledger.
+    Account(Transaction),
+    /// Executed by the membership state machine.
+    Validator(Box<ValidatorTransaction>),
+}
+
+impl Entry {
+    /// Returns the ID of the transaction.
+    pub fn compute_id(&self, chain_id: &ChainId) -> TransactionId {
+        match self {
+            Self::Account(transaction) => transaction.body.compute_id(chain_id),
+            Self::Validator(transaction) => transaction.body.compute_id(chain_id),
+        }
+    }
+
+    /// Returns the account transaction, if the entry is one.
+    pub fn into_transaction(self) -> Option<Transaction> {
+        match self {
+            Self::Account(transaction) => Some(transaction),
+            Self::Validator(_) => None,
+        }
+    }
+
+    /// Returns the last height at which the transaction may execute.
+    pub fn get_expiry(&self) -> Height {
+        match self {
+            Self::Account(transaction) => transaction.body.expiry,
+            Self::Validator(transaction) => transaction.body.get_expiry(),
+        }
+    }
+}
