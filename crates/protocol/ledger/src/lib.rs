@@ -11,6 +11,7 @@ mod builder;
 mod closing;
 mod collection_operations;
 mod collections;
+mod diff;
 mod draw_operations;
 mod draws;
 mod execution;
@@ -36,6 +37,7 @@ mod write_set;
 
 pub use admission::{Charge, Refusal};
 pub use builder::LedgerBuilder;
+pub use diff::RecordChange;
 pub use execution::{BlockContext, ExecutedBlock};
 pub use invariants::StateError;
 pub use keys::KeyRecords;

@@ -14,6 +14,8 @@ use crate::*;
 pub const MAX_REQUEST_ENTRY_COUNT: usize = 1000;
 /// Maximum number of purchases in one page of a ticket list.
 pub const MAX_PAGE_SIZE: usize = 10_000;
+/// Maximum number of leaves in one [`TicketProof`].
+pub const MAX_TICKET_LEAF_COUNT: usize = 200;
 /// Maximum time for which a request may wait for receipts.
 pub const MAX_WAIT_MS: u64 = 30_000;
 
@@ -259,6 +261,17 @@ pub struct TicketPage {
     pub height: Height,
     /// Entries of the ticket list, from index `cursor`.
     pub purchases: Vec<Purchase>,
+    /// Cursor of the next page; `None` on the last.
+    pub next_cursor: Option<u32>,
+}
+
+/// The proof in `GET /v1/draws/{index}/ticket-proof`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TicketProof {
+    /// The finished draw, whose status names any winners.
+    pub draw: FinishedDrawProof,
+    /// Leaves of its ticket list that hold a purchase of the account, ascending from index `cursor`.
+    pub leaves: Vec<LeafProof<TicketLeaf>>,
     /// Cursor of the next page; `None` on the last.
     pub next_cursor: Option<u32>,
 }

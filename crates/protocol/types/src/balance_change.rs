@@ -33,4 +33,8 @@ pub enum BalanceCause {
     Bond,
     /// The proposer's share of a block's fees.
     ProposerReward,
+    /// In a statement: the balance at genesis.
+    Genesis,
+    /// In a statement: the balance before its first height.
+    OpeningBalance,
 }

@@ -6,23 +6,33 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::marketplace::DrawStage;
-use crate::{DrawChange, DrawId, DrawStatus, Height, Winner};
+use crate::api::{BeaconResponse, BlockResponse};
+use crate::marketplace::{DrawStage, TransactionEntry};
+use crate::{DrawChange, DrawId, DrawStatus, Height, StatementRow, Winner};
 
 /// The kind of an event, and its name in the stream.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum EventTopic {
-    /// The data is a [`BeaconResponse`](crate::api::BeaconResponse).
+    /// The data is a [`BeaconResponse`].
     Beacon,
-    /// The data is a [`BlockResponse`](crate::api::BlockResponse).
+    /// The data is a [`BlockResponse`].
     Block,
     /// The data is a [`DrawEvent`].
     Draw,
+    /// The data is a [`TransactionEntry`]. Only a stream for accounts has it.
+    Transaction,
+    /// The data is a [`StatementRow`]. Only a stream for accounts has it.
+    Balance,
 }
 
 impl EventTopic {
     /// Every topic, in the order of the events of one height.
-    pub const ALL: [Self; 3] = [Self::Beacon, Self::Block, Self::Draw];
+    pub const ALL: [Self; 5] =
+        [Self::Beacon, Self::Block, Self::Draw, Self::Transaction, Self::Balance];
+    /// The topics of a stream without accounts.
+    pub const OF_CHAIN: [Self; 3] = [Self::Beacon, Self::Block, Self::Draw];
+    /// The topics that a stream filters by account.
+    pub const OF_ACCOUNTS: [Self; 3] = [Self::Draw, Self::Transaction, Self::Balance];
 
     /// Returns the name that the stream and its `topics` parameter use.
     pub fn get_name(self) -> &'static str {
@@ -30,8 +40,48 @@ impl EventTopic {
             Self::Beacon => "beacon",
             Self::Block => "block",
             Self::Draw => "draw",
+            Self::Transaction => "transaction",
+            Self::Balance => "balance",
         }
     }
+
+    /// Returns the least [`EventId::index`] of the topic.
+    pub fn get_first_index(self) -> u32 {
+        match self {
+            Self::Beacon => 0,
+            Self::Block => 1,
+            Self::Draw => EventId::FIRST_DRAW_INDEX,
+            Self::Transaction => 1 << 30,
+            Self::Balance => 1 << 31,
+        }
+    }
+}
+
+impl FromStr for EventTopic {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        Self::ALL.into_iter().find(|topic| topic.get_name() == name).ok_or_else(|| {
+            let names = Self::ALL.map(Self::get_name).join(", ");
+            format!("topic {name:?} does not exist; expected one of {names}")
+        })
+    }
+}
+
+/// The data of an event.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+pub enum EventData {
+    /// A beacon.
+    Beacon(Box<BeaconResponse>),
+    /// A final block.
+    Block(Box<BlockResponse>),
+    /// A change of a draw's status.
+    Draw(DrawEvent),
+    /// A transaction in the history of one of the stream's accounts.
+    Transaction(Box<TransactionEntry>),
+    /// A change of the balance of one of them.
+    Balance(Box<StatementRow>),
 }
 
 /// Position of an event, written `HEIGHT-INDEX`. It depends on neither the node nor the topics.
@@ -39,7 +89,7 @@ impl EventTopic {
 pub struct EventId {
     /// Height of the event.
     pub height: Height,
-    /// 0 for the beacon, 1 for the block, and from 2 for the block's draw changes.
+    /// [`EventTopic::get_first_index`], plus the position among the height's events of that topic.
     pub index: u32,
 }
 
@@ -54,7 +104,17 @@ impl EventId {
 
     /// Returns the topic of the event at this position.
     pub fn get_topic(self) -> EventTopic {
-        EventTopic::ALL[self.index.min(Self::FIRST_DRAW_INDEX) as usize]
+        let mut topics = EventTopic::ALL.into_iter();
+        topics.rfind(|topic| topic.get_first_index() <= self.index).unwrap_or(EventTopic::Beacon)
+    }
+
+    /// Returns the first position of the topic after this one, which may be at the next height.
+    pub fn skip_topic(self) -> Self {
+        let mut indices = EventTopic::ALL.into_iter().map(EventTopic::get_first_index);
+        match indices.find(|&index| index > self.index) {
+            Some(index) => Self { index, ..self },
+            None => Self::create_end(self.height).get_next(),
+        }
     }
 
     /// Returns the least position above this one, saturating at the maximum.

@@ -4,12 +4,13 @@ use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
 
+use dervanta_crypto::Ed25519PublicKey;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    AccountId, Amount, DrawId, DrawStatus, Height, Operation, Outcome, Prize, TransactionExtension,
-    TransactionId,
+    AccountId, Amount, CollectionId, DrawId, DrawStatus, GroupOutcome, Height, ItemId, Operation,
+    Outcome, Prize, TransactionExtension, TransactionId,
 };
 
 /// Number of entries in a [`ListPage`] if the request names no limit.
@@ -70,6 +71,41 @@ impl Default for ListOptions {
     }
 }
 
+/// A key by which accounts are listed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum AccountKey {
+    /// The key that currently signs for the account.
+    Public(Ed25519PublicKey),
+    /// The key that may replace it.
+    Recovery(Ed25519PublicKey),
+}
+
+/// The order of listings. Equal prices are ordered by ID, in the same direction.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ListingOrder {
+    /// By ascending ID.
+    Id,
+    /// The lowest price first.
+    PriceAscending,
+    /// The highest price first.
+    PriceDescending,
+}
+
+/// Query parameters that select and order listings.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ListingFilter {
+    /// Lists only the items of this collection.
+    pub collection: Option<CollectionId>,
+    /// The lowest price to list.
+    pub min_price: Option<Amount>,
+    /// The highest price to list.
+    pub max_price: Option<Amount>,
+    /// The default is `id`, or `price_ascending` with a bound on the price, which excludes `id`.
+    pub sort: Option<ListingOrder>,
+}
+
 /// One page of a list.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ListPage<T> {
@@ -85,7 +121,7 @@ pub struct ListPage<T> {
     pub next_cursor: Option<Cursor>,
 }
 
-/// An account, item or draw with its index.
+/// An account, item, collection or draw with its index.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecordEntry<R> {
     /// Index of the record.
@@ -113,7 +149,8 @@ pub enum DrawStage {
 
 impl DrawStage {
     /// Every stage.
-    pub const ALL: [Self; 4] = [Self::Open, Self::Closed, Self::Settled, Self::Cancelled];
+    pub const ALL: [Self; 5] =
+        [Self::Open, Self::Closed, Self::Settled, Self::Cancelled, Self::Refunded];
 
     /// Returns the JSON form.
     pub fn get_name(self) -> &'static str {
@@ -162,10 +199,12 @@ pub struct TransactionEntry {
     pub extensions: Vec<TransactionExtension>,
     /// The fee that was paid; `None` in a block of version 1.
     pub fee: Option<Amount>,
+    /// The outcomes of a group's operations, as in the receipt.
+    pub group: Option<Box<GroupOutcome>>,
 }
 
 /// An applied purchase of tickets.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TicketEntry {
     /// The draw.
     pub draw: DrawId,
@@ -177,6 +216,63 @@ pub struct TicketEntry {
     pub height: Height,
     /// ID of the purchase.
     pub transaction_id: TransactionId,
+    /// The result of these tickets.
+    pub result: TicketResult,
+    /// Number of prizes that they won.
+    pub prize_count: u32,
+    /// Total of the coin prizes among those.
+    pub won_coins: Amount,
+    /// The item prizes among those.
+    pub won_items: Vec<ItemId>,
+}
+
+/// The result of tickets.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TicketResult {
+    /// The draw is neither settled nor refunded yet.
+    Open,
+    /// At least one ticket won a prize.
+    Won,
+    /// The draw is settled, and no ticket won.
+    Lost,
+    /// The draw sold fewer tickets than its minimum, and their price was returned.
+    Refunded,
+}
+
+/// The way in which an item changed its owner.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TradeKind {
+    /// The new owner bought a listing.
+    Sale,
+    /// The previous owner transferred it, as in a gift or a swap.
+    Transfer,
+    /// The new owner won it in a draw of the previous owner.
+    Prize,
+}
+
+/// One change of an item's owner.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TradeEntry {
+    /// Height of the block.
+    pub height: Height,
+    /// Timestamp of the block.
+    pub timestamp_ms: u64,
+    /// The way in which the owner changed.
+    pub kind: TradeKind,
+    /// The owner before the change.
+    pub previous_owner: AccountId,
+    /// The owner after it.
+    pub owner: AccountId,
+    /// In a sale: the coins that the buyer paid.
+    pub price: Option<Amount>,
+    /// In a sale: the part of `price` that was a royalty.
+    pub royalty: Option<Amount>,
+    /// For a prize: the draw.
+    pub draw: Option<DrawId>,
+    /// The transaction; `None` for a prize.
+    pub transaction_id: Option<TransactionId>,
 }
 
 /// A prize that a ticket won.
@@ -196,7 +292,7 @@ pub struct PrizeEntry {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum AccountHistoryEntry {
-    /// The account sent the transaction, or is its recipient, its seller or its new account.
+    /// The account signed the transaction, or that changed its balance, its items or its keys.
     Transaction(TransactionEntry),
     /// The account won the prize.
     Prize(PrizeEntry),

@@ -1,7 +1,7 @@
 //! The JSON schemas that utoipa cannot derive.
 
 use dervanta_crypto::merkle::MerklePath;
-use utoipa::openapi::{ArrayBuilder, Object, ObjectBuilder, Ref, RefOr, Schema, Type};
+use utoipa::openapi::{Array, ArrayBuilder, Object, ObjectBuilder, Ref, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
 
 use crate::EventId;
@@ -15,6 +15,11 @@ pub(crate) fn build_record_proof_schema<R: ToSchema>() -> Object {
         .property("path", Ref::from_schema_name(MerklePath::name()))
         .required("path")
         .build()
+}
+
+/// Returns the schema of a list of [`RecordProof<R>`](crate::RecordProof).
+pub(crate) fn build_record_proofs_schema<R: ToSchema>() -> Array {
+    ArrayBuilder::new().items(build_record_proof_schema::<R>()).build()
 }
 
 impl PartialSchema for EventId {

@@ -2,7 +2,9 @@
 
 use dervanta_types::api::*;
 use dervanta_types::*;
+use serde::Deserialize;
 use tokio::sync::watch;
+use utoipa::IntoParams;
 
 /// The values that a request can wait for.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -52,6 +54,27 @@ impl From<ApiError> for ReadError {
 /// Result of a read.
 pub type ReadResult<T> = Result<T, ReadError>;
 
+/// Query parameters of a proof of tickets.
+#[derive(Debug, Clone, Copy, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct TicketProofQuery {
+    /// Holder of the tickets.
+    pub account: AccountId,
+    /// The least index of a leaf.
+    #[serde(default)]
+    pub cursor: u32,
+    /// Maximum number of leaves.
+    #[param(minimum = 1, maximum = 200, default = 200)]
+    pub limit: Option<usize>,
+}
+
+impl TicketProofQuery {
+    /// Returns `limit` or its default.
+    pub fn get_limit(&self) -> usize {
+        self.limit.unwrap_or(MAX_TICKET_LEAF_COUNT)
+    }
+}
+
 /// The source of the API's data.
 ///
 /// The `get_` and `subscribe_` methods return at once; the others may block. A read that needs the
@@ -99,11 +122,25 @@ pub trait Backend: Send + Sync + 'static {
         access: Access,
     ) -> ReadResult<HistoryResponse<FinishedDrawProof>>;
 
+    /// Performs [`Self::read_finished_draw`], and proves tickets of that draw. It may use the disk, and
+    /// hashes the whole ticket list.
+    fn read_ticket_proof(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        query: TicketProofQuery,
+    ) -> ReadResult<HistoryResponse<TicketProof>>;
+
     /// Reads at most `limit` validators, from the ID `cursor`.
     fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>>;
 
-    /// Reads at most `limit` groups, from the ID `cursor`.
-    fn read_groups(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<GroupView>>;
+    /// Reads at most `limit` groups in `stage` or in any stage, from the ID `cursor`.
+    fn read_groups(
+        &self,
+        stage: Option<GroupStage>,
+        cursor: u32,
+        limit: usize,
+    ) -> ReadResult<ViewPage<GroupView>>;
 
     /// Reads at most `limit` DKGs, from the ID `cursor`.
     fn read_dkgs(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>>;
@@ -123,6 +160,14 @@ pub trait Backend: Send + Sync + 'static {
         with_proof: bool,
         access: Access,
     ) -> ReadResult<RecordResponse<Item>>;
+
+    /// Reads a collection from the current state.
+    fn read_collection(
+        &self,
+        id: CollectionId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Collection>>;
 
     /// Reads a draw from the current state.
     fn read_draw(

@@ -14,6 +14,7 @@ use crate::{Access, ApiLimits, Backend, IndexBackend, ReadError, ReadResult};
 const MEMORY_READ_THREAD_COUNT: usize = 2;
 const DISK_READ_THREAD_COUNT: usize = 2;
 const ADMISSION_THREAD_COUNT: usize = 2;
+const LONG_PROOF_THREAD_COUNT: usize = 1;
 /// A message can quote the request, with escapes that multiply its size.
 const MAX_ERROR_MESSAGE_BYTES: usize = 512;
 
@@ -38,6 +39,7 @@ impl Context {
             MEMORY_READ_THREAD_COUNT,
             DISK_READ_THREAD_COUNT,
             ADMISSION_THREAD_COUNT,
+            LONG_PROOF_THREAD_COUNT,
             limits.max_replay_read_count,
         ];
         Self {
@@ -59,6 +61,13 @@ impl Context {
             message = format!("{}...{}", &message[..head_end], &message[tail_start..]);
         }
         HttpError(ApiError { code, message, height })
+    }
+
+    pub fn get_index(&self) -> HttpResult<Arc<dyn IndexBackend>> {
+        self.index.clone().ok_or_else(|| {
+            let message = "this node has no marketplace index; use one that runs with --index";
+            self.create_error(ErrorCode::NotIndexed, message)
+        })
     }
 
     pub fn report_overload(&self, error: &QuotaError) -> HttpError {
@@ -101,6 +110,24 @@ impl Context {
         }
     }
 
+    /// Runs `read`, which rebuilds a Merkle tree, on a thread that no other kind of read waits for.
+    pub async fn run_long_proof<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&dyn Backend) -> ReadResult<T> + Send + 'static,
+    ) -> HttpResult<T> {
+        let _permit = self.enter_disk_queue().await?;
+        self.run_blocking(Pool::LongProof, read).await?.map_err(|error| self.convert_error(error))
+    }
+
+    fn convert_error(&self, error: ReadError) -> HttpError {
+        match error {
+            ReadError::Api(error) => HttpError(error),
+            ReadError::WouldBlock | ReadError::RequiresDisk => {
+                self.create_error(ErrorCode::Unavailable, "the data cannot be read from the disk")
+            }
+        }
+    }
+
     async fn enter_disk_queue(&self) -> HttpResult<Permit> {
         self.reserve_quota(Resource::QueuedDiskReads, 1)
     }
@@ -120,12 +147,7 @@ impl Context {
             let disk_read = move |backend: &dyn Backend| read(backend, Access::Disk);
             result = self.run_blocking(Pool::DiskRead, disk_read).await?;
         }
-        result.map_err(|error| match error {
-            ReadError::Api(error) => HttpError(error),
-            ReadError::WouldBlock | ReadError::RequiresDisk => {
-                self.create_error(ErrorCode::Unavailable, "the data cannot be read from the disk")
-            }
-        })
+        result.map_err(|error| self.convert_error(error))
     }
 
     pub async fn submit_transactions(

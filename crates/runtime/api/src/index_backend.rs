@@ -1,6 +1,8 @@
 //! The interface between the HTTP server and the marketplace index.
 
-use dervanta_crypto::Ed25519PublicKey;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
 use dervanta_types::api::ApiError;
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
@@ -15,9 +17,29 @@ pub struct PageRequest {
     pub min_height: Height,
 }
 
+/// A request for the next events of some accounts.
+#[derive(Debug, Clone)]
+pub struct AccountEventRequest {
+    /// The accounts.
+    pub accounts: Arc<[AccountId]>,
+    /// The topics. Those that are not among [`EventTopic::OF_ACCOUNTS`] have no effect.
+    pub topics: Vec<EventTopic>,
+    /// The positions to search.
+    pub ids: RangeInclusive<EventId>,
+}
+
+/// The first events that match an [`AccountEventRequest`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct AccountEventPage {
+    /// The events, ascending.
+    pub events: Vec<(EventId, EventData)>,
+    /// The last position that the page covers.
+    pub last_id: EventId,
+}
+
 /// Result of a read of the index.
 pub type IndexResult<T> = Result<T, ApiError>;
-/// Result of a read of accounts, items or draws.
+/// Result of a read of accounts, items, collections or draws.
 pub type RecordPageResult<R> = IndexResult<ListPage<RecordEntry<R>>>;
 
 /// The source of the marketplace routes. The `read_` methods may block.
@@ -25,18 +47,34 @@ pub trait IndexBackend: Send + Sync + 'static {
     /// Returns the newest height of the history, or `None` while that is being opened or rebuilt.
     fn get_history_height(&self) -> Option<Height>;
 
+    /// Returns [`Self::get_history_height`] if the events of accounts can be read up to that height.
+    fn get_event_height(&self) -> Option<Height>;
+
     /// Returns a receiver that is notified whenever the index advances.
     fn subscribe_advances(&self) -> watch::Receiver<()>;
 
     /// Reads the accounts with `key`, by ascending ID.
-    fn read_accounts(&self, key: &Ed25519PublicKey, page: PageRequest)
-    -> RecordPageResult<Account>;
+    fn read_accounts(&self, key: AccountKey, page: PageRequest) -> RecordPageResult<Account>;
 
     /// Reads the items of `owner`, by ascending ID.
     fn read_items(&self, owner: AccountId, page: PageRequest) -> RecordPageResult<Item>;
 
-    /// Reads the items that are for sale, by ascending ID.
-    fn read_listings(&self, page: PageRequest) -> RecordPageResult<Item>;
+    /// Reads the items that are for sale and match `filter`.
+    fn read_listings(&self, filter: ListingFilter, page: PageRequest) -> RecordPageResult<Item>;
+
+    /// Reads the collections of `issuer`, or all collections, by descending ID.
+    fn read_collections(
+        &self,
+        issuer: Option<AccountId>,
+        page: PageRequest,
+    ) -> RecordPageResult<Collection>;
+
+    /// Reads the items of `collection` that are not burned, by ascending ID.
+    fn read_collection_items(
+        &self,
+        collection: CollectionId,
+        page: PageRequest,
+    ) -> RecordPageResult<Item>;
 
     /// Reads the draws in `stage`, or all draws, by descending ID.
     fn read_draws(&self, stage: Option<DrawStage>, page: PageRequest) -> RecordPageResult<Draw>;
@@ -54,6 +92,24 @@ pub trait IndexBackend: Send + Sync + 'static {
         account: AccountId,
         page: PageRequest,
     ) -> IndexResult<ListPage<AccountHistoryEntry>>;
+
+    /// Reads the changes of the owner of `item` from the disk, newest first.
+    fn read_trades(&self, item: ItemId, page: PageRequest) -> IndexResult<ListPage<TradeEntry>>;
+
+    /// Reads the statement of `account` for `period` from the disk, oldest first.
+    fn read_statement(
+        &self,
+        account: AccountId,
+        period: StatementPeriod,
+        page: PageRequest,
+    ) -> IndexResult<StatementPage>;
+
+    /// Proves accounts at a past height. Unless the last call had that height, this takes time and
+    /// memory in proportion to the account table.
+    fn read_balances(&self, request: &BalancesRequest) -> IndexResult<BalancesResponse>;
+
+    /// Reads a page of bounded size from the disk.
+    fn read_account_events(&self, request: &AccountEventRequest) -> IndexResult<AccountEventPage>;
 
     /// Reads the transactions of the block at `height` from the disk, in execution order.
     fn read_block_transactions(

@@ -19,9 +19,11 @@ mod routes;
 mod server;
 mod wait;
 
-pub use backend::{Access, Backend, Progress, ReadError, ReadResult};
+pub use backend::{Access, Backend, Progress, ReadError, ReadResult, TicketProofQuery};
 pub use error::HttpError;
-pub use index_backend::{IndexBackend, IndexResult, PageRequest, RecordPageResult};
+pub use index_backend::{
+    AccountEventPage, AccountEventRequest, IndexBackend, IndexResult, PageRequest, RecordPageResult,
+};
 pub use limits::ApiLimits;
 pub use proxies::TrustedProxy;
 pub use server::{serve_api, serve_api_with_limits, serve_router};

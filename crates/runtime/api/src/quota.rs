@@ -56,6 +56,8 @@ pub(crate) enum Pool {
     MemoryRead,
     DiskRead,
     Admission,
+    /// Proofs whose cost grows with a table or a ticket list.
+    LongProof,
     Replay,
 }
 

@@ -46,6 +46,15 @@ impl Context {
         self.read_when_ready(options, || self.run_short_read(read.clone())).await
     }
 
+    /// Like [`Self::read_current_state`], for a `read` that rebuilds a Merkle tree.
+    pub async fn read_long_proof<T: Send + 'static>(
+        &self,
+        options: ReadOptions,
+        read: impl Fn(&dyn Backend) -> ReadResult<T> + Clone + Send + 'static,
+    ) -> HttpResult<T> {
+        self.read_when_ready(options, || self.run_long_proof(read.clone())).await
+    }
+
     async fn read_when_ready<T, F: Future<Output = HttpResult<T>>>(
         &self,
         options: ReadOptions,

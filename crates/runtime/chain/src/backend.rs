@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use dervanta_api::{Access, Backend, Progress, ReadError, ReadResult};
+use dervanta_api::{Access, Backend, Progress, ReadError, ReadResult, TicketProofQuery};
 use dervanta_diagnosis::Demand;
 use dervanta_ledger::Ledger;
 use dervanta_types::api::*;
@@ -64,12 +64,26 @@ impl Backend for Chain {
         self.prove_finished_draw(id, root_height, access)
     }
 
+    fn read_ticket_proof(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        query: TicketProofQuery,
+    ) -> ReadResult<HistoryResponse<TicketProof>> {
+        self.prove_account_tickets(id, root_height, query)
+    }
+
     fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>> {
         Ok(views::list_validators(&self.read_state().membership, cursor, limit))
     }
 
-    fn read_groups(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<GroupView>> {
-        Ok(views::list_groups(&self.read_state().membership, cursor, limit))
+    fn read_groups(
+        &self,
+        stage: Option<GroupStage>,
+        cursor: u32,
+        limit: usize,
+    ) -> ReadResult<ViewPage<GroupView>> {
+        Ok(views::list_groups(&self.read_state().membership, stage, cursor, limit))
     }
 
     fn read_dkgs(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>> {
@@ -104,6 +118,16 @@ impl Backend for Chain {
             with_proof.then_some(Ledger::prove_item),
             access,
         )
+    }
+
+    fn read_collection(
+        &self,
+        id: CollectionId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Collection>> {
+        let prove_collection = with_proof.then_some(Ledger::prove_collection);
+        self.read_record("collection", id, Ledger::get_collection, prove_collection, access)
     }
 
     fn read_draw(

@@ -4,13 +4,16 @@ use std::iter;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use dervanta_api::Access;
-use dervanta_index::{BlockAbsence, ChainSource};
+use dervanta_index::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
 use dervanta_ledger::Ledger;
-use dervanta_types::{BlockResults, ChainId, Height, Transaction, TransactionId};
+use dervanta_state::{State, Tip};
+use dervanta_types::{ChainId, Height, TransactionId};
 
 use super::Chain;
 use super::recovery::{is_connected, load_snapshot};
+
+/// Pruning waits for the marketplace index only while that lags by at most this many heights.
+const MAX_INDEX_LAG_HEIGHTS: u64 = 8192;
 
 impl ChainSource for Chain {
     fn get_chain_id(&self) -> ChainId {
@@ -33,38 +36,12 @@ impl ChainSource for Chain {
         self.read_state().ledger.load_shared().clone()
     }
 
-    fn load_block(
-        &self,
-        height: Height,
-    ) -> Result<(Vec<Transaction>, Arc<BlockResults>), BlockAbsence> {
-        let Some(block) = self.store.read_block(height) else {
-            let is_retained = height >= self.get_oldest_height();
-            return Err(if is_retained {
-                BlockAbsence::AwaitingRepair
-            } else {
-                BlockAbsence::Lost
-            });
-        };
-        let recent = self.read_state().recent.clone();
-        let results = self.load_results(&recent, height, Access::Disk).ok().flatten();
-        let results = results.ok_or(BlockAbsence::Lost)?.results.clone();
-        Ok((block.block.iter_transactions().collect(), results))
-    }
-
-    fn load_base_ledger(&self, min_height: Height) -> Option<Ledger> {
-        (iter::once(Height(0)).chain(self.list_snapshot_heights()))
-            .filter(|&height| height >= min_height)
-            .filter(|&height| {
-                height == self.get_height() || is_connected(&self.store.blocks, height)
-            })
-            .find_map(|height| {
-                let result = self.load_stored_ledger(height);
-                result
-                    .inspect_err(
-                        |error| tracing::warn!(height = height.0, %error, "cannot load a ledger"),
-                    )
-                    .ok()
-            })
+    fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
+        let tip = Some(self.read_state()).filter(|state| state.tip.height <= height);
+        let state = tip
+            .map(|state| state.replicated.clone())
+            .or_else(|| self.load_nearest_state(height))?;
+        Some(Box::new(StateReplay { chain: self, state }))
     }
 
     fn retain_blocks_after(&self, height: Height) {
@@ -73,11 +50,82 @@ impl ChainSource for Chain {
 }
 
 impl Chain {
-    fn load_stored_ledger(&self, height: Height) -> anyhow::Result<Ledger> {
-        let state = match height {
+    /// Returns the height of the stored state from which the index would resume after a crash, unless
+    /// the node has no index or that lags too far behind `tip_height`.
+    pub(super) fn find_index_base(&self, tip_height: Height) -> Option<u64> {
+        let indexed_height = self.indexed_height.load(Ordering::Relaxed);
+        (tip_height.0.checked_sub(indexed_height)? <= MAX_INDEX_LAG_HEIGHTS).then(|| {
+            let mut heights = self.store.snapshots.list_heights().into_iter();
+            heights.rfind(|&height| height <= indexed_height).unwrap_or(0)
+        })
+    }
+
+    fn load_nearest_state(&self, target_height: Height) -> Option<State> {
+        let mut heights = Vec::from_iter(iter::once(Height(0)).chain(self.list_snapshot_heights()));
+        heights.retain(|&height| {
+            height == self.get_height() || is_connected(&self.store.blocks, height)
+        });
+        heights.sort_by_key(|&height| (height > target_height, height.0.abs_diff(target_height.0)));
+        heights.into_iter().find_map(|height| {
+            let result = self.load_stored_state(height);
+            result
+                .inspect_err(
+                    |error| tracing::warn!(height = height.0, %error, "cannot load a state"),
+                )
+                .ok()
+        })
+    }
+
+    fn load_stored_state(&self, height: Height) -> anyhow::Result<State> {
+        Ok(match height {
             Height(0) => self.genesis.load_state()?,
             _ => load_snapshot(&self.genesis, &self.store, height)?,
+        })
+    }
+}
+
+struct StateReplay {
+    chain: Arc<Chain>,
+    state: State,
+}
+
+impl Replay for StateReplay {
+    fn get_state(&self) -> StateDescription {
+        let Tip { height, timestamp_ms, .. } = self.state.tip;
+        StateDescription { height, timestamp_ms, summary: self.state.summary }
+    }
+
+    fn load_ledger(&self) -> Arc<Ledger> {
+        self.state.ledger.load_shared().clone()
+    }
+
+    fn execute_block(&mut self) -> Result<ReplayedBlock, BlockAbsence> {
+        let Self { chain, state } = self;
+        let height = state.tip.height.get_next();
+        let Some(block) = chain.store.read_block(height).map(|block| block.block) else {
+            let is_retained = height >= chain.get_oldest_height();
+            return Err(if is_retained {
+                BlockAbsence::AwaitingRepair
+            } else {
+                BlockAbsence::Lost
+            });
         };
-        Ok(Ledger::clone(&state.ledger))
+        if let Err(error) = state.check_header(&block.header) {
+            tracing::warn!(%error, "cannot execute a block for the index");
+            return Err(BlockAbsence::AwaitingRepair);
+        }
+        let has_trace = block.header.version > 1;
+        if has_trace {
+            state.ledger.start_trace();
+        }
+        let results = state.execute_block_with(&chain.options.rules, &block).executed_block.results;
+        let trace = has_trace.then(|| state.ledger.take_trace());
+        // The node's equal state replaces the copy, so an index that keeps up holds no second ledger.
+        let tip = chain.read_state();
+        if tip.get_statement() == state.get_statement() {
+            state.clone_from(&tip.replicated);
+        }
+        let transactions = block.iter_identified_transactions(&state.chain_id).collect();
+        Ok(ReplayedBlock { transactions, results, trace })
     }
 }

@@ -1,10 +1,10 @@
-//! Pages of a draw's ticket list.
+//! Pages and proofs of a draw's ticket list.
 
 use std::sync::Arc;
 
-use dervanta_api::{Access, ReadResult};
-use dervanta_types::api::TicketPage;
-use dervanta_types::{DrawId, Height, Purchase};
+use dervanta_api::{Access, ReadResult, TicketProofQuery};
+use dervanta_types::api::{ErrorCode, HistoryResponse, TicketPage, TicketProof};
+use dervanta_types::{DrawId, Height, Purchase, TicketListFormat, prove_tickets};
 use parking_lot::Mutex;
 
 use super::Chain;
@@ -50,6 +50,39 @@ impl Chain {
             self.create_absence_error(&self.store.results, "ticket list", settlement_height)
         })?;
         Ok(build_page(&settled_draw.purchases))
+    }
+
+    pub(super) fn prove_account_tickets(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        query: TicketProofQuery,
+    ) -> ReadResult<HistoryResponse<TicketProof>> {
+        let HistoryResponse { height, state, root, proof: draw } =
+            self.prove_finished_draw(id, root_height, Access::Disk)?;
+        let (record, recent) = (&draw.record.leaf.draw, self.read_state().recent.clone());
+        if record.ticket_list_format == TicketListFormat::Chain {
+            let message = format!(
+                "draw {id} finished under protocol version 1, so only its whole ticket list is a proof"
+            );
+            return Err(self.create_error(ErrorCode::NotFound, message).into());
+        }
+        let entry = self
+            .load_cached_results(&recent, record.status_height, Access::Disk)?
+            .ok_or_else(|| {
+                self.create_absence_error(&self.store.results, "ticket list", record.status_height)
+            })?;
+        let mut proofs = (entry.results.settled_draws.iter().filter(|settled| settled.draw == id))
+            .flat_map(|settled| prove_tickets(&settled.purchases, query.account))
+            .skip_while(|proof| proof.path.leaf_index < query.cursor.into());
+        let leaves = proofs.by_ref().take(query.get_limit()).collect();
+        let next_cursor = proofs.next().map(|proof| proof.path.leaf_index as u32);
+        Ok(HistoryResponse {
+            height,
+            state,
+            root,
+            proof: TicketProof { draw, leaves, next_cursor },
+        })
     }
 
     pub(super) fn load_cached_results(

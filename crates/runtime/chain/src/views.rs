@@ -25,9 +25,10 @@ pub(super) fn list_validators(
     build_page(membership, views, limit)
 }
 
-/// Returns at most `limit` groups, from the ID `cursor`.
+/// Returns at most `limit` groups in `stage` or in any stage, from the ID `cursor`.
 pub(super) fn list_groups(
     membership: &Membership,
+    stage: Option<GroupStage>,
     cursor: u32,
     limit: usize,
 ) -> ViewPage<GroupView> {
@@ -42,6 +43,7 @@ pub(super) fn list_groups(
     });
     let mut groups: Vec<_> =
         terms.chain(qualified_groups).filter(|(key, ..)| key.group_id.0 >= cursor).collect();
+    groups.retain(|group| stage.is_none_or(|stage| stage == group.1));
     groups.sort_by_key(|(key, ..)| key.group_id);
     let views = groups.into_iter().map(|(key, stage, activation_height, retirement_height)| {
         let GroupKey { group_id, public_key } = key;

@@ -15,8 +15,6 @@ use crate::priority::{SNAPSHOT_NICE_INCREMENT, lower_thread_priority};
 
 /// The older snapshot is the fallback if the newer one is damaged.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
-/// Maximum number of blocks kept for a lagging index, so that a stalled one cannot fill the disk.
-const MAX_INDEX_LAG_HEIGHTS: u64 = 8192;
 
 /// The only handle that changes the chain. After an error the node must stop.
 pub struct ChainWriter {
@@ -191,15 +189,18 @@ fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainErro
     store.history.sync_files()?;
     snapshot.finish()?;
     chain.snapshot_count.fetch_add(1, Ordering::Relaxed);
-    store.snapshots.retain_newest(RETAINED_SNAPSHOT_COUNT)?;
+    let index_base = chain.find_index_base(height).unwrap_or(u64::MAX);
+    let old_heights =
+        store.snapshots.list_heights().into_iter().rev().skip(RETAINED_SNAPSHOT_COUNT);
+    for old_height in old_heights.filter(|&old_height| old_height != index_base) {
+        store.snapshots.remove_snapshot(old_height)?;
+    }
     // With a single snapshot the fallback is genesis, which needs the whole log.
     if let [older_height, _, ..] = store.snapshots.list_heights()[..]
         && !options.is_archive
     {
         let retained_height = height.get_next().0.saturating_sub(options.retained_block_count);
-        let indexed_height = (chain.indexed_height.load(Ordering::Relaxed))
-            .max(height.0.saturating_sub(MAX_INDEX_LAG_HEIGHTS));
-        let needed_height = indexed_height.min(chain.take_leased_height(height));
+        let needed_height = index_base.min(chain.take_leased_height(height));
         store.prune_before(Height(retained_height.min(older_height).min(needed_height)))?;
     }
     Ok(())

@@ -1,54 +1,53 @@
-//! A final block in the form that both indexes consume.
+//! A replayed block in the form that the history stores.
 
+use dervanta_ledger::{BalanceChange, TraceEvent};
 use dervanta_types::marketplace::TransactionEntry;
-use dervanta_types::{Draw, DrawId, DrawRecord, Height, Receipt, Transaction, TransactionBody};
+use dervanta_types::*;
 
-use crate::{BlockAbsence, ChainSource};
-
-/// What one block executed.
-pub(crate) struct BlockActivity {
-    pub height: Height,
-    /// The transactions that have a receipt, in order.
-    pub transactions: Vec<TransactionEntry>,
-    pub settled_draws: Vec<DrawId>,
-    /// Ascending by ID.
-    pub finished_draws: Vec<DrawRecord>,
+/// Returns the `transactions` that have a receipt in `results`, in order.
+pub(crate) fn describe_transactions(
+    transactions: Vec<CheckedTransaction>,
+    results: &BlockResults,
+) -> Vec<TransactionEntry> {
+    let (height, mut receipts) = (results.height, results.receipts.iter().peekable());
+    // The receipts are in block order, and omit only the no-ops.
+    let entries = transactions.into_iter().filter_map(|CheckedTransaction { id, body, .. }| {
+        let &Receipt { outcome, fee, ref group, .. } =
+            receipts.next_if(|receipt| receipt.transaction_id == id)?;
+        let TransactionBody { sender, expiry, salt, max_fee, operation, extensions } = body;
+        Some(TransactionEntry {
+            id,
+            height,
+            sender,
+            expiry,
+            salt,
+            operation,
+            outcome,
+            max_fee,
+            extensions,
+            fee,
+            group: group.clone(),
+        })
+    });
+    entries.collect()
 }
 
-impl BlockActivity {
-    pub fn load(chain: &dyn ChainSource, height: Height) -> Result<Self, BlockAbsence> {
-        let (transactions, results) = chain.load_block(height)?;
-        let chain_id = chain.get_chain_id();
-        let mut receipts = results.receipts.iter().peekable();
-        // The receipts are in block order, and omit only the no-ops.
-        let transactions = transactions.into_iter().filter_map(|Transaction { body, .. }| {
-            let id = body.compute_id(&chain_id);
-            let &Receipt { outcome, fee, .. } =
-                receipts.next_if(|receipt| receipt.transaction_id == id)?;
-            let TransactionBody { sender, expiry, salt, max_fee, operation, extensions } = body;
-            Some(TransactionEntry {
-                id,
-                height,
-                sender,
-                expiry,
-                salt,
-                operation,
-                outcome,
-                max_fee,
-                extensions,
-                fee,
-            })
-        });
-        let settled_draws = results.settled_draws.iter().map(|settled| settled.draw).collect();
-        let finished_draws = results.finished_draws.clone();
-        Ok(Self { height, transactions: transactions.collect(), settled_draws, finished_draws })
-    }
+/// Splits a block's `trace` into its settlements, each transaction with its index, and its end.
+pub(crate) fn split_trace(
+    trace: &[TraceEvent],
+) -> impl Iterator<Item = (Option<u32>, &[TraceEvent])> {
+    let mut transaction_indices = 0..;
+    let is_boundary =
+        |event: &_| matches!(event, TraceEvent::TransactionsStart | TraceEvent::Receipt);
+    trace.split_inclusive(is_boundary).map(move |events| match events.last() {
+        Some(TraceEvent::Receipt) => (transaction_indices.next(), events),
+        _ => (None, events),
+    })
+}
 
-    /// Returns the draw `id`, if it finished in this block or is still in the state.
-    pub fn find_draw(&self, chain: &dyn ChainSource, id: DrawId) -> Option<Draw> {
-        match self.finished_draws.binary_search_by_key(&id, |finished| finished.draw_id) {
-            Ok(index) => Some(self.finished_draws[index].draw.clone()),
-            Err(_) => chain.read_ledger().get_draw(id),
-        }
-    }
+pub(crate) fn iter_balance_changes(events: &[TraceEvent]) -> impl Iterator<Item = &BalanceChange> {
+    events.iter().filter_map(|event| match event {
+        TraceEvent::Balance(change) => Some(change),
+        _ => None,
+    })
 }

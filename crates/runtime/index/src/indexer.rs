@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use crate::ChainSource;
-use crate::history::{HistoryError, HistoryFollower, HistoryStore};
+use crate::history::{HistoryError, HistoryFollower, HistoryStore, PastAccounts};
 use crate::records::{RecordIndex, advance_records};
 
 /// An idle thread checks the chain this often even if no block arrives, and so finds repairs.
@@ -21,7 +21,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The indexes of one chain. Queries go through [`dervanta_api::IndexBackend`].
 ///
-/// Locks are taken in the order `history`, `records`.
+/// Locks are taken in the order `history`, `past_accounts`.
 pub struct Index {
     pub(crate) chain: Arc<dyn ChainSource>,
     /// `None` until the first scan of the ledger ends.
@@ -32,6 +32,8 @@ pub struct Index {
     pub(crate) history_height: Mutex<Option<Height>>,
     /// Damage that a query has found, until the history thread takes it.
     pub(crate) history_damage: Mutex<Option<HistoryError>>,
+    /// The table of the last proof of past balances.
+    pub(crate) past_accounts: Mutex<Option<PastAccounts>>,
     pub(crate) advances: watch::Sender<()>,
     is_stopped: AtomicBool,
 }
@@ -60,13 +62,17 @@ impl Indexer {
             history: RwLock::default(),
             history_height: Mutex::default(),
             history_damage: Mutex::default(),
+            past_accounts: Mutex::default(),
             advances: watch::Sender::default(),
             is_stopped: AtomicBool::new(false),
         });
         let mut indexer = Self { index, threads: Vec::new() };
-        let mut history = HistoryFollower::new(directory, retention);
+        let mut history = HistoryFollower::new(&indexer.index, directory, retention);
         indexer.spawn_thread("index-records", prepare_thread, advance_records)?;
         indexer.spawn_thread("index-history", prepare_thread, move |index| {
+            if let Some(mut table) = index.past_accounts.try_lock() {
+                table.take_if(|table| table.is_expired());
+            }
             history.advance_history(index)
         })?;
         Ok(indexer)

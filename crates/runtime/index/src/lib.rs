@@ -1,10 +1,11 @@
 //! Marketplace indexes, which are derived from the chain and never affect it.
 //!
-//! - The *record index* orders the IDs of current accounts, items and draws. It is in memory, and
+//! - The *record index* orders the IDs of the current records. It is in memory, and
 //!   is rebuilt from the ledger at each start.
-//! - The *history* holds past transactions and prizes. It is on disk, and only grows.
+//! - The *history* holds past transactions, prizes, trades and balances. It is on disk, and only
+//!   grows. It executes each block again, so that the ledger itself reports every change.
 //!
-//! One thread for each pulls final blocks from a [`ChainSource`], so execution never waits for
+//! One thread for each follows a [`ChainSource`], so execution never waits for
 //! either. `docs/marketplace.md` specifies the queries and the stored format.
 
 mod block;
@@ -15,4 +16,4 @@ mod records;
 mod source;
 
 pub use indexer::{Index, Indexer};
-pub use source::{BlockAbsence, ChainSource};
+pub use source::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};

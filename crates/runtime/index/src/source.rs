@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use dervanta_ledger::Ledger;
-use dervanta_types::{BlockResults, ChainId, Height, Transaction, TransactionId};
+use dervanta_ledger::{Ledger, TraceEvent};
+use dervanta_types::{
+    BlockResults, ChainId, CheckedTransaction, Height, StateSummary, TransactionId,
+};
+use serde::{Deserialize, Serialize};
 
 /// Reason that a final block cannot be indexed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum BlockAbsence {
     /// The block is damaged, and the node is refetching it.
     AwaitingRepair,
-    /// The block or its results are pruned, skipped by a snapshot, or damaged beyond repair.
+    /// The block is pruned, or skipped by a snapshot.
     Lost,
 }
 
@@ -32,15 +35,44 @@ pub trait ChainSource: Send + Sync + 'static {
     /// Returns the ledger after the newest final block.
     fn read_ledger(&self) -> Arc<Ledger>;
 
-    /// Loads the account transactions and the results of a final `height`.
-    fn load_block(
-        &self,
-        height: Height,
-    ) -> Result<(Vec<Transaction>, Arc<BlockResults>), BlockAbsence>;
+    /// Starts a replay at a state whose later blocks are retained: the newest at or below `height`,
+    /// or else the oldest above it.
+    fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>>;
 
-    /// Loads the oldest stored ledger, at or above `min_height`, whose later blocks are retained.
-    fn load_base_ledger(&self, min_height: Height) -> Option<Ledger>;
-
-    /// Requests that pruning keeps the blocks above `height`.
+    /// Requests that pruning keeps what a replay needs to reach `height`, and all later blocks.
     fn retain_blocks_after(&self, height: Height);
+}
+
+/// A private copy of the state, which executes final blocks again with the ledger's trace on.
+pub trait Replay: Send {
+    /// Describes the state after the last executed block.
+    fn get_state(&self) -> StateDescription;
+
+    /// Returns the ledger of that state. Under protocol version 1, this converts all of it.
+    fn load_ledger(&self) -> Arc<Ledger>;
+
+    /// Executes the next block, which is final.
+    fn execute_block(&mut self) -> Result<ReplayedBlock, BlockAbsence>;
+}
+
+/// The state after one block.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct StateDescription {
+    /// Height of the block.
+    pub height: Height,
+    /// Timestamp of the block.
+    pub timestamp_ms: u64,
+    /// The preimage of the state root; `None` under protocol version 1.
+    pub summary: Option<StateSummary>,
+}
+
+/// What a [`Replay`] reports about one block.
+#[derive(Debug, Clone)]
+pub struct ReplayedBlock {
+    /// The account transactions, in order.
+    pub transactions: Vec<CheckedTransaction>,
+    /// Their results.
+    pub results: BlockResults,
+    /// The ledger's trace; `None` under protocol version 1.
+    pub trace: Option<Vec<TraceEvent>>,
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_api::{Access, Backend, Progress, ReadError, ReadResult};
+use dervanta_api::{Access, Backend, Progress, ReadError, ReadResult, TicketProofQuery};
 use dervanta_crypto::{Sampler, hash_bytes};
 use dervanta_types::api::*;
 use dervanta_types::*;
@@ -196,12 +196,26 @@ impl Backend for FaultyBackend {
         self.falsify_result(0, response, |response| response.proof.record.leaf.draw.creator.0 ^= 1)
     }
 
+    fn read_ticket_proof(
+        &self,
+        id: DrawId,
+        root_height: Option<Height>,
+        query: TicketProofQuery,
+    ) -> ReadResult<HistoryResponse<TicketProof>> {
+        self.backend.read_ticket_proof(id, root_height, query)
+    }
+
     fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>> {
         self.backend.read_validators(cursor, limit)
     }
 
-    fn read_groups(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<GroupView>> {
-        self.backend.read_groups(cursor, limit)
+    fn read_groups(
+        &self,
+        stage: Option<GroupStage>,
+        cursor: u32,
+        limit: usize,
+    ) -> ReadResult<ViewPage<GroupView>> {
+        self.backend.read_groups(stage, cursor, limit)
     }
 
     fn read_dkgs(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>> {
@@ -240,6 +254,20 @@ impl Backend for FaultyBackend {
                     Owner::Draw(_) | Owner::Burned => Owner::Account(item.issuer),
                 };
             },
+        )
+    }
+
+    fn read_collection(
+        &self,
+        id: CollectionId,
+        with_proof: bool,
+        access: Access,
+    ) -> ReadResult<RecordResponse<Collection>> {
+        self.falsify_record(
+            id.0,
+            access,
+            || self.backend.read_collection(id, with_proof, access),
+            |collection| collection.issuer = collection.issuer.get_next(),
         )
     }
 

@@ -1,6 +1,7 @@
 //! The `beacon` and `block` commands.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use dervanta_client::Client;
@@ -16,6 +17,14 @@ pub enum BeaconCommand {
     Show {
         /// Height of the beacon; the default is the newest final height
         height: Option<Height>,
+    },
+    /// Wait for a future beacon, then verify and show it
+    Wait {
+        /// Height of the beacon
+        height: Height,
+        /// Maximum time to wait
+        #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+        timeout: Duration,
     },
     /// Check that the selected group signed a beacon
     Verify {
@@ -34,12 +43,13 @@ impl BeaconCommand {
             Self::Verify { file: Some(path), .. } => {
                 client.verify_beacon(&read_json_file(path)?).await?
             }
+            Self::Wait { height, timeout } => client.wait_for_beacon(*height, *timeout).await?,
             Self::Show { height } | Self::Verify { height, .. } => {
                 client.get_beacon(resolve_height(&client, *height).await?).await?
             }
         };
         match self {
-            Self::Show { .. } => options.print_result(&beacon),
+            Self::Show { .. } | Self::Wait { .. } => options.print_result(&beacon),
             Self::Verify { .. } => options.print_result(&json!({
                 "height": beacon.height,
                 "verified": true,
@@ -72,7 +82,7 @@ impl BlockCommand {
     }
 }
 
-async fn resolve_height(client: &Client, height: Option<Height>) -> Result<Height> {
+pub async fn resolve_height(client: &Client, height: Option<Height>) -> Result<Height> {
     match height {
         Some(height) => Ok(height),
         None => Ok(client.get_state().await?.height),

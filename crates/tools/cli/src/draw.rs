@@ -7,12 +7,13 @@ use anyhow::{Context, Result, bail, ensure};
 use dervanta_client::{Client, ClientError, List};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::marketplace::DrawStage;
-use dervanta_types::{Amount, DrawId, DrawTerms, Operation, Prize};
+use dervanta_types::{AccountId, Amount, DrawId, DrawTerms, Operation, Prize};
 
 use crate::draw_proof::{anchor_proof_file, export_draw, verify_draw, verify_proof_file};
 use crate::lists::{PageArguments, build_stage_parser};
 use crate::options::GlobalOptions;
 use crate::send::TransactionOptions;
+use crate::wallet::select_account;
 
 #[derive(clap::Subcommand)]
 pub enum DrawCommand {
@@ -65,6 +66,14 @@ pub enum DrawCommand {
         /// Index of the draw
         draw: DrawId,
     },
+    /// Prove an account's tickets in a settled or refunded draw, and their result
+    Tickets {
+        /// Index of the draw
+        draw: DrawId,
+        /// Index of the account; the default is the wallet's
+        #[arg(long)]
+        account: Option<AccountId>,
+    },
     /// Recompute a closed draw's winners from its ticket list and its beacon
     Verify {
         /// Index of the draw to download
@@ -115,6 +124,11 @@ impl DrawCommand {
             Self::Show { draw } => {
                 let record = options.connect_client().await?.get_draw(draw).await?;
                 return options.print_record("draw", draw.0, &record);
+            }
+            Self::Tickets { draw, account } => {
+                let client = options.connect_client().await?;
+                let account = select_account(options, &client, account).await?;
+                return options.print_result(&client.get_tickets(draw, account).await?);
             }
             Self::Verify { file: Some(path), .. } => {
                 return verify_proof_file(options, &path).await;

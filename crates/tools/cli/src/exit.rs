@@ -63,7 +63,8 @@ fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
     match (error.downcast_ref::<Failure>(), client_error) {
         _ if error.is::<EndpointError>() => (2, "invalid_arguments"),
         (Some(Failure::Receipt(_)), _) => (3, "failed"),
-        (Some(Failure::Timeout(_)), _) | (_, Some(ClientError::Timeout(_))) => (4, "timeout"),
+        (Some(Failure::Timeout(_)), _)
+        | (_, Some(ClientError::Timeout(_) | ClientError::BeaconTimeout { .. })) => (4, "timeout"),
         _ if verification_error.is_some() => match verification_error {
             Some(VerificationError::NotAnchored) => (10, "not_anchored"),
             Some(VerificationError::Trust(TrustError::Expired(_))) => (11, "checkpoint_required"),

@@ -4,7 +4,7 @@ use anyhow::Result;
 use dervanta_client::List;
 use dervanta_types::{AccountId, Amount, ItemId, Operation};
 
-use crate::lists::PageArguments;
+use crate::lists::{ListingArguments, PageArguments};
 use crate::options::GlobalOptions;
 use crate::send::TransactionOptions;
 
@@ -61,7 +61,14 @@ pub enum ItemCommand {
         transaction: TransactionOptions,
     },
     /// List the items that are for sale, as a node with an index reports them
-    Listings(PageArguments),
+    Listings(ListingArguments),
+    /// List the changes of an item's owner, newest first, as a node with an index reports them
+    Trades {
+        /// Index of the item
+        item: ItemId,
+        #[command(flatten)]
+        page: PageArguments,
+    },
     /// Show an item's owner, issuer, price and name
     Show {
         /// Index of the item
@@ -84,7 +91,10 @@ impl ItemCommand {
                 (transaction, Operation::BuyItem { item, price })
             }
             Self::Burn { item, transaction } => (transaction, Operation::BurnItem { item }),
-            Self::Listings(page) => return page.print_list(options, List::for_listings()).await,
+            Self::Listings(arguments) => return arguments.print_list(options).await,
+            Self::Trades { item, page } => {
+                return page.print_list(options, List::for_trades(item)).await;
+            }
             Self::Show { item } => {
                 let record = options.connect_client().await?.get_item(item).await?;
                 return options.print_record("item", item.0, &record);

@@ -3,10 +3,10 @@
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use dervanta_client::List;
-use dervanta_types::AccountId;
 use dervanta_types::marketplace::{
-    Cursor, DEFAULT_LIST_LIMIT, DrawStage, ListOptions, MAX_LIST_LIMIT,
+    Cursor, DEFAULT_LIST_LIMIT, DrawStage, ListOptions, ListingFilter, ListingOrder, MAX_LIST_LIMIT,
 };
+use dervanta_types::{AccountId, Amount, CollectionId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -63,7 +63,39 @@ impl AccountListArguments {
     }
 }
 
+#[derive(clap::Args)]
+pub struct ListingArguments {
+    /// List only the items of this collection
+    #[arg(long)]
+    collection: Option<CollectionId>,
+    /// Lowest price to list
+    #[arg(long, value_name = "COINS")]
+    min_price: Option<Amount>,
+    /// Highest price to list
+    #[arg(long, value_name = "COINS")]
+    max_price: Option<Amount>,
+    /// The order; the default is id, or price_ascending with a bound on the price
+    #[arg(long, value_parser = build_name_parser::<ListingOrder>(&["id", "price_ascending", "price_descending"]))]
+    sort: Option<ListingOrder>,
+    #[command(flatten)]
+    page: PageArguments,
+}
+
+impl ListingArguments {
+    pub async fn print_list(self, options: &GlobalOptions) -> Result<()> {
+        let Self { collection, min_price, max_price, sort, page } = self;
+        let filter = ListingFilter { collection, min_price, max_price, sort };
+        page.print_list(options, List::for_filtered_listings(filter)).await
+    }
+}
+
 pub fn build_stage_parser() -> impl TypedValueParser<Value = DrawStage> {
-    PossibleValuesParser::new(DrawStage::ALL.map(DrawStage::get_name))
-        .try_map(|name| serde_json::from_value(name.into()))
+    build_name_parser(&DrawStage::ALL.map(DrawStage::get_name))
+}
+
+/// Returns a parser of the variants whose JSON forms are `names`.
+pub fn build_name_parser<T: DeserializeOwned + Clone + Send + Sync + 'static>(
+    names: &[&'static str],
+) -> impl TypedValueParser<Value = T> + use<T> {
+    PossibleValuesParser::new(names).try_map(|name| serde_json::from_value(name.into()))
 }

@@ -4,8 +4,10 @@ mod account;
 mod bench;
 mod chain;
 mod checkpoint;
+mod collection;
 mod draw;
 mod draw_proof;
+mod events;
 mod exit;
 mod genesis;
 mod init;
@@ -18,6 +20,7 @@ mod output;
 mod recover;
 mod runtime;
 mod send;
+mod statement;
 mod status;
 mod testnet;
 mod wallet;
@@ -62,6 +65,9 @@ enum Command {
     /// Mint, trade and inspect items
     #[command(subcommand)]
     Item(item::ItemCommand),
+    /// Inspect collections of items
+    #[command(subcommand)]
+    Collection(collection::CollectionCommand),
     /// Run, enter and verify prize draws
     #[command(subcommand)]
     Draw(draw::DrawCommand),
@@ -71,6 +77,8 @@ enum Command {
     /// Inspect final blocks
     #[command(subcommand)]
     Block(chain::BlockCommand),
+    /// Print events as they happen, one line of JSON for each
+    Events(events::EventArguments),
     /// Bond, exit and inspect validators
     #[command(subcommand)]
     Validator(membership::ValidatorCommand),
@@ -146,9 +154,11 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Account(command) => run_async(command.run_command(options)),
         Command::Transfer(transfer) => run_async(transfer.run_command(options)),
         Command::Item(command) => run_async(command.run_command(options)),
+        Command::Collection(command) => run_async(command.run_command(options)),
         Command::Draw(command) => run_async(command.run_command(options)),
         Command::Beacon(command) => run_async(command.run_command(options)),
         Command::Block(command) => run_async(command.run_command(options)),
+        Command::Events(arguments) => run_async(arguments.run_command(options)),
         Command::Validator(command) => run_async(command.run_command(options)),
         Command::Evidence(command) => run_async(command.run_command(options)),
         Command::Group(command) => run_async(command.run_command(options)),

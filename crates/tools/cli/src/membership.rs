@@ -6,6 +6,7 @@ use anyhow::Result;
 use dervanta_node::json_file::read_json_file;
 use dervanta_types::*;
 
+use crate::lists::build_name_parser;
 use crate::options::GlobalOptions;
 use crate::send::TransactionOptions;
 
@@ -90,14 +91,26 @@ pub enum GroupCommand {
         group: GroupId,
     },
     /// Show a node's unverified list of qualified, active and retired groups
-    List(PageOptions),
+    List {
+        /// List only the groups in this stage
+        #[arg(long, value_parser = build_name_parser::<GroupStage>(&["qualified", "active", "retired"]))]
+        stage: Option<GroupStage>,
+        #[command(flatten)]
+        page: PageOptions,
+    },
 }
 
 impl GroupCommand {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         match self {
             Self::Show { group } => show_entry::<GroupView>(options, group.0).await,
-            Self::List(page) => page.show_page::<GroupView>(options).await,
+            Self::List { stage: None, page } => page.show_page::<GroupView>(options).await,
+            Self::List { stage: Some(stage), page: PageOptions { cursor, limit } } => {
+                let client = options.connect_client().await?;
+                options.print_unverified(
+                    &client.get_unverified_groups(stage, cursor, limit.into()).await?,
+                )
+            }
         }
     }
 }

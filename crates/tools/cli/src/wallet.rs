@@ -174,3 +174,15 @@ fn read_password(options: &GlobalOptions, prompt: &str) -> Result<Zeroizing<Stri
     ensure!(text.len() <= MAX_PASSWORD_BYTES, "{path:?} exceeds {MAX_PASSWORD_BYTES} bytes");
     Ok(Zeroizing::new(text.lines().next().unwrap_or_default().to_owned()))
 }
+
+/// Returns `account`, or else the wallet's.
+pub async fn select_account(
+    options: &GlobalOptions,
+    client: &Client,
+    account: Option<AccountId>,
+) -> Result<AccountId> {
+    match account {
+        Some(account) => Ok(account),
+        None => resolve_account(options, client).await,
+    }
+}

@@ -3,16 +3,19 @@
 //! A BLS signature is unique for its key and message. The history fixes both, so a beacon stays
 //! verifiable however long ago its group retired.
 
+use std::time::Duration;
+
 use dervanta_crypto::BlsSignature;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::api::BeaconResponse;
 use dervanta_types::*;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+use tokio::time::{sleep, timeout};
 
 use crate::VerificationError as Error;
 use crate::verifier::{check_height, verify_history};
-use crate::{Client, ClientError, NodeClient, NodeError, VerifiedState, Verifier};
+use crate::{Client, ClientError, EventFilter, NodeClient, NodeError, VerifiedState, Verifier};
 
 /// Maximum number of headers of protocol version 1 that are requested at once.
 const MAX_CONCURRENT_HEADER_COUNT: usize = 16;
@@ -168,6 +171,39 @@ impl Client {
             self.accept_beacon(node, height, &node.get_beacon(height).await?).await
         })
         .await
+    }
+
+    /// Waits until the beacon of `height` exists, and returns it. Fails after `wait_timeout`.
+    pub async fn wait_for_beacon(
+        &self,
+        height: Height,
+        wait_timeout: Duration,
+    ) -> Result<VerifiedBeacon, ClientError> {
+        let previous_height = height.get_previous().ok_or(ClientError::NotFound {
+            kind: "beacon",
+            index: 0,
+            height,
+        })?;
+        let filter = EventFilter { topics: vec![EventTopic::Beacon], accounts: Vec::new() };
+        let mut events =
+            self.subscribe_events(filter, Some(EventId::create_end(previous_height))).await?;
+        let poll_beacon = async || loop {
+            match self.get_beacon(height).await {
+                Ok(beacon) => return beacon,
+                Err(error) => tracing::debug!(%height, ?error, "waiting for a beacon"),
+            }
+            sleep(Duration::from_millis(self.get_genesis().parameters.round_interval_ms)).await;
+        };
+        // The event ends the wait at once. Polling bounds the delay that a silent stream causes.
+        let arrival = async {
+            tokio::select! {
+                beacon = poll_beacon() => beacon,
+                beacon = async { _ = events.receive_event().await; poll_beacon().await } => beacon,
+            }
+        };
+        timeout(wait_timeout, arrival)
+            .await
+            .map_err(|_| ClientError::BeaconTimeout { height, wait_timeout })
     }
 
     /// Verifies a `beacon` from any source, with a proof from a node.

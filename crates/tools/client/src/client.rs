@@ -174,6 +174,12 @@ impl Client {
         Ok(Execution { id, transaction, outcome })
     }
 
+    /// Returns a clone that accepts state of any age.
+    pub(crate) fn allow_staleness(&self) -> Self {
+        let config = ClientConfig { allow_stale: true, ..ClientConfig::clone(&self.config) };
+        Self { config: config.into(), ..self.clone() }
+    }
+
     pub(crate) fn get_highest_statement(&self) -> Option<StateStatement> {
         self.highest_state.lock().as_ref().map(|state| *state.get_statement())
     }

@@ -148,6 +148,13 @@ impl Endpoints {
         }
     }
 
+    /// Performs [`Self::record_failure`] for the endpoint of `node`.
+    pub fn record_node_failure(&self, node: &NodeClient, error: &NodeError) {
+        let mut endpoints = self.nodes.iter().map(|entry| Some(entry.get()?.get_endpoint()));
+        let index = endpoints.position(|endpoint| endpoint == Some(node.get_endpoint()));
+        self.record_failure(index.expect("node is one of the endpoints"), error);
+    }
+
     /// Returns the node that answered the last read, at which a send saves the TCP and TLS
     /// handshakes. Only one send gets it, so that a large load stays spread.
     pub fn take_connected_index(&self) -> Option<usize> {
@@ -198,9 +205,18 @@ impl Endpoints {
         &'a self,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
+        self.read_from_index_within(self.read_timeout, read).await
+    }
+
+    /// Performs [`Self::read_from_index`] with `read_timeout` instead of the configured one.
+    pub async fn read_from_index_within<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        read_timeout: Duration,
+        read: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, ClientError> {
         let is_tried = self.health.lock().iter().map(|health| health.lacks_index).collect();
         let rotation = Rotation { is_tried, ..self.start_rotation(None) };
-        self.read_in_rotation(rotation, self.read_timeout, read).await
+        self.read_in_rotation(rotation, read_timeout, read).await
     }
 
     async fn read_in_rotation<'a, T, F: Future<Output = Result<T, NodeError>>>(

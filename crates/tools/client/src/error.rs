@@ -42,6 +42,12 @@ pub enum VerificationError {
     ExclusionNotProven(TransactionId),
     #[error("the response has {actual} entries; expected {expected}")]
     EntryCountMismatch { expected: usize, actual: usize },
+    #[error("the summary does not hash to the state root of height {0}")]
+    PastStateMismatch(Height),
+    #[error("row {index} of height {height} does not continue the statement")]
+    InvalidStatementRow { height: Height, index: u32 },
+    #[error("the statement's rows sum to {sum}, but the proven balance is {balance}")]
+    StatementMismatch { sum: Amount, balance: Amount },
     #[error("the ticket list does not hash to the certified ticket_list_hash")]
     TicketListMismatch,
     #[error("draw {0} is refunded, open or cancelled, so it has no winners")]
@@ -155,6 +161,10 @@ pub enum ClientError {
     AmbiguousKey(AccountId, AccountId),
     #[error("draw {draw} is not settled after {wait_timeout:?}")]
     DrawNotSettled { draw: DrawId, wait_timeout: Duration },
+    #[error("no endpoint served the beacon of height {height} within {wait_timeout:?}")]
+    BeaconTimeout { height: Height, wait_timeout: Duration },
+    #[error("from_height {from_height} is above to_height {to_height}")]
+    InvalidPeriod { from_height: Height, to_height: Height },
     #[error("cannot get a checkpoint from the trusted URL: {0}")]
     CheckpointUrl(NodeError),
     #[error("the checkpoint's history does not include draw {0}; supply a newer checkpoint")]

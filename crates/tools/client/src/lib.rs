@@ -20,6 +20,7 @@
 
 mod account_search;
 mod beacon;
+mod beacon_sampler;
 mod checkpoint;
 mod client;
 mod config;
@@ -27,13 +28,16 @@ mod draw;
 mod endpoint_url;
 mod endpoints;
 mod error;
+mod events;
 mod history;
 mod keys;
 mod marketplace;
 mod node;
+mod past_accounts;
 mod read;
 mod send;
 mod signer;
+mod statement;
 mod trusted_keys;
 mod verifier;
 mod wallet;
@@ -41,6 +45,7 @@ mod wallet;
 pub use dervanta_http_client::create_http_client_builder;
 
 pub use beacon::{VerifiedBeacon, get_beacon_key_height};
+pub use beacon_sampler::BeaconSampler;
 pub use checkpoint::{
     CheckpointStore, MAX_CHECKPOINT_BYTES, fetch_checkpoint, get_default_checkpoint_directory,
     parse_checkpoint,
@@ -49,13 +54,15 @@ pub use client::{Client, Execution, Verified};
 pub use config::ClientConfig;
 pub use draw::{
     DrawAnchor, DrawProgress, DrawProof, DrawStage, ProgressObserver, RootOfTrust, VerifiedDraw,
-    Version1Draw,
+    VerifiedTickets, Version1Draw, WonPrize,
 };
 pub use endpoint_url::{EndpointError, EndpointUrl};
 pub use error::{ClientError, NodeError, VerificationError};
+pub use events::{Event, EventFilter, EventSubscription};
 pub use marketplace::List;
 pub use node::{Exchange, NodeClient, Observer};
 pub use send::{SendEvent, SendOptions, SendOutcome};
 pub use signer::{Quote, Signer};
+pub use statement::{MAX_STATEMENT_ROW_COUNT, Statement};
 pub use verifier::{VerifiedState, Verifier};
 pub use wallet::{Wallet, WalletError, WalletFile};

@@ -6,13 +6,17 @@ use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::ReadOptions;
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
 
 use crate::node::format_query;
 use crate::{Client, ClientError, NodeClient, NodeError};
 
-/// The largest entry, a settled draw with 256 prizes, takes under 21 KiB.
-const MAX_ENTRY_BYTES: usize = 24 * 1024;
+/// The largest entry, a group of draws with 2,000 prizes in all, takes about 30 KiB.
+const MAX_ENTRY_BYTES: usize = 40 * 1024;
+/// Size of the winners of prize tiers in one page, whose number the node limits.
+const MAX_TIER_WINNER_BYTES: usize = 1536 * 1024;
 
 /// A list that nodes with an index serve, with entries of type `T`.
 #[derive(Debug, Clone)]
@@ -29,9 +33,14 @@ impl<T> List<T> {
 }
 
 impl List<RecordEntry<Account>> {
-    /// The accounts with `public_key`, by ascending ID.
+    /// The accounts whose current key is `public_key`, by ascending ID.
     pub fn for_public_key(public_key: &Ed25519PublicKey) -> Self {
         Self::new(format!("/v1/accounts?public_key={public_key}&"))
+    }
+
+    /// The accounts whose key `recovery_key` may replace, by ascending ID.
+    pub fn for_recovery_key(recovery_key: &Ed25519PublicKey) -> Self {
+        Self::new(format!("/v1/accounts?recovery_key={recovery_key}&"))
     }
 }
 
@@ -43,15 +52,38 @@ impl List<RecordEntry<Item>> {
 
     /// The items that are for sale, by ascending ID.
     pub fn for_listings() -> Self {
-        Self::new("/v1/listings?".into())
+        Self::for_filtered_listings(ListingFilter::default())
+    }
+
+    /// The items that are for sale and match `filter`, in its order.
+    pub fn for_filtered_listings(filter: ListingFilter) -> Self {
+        Self::new(format!("/v1/listings?{}", format_filter(&filter)))
+    }
+
+    /// The items of `collection` that are not burned, by ascending ID.
+    pub fn for_collection_items(collection: CollectionId) -> Self {
+        Self::new(format!("/v1/collections/{collection}/items?"))
+    }
+}
+
+impl List<RecordEntry<Collection>> {
+    /// The collections of `issuer`, or all collections, newest first.
+    pub fn for_collections(issuer: Option<AccountId>) -> Self {
+        Self::new(format!("/v1/collections?{}", format_filter(&json!({ "issuer": issuer }))))
+    }
+}
+
+impl List<TradeEntry> {
+    /// The changes of the owner of `item`, newest first.
+    pub fn for_trades(item: ItemId) -> Self {
+        Self::new(format!("/v1/items/{item}/trades?"))
     }
 }
 
 impl List<RecordEntry<Draw>> {
     /// The draws in `stage`, or all draws, newest first.
     pub fn for_draws(stage: Option<DrawStage>) -> Self {
-        let filter = stage.map(|stage| format!("status={}&", stage.get_name()));
-        Self::new(format!("/v1/draws?{}", filter.unwrap_or_default()))
+        Self::new(format!("/v1/draws?{}", format_filter(&json!({ "status": stage }))))
     }
 }
 
@@ -76,17 +108,40 @@ impl List<TransactionEntry> {
     }
 }
 
+/// Returns `name=value&` for each field of `filter` that is set. No value needs escapes.
+pub(crate) fn format_filter(filter: &impl Serialize) -> String {
+    let format_field = |(name, value): (_, &Value)| match value {
+        Value::Null => String::new(),
+        Value::String(text) => format!("{name}={text}&"),
+        _ => format!("{name}={value}&"),
+    };
+    json!(filter).as_object().into_iter().flatten().map(format_field).collect()
+}
+
 impl NodeClient {
     /// Requests one page of `list`.
     pub async fn get_list_page<T: DeserializeOwned>(
         &self,
         list: &List<T>,
-        ListOptions { cursor, limit }: ListOptions,
+        list_options: ListOptions,
         options: ReadOptions,
     ) -> Result<ListPage<T>, NodeError> {
+        self.get_page(&list.path_prefix, list_options, options).await
+    }
+
+    pub(crate) async fn get_page<P: DeserializeOwned>(
+        &self,
+        path_prefix: &str,
+        ListOptions { cursor, limit }: ListOptions,
+        options: ReadOptions,
+    ) -> Result<P, NodeError> {
         let cursor = cursor.map(|cursor| format!("&cursor={cursor}")).unwrap_or_default();
-        let path = format!("{}limit={limit}{cursor}&{}", list.path_prefix, format_query(options));
-        self.get_bounded_json(&path, (limit.min(MAX_LIST_LIMIT) + 1) * MAX_ENTRY_BYTES).await
+        let path = format!("{path_prefix}limit={limit}{cursor}&{}", format_query(options));
+        self.get_bounded_json(
+            &path,
+            limit.min(MAX_LIST_LIMIT) * MAX_ENTRY_BYTES + MAX_TIER_WINNER_BYTES,
+        )
+        .await
     }
 
     /// `GET /v1/transactions/{id}`

@@ -14,6 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use crate::marketplace::format_filter;
 use crate::{EndpointError, EndpointUrl, NodeError, create_http_client_builder};
 
 pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -28,6 +29,8 @@ const MAX_VIEW_BYTES: usize = 2 * 1024 * 1024;
 const MAX_BLOCK_BYTES: usize = MAX_BATCH_COUNT * MAX_BATCH_BYTES + 1024 * 1024;
 /// Time for the transfer of a block, in addition to the request timeout.
 const BLOCK_TRANSFER_TIME: Duration = Duration::from_secs(30);
+/// Time for which a node may rebuild a Merkle tree, in addition to the request timeout.
+const LONG_PROOF_TIME: Duration = Duration::from_secs(10);
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// Above this many nodes, requests rarely repeat a node, and idle connections would exhaust the
 /// file descriptors. They are then kept only from a submission to its first poll.
@@ -74,6 +77,16 @@ struct Response {
     status: StatusCode,
     retry_after: Option<Duration>,
     body: Bytes,
+}
+
+impl Response {
+    fn into_error(self) -> NodeError {
+        let Self { status, retry_after, body } = self;
+        match serde_json::from_slice(&body) {
+            Ok(error) => NodeError::Api { status: status.as_u16(), error, retry_after },
+            Err(_) => NodeError::Http { status: status.as_u16(), retry_after },
+        }
+    }
 }
 
 impl NodeClient {
@@ -250,6 +263,17 @@ impl NodeClient {
         self.get_json(&format!("/v1/draws/{draw}/tickets?{query}")).await
     }
 
+    /// `GET /v1/draws/{index}/ticket-proof`
+    pub async fn get_ticket_proof(
+        &self,
+        draw: DrawId,
+        account: AccountId,
+        cursor: u32,
+    ) -> Result<HistoryResponse<TicketProof>, NodeError> {
+        let path = format!("/v1/draws/{draw}/ticket-proof?account={account}&cursor={cursor}");
+        parse_json(&self.send_request(&path, None, LONG_PROOF_TIME, MAX_JSON_BYTES).await?)
+    }
+
     /// `GET /v1/draws/{index}/winners`
     pub async fn get_winners(&self, draw: DrawId) -> Result<WinnersResponse, NodeError> {
         self.get_json(&format!("/v1/draws/{draw}/winners")).await
@@ -265,6 +289,23 @@ impl NodeClient {
         let query = format!("cursor={cursor}&limit={limit}&{}", format_query(options));
         let path = format!("/v1/{}s?{query}", V::KIND);
         self.get_bounded_json(&path, MAX_VIEW_BYTES).await
+    }
+
+    /// `GET /v1/groups?stage=S`
+    pub async fn get_groups(
+        &self,
+        stage: GroupStage,
+        cursor: u32,
+        limit: usize,
+        options: ReadOptions,
+    ) -> Result<ViewPage<GroupView>, NodeError> {
+        let filter =
+            format_filter(&serde_json::json!({ "stage": stage, "cursor": cursor, "limit": limit }));
+        self.get_bounded_json(
+            &format!("/v1/groups?{filter}{}", format_query(options)),
+            MAX_VIEW_BYTES,
+        )
+        .await
     }
 
     /// `GET /v1/validators/{id}`, `GET /v1/groups/{id}` or `GET /v1/dkgs/{id}`
@@ -291,6 +332,34 @@ impl NodeClient {
         request: &ReceiptsRequest,
     ) -> Result<ReceiptsResponse, NodeError> {
         self.post_json("/v1/receipts", request, Duration::from_millis(request.wait_ms)).await
+    }
+
+    /// `POST /v1/balances`
+    pub async fn get_balances(
+        &self,
+        request: &BalancesRequest,
+    ) -> Result<BalancesResponse, NodeError> {
+        self.post_json(
+            &format!("/v1/balances?min_height={}", request.height),
+            request,
+            LONG_PROOF_TIME,
+        )
+        .await
+    }
+
+    /// Returns a successful response whose body has no timeout. The observer does not see it.
+    pub(crate) async fn open_stream(&self, path: &str) -> Result<reqwest::Response, NodeError> {
+        let timeout = self.request_timeout;
+        let response =
+            tokio::time::timeout(timeout, self.create_request(Method::GET, path)?.send());
+        let response = response
+            .await
+            .map_err(|_| NodeError::Transport(format!("no response within {timeout:?}")))?
+            .map_err(convert_error)?;
+        if response.status().is_success() {
+            return Ok(response);
+        }
+        Err(read_response(response, MAX_RECORD_BYTES).await?.into_error())
     }
 
     pub(crate) async fn get_record<R: RemoteRecord>(
@@ -329,6 +398,15 @@ impl NodeClient {
         parse_json(&self.send_request(path, Some(body.into()), wait_time, MAX_JSON_BYTES).await?)
     }
 
+    fn create_request(
+        &self,
+        method: Method,
+        path: &str,
+    ) -> Result<reqwest::RequestBuilder, NodeError> {
+        let url = self.url.as_ref().map_err(|error| NodeError::Connect(error.to_string()))?;
+        Ok(self.http_client.request(method, format!("{}{path}", url.with_credentials)))
+    }
+
     /// Sends a `POST` if there is a `body` and otherwise a `GET`, and returns a success's body.
     async fn send_request(
         &self,
@@ -337,10 +415,9 @@ impl NodeClient {
         extra_time: Duration,
         max_response_bytes: usize,
     ) -> Result<Bytes, NodeError> {
-        let url = self.url.as_ref().map_err(|error| NodeError::Connect(error.to_string()))?;
         let method = if body.is_some() { Method::POST } else { Method::GET };
-        let mut request = (self.http_client)
-            .request(method.clone(), format!("{}{path}", url.with_credentials))
+        let mut request = self
+            .create_request(method.clone(), path)?
             .timeout(self.request_timeout.saturating_add(extra_time));
         if let Some(body) = &body {
             request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
@@ -366,14 +443,8 @@ impl NodeClient {
                 end_time: SystemTime::now(),
             });
         }
-        let Response { status, retry_after, body } = result?;
-        if status.is_success() {
-            return Ok(body);
-        }
-        Err(match serde_json::from_slice(&body) {
-            Ok(error) => NodeError::Api { status: status.as_u16(), error, retry_after },
-            Err(_) => NodeError::Http { status: status.as_u16(), retry_after },
-        })
+        let response = result?;
+        if response.status.is_success() { Ok(response.body) } else { Err(response.into_error()) }
     }
 }
 
@@ -388,6 +459,10 @@ impl RemoteRecord for Account {
 
 impl RemoteRecord for Item {
     const KIND: &'static str = "item";
+}
+
+impl RemoteRecord for Collection {
+    const KIND: &'static str = "collection";
 }
 
 impl RemoteRecord for Draw {
@@ -424,11 +499,11 @@ impl From<RequestError> for NodeError {
     }
 }
 
-fn convert_error(error: reqwest::Error) -> NodeError {
+pub(crate) fn convert_error(error: reqwest::Error) -> NodeError {
     RequestError::from(error).into()
 }
 
-fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeError> {
+pub(crate) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, NodeError> {
     serde_json::from_slice(body).map_err(|error| NodeError::InvalidResponse(error.to_string()))
 }
 

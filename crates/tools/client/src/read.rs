@@ -31,6 +31,14 @@ impl Client {
         self.get_record(item.0).await
     }
 
+    /// Returns the current value of `collection`.
+    pub async fn get_collection(
+        &self,
+        collection: CollectionId,
+    ) -> Result<Verified<Collection>, ClientError> {
+        self.get_record(collection.0).await
+    }
+
     /// Returns the current value of `draw`.
     pub async fn get_draw(&self, draw: DrawId) -> Result<Verified<Draw>, ClientError> {
         self.look_up_record::<Draw, _, _>(draw.0, |node| self.fetch_draw_record(node, draw)).await
@@ -113,6 +121,20 @@ impl Client {
     ) -> Result<ViewPage<V>, ClientError> {
         (self.endpoints)
             .read_with_failover(|node| node.get_view_page(cursor, limit, self.get_read_options()))
+            .await
+    }
+
+    /// Performs [`Self::get_unverified_page`] for the groups in `stage`.
+    pub async fn get_unverified_groups(
+        &self,
+        stage: GroupStage,
+        cursor: u32,
+        limit: usize,
+    ) -> Result<ViewPage<GroupView>, ClientError> {
+        (self.endpoints)
+            .read_with_failover(|node| {
+                node.get_groups(stage, cursor, limit, self.get_read_options())
+            })
             .await
     }
 

@@ -176,15 +176,7 @@ impl Verifier {
         record_index: impl Into<u64>,
         proof: &RecordProof<R>,
     ) -> Result<R, Error> {
-        let record_index = record_index.into();
-        verify_leaf("record", proof, R::get_table_root(state.get_ledger()))?;
-        let (index, leaf_index) = (record_index as usize, proof.path.leaf_index);
-        (proof.leaf.get(index % R::RECORDS_PER_LEAF).cloned())
-            .or(R::REMOVED.filter(|_| {
-                proof.leaf.is_empty() && record_index < R::get_record_count(state.get_ledger())
-            }))
-            .filter(|_| leaf_index == (index / R::RECORDS_PER_LEAF) as u64)
-            .ok_or(Error::WrongLeaf { record_index, leaf_index })
+        verify_record(state.get_ledger(), record_index.into(), proof)
     }
 
     /// Returns the height of the block that included the transaction `id`, and its outcome.
@@ -262,6 +254,20 @@ impl Verifier {
 
 pub(crate) fn check_height(expected: Height, actual: Height) -> Result<(), Error> {
     if actual == expected { Ok(()) } else { Err(Error::HeightMismatch { expected, actual }) }
+}
+
+pub(crate) fn verify_record<R: Record + Clone>(
+    ledger: &LedgerSummary,
+    record_index: u64,
+    proof: &RecordProof<R>,
+) -> Result<R, Error> {
+    verify_leaf("record", proof, R::get_table_root(ledger))?;
+    let (index, leaf_index) = (record_index as usize, proof.path.leaf_index);
+    (proof.leaf.get(index % R::RECORDS_PER_LEAF).cloned())
+        .or(R::REMOVED
+            .filter(|_| proof.leaf.is_empty() && record_index < R::get_record_count(ledger)))
+        .filter(|_| leaf_index == (index / R::RECORDS_PER_LEAF) as u64)
+        .ok_or(Error::WrongLeaf { record_index, leaf_index })
 }
 
 /// Returns the height whose history entry `proof` holds.

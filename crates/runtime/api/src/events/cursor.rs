@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use axum::body::Bytes;
-use dervanta_types::{EventId, EventTopic, Height};
+use dervanta_types::{AccountId, EventId, EventTopic, Height};
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
+use super::accounts::AccountSource;
 use crate::context::Context;
 use crate::error::HttpResult;
 use crate::quota::{Permit, Resource};
@@ -22,8 +23,10 @@ const RECONNECTION_DELAY_MS: u64 = 1000;
 pub(super) async fn open_stream(
     context: Arc<Context>,
     topics: Vec<EventTopic>,
+    accounts: Option<Arc<[AccountId]>>,
     last_id: Option<EventId>,
 ) -> HttpResult<impl Stream<Item = Bytes>> {
+    let accounts = accounts.map(|accounts| AccountSource::new(&context, accounts)).transpose()?;
     let permit = context.reserve_quota(Resource::EventStreams, 1)?;
     let mut preamble = format!("retry: {RECONNECTION_DELAY_MS}\n");
     let last_id = last_id.unwrap_or_else(|| {
@@ -40,12 +43,15 @@ pub(super) async fn open_stream(
         keep_alive_deadline: Instant::now() + context.limits.keep_alive_interval,
         context,
         topics,
+        accounts,
         last_id,
         last_sent_id: last_id,
         _permit: permit,
     };
     let mut first_chunks = vec![Bytes::from(preamble + "\n")];
-    if cursor.find_next_id() <= newest_id {
+    let next_id = cursor.find_next_id();
+    let source = cursor.get_account_source(next_id);
+    if source.map_or(next_id <= newest_id, |source| source.has_height(next_id.height)) {
         first_chunks.extend(cursor.read_page().await?);
     }
     let later_chunks = stream::unfold(cursor, |mut cursor| async {
@@ -60,7 +66,9 @@ struct Cursor {
     context: Arc<Context>,
     /// Not empty.
     topics: Vec<EventTopic>,
-    /// Every event up to this position is sent or excluded by `topics`.
+    /// `None` if the stream is not restricted to accounts.
+    accounts: Option<AccountSource>,
+    /// Every event up to this position is sent or excluded by `topics` or `accounts`.
     last_id: EventId,
     /// The position from which the client would resume.
     last_sent_id: EventId,
@@ -75,20 +83,30 @@ impl Cursor {
         let mut id = self.last_id.get_next();
         // One pass through the topics of a height visits each of them.
         for _ in EventTopic::ALL {
-            id = match id.get_topic() {
-                topic if self.topics.contains(&topic) => break,
-                EventTopic::Draw => EventId::create_end(id.height).get_next(),
-                EventTopic::Beacon | EventTopic::Block => id.get_next(),
-            };
+            if !self.topics.contains(&id.get_topic()) {
+                id = id.skip_topic();
+            }
         }
         id
     }
 
+    /// Returns the source of the position `id`, unless that is the one that all streams share.
+    fn get_account_source(&self, id: EventId) -> Option<&AccountSource> {
+        self.accounts.as_ref().filter(|_| EventTopic::OF_ACCOUNTS.contains(&id.get_topic()))
+    }
+
+    async fn wait_for_page(&mut self) {
+        let next_id = self.find_next_id();
+        match self.get_account_source(next_id) {
+            Some(source) => source.wait_for_height(next_id.height).await,
+            None => _ = self.newest_id.wait_for(|newest_id| next_id <= *newest_id).await,
+        }
+    }
+
     async fn wait_for_chunk(&mut self) -> HttpResult<Bytes> {
         while Instant::now() < self.keep_alive_deadline {
-            let next_id = self.find_next_id();
-            let arrival = self.newest_id.wait_for(|newest_id| next_id <= *newest_id);
-            let is_available = timeout_at(self.keep_alive_deadline, arrival).await.is_ok();
+            let is_available =
+                timeout_at(self.keep_alive_deadline, self.wait_for_page()).await.is_ok();
             if is_available && let Some(chunk) = self.read_page().await? {
                 return Ok(chunk);
             }
@@ -98,7 +116,11 @@ impl Cursor {
 
     /// Advances by one page, and returns its events unless it has none.
     async fn read_page(&mut self) -> HttpResult<Option<Bytes>> {
-        let page = self.context.events.load_page(&self.context, self.find_next_id()).await?;
+        let next_id = self.find_next_id();
+        let page = match self.get_account_source(next_id) {
+            Some(source) => source.load_page(&self.context, &self.topics, next_id).await?,
+            None => self.context.events.load_page(&self.context, next_id).await?,
+        };
         self.last_id = page.last_id;
         Ok((!page.bytes.is_empty()).then(|| {
             self.record_send();

@@ -4,17 +4,19 @@
 //! connection has accepted the previous one. Replay and live delivery are therefore the same code,
 //! and a slow reader holds one page.
 
+mod accounts;
 mod cursor;
 mod source;
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use dervanta_types::api::ErrorCode;
-use dervanta_types::{EventId, EventTopic, Height};
+use dervanta_types::{AccountId, EventId, EventTopic, Height};
 use futures::StreamExt;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -27,6 +29,8 @@ use crate::extract::QueryValue;
 use crate::openapi::errors::EventErrors;
 use crate::routes::{ApiRouter, ContextState};
 
+/// Each account costs three seeks in the index for each page of a stream.
+const MAX_ACCOUNT_COUNT: usize = 256;
 const RESPONSE_HEADERS: [(&str, &str); 2] = [
     ("content-type", "text/event-stream"),
     // Without it, nginx holds events back until its buffer is full.
@@ -40,9 +44,16 @@ pub(crate) fn build_event_router() -> ApiRouter {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct EventOptions {
-    /// The topics, separated by commas. The default is all of them.
-    #[param(pattern = "^(beacon|block|draw)(,(beacon|block|draw))*$")]
+    /// The topics, separated by commas. The default is `beacon,block,draw`, or with `account`
+    /// `draw,transaction,balance`. The last two topics require `account`.
+    #[param(
+        pattern = "^((beacon|block|draw|transaction|balance),)*(beacon|block|draw|transaction|balance)$"
+    )]
     topics: Option<String>,
+    /// Restricts draws, transactions and balances to those of at most 256 accounts, separated by
+    /// commas. It requires a node with an index.
+    #[param(pattern = "^[0-9]+(,[0-9]+)*$")]
+    account: Option<String>,
     /// Starts after every event of this height. The default is the node's height.
     after: Option<Height>,
     /// Starts after this event. It takes precedence over `after`.
@@ -50,7 +61,7 @@ struct EventOptions {
     last_event_id: Option<String>,
 }
 
-/// Streams beacons, blocks and changes of draws as server-sent events.
+/// Streams beacons, blocks, changes of draws and the activity of accounts as server-sent events.
 ///
 /// `x-events` has the schema of each event's `data`. An ID is the same on every node and for every
 /// choice of topics, and a request with the last one resumes without a gap or a duplicate. An `id`
@@ -68,7 +79,9 @@ struct EventOptions {
     extensions(("x-events" = json!({
         "beacon": { "$ref": "#/components/schemas/BeaconResponse" },
         "block": { "$ref": "#/components/schemas/BlockResponse" },
-        "draw": { "$ref": "#/components/schemas/DrawEvent" }
+        "draw": { "$ref": "#/components/schemas/DrawEvent" },
+        "transaction": { "$ref": "#/components/schemas/TransactionEntry" },
+        "balance": { "$ref": "#/components/schemas/StatementRow" }
     })))
 )]
 async fn stream_events(
@@ -77,21 +90,37 @@ async fn stream_events(
     headers: HeaderMap,
 ) -> HttpResult<Response> {
     let reject = |message| context.create_error(ErrorCode::InvalidRequest, message);
-    let topics = parse_topics(options.topics.as_deref()).map_err(reject)?;
+    let accounts = options.account.as_deref().map(parse_accounts).transpose().map_err(reject)?;
+    let topics = parse_topics(&options).map_err(reject)?;
     let last_id = parse_last_id(&options, &headers).map_err(reject)?;
-    let chunks = open_stream(context, topics, last_id).await?;
+    let chunks = open_stream(context, topics, accounts, last_id).await?;
     Ok((RESPONSE_HEADERS, Body::from_stream(chunks.map(Ok::<_, Infallible>))).into_response())
 }
 
-fn parse_topics(list: Option<&str>) -> Result<Vec<EventTopic>, String> {
-    let mut topics = EventTopic::ALL.to_vec();
-    let Some(list) = list else { return Ok(topics) };
-    let is_known = |name| EventTopic::ALL.iter().any(|topic| topic.get_name() == name);
-    if let Some(name) = list.split(',').find(|&name| !is_known(name)) {
-        return Err(format!("topic {name:?} does not exist; expected beacon, block or draw"));
+fn parse_topics(options: &EventOptions) -> Result<Vec<EventTopic>, String> {
+    let has_accounts = options.account.is_some();
+    let parse_topic = |name: &str| match name.parse()? {
+        topic if has_accounts || EventTopic::OF_CHAIN.contains(&topic) => Ok(topic),
+        _ => Err(format!("topic {name:?} requires the parameter account")),
+    };
+    let topics: Vec<_> = match &options.topics {
+        Some(list) => list.split(',').map(parse_topic).collect::<Result<_, _>>()?,
+        None if has_accounts => EventTopic::OF_ACCOUNTS.into(),
+        None => EventTopic::OF_CHAIN.into(),
+    };
+    Ok(EventTopic::ALL.into_iter().filter(|topic| topics.contains(topic)).collect())
+}
+
+fn parse_accounts(list: &str) -> Result<Arc<[AccountId]>, String> {
+    let account_count = list.split(',').count();
+    if account_count > MAX_ACCOUNT_COUNT {
+        return Err(format!(
+            "account has {account_count} entries; expected 1 to {MAX_ACCOUNT_COUNT}"
+        ));
     }
-    topics.retain(|topic| list.split(',').any(|name| name == topic.get_name()));
-    Ok(topics)
+    let parse_account =
+        |text: &str| text.parse().map_err(|error| format!("account {text:?} is invalid: {error}"));
+    list.split(',').map(parse_account).collect()
 }
 
 /// The header takes precedence, because a browser adds it to the original URL when it reconnects.

@@ -15,12 +15,12 @@ use crate::error::HttpResult;
 use crate::{Access, Backend, ReadResult};
 
 /// A page ends with the draw event that brings its events and winners to this total. It is then at
-/// most about 128 KiB.
+/// most about 128 KiB, and 0.5 MB more if that event has the greatest number of winners.
 const MAX_PAGE_ENTRY_COUNT: usize = 1024;
 /// Only the newest pages stay in the cache, so a replay cannot evict those of live streams.
 const MAX_CACHED_PAGE_COUNT: usize = 64;
 
-/// Consecutive events of one height and one topic.
+/// Consecutive events of a stream.
 #[derive(Clone)]
 pub(super) struct Page {
     /// The events in the `text/event-stream` format; empty if there are none.
@@ -88,12 +88,13 @@ fn read_page(backend: &dyn Backend, first_id: EventId, access: Access) -> ReadRe
                 last_id = EventId::create_end(height);
             }
         }
+        EventTopic::Transaction | EventTopic::Balance => last_id = EventId::create_end(height),
     }
     Ok(Page { bytes: text.into(), last_id })
 }
 
 /// Compact JSON has no line break, so `data` is one line.
-fn append_event(text: &mut String, id: EventId, data: &impl Serialize) {
+pub(super) fn append_event(text: &mut String, id: EventId, data: &impl Serialize) {
     let (topic, data) = (id.get_topic().get_name(), serde_json::to_string(data));
     let data = data.expect("every event has a JSON form");
     _ = write!(text, "id: {id}\nevent: {topic}\ndata: {data}\n\n");

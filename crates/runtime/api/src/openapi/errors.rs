@@ -37,7 +37,7 @@ define_errors! {
     ReadinessErrors = [NotSynced];
     CapacityErrors = [Overloaded];
     QueryErrors: CapacityErrors = [InvalidRequest, Unavailable];
-    EventErrors: QueryErrors = [Pruned];
+    EventErrors: QueryErrors = [Pruned, NotIndexed];
     HeightErrors: QueryErrors = [NotFound, NotFinal, Pruned];
     KeyPathErrors: HeightErrors = [HeightNotReached];
     StateErrors: QueryErrors = [NotSynced, HeightNotReached];
@@ -45,9 +45,10 @@ define_errors! {
     DrawErrors: RecordErrors = [Pruned];
     WinnerErrors: DrawErrors = [NotFinal];
     ListErrors: StateErrors = [NotIndexed];
-    AccountListErrors: ListErrors = [NotFound];
-    HistoryErrors: AccountListErrors = [Pruned];
+    RecordListErrors: ListErrors = [NotFound];
+    HistoryErrors: RecordListErrors = [Pruned];
     TransactionErrors: ListErrors = [NotFound, NotFinal, Pruned];
+    BalanceErrors: TransactionErrors = [BodyTooLarge];
     BodyErrors: QueryErrors = [BodyTooLarge];
     SubmitErrors: BodyErrors = [
         MalformedTransaction,

@@ -10,7 +10,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use dervanta_types::api::ApiError;
-use dervanta_types::marketplace::{AccountHistoryEntry, TicketEntry};
+use dervanta_types::marketplace::{AccountHistoryEntry, ListingOrder, TicketEntry, TradeEntry};
 use dervanta_types::*;
 use serde_json::json;
 use utoipa::OpenApi;
@@ -29,15 +29,15 @@ use crate::routes::{ApiRouter, ContextState, build_described_router};
     tags(
         (name = "node", description = "The node that answers."),
         (name = "chain", description = "Final blocks and beacons."),
-        (name = "state", description = "Accounts, items and draws, with optional proofs."),
+        (name = "state", description = "Accounts, items, collections and draws, with optional proofs."),
         (name = "transactions", description = "Submission, and proofs of the outcome."),
         (name = "marketplace", description = "Unverified lists, from nodes that run with `--index`."),
         (name = "membership", description = "Validators, groups and their keys.")
     ),
     components(schemas(
         ApiError, EventId, DrawEvent, Account, Item, Draw, Receipt, HistoryEntry, DrawRecord,
-        ValidatorView,
-        GroupView, DkgView, TicketEntry, AccountHistoryEntry
+        ValidatorView, GroupView, DkgView, TicketEntry, AccountHistoryEntry, TradeEntry, Collection,
+        ListingOrder, TicketLeaf
     ))
 )]
 struct BaseDocument;

@@ -2,20 +2,29 @@
 
 use axum::Json;
 use axum::extract::State;
-use dervanta_types::api::{ErrorCode, HistoryResponse, ReadOptions};
+use dervanta_types::api::{
+    ErrorCode, HistoryResponse, MAX_TICKET_LEAF_COUNT, ReadOptions, TicketProof,
+};
 use dervanta_types::{DrawId, FinishedDrawProof, Height, HistoryEntry, LeafProof};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{ApiRouter, ContextState, JsonResult};
+use super::{ApiRouter, ContextState, JsonResult, check_count};
 use crate::context::Context;
 use crate::extract::{PathValue, QueryValue};
 use crate::openapi::errors::HeightErrors;
-use crate::{Access, Backend, ReadResult};
+use crate::{Access, Backend, ReadResult, TicketProofQuery};
+
+/// The options of a read that waits for the certificate of the newest block.
+const CERTIFIED_READ: ReadOptions =
+    ReadOptions { min_height: Height(0), allow_stale: true, proof: true };
 
 pub(super) fn build_history_router() -> ApiRouter {
-    ApiRouter::new().routes(routes!(get_history_entry)).routes(routes!(get_finished_draw))
+    ApiRouter::new()
+        .routes(routes!(get_history_entry))
+        .routes(routes!(get_finished_draw))
+        .routes(routes!(get_ticket_proof))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -61,6 +70,30 @@ async fn get_finished_draw(
         .await
 }
 
+/// Proves an account's tickets in a finished draw, and the draw's result.
+#[utoipa::path(
+    get,
+    path = "/v1/draws/{index}/ticket-proof",
+    tag = "chain",
+    params(("index" = DrawId, Path), TicketProofQuery, RootOption),
+    responses((status = 200, body = HistoryResponse<TicketProof>), HeightErrors)
+)]
+async fn get_ticket_proof(
+    State(context): ContextState,
+    PathValue(id): PathValue<DrawId>,
+    QueryValue(query): QueryValue<TicketProofQuery>,
+    QueryValue(RootOption { root_height }): QueryValue<RootOption>,
+) -> JsonResult<HistoryResponse<TicketProof>> {
+    check_count(&context, "limit", query.get_limit(), MAX_TICKET_LEAF_COUNT)?;
+    let read = move |backend: &dyn Backend| backend.read_ticket_proof(id, root_height, query);
+    match context.run_long_proof(read).await {
+        Err(error) if error.0.code == ErrorCode::Unavailable => {
+            context.read_long_proof(CERTIFIED_READ, read).await.map(Json)
+        }
+        result => result.map(Json),
+    }
+}
+
 /// Runs `read`. Only if it needs the certificate of the newest block does it wait for that.
 async fn read_proof<T: Send + 'static>(
     context: &Context,
@@ -68,8 +101,7 @@ async fn read_proof<T: Send + 'static>(
 ) -> JsonResult<T> {
     match context.run_read(read.clone()).await {
         Err(error) if error.0.code == ErrorCode::Unavailable => {
-            let options = ReadOptions { allow_stale: true, proof: true, ..Default::default() };
-            context.read_current_state(options, read).await.map(Json)
+            context.read_current_state(CERTIFIED_READ, read).await.map(Json)
         }
         result => result.map(Json),
     }

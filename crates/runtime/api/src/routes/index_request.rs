@@ -19,7 +19,7 @@ use crate::{Access, IndexBackend, IndexResult, PageRequest};
 /// The parameters that all marketplace routes share. Extraction fails on a node with no index.
 #[derive(Clone)]
 pub(super) struct IndexRequest {
-    context: Arc<Context>,
+    pub context: Arc<Context>,
     index: Arc<dyn IndexBackend>,
     pub options: ReadOptions,
     list: ListOptions,
@@ -29,10 +29,7 @@ impl FromRequestParts<Arc<Context>> for IndexRequest {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, context: &Arc<Context>) -> HttpResult<Self> {
-        let index = context.index.clone().ok_or_else(|| {
-            let message = "this node has no marketplace index; use one that runs with --index";
-            context.create_error(ErrorCode::NotIndexed, message)
-        })?;
+        let index = context.get_index()?;
         let QueryValue::<FreshnessOptions>(options) =
             QueryValue::from_request_parts(parts, context).await?;
         let QueryValue::<ListOptions>(list) =

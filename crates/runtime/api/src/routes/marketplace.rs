@@ -13,7 +13,7 @@ use super::index_request::IndexRequest;
 use super::{ApiRouter, FreshnessOptions};
 use crate::error::{HttpError, HttpResult};
 use crate::extract::{PathValue, QueryValue};
-use crate::openapi::errors::{AccountListErrors, HistoryErrors, ListErrors, TransactionErrors};
+use crate::openapi::errors::{HistoryErrors, ListErrors, RecordListErrors, TransactionErrors};
 use crate::{IndexBackend, PageRequest};
 
 type PageResult<T> = HttpResult<Json<ListPage<T>>>;
@@ -25,6 +25,9 @@ pub(super) fn build_marketplace_router() -> ApiRouter {
         .routes(routes!(list_account_tickets))
         .routes(routes!(list_account_history))
         .routes(routes!(list_listings))
+        .routes(routes!(list_item_trades))
+        .routes(routes!(list_collections))
+        .routes(routes!(list_collection_items))
         .routes(routes!(list_draws))
         .routes(routes!(list_block_transactions))
         .routes(routes!(get_transaction))
@@ -33,11 +36,13 @@ pub(super) fn build_marketplace_router() -> ApiRouter {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct AccountFilter {
-    /// Key of the accounts.
-    public_key: Ed25519PublicKey,
+    /// The current key of the accounts.
+    public_key: Option<Ed25519PublicKey>,
+    /// Their recovery key. A request has exactly one of the two keys.
+    recovery_key: Option<Ed25519PublicKey>,
 }
 
-/// Lists the accounts with a public key, by ascending ID.
+/// Lists the accounts with a key, by ascending ID.
 #[utoipa::path(
     get,
     path = "/v1/accounts",
@@ -47,9 +52,17 @@ struct AccountFilter {
 )]
 async fn list_accounts(
     request: IndexRequest,
-    QueryValue(AccountFilter { public_key }): QueryValue<AccountFilter>,
+    QueryValue(filter): QueryValue<AccountFilter>,
 ) -> PageResult<RecordEntry<Account>> {
-    request.read_memory(move |index, page| index.read_accounts(&public_key, page)).await
+    let key = match (filter.public_key, filter.recovery_key) {
+        (Some(key), None) => AccountKey::Public(key),
+        (None, Some(key)) => AccountKey::Recovery(key),
+        _ => {
+            let message = "expected exactly one of the parameters public_key and recovery_key";
+            return Err(request.context.create_error(ErrorCode::InvalidRequest, message));
+        }
+    };
+    request.read_memory(move |index, page| index.read_accounts(key, page)).await
 }
 
 /// Lists the items that an account owns, by ascending ID.
@@ -58,7 +71,7 @@ async fn list_accounts(
     path = "/v1/accounts/{index}/items",
     tag = "marketplace",
     params(("index" = AccountId, Path), ListOptions, FreshnessOptions),
-    responses((status = 200, body = ListPage<RecordEntry<Item>>), AccountListErrors)
+    responses((status = 200, body = ListPage<RecordEntry<Item>>), RecordListErrors)
 )]
 async fn list_account_items(
     request: IndexRequest,
@@ -97,16 +110,71 @@ async fn list_account_history(
     request.read_disk(move |index, page| index.read_history(account, page)).await
 }
 
-/// Lists the items that are for sale, by ascending ID.
+/// Lists the items that are for sale.
 #[utoipa::path(
     get,
     path = "/v1/listings",
     tag = "marketplace",
-    params(ListOptions, FreshnessOptions),
-    responses((status = 200, body = ListPage<RecordEntry<Item>>), ListErrors)
+    params(ListingFilter, ListOptions, FreshnessOptions),
+    responses((status = 200, body = ListPage<RecordEntry<Item>>), RecordListErrors)
 )]
-async fn list_listings(request: IndexRequest) -> PageResult<RecordEntry<Item>> {
-    request.read_memory(|index, page| index.read_listings(page)).await
+async fn list_listings(
+    request: IndexRequest,
+    QueryValue(filter): QueryValue<ListingFilter>,
+) -> PageResult<RecordEntry<Item>> {
+    request.read_memory(move |index, page| index.read_listings(filter, page)).await
+}
+
+/// Lists the changes of an item's owner, newest first.
+#[utoipa::path(
+    get,
+    path = "/v1/items/{index}/trades",
+    tag = "marketplace",
+    params(("index" = ItemId, Path), ListOptions, FreshnessOptions),
+    responses((status = 200, body = ListPage<TradeEntry>), HistoryErrors)
+)]
+async fn list_item_trades(
+    request: IndexRequest,
+    PathValue(item): PathValue<ItemId>,
+) -> PageResult<TradeEntry> {
+    request.read_disk(move |index, page| index.read_trades(item, page)).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct CollectionFilter {
+    /// Lists only the collections of this account.
+    issuer: Option<AccountId>,
+}
+
+/// Lists collections, newest first.
+#[utoipa::path(
+    get,
+    path = "/v1/collections",
+    tag = "marketplace",
+    params(CollectionFilter, ListOptions, FreshnessOptions),
+    responses((status = 200, body = ListPage<RecordEntry<Collection>>), ListErrors)
+)]
+async fn list_collections(
+    request: IndexRequest,
+    QueryValue(CollectionFilter { issuer }): QueryValue<CollectionFilter>,
+) -> PageResult<RecordEntry<Collection>> {
+    request.read_memory(move |index, page| index.read_collections(issuer, page)).await
+}
+
+/// Lists the items of a collection that are not burned, by ascending ID.
+#[utoipa::path(
+    get,
+    path = "/v1/collections/{index}/items",
+    tag = "marketplace",
+    params(("index" = CollectionId, Path), ListOptions, FreshnessOptions),
+    responses((status = 200, body = ListPage<RecordEntry<Item>>), RecordListErrors)
+)]
+async fn list_collection_items(
+    request: IndexRequest,
+    PathValue(collection): PathValue<CollectionId>,
+) -> PageResult<RecordEntry<Item>> {
+    request.read_memory(move |index, page| index.read_collection_items(collection, page)).await
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -11,6 +11,7 @@ mod keys;
 mod marketplace;
 mod parameters;
 mod state;
+mod statements;
 mod status;
 mod transactions;
 mod views;
@@ -64,6 +65,7 @@ pub(crate) fn build_described_router(context: &Arc<Context>) -> ApiRouter {
         .merge(keys::build_key_router())
         .merge(views::build_view_router())
         .merge(marketplace::build_marketplace_router())
+        .merge(compress_responses(statements::build_statement_router(), context))
         .merge(events::build_event_router())
         .merge(openapi::build_document_router())
         .route_layer(middleware::from_fn_with_state(context.clone(), limit_requests))

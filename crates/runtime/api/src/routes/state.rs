@@ -19,6 +19,7 @@ pub(super) fn build_state_router() -> ApiRouter {
         .routes(routes!(get_prices))
         .routes(routes!(get_account))
         .routes(routes!(get_item))
+        .routes(routes!(get_collection))
         .routes(routes!(get_draw))
         .routes(routes!(get_tickets))
         .routes(routes!(get_winners))
@@ -98,6 +99,24 @@ async fn get_item(
     QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
 ) -> JsonResult<RecordResponse<Item>> {
     let read = move |backend: &dyn Backend, access| backend.read_item(id, proof, access);
+    context.read_current_record(ReadOptions { proof, ..options.into() }, read).await.map(Json)
+}
+
+/// Returns a collection.
+#[utoipa::path(
+    get,
+    path = "/v1/collections/{index}",
+    tag = "state",
+    params(("index" = CollectionId, Path), FreshnessOptions, ProofOption),
+    responses((status = 200, body = RecordResponse<Collection>), RecordErrors)
+)]
+async fn get_collection(
+    State(context): ContextState,
+    PathValue(id): PathValue<CollectionId>,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+    QueryValue(ProofOption { proof }): QueryValue<ProofOption>,
+) -> JsonResult<RecordResponse<Collection>> {
+    let read = move |backend: &dyn Backend, access| backend.read_collection(id, proof, access);
     context.read_current_record(ReadOptions { proof, ..options.into() }, read).await.map(Json)
 }
 

@@ -16,13 +16,19 @@ use crate::openapi::errors::{RecordErrors, StateErrors};
 use crate::{Backend, ReadResult};
 
 /// Reads a page, given its cursor and its limit.
-type PageReader<V> = fn(&dyn Backend, u32, usize) -> ReadResult<ViewPage<V>>;
+trait PageReader<V>:
+    Fn(&dyn Backend, u32, usize) -> ReadResult<ViewPage<V>> + Copy + Send + 'static
+{
+}
 
-const READ_VALIDATORS: PageReader<ValidatorView> =
-    |backend, cursor, limit| backend.read_validators(cursor, limit);
-const READ_GROUPS: PageReader<GroupView> =
-    |backend, cursor, limit| backend.read_groups(cursor, limit);
-const READ_DKGS: PageReader<DkgView> = |backend, cursor, limit| backend.read_dkgs(cursor, limit);
+impl<V, F> PageReader<V> for F where
+    F: Fn(&dyn Backend, u32, usize) -> ReadResult<ViewPage<V>> + Copy + Send + 'static
+{
+}
+
+fn create_group_reader(stage: Option<GroupStage>) -> impl PageReader<GroupView> {
+    move |backend: &dyn Backend, cursor, limit| backend.read_groups(stage, cursor, limit)
+}
 
 pub(super) fn build_view_router() -> ApiRouter {
     ApiRouter::new()
@@ -58,7 +64,7 @@ async fn list_validators(
     QueryValue(options): QueryValue<FreshnessOptions>,
     QueryValue(page): QueryValue<ViewPageOptions>,
 ) -> JsonResult<ViewPage<ValidatorView>> {
-    read_page(&context, READ_VALIDATORS, options, page).await.map(Json)
+    read_page(&context, Backend::read_validators, options, page).await.map(Json)
 }
 
 /// Returns a validator.
@@ -74,7 +80,14 @@ async fn get_validator(
     PathValue(id): PathValue<u32>,
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<ViewResponse<ValidatorView>> {
-    read_entry(&context, READ_VALIDATORS, options, id).await.map(Json)
+    read_entry(&context, Backend::read_validators, options, id).await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct GroupFilter {
+    /// Lists only the groups in this stage.
+    stage: Option<GroupStage>,
 }
 
 /// Lists the groups that have qualified, by ascending ID.
@@ -82,15 +95,16 @@ async fn get_validator(
     get,
     path = "/v1/groups",
     tag = "membership",
-    params(FreshnessOptions, ViewPageOptions),
+    params(GroupFilter, FreshnessOptions, ViewPageOptions),
     responses((status = 200, body = ViewPage<GroupView>), StateErrors)
 )]
 async fn list_groups(
     State(context): ContextState,
     QueryValue(options): QueryValue<FreshnessOptions>,
     QueryValue(page): QueryValue<ViewPageOptions>,
+    QueryValue(GroupFilter { stage }): QueryValue<GroupFilter>,
 ) -> JsonResult<ViewPage<GroupView>> {
-    read_page(&context, READ_GROUPS, options, page).await.map(Json)
+    read_page(&context, create_group_reader(stage), options, page).await.map(Json)
 }
 
 /// Returns a group.
@@ -106,7 +120,7 @@ async fn get_group(
     PathValue(id): PathValue<u32>,
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<ViewResponse<GroupView>> {
-    read_entry(&context, READ_GROUPS, options, id).await.map(Json)
+    read_entry(&context, create_group_reader(None), options, id).await.map(Json)
 }
 
 /// Lists the DKGs in progress, by ascending group ID.
@@ -122,7 +136,7 @@ async fn list_dkgs(
     QueryValue(options): QueryValue<FreshnessOptions>,
     QueryValue(page): QueryValue<ViewPageOptions>,
 ) -> JsonResult<ViewPage<DkgView>> {
-    read_page(&context, READ_DKGS, options, page).await.map(Json)
+    read_page(&context, Backend::read_dkgs, options, page).await.map(Json)
 }
 
 /// Returns the DKG of a group while it is in progress.
@@ -138,12 +152,12 @@ async fn get_dkg(
     PathValue(id): PathValue<u32>,
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<ViewResponse<DkgView>> {
-    read_entry(&context, READ_DKGS, options, id).await.map(Json)
+    read_entry(&context, Backend::read_dkgs, options, id).await.map(Json)
 }
 
 async fn read_page<V: MembershipView>(
     context: &Context,
-    reader: PageReader<V>,
+    reader: impl PageReader<V>,
     options: FreshnessOptions,
     ViewPageOptions { cursor, limit }: ViewPageOptions,
 ) -> HttpResult<ViewPage<V>> {
@@ -155,7 +169,7 @@ async fn read_page<V: MembershipView>(
 
 async fn read_entry<V: MembershipView>(
     context: &Context,
-    reader: PageReader<V>,
+    reader: impl PageReader<V>,
     options: FreshnessOptions,
     id: u32,
 ) -> HttpResult<ViewResponse<V>> {

@@ -6,7 +6,7 @@ use std::{iter, thread};
 use dervanta_api::{IndexBackend, serve_api_with_limits};
 use dervanta_index::{ChainSource, Indexer};
 use dervanta_types::api::ErrorCode::*;
-use dervanta_types::api::StatusResponse;
+use dervanta_types::api::{ApiError, StatusResponse};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use tokio::net::TcpListener;
@@ -14,6 +14,7 @@ use tokio::net::TcpListener;
 use crate::support::*;
 
 const HISTORY_PATH: &str = "/v1/accounts/1/history?limit=200";
+const STATEMENT_PATH: &str = "/v1/accounts/1/statement?limit=200";
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Starts an index on `node`, and a second server that has it.
@@ -55,7 +56,14 @@ async fn node_without_index_refuses_queries_and_stores_nothing() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
     commit_transfers(&fixture, &mut node, 1);
-    for path in ["/v1/listings", "/v1/draws", HISTORY_PATH, "/v1/blocks/1/transactions"] {
+    for path in [
+        "/v1/listings",
+        "/v1/draws",
+        HISTORY_PATH,
+        "/v1/blocks/1/transactions",
+        STATEMENT_PATH,
+        "/v1/events?account=1",
+    ] {
         assert_eq!(node.api.get_refusal(path).await, (501, NotIndexed), "{path}");
     }
     assert!(!node.api.get_json::<StatusResponse>("/v1/status").await.indexed);
@@ -80,6 +88,36 @@ async fn rejects_invalid_parameters() {
         assert_eq!(api.get_refusal(&format!("/v1/{path}")).await, (400, InvalidRequest), "{path}");
     }
     assert_eq!(api.get_refusal("/v1/listings").await, (503, NotSynced));
+}
+
+#[tokio::test]
+async fn names_the_cause_of_an_invalid_filter() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let (indexer, api) = start_index(&fixture, &node).await;
+    commit_transfers(&fixture, &mut node, 5);
+    wait_for_history(&indexer, 5).await;
+    let key = "00".repeat(32);
+    for (path, cause) in [
+        ("listings?min_price=3&max_price=2", "min_price 3 is above max_price 2"),
+        ("listings?max_price=2&sort=id", "require a sort by price"),
+        ("listings?max_price=-1", "max_price"),
+        ("listings?sort=price", "price_ascending"),
+        ("listings?price=2", "not \"price\""),
+        ("accounts/1/statement?from_height=5&to_height=2", "from_height 5 is above to_height 2"),
+        ("accounts/1/statement?to_height=2&cursor=300000000", "cursor is outside"),
+        (&format!("accounts?public_key={key}&recovery_key={key}"), "exactly one"),
+        ("events?topics=balance", "requires the parameter account"),
+        ("events?account=1,x", "account \"x\" is invalid"),
+        (&format!("events?account={}1", "1,".repeat(256)), "257 entries; expected 1 to 256"),
+        ("groups?stage=old", "retired"),
+        ("draws/0/ticket-proof", "account"),
+    ] {
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let response = client.get(format!("http://{}/v1/{path}", api.address)).send().await;
+        let error: ApiError = response.unwrap().json().await.unwrap();
+        assert!(error.code == InvalidRequest && error.message.contains(cause), "{path}: {error}");
+    }
 }
 
 #[tokio::test]
@@ -178,4 +216,27 @@ async fn late_index_starts_at_genesis_or_at_the_oldest_snapshot() {
             assert_eq!(api.get_refusal("/v1/blocks/70/transactions").await, (410, Pruned));
         }
     }
+}
+
+/// The node writes six snapshots while the index is stopped, and usually retains only two.
+#[tokio::test]
+async fn lagging_index_resumes_from_the_snapshot_that_pruning_kept() {
+    let mut fixture = Fixture::new();
+    fixture.options.is_archive = false;
+    let mut node = fixture.start_node().await;
+    let indexer =
+        Indexer::start(node.chain.clone(), fixture.get_data_path("index"), None, || {}).unwrap();
+    commit_transfers(&fixture, &mut node, 25);
+    wait_for_history(&indexer, 25).await;
+    drop(indexer);
+    commit_transfers(&fixture, &mut node, 60);
+    assert_eq!(node.chain.list_snapshot_heights(), [10, 70, 80].map(Height));
+
+    let (indexer, api) = start_index(&fixture, &node).await;
+    wait_for_history(&indexer, 85).await;
+    let page: StatementPage = api.get_json(STATEMENT_PATH).await;
+    let balance = node.chain.read_ledger().get_account(AccountId(1)).unwrap().balance;
+    assert_eq!(page.first_height, Height(1));
+    assert_eq!(page.entries.iter().map(|row| row.amount.0).sum::<i128>(), i128::from(balance.0));
+    assert_eq!(page.entries.iter().filter(|row| row.cause == BalanceCause::Transfer).count(), 85);
 }

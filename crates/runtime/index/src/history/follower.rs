@@ -6,15 +6,13 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use dervanta_ledger::Ledger;
 use dervanta_types::Height;
 use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
 use tracing::{info, warn};
 
 use super::error::{HistoryError, HistoryResult};
-use super::store::{HistoryStore, discard_directory};
-use crate::block::BlockActivity;
-use crate::{BlockAbsence, Index};
+use super::store::{HistoryStore, TipState, discard_directory};
+use crate::{BlockAbsence, Index, Replay};
 
 /// Heights between fsyncs. The chain retains the blocks above the last one.
 const SYNC_INTERVAL_HEIGHTS: u64 = 16;
@@ -27,11 +25,15 @@ pub(crate) struct HistoryFollower {
     retention: Option<NonZeroU64>,
     /// The time of the next attempt, after an error that may not be damage.
     retry_time: Option<Instant>,
+    /// It appends blocks to the store once it has reached the store's height.
+    replay: Option<Box<dyn Replay>>,
 }
 
 impl HistoryFollower {
-    pub fn new(directory: PathBuf, retention: Option<NonZeroU64>) -> Self {
-        Self { directory, retention, retry_time: None }
+    pub fn new(index: &Index, directory: PathBuf, retention: Option<NonZeroU64>) -> Self {
+        // After most restarts the store has the chain's height, and so needs no older state.
+        let replay = index.chain.clone().start_replay(Height(u64::MAX));
+        Self { directory, retention, retry_time: None, replay }
     }
 
     /// Opens the store or appends one block, and returns whether it did.
@@ -69,21 +71,23 @@ impl HistoryFollower {
     fn open_store(&mut self, index: &Index) -> HistoryResult<bool> {
         let (start_time, is_retry) = (Instant::now(), self.retry_time.take().is_some());
         let Some(store) = HistoryStore::open(&self.directory, index.chain.get_chain_id())? else {
-            return self.create_store(index, index.chain.load_base_ledger(Height(0)));
+            self.replay = index.chain.clone().start_replay(Height(0));
+            return self.create_store(index);
         };
         // A failed compaction does not report whether its cause was damage.
         if is_retry {
             store.verify_checksums()?;
         }
         store.sync_journal()?;
+        self.replay.take_if(|replay| replay.get_state().height > store.get_height());
         info!(height = %store.get_height(), duration = ?start_time.elapsed(), "opened the history");
         replace_store(index, Some(store));
         Ok(true)
     }
 
-    /// Keeps the current store if there is no `base` yet. The node's next snapshot will be one.
-    fn create_store(&self, index: &Index, base: Option<Ledger>) -> HistoryResult<bool> {
-        let Some(base) = base else { return Ok(false) };
+    /// Starts a history after the replay's state. Without one, it awaits the node's next snapshot.
+    fn create_store(&self, index: &Index) -> HistoryResult<bool> {
+        let Some(base) = self.replay.as_deref().map(Replay::load_ledger) else { return Ok(false) };
         replace_store(index, None);
         let store = HistoryStore::create(&self.directory, index.chain.get_chain_id(), &base)?;
         info!(first_height = %base.get_height().get_next(), "started a new history");
@@ -111,20 +115,37 @@ impl HistoryFollower {
         Ok(())
     }
 
-    fn append_next_block(&self, index: &Index) -> HistoryResult<bool> {
+    fn append_next_block(&mut self, index: &Index) -> HistoryResult<bool> {
         let chain = &*index.chain;
+        let store_height = index.history_height.lock().expect(STORE_IS_OPEN);
+        let Some(replay) = self.replay.as_deref_mut() else {
+            self.replay = index.chain.clone().start_replay(store_height);
+            return Ok(self.replay.is_some());
+        };
+        let parent = replay.get_state();
+        if parent.height > store_height {
+            return self.create_store(index);
+        }
         let guard = index.history.read();
         let store = guard.as_ref().expect(STORE_IS_OPEN);
-        let height = store.get_height().get_next();
+        if parent.height == store_height
+            && store.tip.lock().state.is_none()
+            && let Some(state) = TipState::load(replay)
+        {
+            store.tip.lock().state = Some(state);
+            return Ok(true);
+        }
+        let height = parent.height.get_next();
         if height > chain.get_height() {
             return Ok(false);
         }
-        match BlockActivity::load(chain, height) {
-            Ok(block) => store.append_block(chain, &block)?,
+        match replay.execute_block() {
+            Ok(_) if height <= store_height => return Ok(true),
+            Ok(block) => store.append_block(chain, parent, block, TipState::load(replay))?,
             Err(BlockAbsence::AwaitingRepair) => return Ok(false),
             Err(BlockAbsence::Lost) => {
-                drop(guard);
-                return self.create_store(index, chain.load_base_ledger(height));
+                self.replay = None;
+                return Ok(true);
             }
         }
         *index.history_height.lock() = Some(height);

@@ -1,7 +1,7 @@
 //! The keys of the history store. Integers are big-endian, so that byte order is numeric order.
 
 use dervanta_types::marketplace::Cursor;
-use dervanta_types::{AccountId, Height, ItemId, TransactionId};
+use dervanta_types::{AccountId, DrawId, Height, ItemId, TransactionId};
 
 use super::error::{HistoryError, HistoryResult};
 
@@ -9,18 +9,19 @@ const POSITION_BYTES: usize = 12;
 /// Length of the prefix under which a transaction ID is filed. A lookup compares the whole ID.
 const ID_PREFIX_BYTES: usize = 8;
 /// A block's prizes take the slots below this one, since settlement precedes its transactions.
-const FIRST_TRANSACTION_SLOT: u32 = 1 << 31;
+pub(super) const FIRST_TRANSACTION_SLOT: u32 = 1 << 31;
 
-/// The position of an event in the chain, in execution order.
+/// The position of an entry in a [`List`], in execution order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Position {
     pub height: Height,
-    slot: u32,
+    pub slot: u32,
 }
 
 impl Position {
-    pub fn for_prize(height: Height, prize_index: u32) -> Self {
-        Self { height, slot: prize_index }
+    /// Returns the least position of `height`.
+    pub fn for_block_start(height: Height) -> Self {
+        Self { height, slot: 0 }
     }
 
     pub fn for_transaction(height: Height, transaction_index: u32) -> Self {
@@ -67,6 +68,15 @@ enum Tag {
     History,
     Tickets,
     IdPrefix,
+    Statement,
+    Trades,
+    DrawChanges,
+    Draws,
+    DrawEnd,
+    Wins,
+    OldBalances,
+    OldKeys,
+    BalanceTables,
 }
 
 /// The key of the format version, the chain ID and the base height.
@@ -82,19 +92,37 @@ pub(super) fn encode_seller_key(item: ItemId) -> Vec<u8> {
     [&SELLER_PREFIX[..], &item.0.to_be_bytes()[start..]].concat()
 }
 
-/// An ordered set of positions. Only the keys of [`List::Events`] have values.
+/// Values that are ordered by position. `docs/marketplace.md` lists their types.
 #[derive(Debug, Clone, Copy)]
 pub(super) enum List {
     /// The end of each indexed block.
     Blocks,
     /// Every transaction and prize.
     Events,
-    /// The events that concern an account.
+    /// The [`Self::Events`] that concern an account.
     History(AccountId),
     /// An account's applied ticket purchases.
     Tickets(AccountId),
     /// The transactions whose ID starts like this one.
     IdPrefix(TransactionId),
+    /// The changes of an account's balance.
+    Statement(AccountId),
+    /// The changes of an item's owner.
+    Trades(ItemId),
+    /// Every change of a draw's status.
+    DrawChanges,
+    /// The [`Self::DrawChanges`] that concern an account.
+    Draws(AccountId),
+    /// The final stage of a draw.
+    DrawEnd(DrawId),
+    /// The prizes that an account won in a draw.
+    Wins(DrawId, AccountId),
+    /// The balances that each block replaced.
+    OldBalances,
+    /// An account before each change of its keys.
+    OldKeys(AccountId),
+    /// All balances after some of the blocks, in chunks.
+    BalanceTables,
 }
 
 impl List {
@@ -105,6 +133,17 @@ impl List {
             Self::History(account) => (Tag::History, &account.0.to_be_bytes()),
             Self::Tickets(account) => (Tag::Tickets, &account.0.to_be_bytes()),
             Self::IdPrefix(id) => (Tag::IdPrefix, &id.0[..ID_PREFIX_BYTES]),
+            Self::Statement(account) => (Tag::Statement, &account.0.to_be_bytes()),
+            Self::Trades(item) => (Tag::Trades, &item.0.to_be_bytes()),
+            Self::DrawChanges => (Tag::DrawChanges, &[]),
+            Self::Draws(account) => (Tag::Draws, &account.0.to_be_bytes()),
+            Self::DrawEnd(draw) => (Tag::DrawEnd, &draw.0.to_be_bytes()),
+            Self::Wins(draw, account) => {
+                (Tag::Wins, &[&draw.0.to_be_bytes()[..], &account.0.to_be_bytes()].concat())
+            }
+            Self::OldBalances => (Tag::OldBalances, &[]),
+            Self::OldKeys(account) => (Tag::OldKeys, &account.0.to_be_bytes()),
+            Self::BalanceTables => (Tag::BalanceTables, &[]),
         };
         [&[tag as u8], owner, &position.height.0.to_be_bytes(), &position.slot.to_be_bytes()]
             .concat()

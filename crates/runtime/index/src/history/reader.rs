@@ -1,19 +1,24 @@
 //! Reads of the history as of one height.
 
+use std::ops::Deref;
+use std::sync::Arc;
+
+use dervanta_types::Height;
 use dervanta_types::encoding::decode;
-use dervanta_types::marketplace::{AccountHistoryEntry, TicketEntry, TransactionEntry};
-use dervanta_types::{AccountId, Created, Height, Operation, Outcome, TransactionId};
 
 use super::HistoryStore;
-use super::error::{HistoryError, HistoryResult};
+use super::error::HistoryResult;
 use super::keys::{List, Position};
+use super::store::{Tip, TipState};
+use super::writer::BlockValue;
+use crate::StateDescription;
 
 /// Entries, and the position of the one after them.
 pub(crate) type EventPage<T> = HistoryResult<(Vec<T>, Option<Position>)>;
 
-/// Events never change, so a bound on their height is a consistent snapshot.
+/// Entries never change, so a bound on their height is a consistent snapshot.
 pub(crate) struct HistoryReader<'a> {
-    store: &'a HistoryStore,
+    pub(super) store: &'a HistoryStore,
     pub first_height: Height,
     pub height: Height,
 }
@@ -23,85 +28,60 @@ impl<'a> HistoryReader<'a> {
         Self { store, first_height: store.get_base_height().get_next(), height: store.get_height() }
     }
 
-    pub fn list_history(
-        &self,
-        account: AccountId,
-        start: Option<Position>,
-        limit: usize,
-    ) -> EventPage<AccountHistoryEntry> {
-        collect_page(self.scan_backwards(List::History(account), start), limit, |position, _| {
-            let value = self.load_event(position)?;
-            Ok(if position.is_transaction() {
-                AccountHistoryEntry::Transaction(decode_transaction(&value)?)
-            } else {
-                AccountHistoryEntry::Prize(decode(&value)?)
-            })
-        })
-    }
-
-    pub fn list_tickets(
-        &self,
-        buyer: AccountId,
-        start: Option<Position>,
-        limit: usize,
-    ) -> EventPage<TicketEntry> {
-        collect_page(self.scan_backwards(List::Tickets(buyer), start), limit, |position, _| {
-            match decode_transaction(&self.load_event(position)?)? {
-                TransactionEntry {
-                    id: transaction_id,
-                    height,
-                    operation: Operation::BuyTickets { draw, ticket_count },
-                    outcome: Outcome::Applied(Created::Tickets { first_ticket }),
-                    ..
-                } => Ok(TicketEntry { draw, first_ticket, ticket_count, height, transaction_id }),
-                _ => Err(HistoryError::Inconsistent(format!("{position:?} is not a purchase"))),
-            }
-        })
-    }
-
-    /// Lists the transactions of one block from `start`, which is the position of a transaction.
-    pub fn list_transactions(&self, start: Position, limit: usize) -> EventPage<TransactionEntry> {
-        let events =
-            self.store.scan_list(List::Events, start..=Position::for_block_end(start.height));
-        collect_page(events, limit, |_, value| decode_transaction(value))
-    }
-
-    pub fn find_transaction(&self, id: TransactionId) -> HistoryResult<Option<TransactionEntry>> {
-        for entry in self.scan_backwards(List::IdPrefix(id), None) {
-            let transaction = decode_transaction(&self.load_event(entry?.0)?)?;
-            if transaction.id == id {
-                return Ok(Some(transaction));
-            }
-        }
-        Ok(None)
-    }
-
     /// `start` is at most at the reader's height.
-    fn scan_backwards(
+    pub(super) fn scan_backwards(
         &self,
         list: List,
         start: Option<Position>,
     ) -> impl Iterator<Item = HistoryResult<(Position, fjall::Slice)>> {
         let start = start.unwrap_or(Position::for_block_end(self.height));
-        self.store.scan_list(list, Position::for_prize(Height(0), 0)..=start).rev()
+        self.store.scan_list(list, Position::for_block_start(self.first_height)..=start).rev()
     }
 
-    fn load_event(&self, position: Position) -> HistoryResult<fjall::Slice> {
-        let value = self
-            .store
-            .get_partition(position.height)
-            .keyspace
-            .get(List::Events.encode_key(position))?;
-        value.ok_or_else(|| HistoryError::Inconsistent(format!("{position:?} has no event")))
+    /// Returns the first entry of `list` at or after `start`.
+    pub(super) fn find_next_entry(
+        &self,
+        list: List,
+        start: Position,
+    ) -> HistoryResult<Option<(Position, fjall::Slice)>> {
+        self.store.scan_list(list, start..=Position::for_block_end(self.height)).next().transpose()
     }
 }
 
-/// Decodes an event. One of protocol version 1 lacks the last three fields, which are then empty.
-fn decode_transaction(value: &[u8]) -> HistoryResult<TransactionEntry> {
-    Ok(decode(value).or_else(|_| decode(&[value, &[0; 3]].concat()))?)
+/// A [`HistoryReader`] of the heights that have a trace, with the state after the last of them.
+pub(crate) struct StateReader<'a> {
+    history: HistoryReader<'a>,
+    pub(super) state: Arc<TipState>,
 }
 
-fn collect_page<T>(
+impl<'a> Deref for StateReader<'a> {
+    type Target = HistoryReader<'a>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.history
+    }
+}
+
+impl<'a> StateReader<'a> {
+    /// Returns `None` while the store lacks the state of its height.
+    pub fn new(store: &'a HistoryStore) -> Option<Self> {
+        let Tip { height, untraced_height, state } = store.tip.lock().clone();
+        let first_height = store.get_base_height().max(untraced_height).get_next();
+        Some(Self { history: HistoryReader { store, first_height, height }, state: state? })
+    }
+
+    /// Describes the state after `height`, which may be the one before `first_height`.
+    pub fn describe_state(&self, height: Height) -> HistoryResult<StateDescription> {
+        if height == self.height {
+            return Ok(self.state.description);
+        }
+        let value =
+            self.store.load_value(List::Blocks, Position::for_block_end(height.get_next()))?;
+        Ok(decode::<BlockValue>(&value)?.parent)
+    }
+}
+
+pub(super) fn collect_page<T>(
     mut entries: impl Iterator<Item = HistoryResult<(Position, fjall::Slice)>>,
     limit: usize,
     load_entry: impl Fn(Position, &[u8]) -> HistoryResult<T>,

@@ -6,6 +6,7 @@
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::Arc;
 use std::{fs, io};
 
 use dervanta_ledger::Ledger;
@@ -18,6 +19,7 @@ use super::error::{HistoryError, HistoryResult};
 use super::keys::{List, Position, SELLER_PREFIX, encode_seller_key};
 use super::manifest::verify_manifests;
 use super::partition::{Partition, open_keyspace};
+use crate::{Replay, StateDescription};
 
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
@@ -30,8 +32,29 @@ pub(crate) struct HistoryStore {
     /// Ascending by height, and never empty.
     partitions: Vec<Partition>,
     pub(super) database: Database,
-    /// Height of the newest committed block. Readers ignore all later keys.
-    pub(super) height: Mutex<Height>,
+    pub(super) tip: Mutex<Tip>,
+}
+
+/// The newest committed block. Readers ignore all later keys.
+#[derive(Clone, Default)]
+pub(super) struct Tip {
+    pub height: Height,
+    /// The last height that was indexed without a trace, as those of protocol version 1 are.
+    pub untraced_height: Height,
+    /// `None` until the replay has reached `height`, and under protocol version 1.
+    pub state: Option<Arc<TipState>>,
+}
+
+pub(super) struct TipState {
+    pub description: StateDescription,
+    pub ledger: Arc<Ledger>,
+}
+
+impl TipState {
+    pub fn load(replay: &dyn Replay) -> Option<Arc<Self>> {
+        let description = replay.get_state();
+        description.summary.map(|_| Arc::new(Self { description, ledger: replay.load_ledger() }))
+    }
 }
 
 impl HistoryStore {
@@ -49,8 +72,8 @@ impl HistoryStore {
             return Ok(None);
         }
         partitions.sort_by_key(|partition| partition.base_height);
-        let mut store = Self { partitions, database, height: Mutex::default() };
-        store.height = Mutex::new(store.find_last_height()?);
+        let mut store = Self { partitions, database, tip: Mutex::default() };
+        store.tip = Mutex::new(store.find_tip()?);
         Ok(Some(store))
     }
 
@@ -68,13 +91,14 @@ impl HistoryStore {
         });
         let keyspace = open_keyspace(&database, "history")?;
         let partitions = vec![Partition::create(keyspace, chain_id, height, sellers)?];
-        let store = Self { partitions, database, height: Mutex::new(height) };
+        let store =
+            Self { partitions, database, tip: Mutex::new(Tip { height, ..Tip::default() }) };
         store.sync_journal()?;
         Ok(store)
     }
 
     pub fn get_height(&self) -> Height {
-        *self.height.lock()
+        self.tip.lock().height
     }
 
     /// Returns the height of the state after which the history starts.
@@ -142,6 +166,21 @@ impl HistoryStore {
         entries.try_for_each(|entry| Ok(entry.key().map(drop)?))
     }
 
+    /// Returns the value of `list` at `position`, if there is one.
+    pub(super) fn find_value(
+        &self,
+        list: List,
+        position: Position,
+    ) -> HistoryResult<Option<fjall::Slice>> {
+        Ok(self.get_partition(position.height).keyspace.get(list.encode_key(position))?)
+    }
+
+    /// Returns the value of `list` at `position`, to which another entry refers.
+    pub(super) fn load_value(&self, list: List, position: Position) -> HistoryResult<fjall::Slice> {
+        let create_error = || HistoryError::Inconsistent(format!("{list:?} lacks {position:?}"));
+        self.find_value(list, position)?.ok_or_else(create_error)
+    }
+
     /// Returns the entries of `list` within `positions`.
     pub(super) fn scan_list(
         &self,
@@ -150,6 +189,7 @@ impl HistoryStore {
     ) -> impl DoubleEndedIterator<Item = HistoryResult<(Position, fjall::Slice)>> {
         let (start, end) = positions.into_inner();
         (self.find_partition_index(start.height)..=self.find_partition_index(end.height))
+            .filter(move |_| start <= end)
             .map(|index| &self.partitions[index].keyspace)
             .flat_map(move |keyspace| keyspace.range(list.encode_key(start)..=list.encode_key(end)))
             .map(|entry| {
@@ -164,21 +204,26 @@ impl HistoryStore {
 
     /// Fails if a height is missing. Recovery truncates a journal file at damage and continues with
     /// the next file, which leaves a gap.
-    fn find_last_height(&self) -> HistoryResult<Height> {
+    fn find_tip(&self) -> HistoryResult<Tip> {
         let create_error =
             |height| HistoryError::Inconsistent(format!("height {height} is missing"));
         let (mut last_height, max_height) = (self.get_base_height(), Height(u64::MAX));
         let [start, end] = [last_height.get_next(), max_height].map(Position::for_block_end);
+        let mut untraced_height = last_height;
         for entry in self.scan_list(List::Blocks, start..=end) {
+            let (position, value) = entry?;
             last_height = last_height.get_next();
-            if entry?.0.height != last_height {
+            if position.height != last_height {
                 return Err(create_error(last_height));
+            }
+            if value.is_empty() {
+                untraced_height = last_height;
             }
         }
         if last_height < self.get_partition(max_height).base_height {
             return Err(create_error(last_height.get_next()));
         }
-        Ok(last_height)
+        Ok(Tip { height: last_height, untraced_height, state: None })
     }
 }
 

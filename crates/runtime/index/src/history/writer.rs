@@ -1,113 +1,106 @@
 //! Appends a block to the history.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use dervanta_ledger::TraceEvent;
 use dervanta_types::encoding::{decode, encode};
-use dervanta_types::marketplace::{PrizeEntry, TransactionEntry};
+use dervanta_types::marketplace::TransactionEntry;
 use dervanta_types::*;
-use fjall::Keyspace;
+use serde::{Deserialize, Serialize};
 
 use super::HistoryStore;
-use super::error::{HistoryError, HistoryResult};
-use super::keys::{List, Position, encode_seller_key};
-use crate::ChainSource;
-use crate::block::BlockActivity;
+use super::error::HistoryResult;
+use super::keys::{List, Position};
+use super::store::{Tip, TipState};
+use crate::block::{describe_transactions, split_trace};
+use crate::{ChainSource, ReplayedBlock, StateDescription};
+
+/// The value of [`List::Blocks`] for a block with a trace.
+#[derive(Serialize, Deserialize)]
+pub(super) struct BlockValue {
+    /// The state before the block, so that the first block describes the history's base too.
+    pub parent: StateDescription,
+    /// Cost of reverting the blocks since the last entry of [`List::BalanceTables`].
+    pub revert_cost: u64,
+}
+
+/// The entries of one block. Each module of the history adds its own.
+#[derive(Default)]
+pub(super) struct BlockWriter {
+    pub height: Height,
+    pub row_count: u32,
+    pub purchase_count: u32,
+    pub trade_count: u32,
+    entries: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+impl BlockWriter {
+    pub fn insert_value(&mut self, list: List, slot: u32, value: &impl Serialize) {
+        self.entries.push((list.encode_key(Position { height: self.height, slot }), encode(value)));
+    }
+
+    /// Inserts the only value that `list` has for this block.
+    pub fn insert_at_end(&mut self, list: List, value: &impl Serialize) {
+        self.insert_value(list, Position::for_block_end(self.height).slot, value);
+    }
+
+    fn add_trace(&mut self, trace: &[TraceEvent], transactions: &[TransactionEntry]) {
+        for (transaction_index, events) in split_trace(trace) {
+            self.add_statement_rows(transaction_index, events);
+            if let Some(index) = transaction_index {
+                self.add_participants(index, &transactions[index as usize], events);
+                self.add_purchases(index, events);
+                self.add_trades(index, events);
+            }
+        }
+    }
+}
 
 impl HistoryStore {
-    /// Commits `block`, which follows the store's height, atomically.
+    /// Atomically commits `block`, which leads from the store's `parent` state to `state`.
     pub(super) fn append_block(
         &self,
         chain: &dyn ChainSource,
-        block: &BlockActivity,
+        parent: StateDescription,
+        ReplayedBlock { transactions, results, trace }: ReplayedBlock,
+        state: Option<Arc<TipState>>,
     ) -> HistoryResult<()> {
-        let height = block.height;
-        let keyspace = &self.get_partition(height).keyspace;
-        let mut entries = Vec::new();
-        let mut insert = |list: List, position, value| {
-            entries.push((list.encode_key(position), value));
-        };
-        let prizes = block.settled_draws.iter().flat_map(|&draw| list_prizes(chain, draw, block));
-        for ((winner, prize), index) in prizes.zip(0..) {
-            let position = Position::for_prize(height, index);
-            insert(List::Events, position, encode(&prize));
-            insert(List::History(winner), position, Vec::new());
+        let Tip { mut untraced_height, state: parent_state, .. } = self.tip.lock().clone();
+        let height = results.height;
+        let (keyspace, mut batch) = (&self.get_partition(height).keyspace, self.database.batch());
+        let transactions = describe_transactions(transactions, &results);
+        let mut writer = BlockWriter { height, ..BlockWriter::default() };
+        writer.add_transactions(&transactions);
+        if let (Some(trace), Some(state)) = (trace, &state) {
+            writer.add_draws(&results, &state.ledger);
+            writer.add_trace(&trace, &transactions);
+            let parent_ledger = parent_state.as_ref().map(|state| &*state.ledger);
+            let revert_cost = writer.add_past_accounts(
+                parent_ledger,
+                &state.ledger,
+                self.load_revert_cost(parent.height)?,
+            );
+            writer.insert_at_end(List::Blocks, &BlockValue { parent, revert_cost });
+        } else {
+            writer.add_version1_prizes(chain, &results);
+            writer.add_version1_participants(&transactions, keyspace, &mut batch)?;
+            writer.insert_at_end(List::Blocks, &());
+            untraced_height = height;
         }
-        let mut new_sellers = BTreeMap::new();
-        for (transaction, index) in block.transactions.iter().zip(0..) {
-            let TransactionEntry { id, sender, ref operation, outcome, .. } = *transaction;
-            let position = Position::for_transaction(height, index);
-            insert(List::Events, position, encode(transaction));
-            insert(List::IdPrefix(id), position, Vec::new());
-            insert(List::History(sender), position, Vec::new());
-            let Outcome::Applied(created) = outcome else { continue };
-            let counterparty = match (operation, created) {
-                (_, Created::Account(recipient)) | (&Operation::Transfer { recipient, .. }, _) => {
-                    recipient
-                }
-                (&Operation::TransferItem { item, recipient }, _) => {
-                    new_sellers.insert(item, None);
-                    recipient
-                }
-                (&Operation::BuyItem { item, .. }, _) => match new_sellers.insert(item, None) {
-                    Some(Some(seller)) => seller,
-                    _ => load_seller(keyspace, item)?,
-                },
-                (&Operation::ListItem { item, .. }, _) => {
-                    new_sellers.insert(item, Some(sender));
-                    continue;
-                }
-                (&(Operation::CancelListing { item } | Operation::BurnItem { item }), _) => {
-                    new_sellers.insert(item, None);
-                    continue;
-                }
-                (Operation::BuyTickets { .. }, _) => {
-                    insert(List::Tickets(sender), position, Vec::new());
-                    continue;
-                }
-                _ => continue,
-            };
-            if counterparty != sender {
-                insert(List::History(counterparty), position, Vec::new());
-            }
-        }
-        insert(List::Blocks, Position::for_block_end(height), Vec::new());
-
         // Consecutive insertions of ascending keys visit the same nodes of the memtable.
-        entries.sort_unstable_by(|(left, _), (right, _)| left.cmp(right));
-        let mut batch = self.database.batch();
-        entries.into_iter().for_each(|(key, value)| batch.insert(keyspace, key, value));
-        for (item, seller) in new_sellers {
-            match seller {
-                Some(seller) => batch.insert(keyspace, encode_seller_key(item), encode(&seller)),
-                None => batch.remove(keyspace, encode_seller_key(item)),
-            }
-        }
+        writer.entries.sort_unstable();
+        writer.entries.dedup();
+        writer.entries.into_iter().for_each(|(key, value)| batch.insert(keyspace, key, value));
         batch.commit()?;
-        *self.height.lock() = height;
+        // `parent_state` keeps the old ledger alive until the lock is released.
+        *self.tip.lock() = Tip { height, untraced_height, state };
         Ok(())
     }
-}
 
-/// Every change of owner clears a listing, so the seller is the account that last listed `item`.
-fn load_seller(keyspace: &Keyspace, item: ItemId) -> HistoryResult<AccountId> {
-    match keyspace.get(encode_seller_key(item))? {
-        Some(value) => Ok(decode(&value)?),
-        None => Err(HistoryError::Inconsistent(format!("item {item} has no seller"))),
+    fn load_revert_cost(&self, height: Height) -> HistoryResult<u64> {
+        match self.find_value(List::Blocks, Position::for_block_end(height))? {
+            Some(value) if !value.is_empty() => Ok(decode::<BlockValue>(&value)?.revert_cost),
+            _ => Ok(0),
+        }
     }
-}
-
-/// Returns the won prizes of a `draw` that `block` settled.
-fn list_prizes(
-    chain: &dyn ChainSource,
-    draw: DrawId,
-    block: &BlockActivity,
-) -> Vec<(AccountId, PrizeEntry)> {
-    let (height, record) = (block.height, block.find_draw(chain, draw));
-    let Some(Draw { terms, status: DrawStatus::Settled { winners, .. }, .. }) = record else {
-        tracing::warn!(%draw, %height, "cannot index the prizes of a pruned draw of version 1");
-        return Vec::new();
-    };
-    let build_entry =
-        |(Winner { ticket, account }, prize)| (account, PrizeEntry { height, draw, ticket, prize });
-    winners.into_iter().zip(terms.prizes).map(build_entry).collect()
 }

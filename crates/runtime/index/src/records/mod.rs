@@ -1,99 +1,144 @@
-//! Ordered sets of the IDs of current accounts, items and draws.
+//! Ordered sets of the IDs of current accounts, items, collections and draws.
 //!
-//! The index repeats no rule of the ledger. To *refresh* an ID is to file it under whatever its
-//! record in the current ledger says, which is idempotent. The index is at height `h` once it has
-//! refreshed every ID that a block up to `h` changed, at some time after that block. It is thus
-//! exact whenever the ledger is at `h` too, even if the ledger advanced during the work.
+//! The index repeats no rule of the ledger, and reads no block. It holds the ledger that it
+//! describes, and advances by the difference between that and the newest one.
 
-mod follower;
-mod owners;
+mod items;
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::time::Instant;
 
-use dervanta_crypto::Ed25519PublicKey;
-use dervanta_ledger::Ledger;
-use dervanta_types::marketplace::DrawStage;
-use dervanta_types::{AccountId, DrawId, Height, ItemId};
+use dervanta_ledger::{Ledger, RecordChange};
+use dervanta_types::marketplace::{AccountKey, DrawStage};
+use dervanta_types::{Account, AccountId};
 
-pub(crate) use self::follower::advance_records;
-use self::owners::OwnerIndex;
+pub(crate) use self::items::ItemIndex;
+use crate::Index;
 
-#[derive(Default)]
 pub(crate) struct RecordIndex {
-    pub height: Height,
+    pub ledger: Arc<Ledger>,
+    pub items: ItemIndex,
     /// It is keyed, so that nobody can create accounts whose hash is that of another key.
     key_hasher: RandomState,
     accounts_by_key_hash: BTreeSet<(u32, AccountId)>,
-    owners: OwnerIndex,
-    listed_items: BTreeSet<ItemId>,
+    /// Each collection is filed under its issuer and under `None`.
+    collections_by_issuer: BTreeSet<(Option<AccountId>, u64)>,
     /// Each draw is filed under its stage and under `None`.
-    draws_by_stage: BTreeSet<(Option<DrawStage>, DrawId)>,
-    /// The finished draws by `status_height`, which is the order in which they leave the state.
-    finished_draws: BTreeSet<(Height, DrawId)>,
+    draws_by_stage: BTreeSet<(Option<DrawStage>, u64)>,
+}
+
+/// Brings the record index to the newest ledger, and returns whether there was work.
+pub(crate) fn advance_records(index: &Index) -> bool {
+    let (start_time, ledger) = (Instant::now(), index.chain.read_ledger());
+    let height = ledger.get_height();
+    let old_ledger = index.records.read().as_ref().map(|records| records.ledger.clone());
+    if old_ledger.as_ref().is_some_and(|ledger| ledger.get_height() == height) {
+        return false;
+    }
+    match &mut *index.records.write() {
+        Some(records) => records.replace_ledger(ledger),
+        records => {
+            *records = Some(RecordIndex::new(ledger));
+            tracing::info!(%height, duration = ?start_time.elapsed(), "built the record index");
+        }
+    }
+    true
 }
 
 impl RecordIndex {
+    /// Builds the large sets from lists, which is faster than insertion and fills their nodes.
+    fn new(ledger: Arc<Ledger>) -> Self {
+        let key_hasher = RandomState::new();
+        let accounts =
+            ledger.diff_accounts(None).filter_map(|change| Some((change.id, change.new?)));
+        let mut index = Self {
+            accounts_by_key_hash: accounts
+                .flat_map(|(id, account)| hash_keys(&key_hasher, id, &account))
+                .collect(),
+            items: ItemIndex::new(&ledger),
+            key_hasher,
+            collections_by_issuer: BTreeSet::new(),
+            draws_by_stage: BTreeSet::new(),
+            ledger,
+        };
+        index.update_collections_and_draws(None);
+        index
+    }
+
     /// Returns the accounts from `start` that may have `key`, ascending.
-    pub fn iter_accounts(&self, key: &Ed25519PublicKey, start: u64) -> impl Iterator<Item = u64> {
-        let hash = self.hash_key(key);
+    pub fn iter_accounts(&self, key: AccountKey, start: u64) -> impl Iterator<Item = u64> {
+        let hash = self.key_hasher.hash_one(key) as u32;
         let range =
             (hash, AccountId(start.try_into().unwrap_or(u32::MAX)))..=(hash, AccountId(u32::MAX));
         self.accounts_by_key_hash.range(range).map(|(_, account)| account.0.into())
     }
 
-    /// Returns the items from `start` of an existing `owner`, ascending.
-    pub fn iter_items(&self, owner: AccountId, start: u64) -> impl Iterator<Item = u64> {
-        self.owners.iter_items(owner, start)
-    }
-
-    /// Returns the listed items from `start`, ascending.
-    pub fn iter_listings(&self, start: u64) -> impl Iterator<Item = u64> {
-        self.listed_items.range(ItemId(start)..).map(|item| item.0)
+    /// Returns the collections from `start` of `issuer` or of any account, descending.
+    pub fn iter_collections(
+        &self,
+        issuer: Option<AccountId>,
+        start: u64,
+    ) -> impl Iterator<Item = u64> {
+        self.collections_by_issuer.range((issuer, 0)..=(issuer, start)).rev().map(|key| key.1)
     }
 
     /// Returns the draws from `start` in `stage` or in any stage, descending.
     pub fn iter_draws(&self, stage: Option<DrawStage>, start: u64) -> impl Iterator<Item = u64> {
-        let range = (stage, DrawId(0))..=(stage, DrawId(start));
-        self.draws_by_stage.range(range).rev().map(|(_, draw)| draw.0)
+        self.draws_by_stage.range((stage, 0)..=(stage, start)).rev().map(|key| key.1)
     }
 
-    fn refresh_account(&mut self, ledger: &Ledger, id: AccountId) {
-        let account = ledger.get_account(id).expect("accounts are never removed");
-        self.accounts_by_key_hash.insert((self.hash_key(&account.public_key), id));
-    }
-
-    fn refresh_item(&mut self, ledger: &Ledger, id: ItemId) {
-        let item = ledger.get_item(id).expect("the item has been minted");
-        match item.price {
-            Some(_) => self.listed_items.insert(id),
-            None => self.listed_items.remove(&id),
-        };
-        self.owners.set_owner(id, item.owner.get_account());
-    }
-
-    fn refresh_draw(&mut self, ledger: &Ledger, id: DrawId) {
-        for stage in DrawStage::ALL.map(Some).into_iter().chain([None]) {
-            self.draws_by_stage.remove(&(stage, id));
+    fn replace_ledger(&mut self, ledger: Arc<Ledger>) {
+        let old_ledger = std::mem::replace(&mut self.ledger, ledger);
+        let ancestor = Some(&*old_ledger);
+        for change in self.ledger.diff_accounts(ancestor) {
+            if change.old.as_ref().map(list_keys) != change.new.as_ref().map(list_keys) {
+                let list_hashes = |id, account: &_| hash_keys(&self.key_hasher, id, account);
+                update_set(&mut self.accounts_by_key_hash, &change, list_hashes);
+            }
         }
-        let Some(draw) = ledger.get_draw(id) else { return };
-        self.draws_by_stage.extend([(None, id), (Some(DrawStage::from(&draw.status)), id)]);
-        if draw.is_finished() && draw.status_height > Height(0) {
-            self.finished_draws.insert((draw.status_height, id));
-        }
+        self.ledger.diff_items(ancestor).for_each(|change| self.items.apply_change(&change));
+        self.update_collections_and_draws(ancestor);
     }
 
-    /// Removes the draws that have left the state.
-    fn remove_absent_draws(&mut self, ledger: &Ledger) {
-        while let Some(&(_, id)) = self.finished_draws.first()
-            && ledger.get_draw(id).is_none()
-        {
-            self.finished_draws.pop_first();
-            self.refresh_draw(ledger, id);
+    fn update_collections_and_draws(&mut self, ancestor: Option<&Ledger>) {
+        for change in self.ledger.diff_collections(ancestor) {
+            update_set(&mut self.collections_by_issuer, &change, |id, collection| {
+                [(None, id), (Some(collection.issuer), id)]
+            });
+        }
+        for change in self.ledger.diff_draws(ancestor) {
+            update_set(&mut self.draws_by_stage, &change, |id, draw| {
+                [(None, id), (Some(DrawStage::from(&draw.status)), id)]
+            });
         }
     }
+}
 
-    fn hash_key(&self, key: &Ed25519PublicKey) -> u32 {
-        self.key_hasher.hash_one(key.0) as u32
+/// Returns the keys under which `account` is listed.
+pub(crate) fn list_keys(account: &Account) -> [Option<AccountKey>; 2] {
+    let recovery_key = account.key_change.and_then(|change| change.recovery_key);
+    [Some(AccountKey::Public(account.public_key)), recovery_key.map(AccountKey::Recovery)]
+}
+
+fn hash_keys(
+    hasher: &RandomState,
+    id: u64,
+    account: &Account,
+) -> impl Iterator<Item = (u32, AccountId)> + use<> {
+    let hash_key = |key: Option<_>| Some((hasher.hash_one(key?) as u32, AccountId(id as u32)));
+    list_keys(account).map(hash_key).into_iter().flatten()
+}
+
+/// Replaces the entries of the old record with those of the new one.
+fn update_set<R, K: Ord, I: IntoIterator<Item = K>>(
+    set: &mut BTreeSet<K>,
+    RecordChange { id, old, new }: &RecordChange<R>,
+    list_entries: impl Fn(u64, &R) -> I,
+) {
+    for entry in old.iter().flat_map(|record| list_entries(*id, record)) {
+        set.remove(&entry);
     }
+    set.extend(new.iter().flat_map(|record| list_entries(*id, record)));
 }

@@ -2,16 +2,21 @@
 
 use std::sync::Arc;
 
-use dervanta_index::{BlockAbsence, ChainSource};
+use dervanta_crypto::Hash;
+use dervanta_index::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
 use dervanta_ledger::Ledger;
 use dervanta_types::*;
 use parking_lot::{Mutex, RwLock};
 
 use crate::fixture::{CHAIN_ID, Fixture, build_allocation, build_item, build_parameters};
+use crate::marketplace_workload::MarketplaceWorkload;
 use crate::workload::Workload;
 
 /// The genesis item that account 1 has listed for 7 coins.
 pub const GENESIS_LISTING: ItemId = ItemId(crate::fixture::ITEM_COUNT);
+
+/// A replay starts at a multiple of this height, unless it starts at the base or the tip.
+const SNAPSHOT_INTERVAL: u64 = 5;
 
 #[derive(Default)]
 pub struct Availability {
@@ -29,6 +34,7 @@ pub struct TestChain {
     pub availability: Mutex<Availability>,
     pub retention_height: Mutex<Option<Height>>,
     workload: Mutex<Workload>,
+    marketplace_workload: Mutex<MarketplaceWorkload>,
 }
 
 impl TestChain {
@@ -43,6 +49,7 @@ impl TestChain {
             availability: Mutex::default(),
             retention_height: Mutex::default(),
             workload: Mutex::new(Workload::new(seed)),
+            marketplace_workload: Mutex::new(MarketplaceWorkload::new(seed)),
         })
     }
 
@@ -55,7 +62,9 @@ impl TestChain {
 
     pub fn execute_random_blocks(&self, block_count: usize) {
         for _ in 0..block_count {
-            let transactions = self.workload.lock().generate_block(&self.read_ledger());
+            let ledger = self.read_ledger();
+            let mut transactions = self.workload.lock().generate_block(&ledger);
+            transactions.extend(self.marketplace_workload.lock().generate_block(&ledger));
             self.execute_block(transactions);
         }
     }
@@ -83,26 +92,58 @@ impl ChainSource for TestChain {
         Arc::new(self.states.read().last().unwrap().ledger.clone())
     }
 
-    fn load_block(
-        &self,
-        height: Height,
-    ) -> Result<(Vec<Transaction>, Arc<BlockResults>), BlockAbsence> {
-        let availability = self.availability.lock();
-        if height <= availability.base_height {
-            return Err(BlockAbsence::Lost);
-        }
-        if Some(height) == availability.damaged_height {
-            return Err(BlockAbsence::AwaitingRepair);
-        }
-        Ok(self.blocks.lock()[height.to_index() - 1].clone())
-    }
-
-    fn load_base_ledger(&self, min_height: Height) -> Option<Ledger> {
-        let height = self.availability.lock().base_height.max(min_height);
-        Some(self.states.read().get(height.to_index())?.ledger.clone())
+    fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
+        let snapshot_height =
+            Height(height.0 - height.0 % SNAPSHOT_INTERVAL).min(self.get_height());
+        let height = self.availability.lock().base_height.max(snapshot_height);
+        let state = self.states.read().get(height.to_index())?.clone();
+        Some(Box::new(TestReplay { chain: self, state }))
     }
 
     fn retain_blocks_after(&self, height: Height) {
         *self.retention_height.lock() = Some(height);
+    }
+}
+
+struct TestReplay {
+    chain: Arc<TestChain>,
+    state: Fixture,
+}
+
+impl Replay for TestReplay {
+    fn get_state(&self) -> StateDescription {
+        let (ledger, root) = (self.state.ledger.get_summary(), History::default().get_root());
+        let summary =
+            StateSummary { ledger, history: root, group_keys: root, membership_hash: Hash::ZERO };
+        StateDescription {
+            height: ledger.height,
+            timestamp_ms: self.state.timestamp_ms,
+            summary: Some(summary),
+        }
+    }
+
+    fn load_ledger(&self) -> Arc<Ledger> {
+        Arc::new(self.state.ledger.clone())
+    }
+
+    fn execute_block(&mut self) -> Result<ReplayedBlock, BlockAbsence> {
+        let height = self.state.ledger.get_height().get_next();
+        let Availability { base_height, damaged_height, .. } = *self.chain.availability.lock();
+        if height <= base_height {
+            return Err(BlockAbsence::Lost);
+        }
+        if Some(height) == damaged_height {
+            return Err(BlockAbsence::AwaitingRepair);
+        }
+        let transactions = self.chain.blocks.lock()[height.to_index() - 1].0.clone();
+        self.state.ledger.start_trace();
+        let results = self.state.execute_block(&transactions).results;
+        let identify = |Transaction { body, .. }| CheckedTransaction {
+            id: body.compute_id(&CHAIN_ID),
+            check_height: height,
+            body,
+        };
+        let transactions = transactions.into_iter().map(identify).collect();
+        Ok(ReplayedBlock { transactions, results, trace: Some(self.state.ledger.take_trace()) })
     }
 }

@@ -1,12 +1,14 @@
 //! Compares every list of an index with a brute-force scan of the chain.
 
+use std::collections::HashSet;
+
 use dervanta_api::IndexBackend;
 use dervanta_index::ChainSource;
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 
 use crate::chain::TestChain;
-use crate::fixture::CHAIN_ID;
+use crate::operations::{AppliedOperation, ScannedTransaction, scan_transactions};
 use crate::support::Node;
 
 /// An event and the accounts that it concerns.
@@ -23,6 +25,10 @@ fn filter_records<R: Clone>(
     entries.iter().filter(|entry| is_selected(&entry.record)).cloned().collect()
 }
 
+fn get_recovery_key(account: &Account) -> Option<dervanta_crypto::Ed25519PublicKey> {
+    account.key_change?.recovery_key
+}
+
 fn scan_draws(ledger: &dervanta_ledger::Ledger) -> Vec<RecordEntry<Draw>> {
     let read_draw = |id| Some(RecordEntry { id, record: ledger.get_draw(DrawId(id))? });
     (0..ledger.get_summary().draw_count).filter_map(read_draw).collect()
@@ -30,51 +36,37 @@ fn scan_draws(ledger: &dervanta_ledger::Ledger) -> Vec<RecordEntry<Draw>> {
 
 /// Returns the events of `height` in execution order.
 pub fn scan_events(chain: &TestChain, height: Height) -> Vec<Event> {
-    let states = chain.states.read();
-    let (old_state, ledger) = (&states[height.to_index() - 1], &states[height.to_index()].ledger);
+    let ledger = &chain.states.read()[height.to_index()].ledger.clone();
     let mut events = Vec::new();
     for RecordEntry { id, record } in scan_draws(ledger) {
-        if let DrawStatus::Settled { closing_height, winners } = record.status
+        if let DrawStatus::Settled { closing_height, winners } = record.status.clone()
             && closing_height.get_next() == height
         {
-            for (winner, prize) in winners.into_iter().zip(record.terms.prizes) {
+            for (winner, prize) in winners.into_iter().zip(record.iter_awarded_prizes()) {
                 let entry = PrizeEntry { height, draw: DrawId(id), ticket: winner.ticket, prize };
                 events.push((vec![winner.account], AccountHistoryEntry::Prize(entry)));
             }
         }
     }
-    let (transactions, results) = chain.blocks.lock()[height.to_index() - 1].clone();
-    for &Receipt { transaction_id: id, outcome, fee, .. } in &results.receipts {
-        let has_id = |transaction: &Transaction| transaction.body.compute_id(&CHAIN_ID) == id;
-        let index = transactions.iter().position(has_id).unwrap();
-        let TransactionBody { sender, expiry, salt, max_fee, operation, extensions } =
-            transactions[index].body.clone();
-        let other_account = match (&operation, outcome) {
-            (_, Outcome::Failed(_)) => sender,
-            (_, Outcome::Applied(Created::Account(account))) => account,
-            (Operation::Transfer { recipient, .. }, _) => *recipient,
-            (Operation::TransferItem { recipient, .. }, _) => *recipient,
-            (Operation::BuyItem { item, .. }, _) => {
-                let mut state = old_state.clone();
-                state.execute_block(&transactions[..index]);
-                let Owner::Account(seller) = state.get_item(item.0).owner else { panic!() };
-                seller
+    for ScannedTransaction { entry, mut accounts, operations } in scan_transactions(chain, height) {
+        for AppliedOperation { operation, created, sale, .. } in operations {
+            accounts.extend(
+                sale.into_iter()
+                    .flat_map(|sale| [sale.seller].into_iter().chain(sale.royalty_recipient)),
+            );
+            match (operation, created) {
+                (_, Created::Account(recipient))
+                | (
+                    Operation::Transfer { recipient, .. }
+                    | Operation::TransferItem { recipient, .. }
+                    | Operation::MintEditions { recipient, .. }
+                    | Operation::RecoverAccount { account: recipient, .. },
+                    _,
+                ) => accounts.push(recipient),
+                _ => {}
             }
-            _ => sender,
-        };
-        let entry = TransactionEntry {
-            id,
-            height,
-            sender,
-            expiry,
-            salt,
-            operation,
-            outcome,
-            max_fee,
-            extensions,
-            fee,
-        };
-        events.push((vec![sender, other_account], AccountHistoryEntry::Transaction(entry)));
+        }
+        events.push((accounts, AccountHistoryEntry::Transaction(entry)));
     }
     events
 }
@@ -86,28 +78,47 @@ pub fn get_transaction(entry: &AccountHistoryEntry) -> Option<TransactionEntry> 
     }
 }
 
-fn get_purchase(entry: &AccountHistoryEntry) -> Option<TicketEntry> {
-    let TransactionEntry { id, height, operation, outcome, .. } = get_transaction(entry)?;
-    match (operation, outcome) {
-        (
-            Operation::BuyTickets { draw, ticket_count },
-            Outcome::Applied(Created::Tickets { first_ticket }),
-        ) => Some(TicketEntry { draw, first_ticket, ticket_count, height, transaction_id: id }),
-        _ => None,
-    }
-}
-
 impl Node {
     pub fn check_records(&self) {
         let ledger = self.chain.read_ledger().clone();
         let accounts = scan_table(|id| ledger.get_account(AccountId(id as u32)));
-        let key = accounts[0].record.public_key;
-        let expected = filter_records(&accounts, |account| account.public_key == key);
-        assert_eq!(self.read_list(None, |index, page| index.read_accounts(&key, page)), expected);
+        let keys = accounts
+            .iter()
+            .flat_map(|entry| [Some(entry.record.public_key), get_recovery_key(&entry.record)]);
+        for key in HashSet::<_>::from_iter(keys.flatten()) {
+            let read_accounts =
+                |key| self.read_list(None, |index, page| index.read_accounts(key, page));
+            let expected = filter_records(&accounts, |account| account.public_key == key);
+            assert_eq!(read_accounts(AccountKey::Public(key)), expected);
+            let expected =
+                filter_records(&accounts, |account| get_recovery_key(account) == Some(key));
+            assert_eq!(read_accounts(AccountKey::Recovery(key)), expected);
+        }
 
         let items = scan_table(|id| ledger.get_item(ItemId(id)));
-        let expected = filter_records(&items, |item| item.price.is_some());
-        assert_eq!(self.read_list(None, |index, page| index.read_listings(page)), expected);
+        self.check_listings(None, &items);
+        let mut collections = scan_table(|id| ledger.get_collection(CollectionId(id)));
+        collections.reverse();
+        assert_eq!(
+            self.read_list(None, |index, page| index.read_collections(None, page)),
+            collections
+        );
+        for entry in &collections {
+            let (id, issuer) = (CollectionId(entry.id), entry.record.issuer);
+            let expected = filter_records(&collections, |collection| collection.issuer == issuer);
+            assert_eq!(
+                self.read_list(None, |index, page| index.read_collections(Some(issuer), page)),
+                expected
+            );
+            let members = filter_records(&items, |item| {
+                item.edition.is_some_and(|edition| edition.collection == id)
+            });
+            assert_eq!(
+                self.read_list(None, |index, page| index.read_collection_items(id, page)),
+                members
+            );
+            self.check_listings(Some(id), &members);
+        }
         for owner in accounts.iter().map(|account| AccountId(account.id as u32)) {
             let expected = filter_records(&items, |item| item.owner == Owner::Account(owner));
             assert_eq!(self.read_list(None, |index, page| index.read_items(owner, page)), expected);
@@ -121,6 +132,25 @@ impl Node {
             let actual = self.read_list(None, |index, page| index.read_draws(Some(stage), page));
             assert_eq!(actual, expected);
         }
+    }
+
+    fn check_listings(&self, collection: Option<CollectionId>, items: &[RecordEntry<Item>]) {
+        let read_listings = |min_price, max_price, sort| {
+            let filter = ListingFilter { collection, min_price, max_price, sort };
+            self.read_list(None, |index, page| index.read_listings(filter, page))
+        };
+        let mut expected = filter_records(items, |item| item.price.is_some());
+        assert_eq!(read_listings(None, None, None), expected);
+        expected.sort_by_key(|entry| entry.record.price);
+        assert_eq!(read_listings(None, None, Some(ListingOrder::PriceAscending)), expected);
+        let (min_price, max_price) = (Some(Amount(1)), Some(Amount(7)));
+        expected.retain(|entry| (min_price..=max_price).contains(&entry.record.price));
+        assert_eq!(read_listings(min_price, max_price, None), expected);
+        expected.reverse();
+        assert_eq!(
+            read_listings(min_price, max_price, Some(ListingOrder::PriceDescending)),
+            expected
+        );
     }
 
     pub fn check_history(&self, first_height: Height) {
@@ -151,9 +181,9 @@ impl Node {
             let actual =
                 self.read_list(first_height, |index, page| index.read_history(account, page));
             assert_eq!(actual, history, "account {account}");
-            let actual =
-                self.read_list(first_height, |index, page| index.read_tickets(account, page));
-            assert_eq!(actual, Vec::from_iter(history.iter().filter_map(get_purchase)));
         }
+        self.check_tickets_and_trades(first_height);
+        self.check_statements(first_height);
+        self.check_past_accounts(Height(first_height.0 - 1));
     }
 }

@@ -113,8 +113,8 @@ fn distinguishes_unknown_not_final_and_pruned() {
     assert_eq!(get_error_code(index.read_items(unknown_account, request)), NotFound);
     assert_eq!(get_error_code(index.read_tickets(unknown_account, request)), NotFound);
     assert_eq!(get_error_code(index.read_history(unknown_account, request)), NotFound);
-    let unknown_key = Ed25519PublicKey([9; 32]);
-    assert_eq!(node.read_list(None, |index, page| index.read_accounts(&unknown_key, page)), []);
+    let unknown_key = AccountKey::Public(Ed25519PublicKey([9; 32]));
+    assert_eq!(node.read_list(None, |index, page| index.read_accounts(unknown_key, page)), []);
 
     // This ID shares the indexed prefix of an executed one.
     let events = scan_events(&chain, Height(11));
@@ -138,7 +138,10 @@ fn rejects_cursors_outside_a_list() {
     node.check_history(Height(6));
     let (index, account) = (&node.index, AccountId(0));
     let request = |value| node.create_request(Some(Cursor(value)));
-    assert_eq!(get_error_code(index.read_listings(request(1 << 64))), InvalidRequest);
+    assert_eq!(
+        get_error_code(index.read_listings(ListingFilter::default(), request(1 << 64))),
+        InvalidRequest
+    );
     assert_eq!(get_error_code(index.read_history(account, request(u128::MAX))), InvalidRequest);
     assert_eq!(get_error_code(index.read_history(account, request(5 << 32))), Pruned);
     assert_eq!(get_error_code(index.read_tickets(account, request(13 << 32))), HeightNotReached);

@@ -5,6 +5,7 @@ mod events;
 // Other platforms do not read SSL_CERT_FILE.
 #[cfg(target_os = "linux")]
 mod https;
+mod marketplace;
 mod openapi;
 mod scenario;
 #[path = "../joining/support.rs"]

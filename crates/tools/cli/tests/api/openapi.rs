@@ -59,6 +59,9 @@ impl Scenario {
             "/v1/draws/1",
             "/v1/draws/2/tickets?cursor=1",
             "/v1/draws?status=open",
+            "/v1/collections/0?proof=true",
+            "/v1/items/8/trades",
+            "/v1/groups?stage=active",
             &format!("/v1/accounts?public_key={key}"),
         ] {
             self.get_json(ARCHIVE_NODE, path, 200).await;
@@ -90,7 +93,12 @@ impl Scenario {
     }
 
     async fn check_events(&self) {
-        let url = format!("{}/v1/events?after=0", self.get_endpoint(ARCHIVE_NODE));
+        self.check_stream("after=0").await;
+        self.check_stream("after=0&account=0").await;
+    }
+
+    async fn check_stream(&self, query: &str) {
+        let url = format!("{}/v1/events?{query}", self.get_endpoint(ARCHIVE_NODE));
         let (response, _) = self.client.send_request(&url, None).await;
         let (mut stream, mut events) = (parse_events(response), Vec::new());
         read_events_until(&mut stream, &mut events, |event| event.data.contains("cancelled")).await;
@@ -140,6 +148,8 @@ impl Scenario {
         tokio::time::timeout(WAIT_TIMEOUT, polling).await.expect("no DKG was in progress");
         let has_retired_group = |page: &Value| page.to_string().contains("retired");
         self.wait_for_json(ARCHIVE_NODE, "/v1/groups", has_retired_group).await;
+        let page = self.get_json(ARCHIVE_NODE, "/v1/groups?stage=active", 200).await;
+        assert!(page["entries"][0]["stage"] == "active" && !has_retired_group(&page), "{page}");
         let has_step = |path: &Value| path["steps"][0].is_object();
         self.wait_for_json(ARCHIVE_NODE, "/v1/key-path?from=0&group=12", has_step).await;
         for (query, status) in [("from=0&group=999999", 404), ("from=999999&group=0", 503)] {
@@ -168,6 +178,18 @@ impl Scenario {
         }
         self.get_json(ARCHIVE_NODE, "/v1/accounts/0/history?cursor=0", 400).await;
         self.get_json(ARCHIVE_NODE, "/v1/draws/2/winners", 404).await;
+        self.get_json(ARCHIVE_NODE, "/v1/draws/2/ticket-proof?account=0", 404).await;
+        self.get_json(ARCHIVE_NODE, "/v1/listings?collection=1", 404).await;
+        for (accounts, status) in [
+            (vec![], 400),
+            (vec![0; 1000], 200),
+            (vec![0; 1001], 400),
+            (vec![999_999], 404),
+            (vec![0; 1 << 20], 413),
+        ] {
+            self.post_json("/v1/balances", json!({ "height": 1, "accounts": accounts }), status)
+                .await;
+        }
         self.post_json("/v1/transactions", json!({ "transaction": "00" }), 400).await;
     }
 
@@ -206,7 +228,8 @@ impl Scenario {
 
     async fn check_unserved_requests(&self) {
         for operation in self.iter_operations(501) {
-            self.call_operation(self.get_endpoint(UNINDEXED_NODE), operation, "", 501).await;
+            let query = if operation.template == "/v1/events" { "account=0" } else { "" };
+            self.call_operation(self.get_endpoint(UNINDEXED_NODE), operation, query, 501).await;
         }
         let waiting_operations = (self.iter_operations(503))
             .filter(|operation| operation.list_error_codes(503).contains(&"height_not_reached"))
@@ -269,7 +292,9 @@ impl Scenario {
                 path if LATE_PRUNING_TEMPLATES.contains(&path) => continue,
                 "/v1/events" => "after=0".into(),
                 "/v1/transactions/{id}" => format!("expiry={}", self.transaction.body.expiry),
-                path if path.starts_with("/v1/accounts/") => format!("cursor={cursor}"),
+                path if path.starts_with("/v1/accounts/") || path.ends_with("/trades") => {
+                    format!("cursor={cursor}")
+                }
                 _ => String::new(),
             };
             self.call_operation(self.get_endpoint(PRUNING_NODE), operation, &query, 410).await;

@@ -15,6 +15,7 @@ use tokio::net::TcpListener;
 
 use crate::conformance::{self, CheckedClient};
 use crate::events::create_draw;
+use crate::marketplace::create_collection;
 use crate::support::*;
 
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -99,6 +100,7 @@ impl Scenario {
         match template {
             "/v1/accounts" => format!("{path}?public_key={}&", "00".repeat(32)),
             "/v1/key-path" => path + "?from=0&group=0&",
+            "/v1/draws/{index}/ticket-proof" => path + "?account=0&",
             _ => path + "?",
         }
     }
@@ -111,6 +113,7 @@ impl Scenario {
             "POST /v1/receipts" => {
                 Some(json!({ "queries": [{ "id": self.get_transaction_id() }] }))
             }
+            "POST /v1/balances" => Some(json!({ "height": 1, "accounts": [0, 3] })),
             _ => None,
         }
     }
@@ -128,7 +131,8 @@ impl Scenario {
             .await;
     }
 
-    /// Leaves draw 0 settled, draw 1 cancelled, draw 2 open, item 0 listed and item 9 in escrow.
+    /// Leaves draw 0 settled, draw 1 cancelled, draw 2 open, item 0 listed, item 9 in escrow, and
+    /// collection 0 with two items.
     pub async fn execute_operations(&self) {
         let encoding = EncodedTransaction::from(&self.transaction);
         self.post_json("/v1/transactions", json!({ "transactions": [encoding, "00"] }), 200).await;
@@ -147,6 +151,12 @@ impl Scenario {
             Operation::ListItem { item: ItemId(0), price: Amount(u64::MAX) },
             Operation::TransferItem { item: ItemId(8), recipient: AccountId(1) },
             Operation::CreateAccount { public_key, amount: Amount(1) },
+            create_collection(),
+            Operation::MintEditions {
+                collection: CollectionId(0),
+                count: 2,
+                recipient: AccountId(0),
+            },
         ] {
             self.network.execute_operation(&node, operation).await;
         }

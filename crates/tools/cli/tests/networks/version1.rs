@@ -6,9 +6,11 @@ use std::process::Command;
 use std::time::Duration;
 use std::{fs, io};
 
-use dervanta_client::{NodeClient, WalletFile};
+use dervanta_client::{List, NodeClient, WalletFile};
 use dervanta_devnet::{Devnet, DevnetOptions};
-use dervanta_types::Height;
+use dervanta_types::api::ReadOptions;
+use dervanta_types::marketplace::{ListOptions, TicketResult};
+use dervanta_types::{AccountId, Height};
 use serde_json::Value;
 
 use crate::support::{Workspace, wait_until};
@@ -125,6 +127,37 @@ impl StoredDevnet {
         let winner = &self.run_command("draw verify 1")["winners"][0];
         assert_eq!(winner["account"], 1 + winner["ticket"].as_u64().unwrap() / 2, "{winner}");
     }
+
+    /// Node 0 continues the index of the release, and node 1 has rebuilt its own.
+    async fn compare_indexes(&self) {
+        self.workspace.wait_for_result(&format!("draw tickets 1 --account 1 {DEVNET}"), |_| true);
+        let statement = self.run_command("account statement 2");
+        assert_eq!(statement["from_height"], LAST_VERSION1_HEIGHT.0 + 1);
+        assert_eq!(
+            [0, 1].map(|index| &statement["rows"][index]["cause"]),
+            ["opening_balance", "ticket_purchase"]
+        );
+
+        let min_height = Height(statement["to_height"].as_u64().unwrap());
+        let (page, options) =
+            (ListOptions::default(), ReadOptions { min_height, ..Default::default() });
+        let read_lists = async |index: usize, account| {
+            let node = NodeClient::new(&self.devnet.get_manifest().nodes[index].api_url);
+            let tickets =
+                node.get_list_page(&List::for_tickets(account), page, options).await.unwrap();
+            let history =
+                node.get_list_page(&List::for_history(account), page, options).await.unwrap();
+            (tickets.entries, history.first_height, history.entries)
+        };
+        let mut results = Vec::new();
+        for account in (0..16).map(AccountId) {
+            let lists = read_lists(0, account).await;
+            assert_eq!(read_lists(1, account).await, lists);
+            results.extend(lists.0.iter().map(|entry| (entry.draw.0, entry.result)));
+        }
+        assert!(results.iter().all(|(_, result)| *result != TicketResult::Open), "{results:?}");
+        assert!((0..2).all(|draw| results.contains(&(draw, TicketResult::Won))), "{results:?}");
+    }
 }
 
 #[tokio::test]
@@ -156,8 +189,10 @@ async fn continues_from_different_tips_with_the_stored_history() {
 #[tokio::test]
 async fn finishes_the_prepared_block_without_the_node_that_executed_it() {
     let mut chain = StoredDevnet::open_fixture().await;
+    fs::remove_dir_all(chain.workspace.get_path("devnet/nodes/1/data/index")).unwrap();
     chain.start_nodes(1..4).await;
     chain.start_nodes(0..1).await;
     chain.assert_common_upgrade().await;
     chain.settle_open_draw();
+    chain.compare_indexes().await;
 }

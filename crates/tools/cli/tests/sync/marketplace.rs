@@ -1,5 +1,6 @@
 //! The marketplace index of real nodes, through HTTP and the command line.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use dervanta_client::{Client, ClientConfig, ClientError, List, NodeClient};
@@ -81,7 +82,44 @@ async fn check_index(cluster: &Cluster) -> Height {
         indexed_count += usize::from(height >= first_height);
     }
     assert!(indexed_count >= 50 && !listings.is_empty(), "{indexed_count} {listings:?}");
+    check_statements(cluster, first_height).await;
     first_height
+}
+
+/// Reconciles the statements of node 1, compares them with those of node 0, and proves 5,000
+/// balances at the height before `first_height`.
+async fn check_statements(cluster: &Cluster, first_height: Height) {
+    let manifest = cluster.devnet.get_manifest();
+    let connect_client = async |index: usize| {
+        let endpoints = vec![manifest.nodes[index].api_url.clone()];
+        Client::connect(ClientConfig { endpoints, ..manifest.create_client_config() })
+            .await
+            .unwrap()
+    };
+    let (archive, client) = (connect_client(0).await, connect_client(1).await);
+    let transactions = scan_blocks(&cluster.get_client(0)).await;
+    let mut accounts = BTreeSet::new();
+    for (height, body) in transactions.iter().step_by(10) {
+        accounts.extend([
+            body.sender,
+            archive.get_unverified_block(*height).await.unwrap().fee_recipient.unwrap(),
+        ]);
+    }
+    let ids =
+        Vec::from_iter(accounts.iter().copied().chain((0..).step_by(11).map(AccountId)).take(5000));
+    let opening_accounts =
+        client.get_past_accounts(Height(first_height.0 - 1), &ids).await.unwrap();
+    assert_eq!(opening_accounts.len(), ids.len());
+    for (account, opening_account) in accounts.into_iter().zip(opening_accounts) {
+        let statement = client.get_statement(account, StatementPeriod::default()).await.unwrap();
+        let opening_row = statement.rows.first().filter(|row| row.height < first_height);
+        assert_eq!(opening_row.map_or(Amount(0), |row| row.balance), opening_account.balance);
+        let period = StatementPeriod {
+            from_height: Some(first_height),
+            to_height: Some(statement.to_height),
+        };
+        assert_eq!(archive.get_statement(account, period).await, Ok(statement));
+    }
 }
 
 #[tokio::test]

@@ -6,12 +6,14 @@ mod anchor;
 mod fetch;
 mod file;
 mod proof;
+mod tickets;
 
 use dervanta_types::*;
 use serde::Serialize;
 
 pub use self::file::Version1Draw;
 pub use self::proof::{DrawAnchor, DrawProof, RootOfTrust};
+pub use self::tickets::{VerifiedTickets, WonPrize};
 use crate::{VerificationError as Error, VerifiedBeacon, Verifier};
 
 /// Number of purchases that are hashed between two progress reports.

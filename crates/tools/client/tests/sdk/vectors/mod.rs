@@ -22,6 +22,7 @@ fn matches_committed_vectors() {
         "hashes": primitives::list_hashes(),
         "merkle_trees": primitives::list_merkle_trees(),
         "samples": primitives::list_samples(),
+        "beacon_samples": primitives::list_beacon_samples(),
         "winners": primitives::list_winners(),
         "bls_signatures": primitives::list_bls_signatures(),
         "transactions": transactions::list_transactions(),

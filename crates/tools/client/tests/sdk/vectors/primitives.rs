@@ -1,5 +1,6 @@
 //! Vectors of hashing, Merkle trees, sampling and BLS signatures.
 
+use dervanta_client::BeaconSampler;
 use dervanta_crypto::merkle::{MerkleTree, hash_leaf};
 use dervanta_crypto::{BlsPublicKey, BlsSignature, Hash, Sampler, hash_bytes, hash_parts};
 use dervanta_types::*;
@@ -33,6 +34,21 @@ pub fn list_samples() -> Value {
         let mut sampler = Sampler::new(SEED);
         let values: Vec<_> = (0..6).map(|_| sampler.sample_below(bound).to_string()).collect();
         json!({"seed": SEED, "bound": bound.to_string(), "values": values})
+    }))
+}
+
+/// The three choices of a case come from one sampler, in the order `below`, `distinct`, `weighted`.
+pub fn list_beacon_samples() -> Value {
+    Value::from_iter(["", "box 1", "box 2", "宝箱 🗝"].map(|context| {
+        let (mut sampler, weights) =
+            (BeaconSampler::from_randomness(&SEED, context), [40, 0, 35, 25]);
+        json!({
+            "randomness": SEED,
+            "context": context,
+            "below": {"bound": 1_000_000, "value": sampler.sample_below(1_000_000)},
+            "distinct": {"population": 52, "count": 5, "values": sampler.sample_distinct(52, 5)},
+            "weighted": {"weights": weights, "index": sampler.sample_weighted(&weights)},
+        })
     }))
 }
 

@@ -1,0 +1,172 @@
+//! The changes of each account's balance.
+//!
+//! Each row holds the resulting balance, so the balance at any height is in the nearest row, or else
+//! in the ledger. The history therefore stores nothing for an idle account.
+
+use dervanta_ledger::{BalanceChange, TraceEvent};
+use dervanta_types::encoding::decode;
+use dervanta_types::*;
+use serde::{Deserialize, Serialize};
+
+use super::error::HistoryResult;
+use super::keys::{List, Position};
+use super::reader::{EventPage, StateReader, collect_page};
+use super::writer::BlockWriter;
+
+/// The fields of a [`StatementRow`] that neither its key nor its transaction or block has.
+#[derive(Serialize, Deserialize)]
+struct StoredRow {
+    cause: BalanceCause,
+    amount: i128,
+    fee: Amount,
+    balance: Amount,
+    counterparty: Option<AccountId>,
+    item: Option<ItemId>,
+    draw: Option<DrawId>,
+    transaction_index: Option<u32>,
+}
+
+impl BlockWriter {
+    /// Adds the rows of one transaction, or of a step of the block itself.
+    pub(super) fn add_statement_rows(
+        &mut self,
+        transaction_index: Option<u32>,
+        events: &[TraceEvent],
+    ) {
+        let mut rows: Vec<(AccountId, StoredRow)> = Vec::new();
+        for (index, event) in events.iter().enumerate() {
+            let &TraceEvent::Balance(BalanceChange {
+                account,
+                amount,
+                balance,
+                cause,
+                counterparty,
+                draw,
+            }) = event
+            else {
+                continue;
+            };
+            let fee =
+                Amount(if cause == BalanceCause::Fee { amount.unsigned_abs() as u64 } else { 0 });
+            let is_sale = matches!(cause, BalanceCause::ItemSale | BalanceCause::Royalty);
+            let item =
+                if is_sale { events[index..].iter().find_map(get_bought_item) } else { None };
+            let row = StoredRow {
+                cause,
+                amount,
+                fee,
+                balance,
+                counterparty,
+                item,
+                draw,
+                transaction_index,
+            };
+            rows.extend((amount != 0).then_some((account, row)));
+        }
+        // The fee is debited first, and becomes part of the payer's next change if there is one.
+        if let [(payer, fee_row), later_rows @ ..] = &mut rows[..]
+            && fee_row.cause == BalanceCause::Fee
+            && let Some((_, row)) = later_rows.iter_mut().find(|(account, _)| account == payer)
+        {
+            (row.amount, row.fee) = (row.amount + fee_row.amount, fee_row.fee);
+            rows.remove(0);
+        }
+        for (account, row) in rows {
+            self.insert_value(List::Statement(account), self.row_count, &row);
+            self.row_count += 1;
+        }
+    }
+}
+
+fn get_bought_item(event: &TraceEvent) -> Option<ItemId> {
+    match event {
+        TraceEvent::Operation { operation: Operation::BuyItem { item, .. }, .. } => Some(*item),
+        _ => None,
+    }
+}
+
+impl StateReader<'_> {
+    /// Lists the rows of `account` from `start` to the end of `to_height`.
+    pub fn list_rows(
+        &self,
+        account: AccountId,
+        start: Position,
+        to_height: Height,
+        limit: usize,
+    ) -> EventPage<StatementRow> {
+        let entries = self
+            .store
+            .scan_list(List::Statement(account), start..=Position::for_block_end(to_height));
+        collect_page(entries, limit, |position, value| self.decode_row(account, position, value))
+    }
+
+    /// Returns the row that carries the balance after `height` forward, unless that is 0.
+    pub fn build_opening_row(
+        &self,
+        account: AccountId,
+        height: Height,
+    ) -> HistoryResult<Option<StatementRow>> {
+        let balance = self.find_balance(account, height)?;
+        let cause =
+            if height == Height(0) { BalanceCause::Genesis } else { BalanceCause::OpeningBalance };
+        let (amount, (fee, counterparty, item, draw, transaction_index)) =
+            (balance.0.into(), Default::default());
+        let row =
+            StoredRow { cause, amount, fee, balance, counterparty, item, draw, transaction_index };
+        (amount > 0)
+            .then(|| self.expand_row(account, Position::for_block_end(height), row))
+            .transpose()
+    }
+
+    /// Returns the balance after `height`; 0 if the account did not exist yet.
+    pub fn find_balance(&self, account: AccountId, height: Height) -> HistoryResult<Amount> {
+        let (list, position) = (List::Statement(account), Position::for_block_end(height));
+        if let Some(entry) = self.scan_backwards(list, Some(position)).next() {
+            return Ok(decode::<StoredRow>(&entry?.1)?.balance);
+        }
+        if let Some((_, value)) = self.find_next_entry(list, position)? {
+            let row: StoredRow = decode(&value)?;
+            return Ok(Amount((i128::from(row.balance.0) - row.amount) as u64));
+        }
+        Ok(self.state.ledger.get_account(account).map_or(Amount(0), |account| account.balance))
+    }
+
+    pub(super) fn decode_row(
+        &self,
+        account: AccountId,
+        position: Position,
+        value: &[u8],
+    ) -> HistoryResult<StatementRow> {
+        self.expand_row(account, position, decode(value)?)
+    }
+
+    fn expand_row(
+        &self,
+        account: AccountId,
+        Position { height, slot }: Position,
+        row: StoredRow,
+    ) -> HistoryResult<StatementRow> {
+        let transaction =
+            row.transaction_index.map(|index| self.load_transaction(height, index)).transpose()?;
+        let mut extensions = transaction.iter().flat_map(|transaction| &transaction.extensions);
+        let memo = extensions.find_map(|extension| match extension {
+            TransactionExtension::Memo(memo) => Some(memo.clone()),
+            _ => None,
+        });
+        Ok(StatementRow {
+            account,
+            height,
+            index: slot,
+            timestamp_ms: self.describe_state(height)?.timestamp_ms,
+            cause: row.cause,
+            amount: SignedAmount(row.amount),
+            fee: row.fee,
+            balance: row.balance,
+            counterparty: row.counterparty,
+            item: row.item,
+            draw: row.draw,
+            transaction_id: transaction.map(|transaction| transaction.id),
+            memo,
+        })
+    }
+}

@@ -1,0 +1,101 @@
+//! The changes of each item's owner.
+
+use dervanta_ledger::TraceEvent;
+use dervanta_types::encoding::decode;
+use dervanta_types::marketplace::{TradeEntry, TradeKind};
+use dervanta_types::*;
+use serde::{Deserialize, Serialize};
+
+use super::keys::{List, Position};
+use super::reader::{EventPage, StateReader, collect_page};
+use super::writer::BlockWriter;
+use crate::block::iter_balance_changes;
+
+/// A trade is stored as its previous owner, its new owner and this.
+#[derive(Serialize, Deserialize)]
+pub(super) enum TradeCause {
+    Sale { transaction_index: u32, price: Amount, royalty: Amount },
+    Transfer { transaction_index: u32 },
+    Prize(DrawId),
+}
+
+impl BlockWriter {
+    pub(super) fn add_trades(&mut self, transaction_index: u32, events: &[TraceEvent]) {
+        for events in events.split_inclusive(|event| matches!(event, TraceEvent::Operation { .. }))
+        {
+            let Some(TraceEvent::Operation { signer, operation, .. }) = events.last() else {
+                continue;
+            };
+            let find_change =
+                |cause| iter_balance_changes(events).find(|change| change.cause == cause);
+            match *operation {
+                Operation::TransferItem { item, recipient } => {
+                    self.add_trade(
+                        item,
+                        [*signer, recipient],
+                        TradeCause::Transfer { transaction_index },
+                    );
+                }
+                Operation::BuyItem { item, price } => {
+                    let seller =
+                        find_change(BalanceCause::ItemSale).and_then(|debit| debit.counterparty);
+                    let seller = seller.expect("a sale starts with a debit that names the seller");
+                    let royalty = Amount(
+                        find_change(BalanceCause::Royalty).map_or(0, |credit| credit.amount as u64),
+                    );
+                    self.add_trade(
+                        item,
+                        [seller, *signer],
+                        TradeCause::Sale { transaction_index, price, royalty },
+                    );
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn add_trade(&mut self, item: ItemId, owners: [AccountId; 2], cause: TradeCause) {
+        self.insert_value(List::Trades(item), self.trade_count, &(owners, cause));
+        self.trade_count += 1;
+    }
+}
+
+impl StateReader<'_> {
+    pub fn list_trades(
+        &self,
+        item: ItemId,
+        start: Option<Position>,
+        limit: usize,
+    ) -> EventPage<TradeEntry> {
+        collect_page(
+            self.scan_backwards(List::Trades(item), start),
+            limit,
+            |Position { height, .. }, value| {
+                let ([previous_owner, owner], cause): ([AccountId; 2], _) = decode(value)?;
+                let (kind, transaction_index, amounts, draw) = match cause {
+                    TradeCause::Sale { transaction_index, price, royalty } => {
+                        (TradeKind::Sale, Some(transaction_index), Some((price, royalty)), None)
+                    }
+                    TradeCause::Transfer { transaction_index } => {
+                        (TradeKind::Transfer, Some(transaction_index), None, None)
+                    }
+                    TradeCause::Prize(draw) => (TradeKind::Prize, None, None, Some(draw)),
+                };
+                let transaction =
+                    transaction_index.map(|index| self.load_transaction(height, index));
+                let (price, royalty) = amounts.unzip();
+                Ok(TradeEntry {
+                    height,
+                    timestamp_ms: self.describe_state(height)?.timestamp_ms,
+                    kind,
+                    previous_owner,
+                    owner,
+                    price,
+                    royalty,
+                    draw,
+                    transaction_id: transaction.transpose()?.map(|transaction| transaction.id),
+                })
+            },
+        )
+    }
+}

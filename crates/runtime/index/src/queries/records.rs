@@ -1,0 +1,143 @@
+//! The queries of the record index.
+
+use dervanta_api::{IndexResult, PageRequest, RecordPageResult};
+use dervanta_types::api::ErrorCode;
+use dervanta_types::marketplace::*;
+use dervanta_types::*;
+
+use crate::Index;
+use crate::records::RecordIndex;
+
+/// A page of draws ends with the one that brings the winners of its prize tiers to this number.
+const MAX_PAGE_WINNER_COUNT: usize = 12_000;
+
+/// Entries, and the one after them.
+type RecordPage<R> = (Vec<RecordEntry<R>>, Option<RecordEntry<R>>);
+
+pub(super) fn collect_records<R>(
+    ids: impl Iterator<Item = u64>,
+    page: PageRequest,
+    get_record: impl Fn(u64) -> Option<R>,
+) -> RecordPage<R> {
+    let mut entries = ids.filter_map(|id| Some(RecordEntry { id, record: get_record(id)? }));
+    (entries.by_ref().take(page.list.limit).collect(), entries.next())
+}
+
+pub(super) fn collect_items(
+    records: &RecordIndex,
+    ids: impl Iterator<Item = u64>,
+    page: PageRequest,
+) -> RecordPage<Item> {
+    collect_records(ids, page, |id| records.ledger.get_item(ItemId(id)))
+}
+
+pub(super) fn collect_draws(
+    records: &RecordIndex,
+    ids: impl Iterator<Item = u64>,
+    page: PageRequest,
+) -> RecordPage<Draw> {
+    let mut draws =
+        ids.filter_map(|id| Some(RecordEntry { id, record: records.ledger.get_draw(DrawId(id))? }));
+    let (mut entries, mut winner_count) = (Vec::new(), 0);
+    while entries.len() < page.list.limit
+        && winner_count < MAX_PAGE_WINNER_COUNT
+        && let Some(entry) = draws.next()
+    {
+        if let DrawStatus::Settled { winners, .. } = &entry.record.status {
+            winner_count += winners.len().saturating_sub(entry.record.terms.prizes.len());
+        }
+        entries.push(entry);
+    }
+    (entries, draws.next())
+}
+
+impl Index {
+    /// Reads a list whose cursor is an ID.
+    pub(super) fn read_records<R>(
+        &self,
+        page: PageRequest,
+        read: impl FnOnce(&RecordIndex, Option<u64>) -> RecordPage<R>,
+    ) -> RecordPageResult<R> {
+        let start = self.parse_cursor(page, |Cursor(value)| value.try_into().ok())?;
+        self.read_record_page(page, |records| read(records, start), |entry| entry.id.into())
+    }
+
+    pub(super) fn list_listings(
+        &self,
+        filter: ListingFilter,
+        page: PageRequest,
+    ) -> RecordPageResult<Item> {
+        let ListingFilter { collection, min_price, max_price, .. } = filter;
+        let order = self.select_order(filter)?;
+        collection.map_or(Ok(()), |id| self.check_record::<Collection>("collection", id.0))?;
+        if order == ListingOrder::Id {
+            return self.read_records(page, |records, start| {
+                collect_items(
+                    records,
+                    records.items.iter_listings(collection, start.unwrap_or(0)),
+                    page,
+                )
+            });
+        }
+        let min_key = (min_price.unwrap_or(Amount(0)), 0);
+        let max_key = (max_price.unwrap_or(Amount(u64::MAX)), u64::MAX);
+        let start = page
+            .list
+            .cursor
+            .map(|Cursor(value)| (Amount((value >> u64::BITS) as u64), value as u64));
+        let read = |records: &RecordIndex| {
+            let iter_ids = |range| records.items.iter_listings_by_price(collection, range);
+            if order == ListingOrder::PriceAscending {
+                collect_items(
+                    records,
+                    iter_ids(start.unwrap_or(min_key).max(min_key)..=max_key),
+                    page,
+                )
+            } else {
+                collect_items(
+                    records,
+                    iter_ids(min_key..=start.unwrap_or(max_key).min(max_key)).rev(),
+                    page,
+                )
+            }
+        };
+        self.read_record_page(page, read, |RecordEntry { id, record }| {
+            u128::from(record.price.unwrap_or_default().0) << u64::BITS | u128::from(id)
+        })
+    }
+
+    /// A range of prices in the order of IDs would cost a scan of all listings.
+    fn select_order(&self, filter: ListingFilter) -> IndexResult<ListingOrder> {
+        let reject = |message| Err(self.create_error(ErrorCode::InvalidRequest, message));
+        match (filter.min_price, filter.max_price, filter.sort) {
+            (Some(min_price), Some(max_price), _) if min_price > max_price => {
+                reject(format!("min_price {min_price} is above max_price {max_price}"))
+            }
+            (None, None, order) => Ok(order.unwrap_or(ListingOrder::Id)),
+            (_, _, Some(ListingOrder::Id)) => {
+                reject("min_price and max_price require a sort by price, but sort is id".into())
+            }
+            (_, _, order) => Ok(order.unwrap_or(ListingOrder::PriceAscending)),
+        }
+    }
+
+    fn read_record_page<R>(
+        &self,
+        page: PageRequest,
+        read: impl FnOnce(&RecordIndex) -> RecordPage<R>,
+        encode_cursor: impl FnOnce(RecordEntry<R>) -> u128,
+    ) -> RecordPageResult<R> {
+        // During an update the request waits for the next advance, and so occupies no thread.
+        match self.records.try_read().as_deref().and_then(Option::as_ref) {
+            Some(records) if records.ledger.get_height() >= page.min_height => {
+                let (height, (entries, next_entry)) = (records.ledger.get_height(), read(records));
+                let next_cursor = next_entry.map(encode_cursor).map(Cursor);
+                Ok(ListPage { height, first_height: None, entries, next_cursor })
+            }
+            records => {
+                let height = records.map(|records| records.ledger.get_height());
+                Err(self.create_lag_error(height, page.min_height))
+            }
+        }
+    }
+}

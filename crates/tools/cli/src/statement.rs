@@ -1,0 +1,104 @@
+//! The `account statement` and `account balances` commands.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::Result;
+use dervanta_types::{AccountId, Height, StatementPeriod, StatementRow};
+use serde_json::json;
+
+use crate::chain::resolve_height;
+use crate::options::GlobalOptions;
+use crate::output::escape_text;
+use crate::wallet::select_account;
+
+/// The last time that RFC 3339 can express.
+const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_999;
+
+/// A column's name, and the function that formats its cells.
+type Column = (&'static str, fn(&StatementRow) -> String);
+
+const COLUMNS: [Column; 12] = [
+    ("time", |row| format_time(row.timestamp_ms)),
+    ("height", |row| row.height.to_string()),
+    ("index", |row| row.index.to_string()),
+    ("cause", |row| format_option(json!(row.cause).as_str())),
+    ("amount", |row| row.amount.to_string()),
+    ("fee", |row| row.fee.to_string()),
+    ("balance", |row| row.balance.to_string()),
+    ("counterparty", |row| format_option(row.counterparty)),
+    ("item", |row| format_option(row.item)),
+    ("draw", |row| format_option(row.draw)),
+    ("transaction_id", |row| format_option(row.transaction_id)),
+    ("memo", |row| format_option(row.memo.as_deref().map(escape_cell))),
+];
+
+#[derive(clap::Args)]
+pub struct StatementArguments {
+    /// Index of the account; the default is the wallet's
+    account: Option<AccountId>,
+    /// First height; the default is the first that the answering node covers
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<Height>,
+    /// Last height; the default is the newest final height
+    #[arg(long, value_name = "HEIGHT")]
+    to_height: Option<Height>,
+    /// Print the rows as CSV
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+}
+
+impl StatementArguments {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let Self { account, from_height, to_height, csv } = self;
+        let client = options.connect_client().await?;
+        let account = select_account(options, &client, account).await?;
+        let statement =
+            client.get_statement(account, StatementPeriod { from_height, to_height }).await?;
+        if !csv {
+            return options.print_result(&statement);
+        }
+        let mut writer = csv::Writer::from_writer(std::io::stdout().lock());
+        writer.write_record(COLUMNS.map(|(name, _)| name))?;
+        for row in &statement.rows {
+            writer.write_record(COLUMNS.map(|(_, format_cell)| format_cell(row)))?;
+        }
+        Ok(writer.flush()?)
+    }
+}
+
+fn format_option(value: Option<impl ToString>) -> String {
+    value.map(|value| value.to_string()).unwrap_or_default()
+}
+
+fn format_time(timestamp_ms: u64) -> String {
+    let time = UNIX_EPOCH + Duration::from_millis(timestamp_ms.min(MAX_TIMESTAMP_MS));
+    humantime::format_rfc3339_millis(time).to_string()
+}
+
+/// A stranger chooses a memo, and a spreadsheet would evaluate one that starts like a formula.
+fn escape_cell(text: &str) -> String {
+    let is_formula = text.trim_start().starts_with(['=', '+', '-', '@', '\'']);
+    format!("{}{}", if is_formula { "'" } else { "" }, escape_text(text))
+}
+
+#[derive(clap::Args)]
+pub struct BalanceArguments {
+    /// Indices of the accounts
+    #[arg(required = true, value_delimiter = ',')]
+    accounts: Vec<AccountId>,
+    /// The height; the default is the newest final height
+    #[arg(long)]
+    height: Option<Height>,
+}
+
+impl BalanceArguments {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let client = options.connect_client().await?;
+        let height = resolve_height(&client, self.height).await?;
+        let accounts = client.get_past_accounts(height, &self.accounts).await?;
+        let balances: Vec<_> = (self.accounts.iter().zip(accounts))
+            .map(|(id, account)| json!({ "account": id, "balance": account.balance }))
+            .collect();
+        options.print_result(&json!({ "height": height, "balances": balances }))
+    }
+}

@@ -1,0 +1,158 @@
+//! Statements that are reconciled against a proven balance.
+
+use dervanta_types::api::ReadOptions;
+use dervanta_types::marketplace::{ListOptions, MAX_LIST_LIMIT};
+use dervanta_types::*;
+use serde::Serialize;
+
+use crate::marketplace::format_filter;
+use crate::read::check_entry_count;
+use crate::{Client, ClientError, NodeClient, NodeError, VerificationError, Verified};
+
+/// Maximum number of rows in a [`Statement`]. A longer one must be read in several periods.
+pub const MAX_STATEMENT_ROW_COUNT: usize = 1_000_000;
+/// Time in which one node must serve all pages, as a multiple of the read timeout.
+const ATTEMPT_TIMEOUT_FACTOR: u32 = 4;
+/// Number of slow nodes after which the read fails.
+const SLOW_ATTEMPT_COUNT: u32 = 3;
+
+/// The changes of a balance, whose amounts sum to a proven balance.
+///
+/// The rows have no proofs of their own: a faulty node can replace them with others of the same sum.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct Statement {
+    /// The account.
+    pub account: AccountId,
+    /// The first height.
+    pub from_height: Height,
+    /// The last height.
+    pub to_height: Height,
+    /// The proven balance after `to_height`.
+    pub closing_balance: Amount,
+    /// The rows, oldest first. The first carries any balance from before `from_height`.
+    pub rows: Vec<StatementRow>,
+}
+
+impl Statement {
+    /// Appends `row` if it continues the statement, and sets `closing_balance` to its balance.
+    fn append_row(&mut self, row: StatementRow) -> Result<(), VerificationError> {
+        let StatementRow { height, index, .. } = row;
+        let is_ordered = match self.rows.last() {
+            Some(last) => (last.height, last.index) < (height, index) && height >= self.from_height,
+            None => height.get_next() >= self.from_height,
+        };
+        let amount = i128::from(row.balance.0) - i128::from(self.closing_balance.0);
+        if !is_ordered
+            || height > self.to_height
+            || (row.account, row.amount.0) != (self.account, amount)
+            || row.memo.as_ref().is_some_and(|memo| memo.len() > MAX_MEMO_BYTES)
+        {
+            return Err(VerificationError::InvalidStatementRow { height, index });
+        }
+        self.closing_balance = row.balance;
+        self.rows.push(row);
+        Ok(())
+    }
+}
+
+impl NodeClient {
+    /// `GET /v1/accounts/{index}/statement`
+    pub async fn get_statement_page(
+        &self,
+        account: AccountId,
+        period: StatementPeriod,
+        list: ListOptions,
+        options: ReadOptions,
+    ) -> Result<StatementPage, NodeError> {
+        let path_prefix = format!("/v1/accounts/{account}/statement?{}", format_filter(&period));
+        self.get_page(&path_prefix, list, options).await
+    }
+}
+
+impl Client {
+    /// Returns every change of the balance of `account` in `period`, which ends at the current height
+    /// by default. It accepts only rows that sum to the proven balance.
+    pub async fn get_statement(
+        &self,
+        account: AccountId,
+        period: StatementPeriod,
+    ) -> Result<Statement, ClientError> {
+        let Verified { height, value } = match period.to_height {
+            Some(height) => {
+                Verified { height, value: self.get_past_accounts(height, &[account]).await?[0] }
+            }
+            None => self.get_account(account).await?,
+        };
+        if let Some(from_height) = period.from_height.filter(|&start| start > height.get_next()) {
+            return Err(ClientError::InvalidPeriod { from_height, to_height: height });
+        }
+        let balance = Verified { height, value: value.balance };
+        let timeout = self.config.read_timeout.saturating_mul(ATTEMPT_TIMEOUT_FACTOR);
+        let read = |node| async move {
+            let statement = tokio::time::timeout(
+                timeout,
+                fetch_statement(node, account, period.from_height, balance),
+            );
+            statement
+                .await
+                .map_err(|_| NodeError::Transport(format!("the statement took over {timeout:?}")))?
+        };
+        self.endpoints
+            .read_from_index_within(timeout.saturating_mul(SLOW_ATTEMPT_COUNT), read)
+            .await
+    }
+
+    /// Returns one node's page of a statement, which is not verified.
+    pub async fn get_unverified_statement_page(
+        &self,
+        account: AccountId,
+        period: StatementPeriod,
+        list: ListOptions,
+    ) -> Result<StatementPage, ClientError> {
+        (self.endpoints)
+            .read_from_index(|node| {
+                node.get_statement_page(account, period, list, self.get_read_options())
+            })
+            .await
+    }
+}
+
+async fn fetch_statement(
+    node: &NodeClient,
+    account: AccountId,
+    from_height: Option<Height>,
+    Verified { height: to_height, value: balance }: Verified<Amount>,
+) -> Result<Statement, NodeError> {
+    let fetch_page = |from_height, cursor| {
+        let period = StatementPeriod { from_height, to_height: Some(to_height) };
+        let options = ReadOptions { min_height: to_height, ..ReadOptions::default() };
+        node.get_statement_page(
+            account,
+            period,
+            ListOptions { cursor, limit: MAX_LIST_LIMIT },
+            options,
+        )
+    };
+    let mut page = fetch_page(from_height, None).await?;
+    let from_height = from_height.unwrap_or(page.from_height.min(to_height.get_next()));
+    let mut statement =
+        Statement { account, from_height, to_height, closing_balance: Amount(0), rows: Vec::new() };
+    loop {
+        let row_count = page.entries.len();
+        page.entries.into_iter().try_for_each(|row| statement.append_row(row))?;
+        if page.next_cursor.is_none() {
+            break;
+        }
+        check_entry_count(MAX_LIST_LIMIT, row_count)?;
+        if statement.rows.len() >= MAX_STATEMENT_ROW_COUNT {
+            return Err(NodeError::InvalidResponse(format!(
+                "the statement exceeds {MAX_STATEMENT_ROW_COUNT} rows; request a shorter period"
+            )));
+        }
+        page = fetch_page(Some(from_height), page.next_cursor).await?;
+    }
+    match statement.closing_balance {
+        sum if sum == balance => Ok(statement),
+        sum => Err(VerificationError::StatementMismatch { sum, balance }.into()),
+    }
+}
