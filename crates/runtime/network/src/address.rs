@@ -1,27 +1,14 @@
-//! The form of a peer's address, and which of its resolved addresses may be dialed.
-//!
-//! Any validator can register any address. It must not direct the dials of every other node at that
-//! node's own machine or internal network, unless the whole chain runs on such addresses.
+//! The form of a peer's address, and the classes of IP addresses.
 
-use std::{
-    hash::{BuildHasher, RandomState},
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
-    time::Duration,
-};
+use std::hash::RandomState;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
-use tokio::{net::lookup_host, sync::Mutex, time::Instant};
-
-use crate::{Peer, error::ConnectionError, shared::Shared};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 const MAX_HOST_NAME_BYTES: usize = 253;
 const MAX_LABEL_BYTES: usize = 63;
-/// With 30% faulty peers, they make up half of a sample of this size with probability 0.05%.
-const SAMPLED_PEER_COUNT: usize = 63;
-/// Time for which the first sample's result holds. It doubles, since only a new chain's names are
-/// likely to start resolving.
-const MIN_SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
-const MAX_SAMPLE_LIFETIME: Duration = Duration::from_secs(300);
 
 /// Text that no peer could dial.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,7 +46,7 @@ fn is_host_name(text: &str) -> bool {
     text.len() <= MAX_HOST_NAME_BYTES && name.split('.').all(is_label) && !is_numeric
 }
 
-fn is_unicast(address: IpAddr) -> bool {
+pub(crate) fn is_unicast(address: IpAddr) -> bool {
     match address.to_canonical() {
         IpAddr::V4(address) if address.is_broadcast() || address.octets()[0] == 0 => false,
         address => !address.is_unspecified() && !address.is_multicast(),
@@ -67,7 +54,7 @@ fn is_unicast(address: IpAddr) -> bool {
 }
 
 /// Returns whether `address` names different machines in different networks.
-fn is_internal(address: IpAddr) -> bool {
+pub(crate) fn is_internal(address: IpAddr) -> bool {
     match address.to_canonical() {
         IpAddr::V4(address) => {
             let is_carrier_grade_nat = matches!(address.octets(), [100, 64..128, ..]);
@@ -86,63 +73,15 @@ fn is_internal(address: IpAddr) -> bool {
 #[derive(Default)]
 pub(crate) struct PrivateChainCheck {
     /// Selects the sample. It is constant, so that repeated samples give faulty peers no more chances.
-    hasher: RandomState,
-    result: Mutex<Option<SampleResult>>,
+    pub hasher: RandomState,
+    pub result: Mutex<Option<SampleResult>>,
 }
 
 #[derive(Clone, Copy)]
-struct SampleResult {
-    is_private: bool,
-    sampled_at: Instant,
-    lifetime: Duration,
-}
-
-/// Returns the addresses at which `peer` may be dialed. A seed's are the operator's own choice.
-pub(crate) async fn resolve_peer(
-    shared: &Arc<Shared>,
-    peer: &Peer,
-) -> Result<Vec<SocketAddr>, ConnectionError> {
-    let mut addresses: Vec<_> = lookup_host(&peer.address).await?.collect();
-    addresses.retain(|address| is_unicast(address.ip()));
-    if addresses.iter().any(|address| is_internal(address.ip()))
-        && !shared.address_book.read().is_seed(peer)
-        // As a task, the check outlives a dial that times out.
-        && !tokio::spawn(is_private_chain(Arc::clone(shared))).await.unwrap_or(false)
-    {
-        addresses.retain(|address| !is_internal(address.ip()));
-    }
-    if addresses.is_empty() {
-        return Err(ConnectionError::NoPublicAddress(peer.address.clone()));
-    }
-    Ok(addresses)
-}
-
-async fn is_private_chain(shared: Arc<Shared>) -> bool {
-    let check = &shared.private_chain_check;
-    let mut result = check.result.lock().await;
-    let lifetime = match *result {
-        Some(held) if held.sampled_at.elapsed() < held.lifetime => return held.is_private,
-        Some(held) => MAX_SAMPLE_LIFETIME.min(held.lifetime * 2),
-        None => MIN_SAMPLE_LIFETIME,
-    };
-    let sample: Vec<_> = {
-        let address_book = shared.address_book.read();
-        let mut peers: Vec<_> = address_book.iter_registered_peers().collect();
-        peers.sort_by_cached_key(|peer| check.hasher.hash_one(peer.key));
-        peers.iter().take(SAMPLED_PEER_COUNT).map(|peer| peer.address.clone()).collect()
-    };
-    let mut missing_count = sample.len().div_ceil(2);
-    for address in sample {
-        // A name that does not resolve counts as public.
-        if missing_count > 0
-            && let Ok(mut addresses) = lookup_host(address).await
-        {
-            missing_count -= usize::from(addresses.any(|address| is_internal(address.ip())));
-        }
-    }
-    let is_private = missing_count == 0;
-    *result = Some(SampleResult { is_private, sampled_at: Instant::now(), lifetime });
-    is_private
+pub(crate) struct SampleResult {
+    pub is_private: bool,
+    pub sampled_at: Instant,
+    pub lifetime: Duration,
 }
 
 #[cfg(test)]

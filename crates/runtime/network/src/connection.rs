@@ -17,12 +17,12 @@ use crate::{
     conditions::DelayLine,
     error::ConnectionError,
     frame::Frame,
-    handshake::{Remote, Session},
     liveness::Liveness,
     rate_limit::RateLimiter,
     reassembly::{Progress, Reassembler},
     record::RecordStream,
     round_trip::RoundTrip,
+    session::{Remote, Session},
     shared::{Inbox, Shared},
 };
 

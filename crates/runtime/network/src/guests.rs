@@ -29,7 +29,7 @@ struct Guest {
 
 /// What it takes to admit another guest.
 #[derive(Debug, PartialEq)]
-pub(crate) enum Vacancy {
+pub(crate) enum GuestSlot {
     Free,
     Evict(PeerId),
 }
@@ -57,7 +57,7 @@ impl Guests {
 
     /// Returns `None` if the new guest `key` at `address` is refused. When every slot is taken, it
     /// replaces the newest guest of the network with the most, if that evens out their numbers.
-    pub fn find_vacancy(&self, key: &PeerKey, address: IpAddr) -> Option<Vacancy> {
+    pub fn find_slot(&self, key: &PeerKey, address: IpAddr) -> Option<GuestSlot> {
         let (source, now) = (get_prefix(address, SOURCE_PREFIX_BITS), Instant::now());
         let mut banned = self.bans.iter().filter(|(_, end)| *end > now).map(|(guest, _)| guest);
         let guests = self.admitted.iter().chain(banned.clone());
@@ -68,7 +68,7 @@ impl Guests {
             return None;
         }
         if self.admitted.len() < MAX_GUEST_COUNT {
-            return Some(Vacancy::Free);
+            return Some(GuestSlot::Free);
         }
         let count_network_guests = |source| {
             let networks =
@@ -78,10 +78,10 @@ impl Guests {
         let candidate =
             self.admitted.iter().max_by_key(|guest| count_network_guests(guest.source))?;
         (count_network_guests(candidate.source) > count_network_guests(source) + 1)
-            .then_some(Vacancy::Evict(candidate.id))
+            .then_some(GuestSlot::Evict(candidate.id))
     }
 
-    /// Returns the new guest's ID. The caller has made use of a vacancy.
+    /// Returns the new guest's ID. The caller has made use of a slot.
     pub fn insert_guest(&mut self, key: PeerKey, address: IpAddr) -> PeerId {
         loop {
             let id = self.next_id;
@@ -137,12 +137,12 @@ mod tests {
             let mut guests = Guests::new();
             let ids = [0, 1, 2, 3].map(|byte| guests.insert_guest(PeerKey([byte; 32]), first));
             guests.ban_guest(ids[0], Instant::now() + Duration::from_secs(600));
-            assert_eq!(guests.find_vacancy(&NEW_KEY, second), None);
-            assert!(guests.find_vacancy(&NEW_KEY, "192.0.2.2".parse().unwrap()).is_some());
+            assert_eq!(guests.find_slot(&NEW_KEY, second), None);
+            assert!(guests.find_slot(&NEW_KEY, "192.0.2.2".parse().unwrap()).is_some());
 
             guests.remove_guest(ids[1]);
-            assert_eq!(guests.find_vacancy(&PeerKey([0; 32]), second), None);
-            assert_eq!(guests.find_vacancy(&NEW_KEY, second), Some(Vacancy::Free));
+            assert_eq!(guests.find_slot(&PeerKey([0; 32]), second), None);
+            assert_eq!(guests.find_slot(&NEW_KEY, second), Some(GuestSlot::Free));
             assert!(!ids.contains(&guests.insert_guest(NEW_KEY, second)));
         }
     }
@@ -153,8 +153,8 @@ mod tests {
         let ids: Vec<_> = (0..MAX_GUEST_COUNT as u8)
             .map(|byte| guests.insert_guest(PeerKey([byte; 32]), [192, 0, 2, byte].into()))
             .collect();
-        assert_eq!(guests.find_vacancy(&NEW_KEY, [192, 0, 2, 200].into()), None);
-        let vacancy = guests.find_vacancy(&NEW_KEY, [198, 51, 100, 1].into());
-        assert_eq!(vacancy, ids.last().copied().map(Vacancy::Evict));
+        assert_eq!(guests.find_slot(&NEW_KEY, [192, 0, 2, 200].into()), None);
+        let slot = guests.find_slot(&NEW_KEY, [198, 51, 100, 1].into());
+        assert_eq!(slot, ids.last().copied().map(GuestSlot::Evict));
     }
 }

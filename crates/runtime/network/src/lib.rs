@@ -27,7 +27,9 @@ mod queue;
 mod rate_limit;
 mod reassembly;
 mod record;
+mod resolver;
 mod round_trip;
+mod session;
 mod shared;
 mod socket;
 mod statistics;
@@ -36,10 +38,10 @@ pub use address::{AddressError, parse_address};
 pub use conditions::LinkConditions;
 pub use config::{Config, Handler, Timeouts};
 pub use guests::MAX_GUEST_COUNT;
-pub use handshake::derive_peer_key;
 pub use network::Network;
 pub use peer::{ParsePeerError, Peer, PeerId, PeerKey};
 pub use priority::{
     MAX_BULK_MESSAGE_BYTES, MAX_CONTROL_MESSAGE_BYTES, MAX_NORMAL_MESSAGE_BYTES, Priority,
 };
+pub use session::derive_peer_key;
 pub use statistics::Statistics;

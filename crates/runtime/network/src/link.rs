@@ -16,8 +16,9 @@ use crate::{
     PeerId,
     connection::{Connection, PollState},
     error::ConnectionError,
-    handshake::{Remote, Session, dial_peer},
+    handshake::dial_peer,
     rate_limit::{Rate, RateLimiter},
+    session::{Remote, Session},
     shared::{Inbox, Shared},
 };
 
@@ -50,7 +51,11 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(shared: Arc<Shared>, peer: PeerId, inbox: Arc<Mutex<Inbox>>) -> Self {
+    pub fn spawn_task(shared: Arc<Shared>, peer: PeerId, inbox: Arc<Mutex<Inbox>>) {
+        tokio::spawn(Self::new(shared, peer, inbox));
+    }
+
+    fn new(shared: Arc<Shared>, peer: PeerId, inbox: Arc<Mutex<Inbox>>) -> Self {
         let now = Instant::now();
         let rate = if peer.is_guest() { Rate::GUEST_INBOUND } else { Rate::INBOUND };
         Self {

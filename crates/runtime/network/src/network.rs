@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 use tokio::{task::AbortHandle, time::Instant};
 
 use crate::{
-    Config, Handler, Peer, PeerId, Priority, Statistics, Timeouts, listener::accept_connections,
-    liveness::compute_probe_factor, shared::Shared, socket::bind_listener,
+    Config, Handler, Peer, PeerId, Priority, Statistics, Timeouts, link::Link,
+    listener::accept_connections, liveness::compute_probe_factor, shared::Shared,
+    socket::bind_listener,
 };
 
 /// Longer bans are shortened to this, so that their end is a representable time.
@@ -47,7 +48,7 @@ impl Network {
     ) -> io::Result<Self> {
         let listener = bind_listener(config.listen_address)?;
         let local_address = listener.local_addr()?;
-        let shared = Arc::new(Shared::new(config, timeouts, handler, listener));
+        let shared = Arc::new(Shared::new(config, timeouts, handler, listener, Link::spawn_task));
         let accept_task = tokio::spawn(accept_connections(Arc::clone(&shared))).abort_handle();
         Ok(Self { shared, persistent_peers: Arc::default(), local_address, accept_task })
     }

@@ -20,11 +20,10 @@ use crate::{
     budget::ReassemblyBudget,
     conditions::Emulator,
     error::ConnectionError,
-    guests::Vacancy,
-    handshake::{Identity, Session},
-    link::Link,
+    guests::GuestSlot,
     queue::{QueueBudget, SendQueue},
     rate_limit::{Rate, RateLimiter},
+    session::{NoiseIdentity, Session},
     statistics::Counters,
 };
 
@@ -89,10 +88,13 @@ fn update_inbox<T>(inbox: &Mutex<Inbox>, update: impl FnOnce(&mut Inbox) -> T) -
     result
 }
 
+/// Starts the task of a peer's link on the current runtime.
+type LinkSpawner = fn(Arc<Shared>, PeerId, Arc<Mutex<Inbox>>);
+
 type Links = HashMap<PeerId, Arc<Mutex<Inbox>>>;
 
 pub(crate) struct Shared {
-    pub identity: Identity,
+    pub identity: NoiseIdentity,
     pub timeouts: Timeouts,
     /// See [`compute_probe_factor`](crate::liveness::compute_probe_factor).
     pub probe_factor: AtomicU32,
@@ -113,6 +115,7 @@ pub(crate) struct Shared {
     /// update is lost when a task exits.
     links: RwLock<Links>,
     runtime: Handle,
+    spawn_link: LinkSpawner,
 }
 
 impl Shared {
@@ -121,10 +124,15 @@ impl Shared {
         timeouts: Timeouts,
         handler: Arc<dyn Handler>,
         listener: TcpListener,
+        spawn_link: LinkSpawner,
     ) -> Self {
         let queue_budget = QueueBudget::for_registered_peers();
         let shared = Self {
-            identity: Identity::new(config.secret_key, config.network_id, &config.wire_versions),
+            identity: NoiseIdentity::new(
+                config.secret_key,
+                config.network_id,
+                &config.wire_versions,
+            ),
             timeouts,
             probe_factor: AtomicU32::new(1),
             handler,
@@ -141,6 +149,7 @@ impl Shared {
             listener: Mutex::new(Some(listener)),
             links: RwLock::default(),
             runtime: Handle::current(),
+            spawn_link,
         };
         shared.set_peers(config.peers);
         shared
@@ -195,15 +204,15 @@ impl Shared {
         result.ok_or(ConnectionError::RefusedKey(key))
     }
 
-    /// Returns the ID of `key`. An unknown key becomes a guest if there is a vacancy.
+    /// Returns the ID of `key`. An unknown key becomes a guest if there is a slot.
     fn admit_key(&self, links: &Links, key: PeerKey, address: IpAddr) -> Option<PeerId> {
         let mut address_book = self.address_book.write();
         if let Some(id) = address_book.find_id(&key) {
             return Some(id);
         }
-        let vacancy = address_book.guests.find_vacancy(&key, address)?;
+        let slot = address_book.guests.find_slot(&key, address)?;
         let id = address_book.guests.insert_guest(key, address);
-        if let Vacancy::Evict(evicted_id) = vacancy {
+        if let GuestSlot::Evict(evicted_id) = slot {
             address_book.guests.remove_guest(evicted_id);
             drop(address_book);
             if let Some(inbox) = links.get(&evicted_id) {
@@ -227,7 +236,7 @@ impl Shared {
             let is_blocked = self.blocked_peers.borrow().contains(&peer);
             let inbox = Arc::new(Mutex::new(Inbox { key, is_blocked, ..Inbox::default() }));
             let _runtime_guard = self.runtime.enter();
-            tokio::spawn(Link::new(Arc::clone(self), peer, Arc::clone(&inbox)));
+            (self.spawn_link)(Arc::clone(self), peer, Arc::clone(&inbox));
             inbox
         });
         Some(update_inbox(inbox, update))
@@ -265,7 +274,7 @@ impl Shared {
         let peer = self.address_book.read().find_id(key);
         let is_allowed = match peer {
             Some(peer) => self.links.read().get(&peer).is_none_or(|held| !held.lock().is_banned()),
-            None => self.address_book.read().guests.find_vacancy(key, address).is_some(),
+            None => self.address_book.read().guests.find_slot(key, address).is_some(),
         };
         let is_local = *key == self.identity.key;
         (is_allowed && !is_local).then_some(peer).ok_or(ConnectionError::RefusedKey(*key))

@@ -1,0 +1,72 @@
+//! Selects the resolved addresses of a peer that may be dialed.
+//!
+//! Any validator can register any address. It must not direct the dials of every other node at that
+//! node's own machine or internal network, unless the whole chain runs on such addresses.
+
+use std::hash::BuildHasher;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::lookup_host;
+use tokio::time::Instant;
+
+use crate::Peer;
+use crate::address::{SampleResult, is_internal, is_unicast};
+use crate::error::ConnectionError;
+use crate::shared::Shared;
+
+/// With 30% faulty peers, they make up half of a sample of this size with probability 0.05%.
+const SAMPLED_PEER_COUNT: usize = 63;
+/// Time for which the first sample's result holds. It doubles, since only a new chain's names are
+/// likely to start resolving.
+const MIN_SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
+const MAX_SAMPLE_LIFETIME: Duration = Duration::from_secs(300);
+
+/// Returns the addresses at which `peer` may be dialed. A seed's are the operator's own choice.
+pub(crate) async fn resolve_peer(
+    shared: &Arc<Shared>,
+    peer: &Peer,
+) -> Result<Vec<SocketAddr>, ConnectionError> {
+    let mut addresses: Vec<_> = lookup_host(&peer.address).await?.collect();
+    addresses.retain(|address| is_unicast(address.ip()));
+    if addresses.iter().any(|address| is_internal(address.ip()))
+        && !shared.address_book.read().is_seed(peer)
+        // As a task, the check outlives a dial that times out.
+        && !tokio::spawn(is_private_chain(Arc::clone(shared))).await.unwrap_or(false)
+    {
+        addresses.retain(|address| !is_internal(address.ip()));
+    }
+    if addresses.is_empty() {
+        return Err(ConnectionError::NoPublicAddress(peer.address.clone()));
+    }
+    Ok(addresses)
+}
+
+async fn is_private_chain(shared: Arc<Shared>) -> bool {
+    let check = &shared.private_chain_check;
+    let mut result = check.result.lock().await;
+    let lifetime = match *result {
+        Some(held) if held.sampled_at.elapsed() < held.lifetime => return held.is_private,
+        Some(held) => MAX_SAMPLE_LIFETIME.min(held.lifetime * 2),
+        None => MIN_SAMPLE_LIFETIME,
+    };
+    let sample: Vec<_> = {
+        let address_book = shared.address_book.read();
+        let mut peers: Vec<_> = address_book.iter_registered_peers().collect();
+        peers.sort_by_cached_key(|peer| check.hasher.hash_one(peer.key));
+        peers.iter().take(SAMPLED_PEER_COUNT).map(|peer| peer.address.clone()).collect()
+    };
+    let mut missing_count = sample.len().div_ceil(2);
+    for address in sample {
+        // A name that does not resolve counts as public.
+        if missing_count > 0
+            && let Ok(mut addresses) = lookup_host(address).await
+        {
+            missing_count -= usize::from(addresses.any(|address| is_internal(address.ip())));
+        }
+    }
+    let is_private = missing_count == 0;
+    *result = Some(SampleResult { is_private, sampled_at: Instant::now(), lifetime });
+    is_private
+}
