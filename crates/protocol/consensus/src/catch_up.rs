@@ -7,11 +7,9 @@ use std::time::Duration;
 
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_transfer::{
-    BlockFetcher, BlockOutline, BlockResponse, Finality, OutlineVerifier, Source,
+    BlockFetcher, BlockOutline, BlockPiece, FinalityVerdict, OutlineVerifier, SourcePeer,
 };
-use dervanta_types::{
-    ChainId, FinalBlock, Height, LaneBatch, LaneBatchHeader, ValidatorId, VoteKind,
-};
+use dervanta_types::{ChainId, FinalBlock, Height, LaneBatch, LaneBatchHeader, ValidatorId};
 
 use crate::environment::Environment;
 use crate::lane_store::LaneStore;
@@ -36,19 +34,18 @@ impl OutlineVerifier for Verifier<'_> {
     fn verify_outline(
         &mut self,
         BlockOutline { header, certificate, .. }: &mut BlockOutline,
-    ) -> Finality {
+    ) -> FinalityVerdict {
         let (context, height) = (self.context, self.context.get_height());
         let get_epoch = |height: Height| height.0 / context.parameters.epoch_length;
         // The epoch selects the validators, and the parent's version their signature tag.
         let has_same_keys = get_epoch(header.height) == get_epoch(height)
             && header.version == context.parent.version;
         if header.height != height && !has_same_keys {
-            return Finality::Unverifiable;
+            return FinalityVerdict::Unverifiable;
         }
-        let is_final = certificate.vote.height == header.height
-            && certificate.vote.kind == VoteKind::Commit(header.compute_id())
+        let is_final = certificate.vote.commits_block(header.height, header.compute_id())
             && context.validators.verify_certificate(&self.chain_id, certificate);
-        if is_final { Finality::Proven } else { Finality::Invalid }
+        if is_final { FinalityVerdict::Proven } else { FinalityVerdict::Invalid }
     }
 
     fn find_lane_batch(&self, header: &LaneBatchHeader) -> Option<Arc<LaneBatch>> {
@@ -95,7 +92,7 @@ impl CatchUp {
         &mut self,
         env: &mut Environment,
         peer: ValidatorId,
-        response: BlockResponse,
+        response: BlockPiece,
     ) {
         if let Err(cause) = self.fetcher.handle_response(env.clock.get_time(), peer, response) {
             env.ban_peer(peer, cause);
@@ -133,7 +130,7 @@ impl CatchUp {
         let claims = Vec::from_iter(claims);
         let iter_sources = |height| {
             (claims.iter().filter(move |(_, claim)| claim.heights.contains(&height)))
-                .map(|&(&peer, claim)| Source { peer, is_solicited: claim.is_solicited })
+                .map(|&(&peer, claim)| SourcePeer { peer, is_solicited: claim.is_solicited })
         };
         for (peer, request) in self.fetcher.poll_requests(env.clock.get_time(), iter_sources) {
             env.send_message(&[peer], Message::BlockRequest(request));

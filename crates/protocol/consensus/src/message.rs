@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dervanta_crypto::{BlsSignature, Ed25519Signature};
-use dervanta_transfer::{BlockRequest, BlockResponse};
+use dervanta_transfer::{BlockPiece, BlockRequest};
 use dervanta_types::encoding::Versioned;
 use dervanta_types::{
     Batch, BatchReference, Bitmap, BlockId, Certificate, Header, Height, ValidatorId, View, Vote,
@@ -152,7 +152,7 @@ pub enum Message {
     /// Asks for a piece of a final block.
     BlockRequest(BlockRequest),
     /// Answers [`Message::BlockRequest`].
-    BlockResponse(BlockResponse),
+    BlockResponse(BlockPiece),
     /// Asks for new artifacts and batch announcements, for one stall timeout.
     Subscribe,
 }

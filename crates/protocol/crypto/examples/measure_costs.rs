@@ -5,11 +5,12 @@ mod common;
 
 use std::time::Instant;
 
-use common::{MESSAGE, TestGroup, derive_seed};
 use dervanta_crypto::bls::{KeySet, SecretKey, VerifyingKey, VoteScheme, aggregate_signatures};
-use dervanta_crypto::dkg::{CombinedDealing, DealingBatch, Verdict, sum_polynomials};
+use dervanta_crypto::dkg::{CombinedDealing, ComplaintVerdict, DealingBatch, sum_polynomials};
 use dervanta_crypto::ed25519::{SignedMessage, SigningKey, find_invalid, verify_signature};
 use dervanta_crypto::threshold::recover_signature;
+
+use common::{MESSAGE, TestGroup, derive_seed};
 
 const RUN_COUNT: usize = 5;
 
@@ -83,7 +84,7 @@ fn measure_dkg() {
     let complaint = group.create_complaint(&dealings[0], member_index);
     measure_cost("DKG: judge a complaint", || {
         let verdict = group.judge_complaint(&complaint, &dealings[0], member_index);
-        assert_eq!(verdict, Verdict::FalseComplaint);
+        assert_eq!(verdict, ComplaintVerdict::FalseComplaint);
     });
     let decoded = measure_cost("DKG: decode 128 dealings", || group.decode_dealings(&dealings));
     measure_cost("DKG: check 128 shares singly", || {

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::batch::DealingBatch;
 pub use self::combined::{CombinedDealing, sum_polynomials};
-pub use self::complaint::{Complaint, Verdict};
+pub use self::complaint::{Complaint, ComplaintVerdict};
 pub use self::dealing::Dealing;
 pub use self::decoded::DecodedDealing;
 pub use self::encryption::{DecryptionKey, EncryptedShare, EncryptionKey, SharedSecret};
@@ -31,7 +31,7 @@ use crate::Hash;
 
 /// The values on which all participants of one DKG agree.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Parameters {
+pub struct DkgParameters {
     /// Binds every proof and ciphertext to this DKG. It must be unique to the chain and the group.
     pub context: Hash,
     /// Number of members, each of which receives one share.

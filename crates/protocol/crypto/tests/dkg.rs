@@ -3,12 +3,13 @@
 mod common;
 
 use bls12_381::{G2Projective, Scalar};
-use common::*;
 use dervanta_crypto::dkg::{
-    CombinedDealing, Complaint, Dealing, DealingBatch, DecodedDealing, DkgError, EncryptedShare,
-    EncryptionKey, Parameters, Verdict, sum_polynomials,
+    CombinedDealing, Complaint, ComplaintVerdict, Dealing, DealingBatch, DecodedDealing, DkgError,
+    DkgParameters, EncryptedShare, EncryptionKey, sum_polynomials,
 };
 use dervanta_crypto::{BlsPublicKey, Hash};
+
+use common::*;
 
 fn add_to_share(dealing: &mut Dealing, member_index: usize, offset: Scalar) {
     let share = &mut dealing.encrypted_shares[member_index];
@@ -58,8 +59,8 @@ fn dealing_is_deterministic_and_independent_for_each_input() {
         Dealing::create(&parameters, 0, &keys, &[2; 32]),
         Dealing::create(&parameters, 1, &keys, &[1; 32]),
         Dealing::create(&parameters, 0, &reversed_keys, &[1; 32]),
-        Dealing::create(&Parameters { context: Hash::ZERO, ..parameters }, 0, &keys, &[1; 32]),
-        Dealing::create(&Parameters { threshold: 2, ..parameters }, 0, &keys, &[1; 32]),
+        Dealing::create(&DkgParameters { context: Hash::ZERO, ..parameters }, 0, &keys, &[1; 32]),
+        Dealing::create(&DkgParameters { threshold: 2, ..parameters }, 0, &keys, &[1; 32]),
     ] {
         let other = other.unwrap();
         assert_ne!(other.commitments[0], dealing.commitments[0]);
@@ -71,7 +72,8 @@ fn dealing_is_deterministic_and_independent_for_each_input() {
 fn refuses_to_deal_with_invalid_key_or_threshold() {
     let TestGroup { parameters, encryption_keys: mut keys, .. } = TestGroup::new(4, 3);
     for threshold in [0, 5] {
-        let result = Dealing::create(&Parameters { threshold, ..parameters }, 0, &keys, &[1; 32]);
+        let result =
+            Dealing::create(&DkgParameters { threshold, ..parameters }, 0, &keys, &[1; 32]);
         assert_eq!(result, Err(DkgError::ThresholdOutOfRange { threshold, member_count: 4 }));
     }
     for key in [EncryptionKey([0; 32]), EncryptionKey([0xff; 32])] {
@@ -125,7 +127,7 @@ fn public_check_rejects_malformed_dealings() {
 fn rejects_dealing_replayed_by_another_dealer_or_in_another_group() {
     let group = TestGroup::new(4, 3);
     let dealing = group.create_dealing(0);
-    let other_parameters = Parameters { context: Hash::ZERO, ..group.parameters };
+    let other_parameters = DkgParameters { context: Hash::ZERO, ..group.parameters };
     for (parameters, dealer_index) in [(group.parameters, 1), (other_parameters, 0)] {
         let expected = DkgError::InvalidConstantTermProof { dealer_index };
         assert_eq!(dealing.verify_public(&parameters, dealer_index), Err(expected));
@@ -151,8 +153,11 @@ fn upholds_only_the_complaint_of_the_member_with_a_bad_share() {
     add_to_share(&mut dealing, 2, Scalar::one());
     for member_index in 0..4 {
         let complaint = group.create_complaint(&dealing, member_index);
-        let expected =
-            if member_index == 2 { Verdict::BadDealing } else { Verdict::FalseComplaint };
+        let expected = if member_index == 2 {
+            ComplaintVerdict::BadDealing
+        } else {
+            ComplaintVerdict::FalseComplaint
+        };
         assert_eq!(group.judge_complaint(&complaint, &dealing, member_index), expected);
     }
 }
@@ -166,7 +171,10 @@ fn rejects_complaint_with_incorrect_secret() {
     let mut malformed = own;
     malformed.shared_secret.0 = [0xff; 32];
     for complaint in [other, Complaint { shared_secret: other.shared_secret, ..own }, malformed] {
-        assert_eq!(group.judge_complaint(&complaint, &dealing, 1), Verdict::FalseComplaint);
+        assert_eq!(
+            group.judge_complaint(&complaint, &dealing, 1),
+            ComplaintVerdict::FalseComplaint
+        );
     }
 }
 
@@ -176,7 +184,7 @@ fn rejects_complaint_and_recovery_of_a_non_member() {
     let (dealing, key) = (group.create_dealing(0), &group.decryption_keys[0]);
     let complaint = Complaint::create(&group.parameters, 0, &dealing, 4, key).unwrap();
     let verdict = complaint.judge(&group.parameters, &dealing, 4, &key.get_encryption_key());
-    assert_eq!(verdict, Verdict::FalseComplaint);
+    assert_eq!(verdict, ComplaintVerdict::FalseComplaint);
     let combined = group.combine_dealings(&[dealing]).combined;
     let expected = DkgError::MemberIndexOutOfRange { member_index: 4, member_count: 4 };
     assert_eq!(combined.recover_share(&group.parameters.context, 4, key).unwrap_err(), expected);
@@ -190,7 +198,7 @@ fn upholds_complaint_against_a_bad_commitment() {
         dealing.commitments[2] = commitment;
         assert_eq!(dealing.verify_public(&group.parameters, 0), Ok(()));
         let complaint = group.create_complaint(&dealing, 3);
-        assert_eq!(group.judge_complaint(&complaint, &dealing, 3), Verdict::BadDealing);
+        assert_eq!(group.judge_complaint(&complaint, &dealing, 3), ComplaintVerdict::BadDealing);
     }
 }
 
@@ -218,7 +226,10 @@ fn torsion_in_commitments_changes_no_result() {
         assert_eq!(find_bad_dealers(&group, &dealings), [vec![], vec![], vec![], vec![0]]);
         assert_eq!(group.combine_dealings(&dealings).polynomial, expected);
         let complaint = group.create_complaint(&dealings[0], 1);
-        assert_eq!(group.judge_complaint(&complaint, &dealings[0], 1), Verdict::FalseComplaint);
+        assert_eq!(
+            group.judge_complaint(&complaint, &dealings[0], 1),
+            ComplaintVerdict::FalseComplaint
+        );
     }
 }
 

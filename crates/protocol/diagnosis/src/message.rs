@@ -10,12 +10,12 @@ pub enum DiagnosisMessage {
     /// Asks a collector whose signatures it holds for a height.
     Query(Height),
     /// Answers [`DiagnosisMessage::Query`].
-    Report(Report),
+    Report(CollectorReport),
 }
 
 /// One collector's unverifiable claim.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Report {
+pub struct CollectorReport {
     /// The collector's height in progress.
     pub height: Height,
     /// Its view.

@@ -10,7 +10,7 @@ use dervanta_types::{Height, Parameters, ValidatorId};
 
 use super::clock::ClockCheck;
 use super::event_log::EventLog;
-use super::message::{DiagnosisMessage, Report};
+use super::message::{CollectorReport, DiagnosisMessage};
 use super::neighbours::Neighbours;
 use super::query::Query;
 use super::responder::{Responder, WINDOW_DURATION};
@@ -128,7 +128,7 @@ impl Monitor {
     ) -> DiagnosisUpdate {
         self.next_update_time = now + UPDATE_INTERVAL;
         let progress = replica.get_progress();
-        self.responder.set_report(progress.is_stalled.then(|| Report {
+        self.responder.set_report(progress.is_stalled.then(|| CollectorReport {
             height: progress.height,
             view: progress.view,
             signatures: replica.list_held_signatures(),

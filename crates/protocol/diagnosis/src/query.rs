@@ -7,7 +7,7 @@ use dervanta_consensus::StepRoles;
 use dervanta_types::api::{MAX_ABSENT_VALIDATOR_COUNT, PauseReason, Tally};
 use dervanta_types::{Bitmap, Height, ValidatorId, View};
 
-use super::message::Report;
+use super::message::CollectorReport;
 
 pub(super) struct Query {
     height: Height,
@@ -15,7 +15,7 @@ pub(super) struct Query {
     deadline: Duration,
     steps: Vec<(PauseReason, StepRoles)>,
     pending_collectors: BTreeSet<ValidatorId>,
-    reports: BTreeMap<ValidatorId, Report>,
+    reports: BTreeMap<ValidatorId, CollectorReport>,
 }
 
 impl Query {
@@ -35,7 +35,7 @@ impl Query {
     }
 
     /// Keeps the first answer of each collector that was asked.
-    pub fn add_report(&mut self, collector: ValidatorId, report: Report) {
+    pub fn add_report(&mut self, collector: ValidatorId, report: CollectorReport) {
         if report.height == self.height && self.pending_collectors.remove(&collector) {
             self.reports.insert(collector, report);
         }
@@ -76,7 +76,10 @@ impl Query {
     }
 }
 
-fn select_signers(Report { signatures, .. }: &Report, step: PauseReason) -> Option<&Bitmap> {
+fn select_signers(
+    CollectorReport { signatures, .. }: &CollectorReport,
+    step: PauseReason,
+) -> Option<&Bitmap> {
     match step {
         PauseReason::Beacon => Some(&signatures.beacon),
         PauseReason::Notarization => Some(&signatures.notarization),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use dervanta_consensus::is_guest;
 use dervanta_types::{Bitmap, Height, ValidatorId};
 
-use super::message::Report;
+use super::message::CollectorReport;
 
 /// A peer gets one answer in each window.
 pub(super) const WINDOW_DURATION: Duration = Duration::from_secs(1);
@@ -16,7 +16,7 @@ pub(super) const MAX_ANSWERS_PER_WINDOW: usize = 128;
 #[derive(Default)]
 pub(super) struct Responder {
     /// Present only during a stall, so a healthy node answers nothing.
-    report: Option<Report>,
+    report: Option<CollectorReport>,
     previous_notarization: Bitmap,
     current_notarization: Bitmap,
     window_end: Duration,
@@ -26,7 +26,7 @@ pub(super) struct Responder {
 impl Responder {
     /// Replaces the answer. A view starts without notarization shares, so those of the view before
     /// stand in for them while they are more.
-    pub fn set_report(&mut self, mut report: Option<Report>) {
+    pub fn set_report(&mut self, mut report: Option<CollectorReport>) {
         let current = report.as_ref().map(|report| report.signatures.notarization.clone());
         let previous =
             std::mem::replace(&mut self.current_notarization, current.unwrap_or_default());
@@ -45,7 +45,7 @@ impl Responder {
         self.report = report;
     }
 
-    pub fn get_report(&self) -> Option<&Report> {
+    pub fn get_report(&self) -> Option<&CollectorReport> {
         self.report.as_ref()
     }
 
@@ -55,7 +55,7 @@ impl Responder {
         now: Duration,
         peer: ValidatorId,
         height: Height,
-    ) -> Option<Report> {
+    ) -> Option<CollectorReport> {
         let report = self.report.as_ref().filter(|report| report.height == height)?;
         if now >= self.window_end {
             self.window_end = now + WINDOW_DURATION;

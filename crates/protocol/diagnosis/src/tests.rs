@@ -7,7 +7,7 @@ use dervanta_types::{GroupId, Height, ValidatorId, View};
 
 use super::clock::ClockCheck;
 use super::explanation::add_explanation;
-use super::message::Report;
+use super::message::CollectorReport;
 use super::neighbours::Neighbours;
 use super::query::Query;
 use super::responder::{MAX_ANSWERS_PER_WINDOW, Responder, WINDOW_DURATION};
@@ -15,11 +15,11 @@ use super::responder::{MAX_ANSWERS_PER_WINDOW, Responder, WINDOW_DURATION};
 const HEIGHT: Height = Height(9);
 
 /// Returns a report in which the first `signer_count` positions have signed everything.
-fn create_report(view: u32, signer_count: usize) -> Report {
+fn create_report(view: u32, signer_count: usize) -> CollectorReport {
     let [beacon, notarization, prepare, commit, skip] =
         std::array::from_fn(|_| (0..signer_count).collect());
     let signatures = HeldSignatures { beacon, notarization, prepare, commit, skip };
-    Report { height: HEIGHT, view: View(view), signatures }
+    CollectorReport { height: HEIGHT, view: View(view), signatures }
 }
 
 /// Returns a query to collectors 0 to 7 about signers 100 to 109, of which 6 are required.
@@ -58,7 +58,7 @@ fn ignores_unsolicited_repeated_oversized_and_unrelated_reports() {
     query.add_report(ValidatorId(8), create_report(0, 1));
     query.add_report(ValidatorId(1), create_report(0, 11));
     query.add_report(ValidatorId(2), create_report(1, 1));
-    query.add_report(ValidatorId(3), Report { height: Height(8), ..create_report(0, 1) });
+    query.add_report(ValidatorId(3), CollectorReport { height: Height(8), ..create_report(0, 1) });
     let tally = query.compute_tally(PauseReason::Skip, View(0)).unwrap();
     assert_eq!((tally.collector_count, tally.seen_count), (1, 5));
     assert_eq!(query.compute_tally(PauseReason::Skip, View(1)), None);

@@ -1,29 +1,33 @@
 //! The curve arithmetic that every node performs on dealings.
 
 use dervanta_crypto::dkg::{
-    CombinedDealing, Complaint, Dealing, DkgError, EncryptionKey, Parameters, Verdict,
+    CombinedDealing, Complaint, ComplaintVerdict, Dealing, DkgError, DkgParameters, EncryptionKey,
 };
 
 /// The only replaceable part of the state machine, for simulations of thousands of DKGs.
 pub trait DealingArithmetic {
     /// Performs [`Dealing::verify_public`].
-    fn verify_dealing(&self, parameters: &Parameters, dealer_index: u16, dealing: &Dealing)
-    -> bool;
+    fn verify_dealing(
+        &self,
+        parameters: &DkgParameters,
+        dealer_index: u16,
+        dealing: &Dealing,
+    ) -> bool;
 
     /// Performs [`Complaint::judge`].
     fn judge_complaint(
         &self,
         complaint: &Complaint,
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         dealing: &Dealing,
         member_index: u16,
         member_key: &EncryptionKey,
-    ) -> Verdict;
+    ) -> ComplaintVerdict;
 
     /// Performs [`CombinedDealing::combine`].
     fn combine_dealings(
         &self,
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         dealings: &[(u16, &Dealing)],
     ) -> Result<CombinedDealing, DkgError>;
 }
@@ -35,7 +39,7 @@ pub struct CurveArithmetic;
 impl DealingArithmetic for CurveArithmetic {
     fn verify_dealing(
         &self,
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         dealer_index: u16,
         dealing: &Dealing,
     ) -> bool {
@@ -45,17 +49,17 @@ impl DealingArithmetic for CurveArithmetic {
     fn judge_complaint(
         &self,
         complaint: &Complaint,
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         dealing: &Dealing,
         member_index: u16,
         member_key: &EncryptionKey,
-    ) -> Verdict {
+    ) -> ComplaintVerdict {
         complaint.judge(parameters, dealing, member_index, member_key)
     }
 
     fn combine_dealings(
         &self,
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         dealings: &[(u16, &Dealing)],
     ) -> Result<CombinedDealing, DkgError> {
         CombinedDealing::combine(parameters, dealings.iter().copied())

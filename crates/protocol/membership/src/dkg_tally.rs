@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
-use dervanta_crypto::dkg::{Complaint, Dealing, Verdict};
+use dervanta_crypto::dkg::{Complaint, ComplaintVerdict, Dealing};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{Bitmap, ValidatorId};
 use serde::{Deserialize, Serialize};
@@ -96,8 +96,8 @@ impl DkgTally {
                 arithmetic.judge_complaint(complaint, parameters, dealing, *member_index, key);
             let conviction = find_offender(&plan.members, *member_index, complaint, verdict);
             match verdict {
-                Verdict::BadDealing => drop(self.dealings.remove(&complaint.dealer_index)),
-                Verdict::FalseComplaint => drop(self.complaint_queue.pop_front()),
+                ComplaintVerdict::BadDealing => drop(self.dealings.remove(&complaint.dealer_index)),
+                ComplaintVerdict::FalseComplaint => drop(self.complaint_queue.pop_front()),
             }
             return Some(conviction);
         }
@@ -163,11 +163,11 @@ pub(crate) fn find_offender(
     members: &[ValidatorId],
     member_index: u16,
     complaint: &Complaint,
-    verdict: Verdict,
+    verdict: ComplaintVerdict,
 ) -> (ValidatorId, Offence) {
     let (offender_index, offence) = match verdict {
-        Verdict::BadDealing => (complaint.dealer_index, Offence::BadDealing),
-        Verdict::FalseComplaint => (member_index, Offence::FalseComplaint),
+        ComplaintVerdict::BadDealing => (complaint.dealer_index, Offence::BadDealing),
+        ComplaintVerdict::FalseComplaint => (member_index, Offence::FalseComplaint),
     };
     (members[usize::from(offender_index)], offence)
 }

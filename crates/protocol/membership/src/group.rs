@@ -44,7 +44,7 @@ impl Group {
     }
 
     /// Returns the values that the group's dealings and complaints are bound to.
-    pub fn get_dkg_parameters(&self) -> dkg::Parameters {
+    pub fn get_dkg_parameters(&self) -> dkg::DkgParameters {
         create_dkg_parameters(self.dkg_context, self.members.len())
     }
 
@@ -81,9 +81,9 @@ impl Group {
     }
 }
 
-pub(crate) fn create_dkg_parameters(context: Hash, member_count: usize) -> dkg::Parameters {
+pub(crate) fn create_dkg_parameters(context: Hash, member_count: usize) -> dkg::DkgParameters {
     let threshold = compute_threshold(member_count) as u16;
-    dkg::Parameters { context, member_count: member_count as u16, threshold }
+    dkg::DkgParameters { context, member_count: member_count as u16, threshold }
 }
 
 /// Returns the commitment to a group's public polynomial, whose constant term comes first.

@@ -19,7 +19,7 @@ use crate::{Identity, Validator};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupPlan {
     pub(super) group_id: GroupId,
-    pub(super) dkg_parameters: dkg::Parameters,
+    pub(super) dkg_parameters: dkg::DkgParameters,
     pub(super) members: Vec<ValidatorId>,
     pub(super) member_keys: Vec<EncryptionKey>,
     dealer_indices: Vec<u16>,
@@ -68,7 +68,7 @@ impl GroupPlan {
     }
 
     /// Returns the values that dealings and complaints are bound to.
-    pub fn get_dkg_parameters(&self) -> &dkg::Parameters {
+    pub fn get_dkg_parameters(&self) -> &dkg::DkgParameters {
         &self.dkg_parameters
     }
 

@@ -14,7 +14,7 @@ use crate::group_plan::GroupPlan;
 
 /// Number of completed dealings and reports, over all groups.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Progress {
+pub struct CeremonyProgress {
     /// Number that are complete.
     pub completed_step_count: usize,
     /// Number in the whole ceremony.
@@ -29,7 +29,7 @@ pub struct Progress {
 pub fn run_local_ceremony(
     ceremony: Ceremony,
     identities: &[Identity],
-    on_progress: impl Fn(Progress) + Sync,
+    on_progress: impl Fn(CeremonyProgress) + Sync,
 ) -> Result<CeremonyOutput, CeremonyError> {
     let plans: Vec<_> =
         ceremony.list_group_ids().into_par_iter().map(|id| ceremony.plan_group(id)).collect();
@@ -38,7 +38,7 @@ pub fn run_local_ceremony(
     let step_counter = AtomicUsize::new(0);
     let record_step = || {
         let completed_step_count = step_counter.fetch_add(1, Ordering::Relaxed) + 1;
-        on_progress(Progress { completed_step_count, total_step_count });
+        on_progress(CeremonyProgress { completed_step_count, total_step_count });
     };
     let groups = (plans.par_iter())
         .map(|plan| run_dkg(plan, identities, &record_step))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dervanta_transfer::{
-    BlockFetcher, BlockOutline, BlockResponse, Finality, OutlineVerifier, Source,
+    BlockFetcher, BlockOutline, BlockPiece, FinalityVerdict, OutlineVerifier, SourcePeer,
 };
 use dervanta_types::{FinalBlock, Height, ValidatorId};
 
@@ -16,12 +16,12 @@ const NETWORK_DELAY: Duration = Duration::from_secs(1);
 struct RepairVerifier<'a, V>(&'a mut V);
 
 impl<V: FinalityVerifier> OutlineVerifier for RepairVerifier<'_, V> {
-    fn verify_outline(&mut self, outline: &mut BlockOutline) -> Finality {
+    fn verify_outline(&mut self, outline: &mut BlockOutline) -> FinalityVerdict {
         let Some(certificate) = self.0.find_stored_certificate(&outline.header) else {
             return self.0.verify_finality(&outline.header, &outline.certificate);
         };
         outline.certificate = certificate;
-        Finality::Proven
+        FinalityVerdict::Proven
     }
 }
 
@@ -36,7 +36,7 @@ impl BlockRepair {
         &mut self,
         env: &mut Environment,
         peer: ValidatorId,
-        response: BlockResponse,
+        response: BlockPiece,
     ) {
         if let Err(cause) = self.0.handle_response(env.now, peer, response) {
             env.ban_peer(peer, cause);
@@ -60,7 +60,8 @@ impl BlockRepair {
         if blocks.is_empty() {
             heights.dedup();
             self.0.set_heights(heights.into_iter().rev());
-            let iter_sources = |_| env.iter_peers().map(|peer| Source { peer, is_solicited: true });
+            let iter_sources =
+                |_| env.iter_peers().map(|peer| SourcePeer { peer, is_solicited: true });
             for (peer, request) in self.0.poll_requests(env.now, iter_sources) {
                 env.effects.push(Effect::RequestBlock(peer, request));
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dervanta_overlay::BanCause;
-use dervanta_transfer::{Scheduler, SchedulerConfig, Source};
+use dervanta_transfer::{Scheduler, SchedulerConfig, SourcePeer};
 use dervanta_types::ValidatorId;
 use tracing::warn;
 
@@ -162,7 +162,8 @@ impl Download {
         }
         self.sources.retain(|&peer| env.is_usable(peer));
         self.scheduler.retain_requests(|peer, _| self.sources.contains(&peer));
-        let iter_sources = |_| self.sources.iter().map(|&peer| Source { peer, is_solicited: true });
+        let iter_sources =
+            |_| self.sources.iter().map(|&peer| SourcePeer { peer, is_solicited: true });
         let indices = self.missing_indices.iter().copied();
         for (peer, index) in self.scheduler.poll_requests(env.now, indices, iter_sources) {
             env.send_request(

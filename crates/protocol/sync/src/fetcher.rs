@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use dervanta_crypto::Hash;
 use dervanta_overlay::BanCause;
-use dervanta_transfer::BlockResponse;
+use dervanta_transfer::BlockPiece;
 use dervanta_types::{Header, Height, ValidatorId};
 
 use crate::block_repair::BlockRepair;
@@ -153,7 +153,7 @@ impl Fetcher {
         &mut self,
         now: Duration,
         peer: ValidatorId,
-        response: BlockResponse,
+        response: BlockPiece,
     ) {
         self.env.now = now;
         self.block_repair.handle_response(&mut self.env, peer, response);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_overlay::BanCause;
-use dervanta_transfer::Finality;
+use dervanta_transfer::FinalityVerdict;
 use dervanta_types::{BlockId, Height, ValidatorId};
 
 use crate::PinnedBlock;
@@ -106,9 +106,9 @@ impl Survey {
         let mut proven_offers = Vec::new();
         for offer in snapshots {
             match self.verify_anchor(verifier, &offer) {
-                Finality::Proven => proven_offers.push(offer),
-                Finality::Unverifiable => {}
-                Finality::Invalid => {
+                FinalityVerdict::Proven => proven_offers.push(offer),
+                FinalityVerdict::Unverifiable => {}
+                FinalityVerdict::Invalid => {
                     return env.ban_peer(peer, BanCause::InvalidSnapshotAnchor(offer.height));
                 }
             }
@@ -154,22 +154,28 @@ impl Survey {
     }
 
     /// The pinned block needs no certificate, and neither does a repeated anchor.
-    fn verify_anchor(&self, verifier: &mut impl FinalityVerifier, offer: &Offer) -> Finality {
+    fn verify_anchor(
+        &self,
+        verifier: &mut impl FinalityVerifier,
+        offer: &Offer,
+    ) -> FinalityVerdict {
         let (height, block_id) = (offer.anchor.height, offer.anchor.compute_id());
         if self.pinned_block == Some(PinnedBlock { height, block_id })
             || self.candidates.iter().any(|candidate| candidate.offer.anchor == offer.anchor)
         {
-            return Finality::Proven;
+            return FinalityVerdict::Proven;
         }
         let proven_id = offer
             .anchor_proof
             .as_ref()
             .and_then(|proof| verifier.verify_block_proof(height, proof));
         if proven_id == Some(block_id) {
-            return Finality::Proven;
+            return FinalityVerdict::Proven;
         }
         match verifier.verify_finality(&offer.anchor, &offer.certificate) {
-            Finality::Proven if !verifier.has_bonded_validators() => Finality::Unverifiable,
+            FinalityVerdict::Proven if !verifier.has_bonded_validators() => {
+                FinalityVerdict::Unverifiable
+            }
             finality => finality,
         }
     }

@@ -9,7 +9,7 @@ use dervanta_context::ValidatorSetCache;
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_membership::Membership;
 use dervanta_state::State;
-use dervanta_transfer::Finality;
+use dervanta_transfer::FinalityVerdict;
 use dervanta_types::*;
 use tracing::debug;
 
@@ -20,7 +20,7 @@ use crate::{CheckpointError, RequiredCheckpoints};
 /// Checks proofs of finality. It is a trait so that tests need no BLS keys.
 pub trait FinalityVerifier {
     /// Checks a commit certificate of `header`.
-    fn verify_finality(&mut self, header: &Header, certificate: &Certificate) -> Finality;
+    fn verify_finality(&mut self, header: &Header, certificate: &Certificate) -> FinalityVerdict;
 
     /// Returns whether the validators that [`Self::verify_finality`] knows certainly have locked
     /// bonds. Only then may they anchor a snapshot, whose state the node does not execute.
@@ -167,25 +167,28 @@ impl<C: LocalChain> TrustRoot<C> {
 }
 
 impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
-    fn verify_finality(&mut self, header: &Header, certificate: &Certificate) -> Finality {
+    fn verify_finality(&mut self, header: &Header, certificate: &Certificate) -> FinalityVerdict {
         let (height, block_id, state) =
             (header.height, header.compute_id(), self.chain.read_state());
-        if certificate.vote.height != height || certificate.vote.kind != VoteKind::Commit(block_id)
-        {
-            return Finality::Invalid;
+        if !certificate.vote.commits_block(height, block_id) {
+            return FinalityVerdict::Invalid;
         }
         if !has_validator_set(&state.membership, height) {
-            return Finality::Unverifiable;
+            return FinalityVerdict::Unverifiable;
         }
         let set = self.validator_sets.load_set(&state.membership, height);
         if !set.verify_certificate(&self.chain_id, certificate) {
             // The parent's version selects the signature tag, and version 1 may outlast the tip.
             let is_tag_known = state.tip.version > 1 || height <= state.tip.height.get_next();
-            return if is_tag_known { Finality::Invalid } else { Finality::Unverifiable };
+            return if is_tag_known {
+                FinalityVerdict::Invalid
+            } else {
+                FinalityVerdict::Unverifiable
+            };
         }
         match self.find_local_block_id(&state, height) {
-            Some(local_id) if local_id != block_id => Finality::Invalid,
-            _ => Finality::Proven,
+            Some(local_id) if local_id != block_id => FinalityVerdict::Invalid,
+            _ => FinalityVerdict::Proven,
         }
     }
 
@@ -252,7 +255,7 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
 pub fn verify_tip_certificate(state: &State, chain_id: &ChainId) -> bool {
     let set = ValidatorSetCache::default().load_set(&state.membership, state.tip.height);
     state.tip.certificate.as_ref().is_some_and(|certificate| {
-        certificate.vote.kind == VoteKind::Commit(state.tip.block_id)
+        certificate.vote.commits_block(state.tip.height, state.tip.block_id)
             && set.verify_certificate(chain_id, certificate)
     })
 }

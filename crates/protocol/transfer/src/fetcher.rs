@@ -12,7 +12,7 @@ use dervanta_types::{
 };
 
 use crate::assembly::Assembly;
-use crate::{BlockOutline, BlockRequest, BlockResponse, Scheduler, SchedulerConfig, Source};
+use crate::{BlockOutline, BlockPiece, BlockRequest, Scheduler, SchedulerConfig, SourcePeer};
 
 /// Number of heights that are fetched or buffered at once.
 pub const MAX_HEIGHT_COUNT: usize = 16;
@@ -23,7 +23,7 @@ const MIN_ROUND_TRIP: Duration = Duration::from_millis(500);
 
 /// The result of checking a proof of finality.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Finality {
+pub enum FinalityVerdict {
     /// The block is final.
     Proven,
     /// The node lacks the keys that the proof needs. The sender may be correct.
@@ -35,7 +35,7 @@ pub enum Finality {
 /// What the owner of a [`BlockFetcher`] knows.
 pub trait OutlineVerifier {
     /// Checks that the header is final. It may replace the certificate with one that it trusts.
-    fn verify_outline(&mut self, outline: &mut BlockOutline) -> Finality;
+    fn verify_outline(&mut self, outline: &mut BlockOutline) -> FinalityVerdict;
 
     /// Returns the batch of `header` if the node already holds it.
     fn find_lane_batch(&self, _header: &LaneBatchHeader) -> Option<Arc<LaneBatch>> {
@@ -107,14 +107,14 @@ impl BlockFetcher {
         &mut self,
         now: Duration,
         peer: ValidatorId,
-        response: BlockResponse,
+        response: BlockPiece,
     ) -> Result<(), BanCause> {
         let request = response.get_request();
         if !self.scheduler.is_requested(peer, request) {
             return Ok(());
         }
         match response {
-            BlockResponse::Outline(outline, inline_part) => {
+            BlockPiece::Outline(outline, inline_part) => {
                 let (outline, expiry) = (*outline, now + self.candidate_lifetime);
                 let candidate =
                     Candidate { sender: peer, outline, inline_part, expiry, needs_check: true };
@@ -124,14 +124,14 @@ impl BlockFetcher {
                 }
                 self.candidates.insert(request.get_height(), candidate);
             }
-            BlockResponse::Part(height, index, bytes) => {
+            BlockPiece::Part(height, index, bytes) => {
                 let assembly = self.assemblies.get_mut(&height);
                 if assembly.is_some_and(|(_, assembly)| !assembly.add_part(index, &bytes)) {
                     self.forget_peer(peer);
                     return Err(BanCause::InvalidBlockPart { height, index: index.into() });
                 }
             }
-            BlockResponse::Unavailable(_) => {
+            BlockPiece::Unavailable(_) => {
                 self.scheduler.record_refusal(now, peer, request);
                 return Ok(());
             }
@@ -151,14 +151,16 @@ impl BlockFetcher {
         for (height, mut candidate) in Vec::from_iter(candidates) {
             let sender = candidate.sender;
             match verifier.verify_outline(&mut candidate.outline) {
-                Finality::Proven => match candidate.start_assembly(verifier) {
+                FinalityVerdict::Proven => match candidate.start_assembly(verifier) {
                     Some(assembly) => _ = self.assemblies.insert(height, (sender, assembly)),
                     None => bans.push((sender, BanCause::InvalidBlockOutline(height))),
                 },
-                Finality::Unverifiable => {
+                FinalityVerdict::Unverifiable => {
                     self.candidates.insert(height, Candidate { needs_check: false, ..candidate });
                 }
-                Finality::Invalid => bans.push((sender, BanCause::InvalidBlockOutline(height))),
+                FinalityVerdict::Invalid => {
+                    bans.push((sender, BanCause::InvalidBlockOutline(height)))
+                }
             }
         }
         bans.iter().for_each(|&(peer, _)| self.forget_peer(peer));
@@ -166,7 +168,7 @@ impl BlockFetcher {
     }
 
     /// Returns the requests to send. `iter_sources` lists the peers that may hold a height.
-    pub fn poll_requests<Sources: Iterator<Item = Source>>(
+    pub fn poll_requests<Sources: Iterator<Item = SourcePeer>>(
         &mut self,
         now: Duration,
         iter_sources: impl Fn(Height) -> Sources,

@@ -11,7 +11,7 @@ mod message;
 mod scheduler;
 mod served_block;
 
-pub use fetcher::{BlockFetcher, Finality, MAX_HEIGHT_COUNT, OutlineVerifier};
-pub use message::{BlockOutline, BlockRequest, BlockResponse};
-pub use scheduler::{Scheduler, SchedulerConfig, Source};
+pub use fetcher::{BlockFetcher, FinalityVerdict, MAX_HEIGHT_COUNT, OutlineVerifier};
+pub use message::{BlockOutline, BlockPiece, BlockRequest};
+pub use scheduler::{Scheduler, SchedulerConfig, SourcePeer};
 pub use served_block::{ServedBlock, answer_from_block};

@@ -31,7 +31,7 @@ impl BlockRequest {
 
 /// Answers a [`BlockRequest`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum BlockResponse {
+pub enum BlockPiece {
     /// The outline, with the only part of a small block.
     Outline(Box<BlockOutline>, Option<Bytes>),
     /// The concatenated encodings of the batches of a part.
@@ -40,7 +40,7 @@ pub enum BlockResponse {
     Unavailable(BlockRequest),
 }
 
-impl BlockResponse {
+impl BlockPiece {
     /// Returns the request that this answers.
     pub fn get_request(&self) -> BlockRequest {
         match self {

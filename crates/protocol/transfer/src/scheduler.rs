@@ -40,7 +40,7 @@ pub struct SchedulerConfig {
 
 /// A peer that may be asked.
 #[derive(Debug, Clone, Copy)]
-pub struct Source {
+pub struct SourcePeer {
     /// The peer.
     pub peer: ValidatorId,
     /// Whether the node chose the peer.
@@ -101,7 +101,7 @@ impl<Key: Ord + Copy> Scheduler<Key> {
     }
 
     /// Returns the requests to send for `missing_keys`, which are in order of urgency.
-    pub fn poll_requests<Sources: Iterator<Item = Source>>(
+    pub fn poll_requests<Sources: Iterator<Item = SourcePeer>>(
         &mut self,
         now: Duration,
         missing_keys: impl Iterator<Item = Key>,
@@ -223,10 +223,10 @@ impl<Key: Ord + Copy> Scheduler<Key> {
     /// Returns the source that would answer first. If that one is busy, waiting for it is faster.
     fn choose_peer(
         &self,
-        sources: impl Iterator<Item = Source>,
+        sources: impl Iterator<Item = SourcePeer>,
         open_counts: &BTreeMap<ValidatorId, u32>,
     ) -> Option<ValidatorId> {
-        let candidates = sources.map(|Source { peer, is_solicited }| {
+        let candidates = sources.map(|SourcePeer { peer, is_solicited }| {
             let record = self.get_peer_record(peer);
             let open_count = open_counts.get(&peer).copied().unwrap_or(0);
             let penalty_count = if is_solicited { 0 } else { UNSOLICITED_TIMEOUT_COUNT };

@@ -7,7 +7,7 @@ use dervanta_types::encoding::{Versioned, decode_versioned, encode};
 use dervanta_types::{FinalBlock, Header};
 use serde::de::DeserializeOwned;
 
-use crate::message::{BlockOutline, BlockRequest, BlockResponse, split_into_parts};
+use crate::message::{BlockOutline, BlockPiece, BlockRequest, split_into_parts};
 
 /// A body up to this size travels with its outline, which saves a round trip.
 const MAX_INLINE_BODY_BYTES: u64 = 16 << 10;
@@ -35,16 +35,16 @@ impl ServedBlock {
     }
 
     /// Answers a `request` for this block's height.
-    pub fn answer_request(&self, request: BlockRequest) -> BlockResponse {
+    pub fn answer_request(&self, request: BlockRequest) -> BlockPiece {
         match request {
             BlockRequest::Outline(_) => {
                 let is_small = self.outline.header.sum_body_bytes() <= MAX_INLINE_BODY_BYTES;
                 let part = is_small.then(|| self.build_part(0)).flatten();
-                BlockResponse::Outline(Box::new(self.outline.clone()), part)
+                BlockPiece::Outline(Box::new(self.outline.clone()), part)
             }
             BlockRequest::Part(height, index) => match self.build_part(index) {
-                Some(part) => BlockResponse::Part(height, index, part),
-                None => BlockResponse::Unavailable(request),
+                Some(part) => BlockPiece::Part(height, index, part),
+                None => BlockPiece::Unavailable(request),
             },
         }
     }
@@ -72,10 +72,10 @@ impl ServedBlock {
 }
 
 /// Answers `request` for a host that holds its blocks decoded. It encodes all of `block`.
-pub fn answer_from_block(block: Option<&FinalBlock>, request: BlockRequest) -> BlockResponse {
+pub fn answer_from_block(block: Option<&FinalBlock>, request: BlockRequest) -> BlockPiece {
     match block {
         Some(block) => ServedBlock::from_block(block).answer_request(request),
-        None => BlockResponse::Unavailable(request),
+        None => BlockPiece::Unavailable(request),
     }
 }
 

@@ -45,6 +45,11 @@ pub struct Vote {
 }
 
 impl Vote {
+    /// Returns whether this is a commit vote for `block_id` at `height`, in any view.
+    pub fn commits_block(&self, height: Height, block_id: BlockId) -> bool {
+        self.height == height && self.kind == VoteKind::Commit(block_id)
+    }
+
     /// Returns the message that a voter signs.
     pub fn compute_message(&self, chain_id: &ChainId) -> Hash {
         hash_value("dervanta/vote", &(chain_id, self))

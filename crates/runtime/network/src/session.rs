@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use snow::Builder;
 use snow::params::DHChoice;
-use snow::resolvers::DefaultResolver;
+use snow::resolvers::{CryptoResolver, DefaultResolver};
 use zeroize::Zeroizing;
 
 use crate::error::ConnectionError;
@@ -35,7 +35,7 @@ pub fn derive_peer_key(secret: &[u8; 32]) -> PeerKey {
 pub(crate) struct NoiseIdentity {
     secret_key: Zeroizing<[u8; 32]>,
     prologue: Vec<u8>,
-    payload: Payload,
+    pub payload: Payload,
     pub key: PeerKey,
 }
 

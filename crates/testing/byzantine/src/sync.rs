@@ -6,7 +6,7 @@ use dervanta_adversary::{Behaviour, Control};
 use dervanta_consensus::{Message, Status};
 use dervanta_node::PeerMessage;
 use dervanta_sync::SyncMessage;
-use dervanta_transfer::BlockResponse;
+use dervanta_transfer::BlockPiece;
 use dervanta_types::{Height, ValidatorId, VoteKind};
 
 /// The claimed leads over the true height. A lead of 0 lets the node itself get repairs.
@@ -66,9 +66,9 @@ fn falsify_response(mut response: SyncMessage, variant_index: usize) -> Option<S
 }
 
 /// Changes a part, a lane's hash chain, the header, or the header and the certificate's vote.
-fn falsify_block(mut response: BlockResponse, variant_index: usize) -> Option<BlockResponse> {
+fn falsify_block(mut response: BlockPiece, variant_index: usize) -> Option<BlockPiece> {
     match &mut response {
-        BlockResponse::Outline(outline, _) => match outline.lane_headers.first_mut() {
+        BlockPiece::Outline(outline, _) => match outline.lane_headers.first_mut() {
             Some((lane_header, _)) if variant_index == 0 => lane_header.payload.id.0[0] ^= 1,
             _ => {
                 Arc::make_mut(&mut outline.header).timestamp_ms += 1;
@@ -77,8 +77,8 @@ fn falsify_block(mut response: BlockResponse, variant_index: usize) -> Option<Bl
                 }
             }
         },
-        BlockResponse::Part(.., bytes) => *bytes = bytes.iter().map(|byte| !byte).collect(),
-        BlockResponse::Unavailable(_) => return None,
+        BlockPiece::Part(.., bytes) => *bytes = bytes.iter().map(|byte| !byte).collect(),
+        BlockPiece::Unavailable(_) => return None,
     }
     Some(response)
 }

@@ -1,8 +1,8 @@
 //! Dealings and groups that have the real size, but no valid curve point.
 
 use dervanta_crypto::dkg::{
-    CombinedDealing, Complaint, Dealing, DkgError, EncryptedShare, EncryptionKey, Parameters,
-    Proof, SharedSecret, Verdict,
+    CombinedDealing, Complaint, ComplaintVerdict, Dealing, DkgError, DkgParameters, EncryptedShare,
+    EncryptionKey, Proof, SharedSecret,
 };
 use dervanta_crypto::{BlsPublicKey, Hash};
 use dervanta_membership::ceremony::{GroupPlan, QualifiedGroup};
@@ -17,13 +17,13 @@ const BAD_DEALING_PROOF: Proof = Proof([1; 64]);
 pub(super) struct NullArithmetic;
 
 impl DealingArithmetic for NullArithmetic {
-    fn verify_dealing(&self, _: &Parameters, _: u16, _: &Dealing) -> bool {
+    fn verify_dealing(&self, _: &DkgParameters, _: u16, _: &Dealing) -> bool {
         true
     }
 
     fn combine_dealings(
         &self,
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         dealings: &[(u16, &Dealing)],
     ) -> Result<CombinedDealing, DkgError> {
         let mut sum = create_combined_dealing(parameters, dealings.iter().map(|entry| entry.0));
@@ -40,13 +40,13 @@ impl DealingArithmetic for NullArithmetic {
     fn judge_complaint(
         &self,
         _: &Complaint,
-        _: &Parameters,
+        _: &DkgParameters,
         dealing: &Dealing,
         member_index: u16,
         _: &EncryptionKey,
-    ) -> Verdict {
+    ) -> ComplaintVerdict {
         let is_upheld = is_bad_share(&dealing.encrypted_shares[usize::from(member_index)]);
-        if is_upheld { Verdict::BadDealing } else { Verdict::FalseComplaint }
+        if is_upheld { ComplaintVerdict::BadDealing } else { ComplaintVerdict::FalseComplaint }
     }
 }
 
@@ -63,7 +63,7 @@ pub(super) fn create_complaint(dealer_index: u16) -> Complaint {
 }
 
 /// Returns a dealing with a bad share for each of `victim_indices`.
-pub(super) fn create_dealing(parameters: &Parameters, victim_indices: &[u16]) -> Dealing {
+pub(super) fn create_dealing(parameters: &DkgParameters, victim_indices: &[u16]) -> Dealing {
     let mut dealing = Dealing {
         commitments: vec![BlsPublicKey([0; 96]); parameters.threshold.into()],
         ephemeral_key: EncryptionKey([0; 32]),
@@ -94,7 +94,7 @@ pub(super) fn create_genesis_group(plan: &GroupPlan) -> QualifiedGroup {
 }
 
 fn create_combined_dealing(
-    parameters: &Parameters,
+    parameters: &DkgParameters,
     dealer_indices: impl Iterator<Item = u16>,
 ) -> CombinedDealing {
     CombinedDealing {

@@ -5,7 +5,9 @@ use std::sync::LazyLock;
 
 use dervanta_consensus::{SafetyRecord, SafetyState};
 use dervanta_crypto::Hash;
-use dervanta_crypto::dkg::{self, Complaint, Dealing, DecodedDealing, DecryptionKey, Verdict};
+use dervanta_crypto::dkg::{
+    self, Complaint, ComplaintVerdict, Dealing, DecodedDealing, DecryptionKey,
+};
 use dervanta_ledger::Ledger;
 use dervanta_node::PeerMessage;
 use dervanta_types::api::*;
@@ -121,7 +123,8 @@ fn assert_snapshot_round_trip(ledger: &Ledger) {
     assert_eq!(loaded.get_summary(), ledger.get_summary());
 }
 
-const DKG: dkg::Parameters = dkg::Parameters { context: Hash::ZERO, member_count: 3, threshold: 2 };
+const DKG: dkg::DkgParameters =
+    dkg::DkgParameters { context: Hash::ZERO, member_count: 3, threshold: 2 };
 static MEMBER_KEY: LazyLock<DecryptionKey> = LazyLock::new(|| DecryptionKey::from_seed(&[4; 32]));
 
 /// A DKG dealing with a complaint against it. No complaint is upheld against a valid share, and
@@ -140,10 +143,10 @@ pub const DEALING: Target = Target {
         let dealer_index = complaint.dealer_index;
         let is_share_valid = DecodedDealing::decode(&DKG, dealer_index, &dealing)
             .is_ok_and(|decoded| decoded.verify_share(0, &MEMBER_KEY));
-        let is_upheld = get_verdict(complaint) == Verdict::BadDealing;
+        let is_upheld = get_verdict(complaint) == ComplaintVerdict::BadDealing;
         assert!(!(is_upheld && is_share_valid), "a complaint against a valid share is upheld");
         if let Ok(complaint) = Complaint::create(&DKG, dealer_index, &dealing, 0, &MEMBER_KEY) {
-            assert_eq!(get_verdict(complaint) == Verdict::FalseComplaint, is_share_valid);
+            assert_eq!(get_verdict(complaint) == ComplaintVerdict::FalseComplaint, is_share_valid);
         }
         is_share_valid
     },

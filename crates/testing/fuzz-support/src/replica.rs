@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use dervanta_consensus::{Artifact, Message, SafetyRecord, Subject};
 use dervanta_lanes::{Input, LaneRequest};
 use dervanta_node::PeerMessage;
-use dervanta_transfer::BlockResponse;
+use dervanta_transfer::BlockPiece;
 use dervanta_types::encoding::{decode, encode};
 use dervanta_types::{Entry, FinalBlock, Height, ValidatorId, View, Vote, VoteKind};
 
@@ -65,9 +65,7 @@ fn get_vote(message: &PeerMessage) -> Option<Vote> {
             _,
             Artifact::Certificate(certificate) | Artifact::NotarizedCertificate(certificate, _),
         ) => Some(certificate.vote),
-        Message::BlockResponse(BlockResponse::Outline(outline, _)) => {
-            Some(outline.certificate.vote)
-        }
+        Message::BlockResponse(BlockPiece::Outline(outline, _)) => Some(outline.certificate.vote),
         _ => None,
     }
 }

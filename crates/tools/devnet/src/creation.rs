@@ -10,7 +10,7 @@ use dervanta_client::Wallet;
 use dervanta_ledger::{Ledger, LedgerBuilder};
 use dervanta_membership::Identity;
 use dervanta_membership::ceremony::{Ceremony, CeremonyOutput};
-use dervanta_membership::local_ceremony::{Progress, run_local_ceremony};
+use dervanta_membership::local_ceremony::{CeremonyProgress, run_local_ceremony};
 use dervanta_node::keys::KeyDirectory;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Account, AccountId, Amount, Item, Region};
@@ -96,7 +96,7 @@ fn run_ceremony(
 }
 
 /// Prints one line for each tenth of a long ceremony.
-fn print_progress(Progress { completed_step_count, total_step_count }: Progress) {
+fn print_progress(CeremonyProgress { completed_step_count, total_step_count }: CeremonyProgress) {
     let count_tenths = |step_count| 10 * step_count / total_step_count;
     if total_step_count >= MIN_REPORTED_STEP_COUNT
         && count_tenths(completed_step_count) > count_tenths(completed_step_count - 1)

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::decoded::get_common_parameters;
 use super::{
-    Dealing, DecodedDealing, DecryptionKey, DkgError, EncryptedShare, EncryptionKey, Parameters,
+    Dealing, DecodedDealing, DecryptionKey, DkgError, DkgParameters, EncryptedShare, EncryptionKey,
     check_dealer_indices, hash_dealer_context,
 };
 use crate::bls::SecretKey;
@@ -30,7 +30,7 @@ impl CombinedDealing {
     /// Sums `(dealer_index, dealing)` pairs that passed [`Dealing::verify_public`], with a constant
     /// number of curve operations for each. Their order does not affect the result.
     pub fn combine<'a>(
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         dealings: impl IntoIterator<Item = (u16, &'a Dealing)>,
     ) -> Result<Self, DkgError> {
         let mut group_key = G2Projective::identity();
@@ -52,7 +52,7 @@ impl CombinedDealing {
         })
     }
 
-    /// Decrypts the share of `member_index`, where `context` is [`Parameters::context`].
+    /// Decrypts the share of `member_index`, where `context` is [`DkgParameters::context`].
     ///
     /// The share is valid if the member's share of every dealing is. A member that has not checked
     /// those compares its public key with [`PublicPolynomial::get_share_key`].

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::proof::Statement;
 use super::{
-    Dealing, DecodedDealing, DecryptionKey, DkgError, EncryptionKey, Parameters, Proof,
+    Dealing, DecodedDealing, DecryptionKey, DkgError, DkgParameters, EncryptionKey, Proof,
     SharedSecret, hash_dealer_context,
 };
 use crate::hash_parts;
@@ -25,7 +25,7 @@ pub struct Complaint {
 
 /// The outcome of a complaint.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum ComplaintVerdict {
     /// The dealing is malformed, or the member's share does not match its commitments.
     BadDealing,
     /// The complaint's proof is invalid, or the member's share is valid.
@@ -38,7 +38,7 @@ impl Complaint {
     /// Fails unless `dealing` passes [`Dealing::verify_public`]: the secret for an ephemeral key
     /// with no proof of knowledge could decrypt the share of another dealing.
     pub fn create(
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         dealer_index: u16,
         dealing: &Dealing,
         member_index: u16,
@@ -60,24 +60,24 @@ impl Complaint {
     /// `member_key` is the registered key of the complaining `member_index`.
     pub fn judge(
         &self,
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         dealing: &Dealing,
         member_index: u16,
         member_key: &EncryptionKey,
-    ) -> Verdict {
+    ) -> ComplaintVerdict {
         let Ok(decoded_dealing) = DecodedDealing::decode(parameters, self.dealer_index, dealing)
         else {
-            return Verdict::BadDealing;
+            return ComplaintVerdict::BadDealing;
         };
         let is_upheld = member_index < parameters.member_count
             && self.verify_secret(parameters, &dealing.ephemeral_key, member_index, member_key)
             && !decoded_dealing.verify_share_with_secret(member_index, &self.shared_secret);
-        if is_upheld { Verdict::BadDealing } else { Verdict::FalseComplaint }
+        if is_upheld { ComplaintVerdict::BadDealing } else { ComplaintVerdict::FalseComplaint }
     }
 
     fn verify_secret(
         &self,
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         ephemeral_key: &EncryptionKey,
         member_index: u16,
         member_key: &EncryptionKey,
@@ -96,7 +96,7 @@ impl Complaint {
 }
 
 fn build_statement(
-    parameters: &Parameters,
+    parameters: &DkgParameters,
     dealer_index: u16,
     member_index: u16,
     [member_point, ephemeral_point, secret_point]: [RistrettoPoint; 3],

@@ -9,7 +9,8 @@ use zeroize::Zeroizing;
 
 use super::proof::Statement;
 use super::{
-    DecryptionKey, DkgError, EncryptedShare, EncryptionKey, Parameters, Proof, hash_dealer_context,
+    DecryptionKey, DkgError, DkgParameters, EncryptedShare, EncryptionKey, Proof,
+    hash_dealer_context,
 };
 use crate::bls::VerifyingKey;
 use crate::curve::hash_to_scalar;
@@ -40,7 +41,7 @@ impl Dealing {
     /// The result is a function of the arguments, so a restarted dealer repeats its dealing.
     /// `seed` is secret and uniformly random, and may serve several DKGs.
     pub fn create(
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         dealer_index: u16,
         member_keys: &[EncryptionKey],
         seed: &[u8; 32],
@@ -90,7 +91,7 @@ impl Dealing {
     /// of curve operations. The shares and the other commitments are left to the members.
     pub fn verify_public(
         &self,
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         dealer_index: u16,
     ) -> Result<(), DkgError> {
         self.decode_ciphertexts(parameters)?;
@@ -125,7 +126,7 @@ impl Dealing {
     /// Checks the lengths against `parameters`, and returns one scalar for each member.
     pub(super) fn decode_ciphertexts(
         &self,
-        parameters: &Parameters,
+        parameters: &DkgParameters,
     ) -> Result<Vec<Scalar>, DkgError> {
         check_dimensions(parameters, self.commitments.len(), self.encrypted_shares.len())?;
         (0..parameters.member_count)
@@ -143,11 +144,11 @@ impl Dealing {
 }
 
 fn check_dimensions(
-    parameters: &Parameters,
+    parameters: &DkgParameters,
     commitment_count: usize,
     share_count: usize,
 ) -> Result<(), DkgError> {
-    let Parameters { member_count, threshold, .. } = *parameters;
+    let DkgParameters { member_count, threshold, .. } = *parameters;
     if !(1..=member_count).contains(&threshold) {
         return Err(DkgError::ThresholdOutOfRange { threshold, member_count });
     }

@@ -5,7 +5,7 @@ use curve25519_dalek::RistrettoPoint;
 use group::Group;
 
 use super::{
-    Dealing, DecryptionKey, DkgError, Parameters, SharedSecret, check_dealer_indices,
+    Dealing, DecryptionKey, DkgError, DkgParameters, SharedSecret, check_dealer_indices,
     hash_dealer_context,
 };
 use crate::Hash;
@@ -17,7 +17,7 @@ use crate::threshold::get_evaluation_point;
 /// Decoding dominates the cost of a DKG, and the result is the same for every member.
 #[derive(Debug, Clone)]
 pub struct DecodedDealing {
-    pub(super) parameters: Parameters,
+    pub(super) parameters: DkgParameters,
     pub(super) dealer_index: u16,
     pub(super) dealing_hash: Hash,
     /// Not checked for membership of G2, except for the constant term.
@@ -29,7 +29,7 @@ pub struct DecodedDealing {
 impl DecodedDealing {
     /// Decodes `dealing`. An error means that the dealing is bad, and any complaint is upheld.
     pub fn decode(
-        parameters: &Parameters,
+        parameters: &DkgParameters,
         dealer_index: u16,
         dealing: &Dealing,
     ) -> Result<Self, DkgError> {
@@ -93,7 +93,9 @@ pub(super) fn is_share_committed(
 }
 
 /// Returns the parameters of `dealings`, which must be from distinct dealers of one DKG.
-pub(super) fn get_common_parameters(dealings: &[&DecodedDealing]) -> Result<Parameters, DkgError> {
+pub(super) fn get_common_parameters(
+    dealings: &[&DecodedDealing],
+) -> Result<DkgParameters, DkgError> {
     check_dealer_indices(dealings.iter().map(|dealing| dealing.dealer_index))?;
     let parameters = dealings[0].parameters;
     match dealings.iter().find(|dealing| dealing.parameters != parameters) {

@@ -5,8 +5,8 @@ use bls12_381::hash_to_curve::{ExpandMsgXmd, HashToCurve};
 use bls12_381::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar, pairing};
 use dervanta_crypto::bls::SecretKey;
 use dervanta_crypto::dkg::{
-    CombinedDealing, Complaint, Dealing, DecodedDealing, DecryptionKey, EncryptionKey, Parameters,
-    Verdict, sum_polynomials,
+    CombinedDealing, Complaint, ComplaintVerdict, Dealing, DecodedDealing, DecryptionKey,
+    DkgParameters, EncryptionKey, sum_polynomials,
 };
 use dervanta_crypto::threshold::PublicPolynomial;
 use dervanta_crypto::{BlsPublicKey, BlsSignature, hash_parts};
@@ -57,7 +57,7 @@ pub fn create_g2_torsion() -> G2Projective {
 
 /// The members of one DKG.
 pub struct TestGroup {
-    pub parameters: Parameters,
+    pub parameters: DkgParameters,
     pub decryption_keys: Vec<DecryptionKey>,
     pub encryption_keys: Vec<EncryptionKey>,
 }
@@ -75,7 +75,7 @@ impl TestGroup {
             .map(|index| DecryptionKey::from_seed(&derive_seed("member", index)))
             .collect();
         Self {
-            parameters: Parameters { context: hash_parts("test", &[]), member_count, threshold },
+            parameters: DkgParameters { context: hash_parts("test", &[]), member_count, threshold },
             encryption_keys: decryption_keys
                 .iter()
                 .map(DecryptionKey::get_encryption_key)
@@ -126,7 +126,7 @@ impl TestGroup {
         complaint: &Complaint,
         dealing: &Dealing,
         member_index: u16,
-    ) -> Verdict {
+    ) -> ComplaintVerdict {
         let member_key = &self.encryption_keys[usize::from(member_index)];
         complaint.judge(&self.parameters, dealing, member_index, member_key)
     }

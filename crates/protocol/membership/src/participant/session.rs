@@ -77,7 +77,7 @@ impl Session {
 
     pub fn check_dealing(
         &mut self,
-        parameters: &dkg::Parameters,
+        parameters: &dkg::DkgParameters,
         dealer_index: u16,
         dealing: &Dealing,
         identity: &Identity,

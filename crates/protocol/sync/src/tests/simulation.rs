@@ -8,7 +8,7 @@ use bytes::Bytes;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_crypto::{BlsSignature, Hash, Sampler, hash_bytes};
 use dervanta_overlay::UNREGISTERED_ID;
-use dervanta_transfer::{BlockRequest, BlockResponse, Finality, answer_from_block};
+use dervanta_transfer::{BlockPiece, BlockRequest, FinalityVerdict, answer_from_block};
 use dervanta_types::*;
 
 use crate::download::MAX_MINORITY_CHUNK_COUNT;
@@ -49,14 +49,18 @@ pub enum Behavior {
 
 enum Response {
     Sync(SyncMessage),
-    Block(BlockResponse),
+    Block(BlockPiece),
 }
 
 pub struct StubVerifier;
 
 impl FinalityVerifier for StubVerifier {
-    fn verify_finality(&mut self, _: &Header, certificate: &Certificate) -> Finality {
-        if certificate.signature == VALID_SIGNATURE { Finality::Proven } else { Finality::Invalid }
+    fn verify_finality(&mut self, _: &Header, certificate: &Certificate) -> FinalityVerdict {
+        if certificate.signature == VALID_SIGNATURE {
+            FinalityVerdict::Proven
+        } else {
+            FinalityVerdict::Invalid
+        }
     }
 
     fn has_bonded_validators(&self) -> bool {
@@ -293,7 +297,7 @@ impl Simulation {
                 let mut response = answer_from_block(block.as_ref(), request);
                 match (behavior, &mut response) {
                     (Behavior::Silent, _) => return,
-                    (Behavior::WrongContent, BlockResponse::Outline(_, part)) => {
+                    (Behavior::WrongContent, BlockPiece::Outline(_, part)) => {
                         *part = Some(vec![1].into())
                     }
                     _ => {}

@@ -40,13 +40,13 @@ pub struct Simulation {
 }
 
 impl OutlineVerifier for Simulation {
-    fn verify_outline(&mut self, outline: &mut BlockOutline) -> Finality {
+    fn verify_outline(&mut self, outline: &mut BlockOutline) -> FinalityVerdict {
         if outline.header.height.0 / self.epoch_length != self.next_height.0 / self.epoch_length {
-            Finality::Unverifiable
+            FinalityVerdict::Unverifiable
         } else if outline.certificate.signature == VALID_SIGNATURE {
-            Finality::Proven
+            FinalityVerdict::Proven
         } else {
-            Finality::Invalid
+            FinalityVerdict::Invalid
         }
     }
 
@@ -131,10 +131,10 @@ impl Simulation {
         now.as_secs_f64()
     }
 
-    fn iter_sources(&self) -> impl Iterator<Item = Source> {
+    fn iter_sources(&self) -> impl Iterator<Item = SourcePeer> {
         ((0..self.behaviors.len() as u32).map(ValidatorId))
             .filter(|peer| !self.banned_peers.contains(peer))
-            .map(|peer| Source { peer, is_solicited: true })
+            .map(|peer| SourcePeer { peer, is_solicited: true })
     }
 
     fn ban_peer(&mut self, peer: ValidatorId) {
@@ -148,18 +148,18 @@ fn answer_request(
     behavior: Behavior,
     block: &ServedBlock,
     request: BlockRequest,
-) -> Option<BlockResponse> {
+) -> Option<BlockPiece> {
     let mut response = block.answer_request(request);
     match (behavior, &mut response) {
         (Behavior::Silent, _) => return None,
-        (Behavior::Refusing, _) => return Some(BlockResponse::Unavailable(request)),
-        (Behavior::FalsePart, BlockResponse::Part(.., bytes)) => {
+        (Behavior::Refusing, _) => return Some(BlockPiece::Unavailable(request)),
+        (Behavior::FalsePart, BlockPiece::Part(.., bytes)) => {
             *bytes = [&bytes[..bytes.len() - 1], &[0]].concat().into();
         }
-        (Behavior::FalseLaneHeader, BlockResponse::Outline(outline, _)) => {
+        (Behavior::FalseLaneHeader, BlockPiece::Outline(outline, _)) => {
             outline.lane_headers[0].0.payload.id.0[0] ^= 1;
         }
-        (Behavior::ForgedCertificate, BlockResponse::Outline(outline, _)) => {
+        (Behavior::ForgedCertificate, BlockPiece::Outline(outline, _)) => {
             outline.certificate.signature = BlsSignature([2; 48]);
         }
         _ => {}

@@ -1,9 +1,10 @@
 //! The replicated record of one threshold group.
 
-use crate::types::{GroupId, GroupKey, ValidatorId, compute_threshold};
 use dervanta_crypto::dkg::{self, CombinedDealing};
 use dervanta_crypto::{BlsPublicKey, Hash};
 use serde::{Deserialize, Serialize};
+
+use crate::types::{GroupId, GroupKey, ValidatorId, compute_threshold};
 
 /// The result of one DKG. It never changes.
 ///
@@ -35,7 +36,7 @@ impl Group {
     }
 
     /// Returns the values that the group's dealings and complaints are bound to.
-    pub(crate) fn get_dkg_parameters(&self) -> dkg::Parameters {
+    pub(crate) fn get_dkg_parameters(&self) -> dkg::DkgParameters {
         create_dkg_parameters(self.dkg_context, self.members.len())
     }
 
@@ -51,7 +52,7 @@ impl Group {
     }
 }
 
-pub(crate) fn create_dkg_parameters(context: Hash, member_count: usize) -> dkg::Parameters {
+pub(crate) fn create_dkg_parameters(context: Hash, member_count: usize) -> dkg::DkgParameters {
     let threshold = compute_threshold(member_count) as u16;
-    dkg::Parameters { context, member_count: member_count as u16, threshold }
+    dkg::DkgParameters { context, member_count: member_count as u16, threshold }
 }

@@ -1,19 +1,19 @@
 //! The participants of one DKG.
 
-use crate::types::encoding::hash_value;
-use crate::types::{GroupId, ValidatorId};
 use dervanta_crypto::dkg::{self, EncryptionKey};
 use dervanta_crypto::{Hash, Sampler};
 use serde::{Deserialize, Serialize};
 
 use crate::membership::Validator;
 use crate::membership::group::create_dkg_parameters;
+use crate::types::encoding::hash_value;
+use crate::types::{GroupId, ValidatorId};
 
 /// The sampled members and dealers of one group. A dealer is named by its `member_index`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupPlan {
     pub group_id: GroupId,
-    pub dkg_parameters: dkg::Parameters,
+    pub dkg_parameters: dkg::DkgParameters,
     pub members: Vec<ValidatorId>,
     pub member_keys: Vec<EncryptionKey>,
     pub dealer_indices: Vec<u16>,
@@ -52,7 +52,7 @@ impl GroupPlan {
     }
 
     /// Returns the values that dealings and complaints are bound to.
-    pub(crate) fn get_dkg_parameters(&self) -> &dkg::Parameters {
+    pub(crate) fn get_dkg_parameters(&self) -> &dkg::DkgParameters {
         &self.dkg_parameters
     }
 

@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use crate::types::encoding::hash_value;
-use crate::types::{Bitmap, ValidatorId};
 use dervanta_crypto::Hash;
-use dervanta_crypto::dkg::{CombinedDealing, Complaint, Dealing, Verdict};
+use dervanta_crypto::dkg::{CombinedDealing, Complaint, ComplaintVerdict, Dealing};
 use serde::{Deserialize, Serialize};
 
 use super::GroupPlan;
 use crate::membership::Group;
 use crate::membership::hashed::Hashed;
+use crate::types::encoding::hash_value;
+use crate::types::{Bitmap, ValidatorId};
 
 /// The dealings, reports and unjudged complaints of one DKG. Every method takes its [`GroupPlan`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,8 +82,8 @@ impl Tally {
             let verdict = complaint.judge(&plan.dkg_parameters, dealing, *member_index, member_key);
             let offender = find_offender(&plan.members, *member_index, complaint, verdict);
             match verdict {
-                Verdict::BadDealing => drop(self.dealings.remove(&complaint.dealer_index)),
-                Verdict::FalseComplaint => drop(self.complaint_queue.pop_front()),
+                ComplaintVerdict::BadDealing => drop(self.dealings.remove(&complaint.dealer_index)),
+                ComplaintVerdict::FalseComplaint => drop(self.complaint_queue.pop_front()),
             }
             return Some(offender);
         }
@@ -126,11 +126,11 @@ pub(crate) fn find_offender(
     members: &[ValidatorId],
     member_index: u16,
     complaint: &Complaint,
-    verdict: Verdict,
+    verdict: ComplaintVerdict,
 ) -> ValidatorId {
     let offender_index = match verdict {
-        Verdict::BadDealing => complaint.dealer_index,
-        Verdict::FalseComplaint => member_index,
+        ComplaintVerdict::BadDealing => complaint.dealer_index,
+        ComplaintVerdict::FalseComplaint => member_index,
     };
     members[usize::from(offender_index)]
 }

@@ -85,13 +85,13 @@ impl GroupStore for FileStore {
 
 #[cfg(test)]
 mod tests {
-    use dervanta_crypto::dkg::{DecryptionKey, Parameters};
+    use dervanta_crypto::dkg::{DecryptionKey, DkgParameters};
 
     use super::*;
 
     #[test]
     fn ignores_damaged_dealing_and_deletes_other_groups() {
-        let parameters = Parameters { context: Hash([0; 32]), member_count: 1, threshold: 1 };
+        let parameters = DkgParameters { context: Hash([0; 32]), member_count: 1, threshold: 1 };
         let member_key = DecryptionKey::from_seed(&[1; 32]).get_encryption_key();
         let dealing = Arc::new(Dealing::create(&parameters, 0, &[member_key], &[2; 32]).unwrap());
         let (directory, hash) = (tempfile::tempdir().unwrap(), dealing.compute_hash());

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use dervanta_transfer::{BlockRequest, BlockResponse, MAX_HEIGHT_COUNT, ServedBlock};
+use dervanta_transfer::{BlockPiece, BlockRequest, MAX_HEIGHT_COUNT, ServedBlock};
 use dervanta_types::Height;
 
 use dervanta_chain::Chain;
@@ -31,7 +31,7 @@ impl BlockCache {
         chain: &Chain,
         now: Duration,
         request: BlockRequest,
-    ) -> (BlockResponse, usize) {
+    ) -> (BlockPiece, usize) {
         let (height, mut read_bytes) = (request.get_height(), 0);
         let index = self.0.iter().position(|(entry, _)| entry.height == height);
         let entry = index.and_then(|index| Some(self.0.remove(index)?.0)).or_else(|| {
@@ -43,7 +43,7 @@ impl BlockCache {
                 block: ServedBlock::from_record(record.into())?,
             })
         });
-        let Some(entry) = entry else { return (BlockResponse::Unavailable(request), 0) };
+        let Some(entry) = entry else { return (BlockPiece::Unavailable(request), 0) };
         let response = entry.block.answer_request(request);
         let mut total_bytes = entry.size_bytes;
         self.0.truncate(MAX_CACHED_BLOCK_COUNT - 1);

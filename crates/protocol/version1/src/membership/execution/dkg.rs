@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use crate::types::{GroupId, Height, ValidatorId};
-use dervanta_crypto::dkg::{Complaint, Dealing, Verdict};
+use dervanta_crypto::dkg::{Complaint, ComplaintVerdict, Dealing};
 
 use super::BlockExecution;
 use crate::membership::find_offender;
 use crate::membership::state::Membership;
 use crate::membership::{GroupEntry, KeySetup, Phase};
+use crate::types::{GroupId, Height, ValidatorId};
 
 const IS_USEFUL: &str = "is_useful has found the group and the member";
 
@@ -55,7 +55,7 @@ impl BlockExecution<'_> {
         let verdict =
             complaint.judge(&group.get_dkg_parameters(), dealing, member_index, member_key);
         let offender = find_offender(&group.members, member_index, complaint, verdict);
-        status.has_bad_dealing |= verdict == Verdict::BadDealing;
+        status.has_bad_dealing |= verdict == ComplaintVerdict::BadDealing;
         self.is_recount_due = true;
         self.slash_validator(offender);
     }

@@ -18,7 +18,7 @@ use dervanta_membership::Identity;
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::local_ceremony::run_local_ceremony;
 use dervanta_sync::*;
-use dervanta_transfer::Finality;
+use dervanta_transfer::FinalityVerdict;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use tempfile::TempDir;
@@ -254,7 +254,7 @@ fn accepts_only_a_commit_quorum_of_a_known_set() {
     let valid_certificate = sign_vote(vote, 3);
     assert_eq!(
         sources.trust_root.verify_finality(&block.header, &valid_certificate),
-        Finality::Proven
+        FinalityVerdict::Proven
     );
     for certificate in [
         sign_vote(vote, 2),
@@ -264,14 +264,14 @@ fn accepts_only_a_commit_quorum_of_a_known_set() {
         sign_vote(Vote { kind: VoteKind::Commit(BlockId([1; 32])), ..vote }, 3),
     ] {
         let finality = sources.trust_root.verify_finality(&block.header, &certificate);
-        assert_eq!(finality, Finality::Invalid, "{certificate:?}");
+        assert_eq!(finality, FinalityVerdict::Invalid, "{certificate:?}");
     }
 
     // The set of a distant epoch is unknown, so even a quorum of the local set proves nothing.
     let FinalBlock { block, certificate } = create_block(Height(500));
     let finality =
         sources.trust_root.verify_finality(&block.header, &sign_vote(certificate.vote, 4));
-    assert_eq!(finality, Finality::Unverifiable);
+    assert_eq!(finality, FinalityVerdict::Unverifiable);
 }
 
 #[test]
@@ -340,7 +340,7 @@ fn refuses_a_certified_block_that_its_stored_child_does_not_name() {
         let certificate = fixture.sign_vote(certificate.vote, 4);
         let finality =
             fixture.create_sources(None).trust_root.verify_finality(&block.header, &certificate);
-        assert_eq!(finality, Finality::Invalid, "height {height}");
+        assert_eq!(finality, FinalityVerdict::Invalid, "height {height}");
     }
 }
 
@@ -356,7 +356,7 @@ fn does_not_blame_a_peer_for_a_true_block_of_version_1_above_the_tip() {
         open_data_directory(&genesis, &directory.path().join("devnet/nodes/0/data"));
     let (chain, writer) = open_data_directory(&genesis, &directory.path().join("data"));
     let fixture = Fixture { identities: Vec::new(), genesis, chain, writer, directory };
-    for (height, expected) in [(1, Finality::Proven), (2, Finality::Unverifiable)] {
+    for (height, expected) in [(1, FinalityVerdict::Proven), (2, FinalityVerdict::Unverifiable)] {
         let FinalBlock { block, certificate } =
             peer_chain.load_final_block(Height(height)).unwrap();
         let finality =
