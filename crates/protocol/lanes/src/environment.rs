@@ -4,11 +4,24 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_crypto::{Ed25519Signature, Hash, Sampler};
-use dervanta_overlay::{BanCause, Clock, is_guest};
+use dervanta_overlay::{BanCause, Clock, TokenBucket, is_guest};
+use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{ChainId, LANE_BATCH_NAMESPACE, LaneBatchId, ValidatorId};
 
 use crate::limits::Limits;
 use crate::{Action, ChainTip, Content, Message, Tip};
+
+/// The most that the data path sends: 84 Mbit/s, which leaves room for packet headers and votes.
+const UPLOAD_BYTES_PER_SECOND: u32 = 10_500_000;
+
+/// Uploads that the node may omit, each with its burst in milliseconds. All draw on one bucket, so
+/// a class with a larger burst has priority.
+#[derive(Clone, Copy)]
+pub(crate) enum UploadClass {
+    OutsideMesh = 100,
+    MeshResponse = 150,
+    MeshPush = 500,
+}
 
 pub(crate) struct Environment {
     pub chain_id: ChainId,
@@ -24,6 +37,7 @@ pub(crate) struct Environment {
     /// When the host reported `tip`.
     tip_time: Duration,
     sampler: Sampler,
+    upload_bucket: TokenBucket,
 }
 
 impl Environment {
@@ -39,6 +53,7 @@ impl Environment {
             sources: Vec::new(),
             tip_time: Duration::ZERO,
             sampler: Sampler::new(seed),
+            upload_bucket: TokenBucket::default(),
         }
     }
 
@@ -107,12 +122,23 @@ impl Environment {
         self.tip.keys.verify_payload(producer, LANE_BATCH_NAMESPACE, &payload, signature)
     }
 
+    pub fn may_upload(&self, class: UploadClass) -> bool {
+        self.upload_bucket.has_tokens(Duration::from_millis(class as u64), self.get_time())
+    }
+
     /// Sends to the connected ones among `recipients`, so no message waits for a dial.
     pub fn send_message(&mut self, recipients: &[ValidatorId], tips: Vec<Tip>, content: Content) {
         let recipients = recipients.iter().filter(|peer| self.connected_peers.contains(peer));
         let recipients: Vec<_> = recipients.copied().collect();
         if !recipients.is_empty() {
-            self.actions.push(Action::Send { recipients, message: Message { tips, content } });
+            let message = Message { tips, content };
+            let size_bytes = (get_encoded_size(&message) * recipients.len()) as u64;
+            let cost = Duration::from_secs(size_bytes) / UPLOAD_BYTES_PER_SECOND;
+            // A producer's duties can exceed the rate, and must not leave a debt that lasts.
+            if self.may_upload(UploadClass::MeshPush) {
+                self.upload_bucket.charge_cost(cost, self.get_time());
+            }
+            self.actions.push(Action::Send { recipients, message });
         }
     }
 

@@ -11,6 +11,11 @@ pub(crate) const WINDOW_BATCH_COUNT: u32 = (MAX_LANE_BATCH_COUNT / LANE_COUNT / 
 /// A node accepts this many windows, because the producer may have executed one block more.
 pub(crate) const ACCEPTED_WINDOW_COUNT: u32 = 2;
 
+/// Largest batch that crosses between regions whole: seven packets.
+pub(crate) const MAX_WHOLE_BATCH_BYTES: u32 = 10_000;
+/// A complete proposal covers what a member verified this many network delays before the round's end.
+pub(crate) const INCLUSION_DELAY_COUNT: u32 = 3;
+
 /// Shorter network delays would only add messages.
 const MIN_DELAY: Duration = Duration::from_millis(200);
 

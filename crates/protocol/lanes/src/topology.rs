@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use dervanta_overlay::Grid;
 use dervanta_types::{LANE_COUNT, Region, ValidatorId};
 
-use crate::dissemination::STRIPE_COUNT;
+/// Number of validators through which a lane enters a region. Each gets one stripe of a batch.
+pub(crate) const GATEWAY_COUNT: usize = 10;
 
 /// Each ring gives a node two mesh links.
 const REGIONAL_RING_COUNT: u64 = 8;
@@ -41,7 +42,7 @@ impl Topology {
             let mut gateways = BTreeMap::<_, Vec<_>>::new();
             for (id, region) in positions.into_iter().map(|position| members[position]) {
                 let ids = gateways.entry(region).or_default();
-                if ids.len() < STRIPE_COUNT {
+                if ids.len() < GATEWAY_COUNT {
                     ids.push(id);
                 }
             }

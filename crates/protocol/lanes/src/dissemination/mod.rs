@@ -19,7 +19,7 @@ use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId, ValidatorId};
 
 use self::branches::Fetch;
 use self::pull::{Position, Puller};
-pub(crate) use self::stripes::STRIPE_COUNT;
+
 use self::stripes::StripeCollector;
 use self::subscribers::Subscribers;
 use self::term_log::TermLog;
@@ -27,6 +27,7 @@ use self::tree::Trees;
 use self::upload_budget::UploadBudget;
 use self::verifier::Verifier;
 use crate::environment::Environment;
+use crate::limits::INCLUSION_DELAY_COUNT;
 use crate::{Content, Message, Tip};
 
 /// A node requests or decodes at most this many batches beyond those that it has announced.
@@ -322,8 +323,7 @@ impl Dissemination {
         let producer = self.logs[&term].term.producer;
         while let Some(batch) = self.logs.get_mut(&term).and_then(|log| log.announce_batch(env)) {
             self.reports.push(Report::Announced(term));
-            let mut subscribers =
-                self.subscribers.route_batch(term.lane, batch.header.get_size_bytes());
+            let mut subscribers = self.subscribers.route_batch(env, &batch.header);
             if producer == env.tip.local_id {
                 self.send_to_regions(env, &batch, subscribers);
                 continue;
@@ -362,7 +362,10 @@ impl Dissemination {
     }
 
     fn send_statuses(&mut self, env: &mut Environment) {
-        let is_due = self.status_timer.poll_attempt(&mut env.clock, STATUS_INTERVAL).is_some();
+        // Early in a long round, a slower repair delays no block.
+        let is_early = env.get_time_to_round_end() > (INCLUSION_DELAY_COUNT + 1) * env.limits.delay;
+        let interval = if is_early { env.limits.delay } else { STATUS_INTERVAL };
+        let is_due = self.status_timer.poll_attempt(&mut env.clock, interval).is_some();
         let count = std::mem::take(&mut self.due_status_count).max(usize::from(is_due));
         if count > 0 {
             let recipients = env.sample_peers(&env.list_neighbours(), count);

@@ -6,21 +6,52 @@
 
 use std::sync::Arc;
 
-use dervanta_types::{LaneBatch, ValidatorId};
+use dervanta_types::{LANE_COUNT, LaneBatch, ValidatorId};
 
-use super::stripes::{encode_stripes, is_well_formed};
+use super::stripes::{DATA_STRIPE_COUNT, encode_stripes, is_well_formed};
 use super::{Delivery, Dissemination, MAX_LOOKAHEAD_COUNT};
 use crate::environment::Environment;
+use crate::limits::MAX_WHOLE_BATCH_BYTES;
+use crate::topology::GATEWAY_COUNT;
 use crate::{Content, Stripe};
 
 /// With 30% faulty, 97% of regions have a correct root. The others pull from another region.
 const ROOT_COUNT: usize = 3;
-/// Largest batch that crosses between regions whole: seven packets.
-const MAX_WHOLE_BATCH_BYTES: u32 = 10_000;
 
 /// Each sender skips the gateways that it cannot reach, so a crashed root is replaced at once.
 fn filter_reachable(env: &Environment, gateways: &[ValidatorId]) -> Vec<ValidatorId> {
     gateways.iter().copied().filter(|&gateway| env.is_reachable(gateway)).collect()
+}
+
+/// Returns how many copies of a striped lane the node sends as a producer and as a gateway.
+pub(super) fn count_duty_copies(env: &Environment) -> u32 {
+    let (topology, local_id) = (&env.tip.topology, env.tip.local_id);
+    let count_stripes = |gateways: &Vec<ValidatorId>| {
+        if gets_stripes(env, gateways) {
+            GATEWAY_COUNT
+        } else {
+            DATA_STRIPE_COUNT * gateways.len().min(ROOT_COUNT)
+        }
+    };
+    let produced_count: usize = (env.tip.schedule.get_terms().iter())
+        .filter(|term| term.producer == local_id && env.tip.height < term.end_height)
+        .flat_map(|term| topology.get_gateways(term.id.lane).values().map(count_stripes))
+        .sum();
+    let relayed_count: usize = (0..LANE_COUNT as u8)
+        .map(|lane| topology.get_regional_gateways(lane, local_id))
+        .filter(|gateways| {
+            gateways.len() > ROOT_COUNT
+                && gateways.len() < topology.get_members().len()
+                && gateways.contains(&local_id)
+        })
+        .map(|gateways| ROOT_COUNT * GATEWAY_COUNT / gateways.len())
+        .sum();
+    (produced_count + relayed_count).div_ceil(DATA_STRIPE_COUNT) as u32
+}
+
+/// Returns whether the region of `gateways` gets the local producer's large batches as stripes.
+fn gets_stripes(env: &Environment, gateways: &[ValidatorId]) -> bool {
+    gateways.len() > ROOT_COUNT && env.is_remote(gateways[0])
 }
 
 impl Dissemination {
@@ -36,8 +67,7 @@ impl Dissemination {
         for gateways in topology.get_gateways(lane).values() {
             let gateways = filter_reachable(env, gateways);
             if batch.header.get_size_bytes() <= MAX_WHOLE_BATCH_BYTES
-                || gateways.len() <= ROOT_COUNT
-                || !env.is_remote(gateways[0])
+                || !gets_stripes(env, &gateways)
             {
                 recipients.extend(gateways.into_iter().take(ROOT_COUNT));
                 continue;
@@ -73,7 +103,10 @@ impl Dissemination {
             env.tip.topology.get_regional_gateways(stripe.term.lane, local_id),
         );
         roots.truncate(ROOT_COUNT);
-        env.send_message(&roots, Vec::new(), Content::RelayedStripe(stripe.clone()));
+        // The parity stripes make up for a gateway that produces a full lane.
+        if !self.subscribers.is_upload_exhausted() {
+            env.send_message(&roots, Vec::new(), Content::RelayedStripe(stripe.clone()));
+        }
         if roots.contains(&local_id) {
             self.collect_stripe(env, local_id, stripe);
         }

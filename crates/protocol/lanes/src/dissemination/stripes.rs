@@ -10,11 +10,11 @@ use dervanta_types::{LANE_BATCH_OVERHEAD_BYTES, LaneBatch, MAX_BATCH_BYTES, Vali
 use super::pull::Position;
 use crate::Stripe;
 use crate::environment::Environment;
+use crate::topology::GATEWAY_COUNT;
 
-/// Number of stripes of a batch, and of gateways in a region.
-pub(crate) const STRIPE_COUNT: usize = 10;
+const STRIPE_COUNT: usize = GATEWAY_COUNT;
 /// Any this many stripes give the batch. With 30% faulty gateways, 95% of regions get that many.
-const DATA_STRIPE_COUNT: usize = 5;
+pub(super) const DATA_STRIPE_COUNT: usize = 5;
 const PARITY_STRIPE_COUNT: usize = STRIPE_COUNT - DATA_STRIPE_COUNT;
 const MAX_ENCODED_BATCH_BYTES: usize = MAX_BATCH_BYTES + 2 * LANE_BATCH_OVERHEAD_BYTES as usize;
 

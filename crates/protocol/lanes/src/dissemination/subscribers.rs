@@ -3,24 +3,23 @@
 use std::collections::BTreeMap;
 
 use dervanta_overlay::is_guest;
-use dervanta_types::{LANE_COUNT, ValidatorId};
+use dervanta_types::{LaneBatchHeader, ValidatorId};
 
-use crate::environment::Environment;
+use super::regions::count_duty_copies;
+use crate::environment::{Environment, UploadClass};
 
-/// Upload for the mesh's subscriptions and for the node's own lane: 56 Mbit/s.
-const UPLOAD_BYTES_PER_SECOND: f64 = 7e6;
-/// Copies of its lane that a producer sends into eight regions.
-const PRODUCER_COPY_COUNT: u32 = 17;
+/// Upload for the mesh's subscriptions and for the duties of a producer and a gateway: 76 Mbit/s.
+const UPLOAD_BYTES_PER_SECOND: f64 = 9.5e6;
 /// Bounds on the lanes that all mesh peers together may subscribe to. The mean need is 8.
-const MIN_MESH_SUBSCRIPTION_COUNT: u32 = 4;
+const MIN_MESH_SUBSCRIPTION_COUNT: u32 = 1;
 const MAX_MESH_SUBSCRIPTION_COUNT: u32 = 28;
 
 pub(super) struct Subscribers {
     /// The lanes of each subscriber, as a bit mask.
     lanes: BTreeMap<ValidatorId, u8>,
     max_mesh_count: u32,
-    /// Size of the batches announced since the last block.
-    announced_bytes: u64,
+    /// Size of the largest batch since the last block, and in the height before it.
+    peak_batch_bytes: [u32; 2],
 }
 
 impl Subscribers {
@@ -28,15 +27,30 @@ impl Subscribers {
         Self {
             lanes: BTreeMap::new(),
             max_mesh_count: MAX_MESH_SUBSCRIPTION_COUNT,
-            announced_bytes: 0,
+            peak_batch_bytes: [0; 2],
         }
     }
 
-    /// Counts a batch of `size_bytes` toward the lanes' rate, and returns the peers that get it.
-    pub fn route_batch(&mut self, lane: u8, size_bytes: u32) -> Vec<ValidatorId> {
-        self.announced_bytes += u64::from(size_bytes);
-        let subscribers = self.lanes.iter().filter(|&(_, lanes)| lanes & (1 << lane) != 0);
+    /// Fits the limit to the batch of `header`, and returns the peers that get it.
+    pub fn route_batch(&mut self, env: &Environment, header: &LaneBatchHeader) -> Vec<ValidatorId> {
+        if header.get_size_bytes() > self.peak_batch_bytes[0] {
+            self.peak_batch_bytes[0] = header.get_size_bytes();
+            self.update_limit(env);
+        }
+        let subscribers = self.lanes.iter().filter(|&(peer, lanes)| {
+            let class = if env.mesh_peers.contains(peer) {
+                UploadClass::MeshPush
+            } else {
+                UploadClass::OutsideMesh
+            };
+            lanes & (1 << header.term.lane) != 0 && env.may_upload(class)
+        });
         subscribers.map(|(&peer, _)| peer).collect()
+    }
+
+    /// Returns whether the node's duties take all of its upload.
+    pub fn is_upload_exhausted(&self) -> bool {
+        self.max_mesh_count == MIN_MESH_SUBSCRIPTION_COUNT
     }
 
     /// Replaces the lanes of `peer`.
@@ -49,15 +63,20 @@ impl Subscribers {
         self.lanes.remove(&peer);
     }
 
-    /// Fits the mesh's limit to the lanes' rate during the last round.
     pub fn follow_tip(&mut self, env: &Environment) {
-        let lane_bytes = std::mem::take(&mut self.announced_bytes) / LANE_COUNT as u64;
-        let upload_bytes = UPLOAD_BYTES_PER_SECOND * env.limits.round_interval.as_secs_f64();
-        let terms = env.tip.schedule.get_terms().iter();
-        let own_terms = terms
-            .filter(|term| term.producer == env.tip.local_id && env.tip.height < term.end_height);
+        self.peak_batch_bytes = [0, self.peak_batch_bytes[0]];
+        self.update_limit(env);
+    }
+
+    /// Fits the mesh's limit to the peak rate of the busiest lane. The mean rate would be too low,
+    /// since lanes that have waited for a block all run at their highest rate afterwards.
+    fn update_limit(&mut self, env: &Environment) {
+        let (interval, [new_bytes, old_bytes]) = (env.limits.batch_interval, self.peak_batch_bytes);
+        let lane_bytes =
+            env.limits.compute_lane_bytes(interval).min(new_bytes.max(old_bytes) as usize);
+        let upload_bytes = UPLOAD_BYTES_PER_SECOND * interval.as_secs_f64();
         self.max_mesh_count = ((upload_bytes / lane_bytes.max(1) as f64) as u32)
-            .saturating_sub(PRODUCER_COPY_COUNT * own_terms.count() as u32)
+            .saturating_sub(count_duty_copies(env))
             .clamp(MIN_MESH_SUBSCRIPTION_COUNT, MAX_MESH_SUBSCRIPTION_COUNT);
         if let Some(&peer) = env.mesh_peers.first() {
             self.enforce_limit(env, peer);
@@ -70,7 +89,7 @@ impl Subscribers {
         let max_count = match get_class(peer) {
             (true, _) => self.max_mesh_count,
             // Guests have this limit, and so have the registered peers outside the mesh.
-            (false, _) => self.max_mesh_count / 2,
+            (false, _) => MAX_MESH_SUBSCRIPTION_COUNT / 2,
         };
         let class = self.lanes.iter_mut().filter(|(id, _)| get_class(**id) == get_class(peer));
         let mut class: Vec<_> = class.collect();

@@ -6,7 +6,7 @@ use dervanta_overlay::{RequestBudget, UNREGISTERED_ID, is_guest};
 use dervanta_types::{Height, LaneBatchHeader, ValidatorId};
 
 use super::pull::Position;
-use crate::environment::Environment;
+use crate::environment::{Environment, UploadClass};
 
 /// Least that a request costs in the budget of its peer.
 const MIN_REQUEST_BYTES: usize = 2048;
@@ -50,10 +50,12 @@ impl UploadBudget {
         let size_bytes = header.get_size_bytes() as usize;
         let key = (peer, (header.term, header.sequence));
         let factor = if self.response_heights.contains_key(&key) { REPEAT_COST_FACTOR } else { 1 };
-        if !self.charge_peer(env, peer, factor * size_bytes) {
+        let is_mesh_peer = env.mesh_peers.contains(&peer);
+        let class = if is_mesh_peer { UploadClass::MeshResponse } else { UploadClass::OutsideMesh };
+        if !env.may_upload(class) || !self.charge_peer(env, peer, factor * size_bytes) {
             return false;
         }
-        if env.mesh_peers.contains(&peer) {
+        if is_mesh_peer {
             self.response_heights.insert(key, env.tip.height);
             return true;
         }

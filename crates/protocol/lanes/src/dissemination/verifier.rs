@@ -9,11 +9,10 @@ use dervanta_types::{LaneBatchId, TermId};
 use super::term_log::TermLog;
 use crate::Action;
 use crate::environment::Environment;
+use crate::limits::INCLUSION_DELAY_COUNT;
 
 /// More signatures in one verification save nothing.
 const TARGET_ENTRY_COUNT: usize = 4096;
-/// A complete proposal covers what a member verified this many network delays before the round's end.
-const INCLUSION_DELAY_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Verifier {
@@ -44,7 +43,7 @@ impl Verifier {
         if due_batches.is_empty() {
             return self.due_time = None;
         }
-        let (now, short_delay) = (env.get_time(), env.limits.batch_interval);
+        let (now, short_delay) = (env.get_time(), env.limits.delay / 5);
         let due_time = *self.due_time.get_or_insert(now);
         let delay = if awaits_entries { short_delay } else { 2 * env.limits.delay };
         let entry_counts = due_batches.iter().map(|(_, (_, batch))| batch.payload.count_entries());
@@ -65,7 +64,7 @@ impl Verifier {
             }
         }
         self.due_time.take_if(|_| batches.len() == due_count);
-        if now > due_time + short_delay * 5 / 4 {
+        if now > due_time + 2 * short_delay {
             self.blocking_deadline = now + env.limits.delay / 10;
         }
         env.actions.push(Action::VerifyBatches(batches));

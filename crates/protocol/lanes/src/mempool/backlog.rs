@@ -1,7 +1,7 @@
 //! Admission control: while the lanes are full, a node admits transactions as fast as they take its
 //! earlier ones.
 //!
-//! The *backlog* is what the node holds and has not seen in a lane. It is limited to what the lanes
+//! The *backlog* is what the node holds and no lane covers. It is limited to what the lanes
 //! took from the node in a fixed time, which by Little's law bounds the wait at the producers.
 
 use std::collections::VecDeque;
@@ -11,6 +11,7 @@ use std::time::Duration;
 use dervanta_types::{Batch, LANE_COUNT, SPACE_UNIT_BYTES, Transaction, TransactionId};
 use foldhash::HashMap;
 
+use super::coverage::Coverage;
 use crate::Action;
 use crate::environment::Environment;
 
@@ -104,6 +105,12 @@ impl Backlog {
         }
     }
 
+    /// Removes the entries that a new block has brought within the window of their lane.
+    pub fn remove_covered_entries(&mut self, env: &Environment, coverage: &Coverage) {
+        let ids = self.waiting_entries.keys().filter(|id| coverage.covers_entry(env, id));
+        Vec::from_iter(ids.copied()).iter().for_each(|id| self.remove_entry(env.get_time(), id));
+    }
+
     /// Finds the heavy senders. A flood that is spread over all nodes shows only in the lanes.
     pub fn record_batch(&mut self, env: &Environment, batch: &Batch) {
         if !self.is_limited() {
@@ -125,11 +132,7 @@ impl Backlog {
     }
 
     /// Gives admission a new limit, a few times in each network delay.
-    pub fn update_limit(
-        &mut self,
-        env: &mut Environment,
-        is_saturated: impl FnOnce(&Environment) -> bool,
-    ) {
+    pub fn update_limit(&mut self, env: &mut Environment, coverage: &Coverage) {
         let (now, period) = (env.get_time(), get_period(env));
         if now < self.next_update_time {
             return;
@@ -142,7 +145,7 @@ impl Backlog {
             // An entry that no producer takes, such as an unpaid one, must not block others for long.
             self.waiting_entries.retain(|_, entry| now < entry.time + 2 * period);
         }
-        if is_saturated(env) {
+        if coverage.is_saturated(env) {
             self.limit_end = Some(now + period);
         }
         if self.is_limited() {

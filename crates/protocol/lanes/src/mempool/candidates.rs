@@ -127,9 +127,11 @@ impl Candidates {
         }
     }
 
-    /// Returns whether [`Self::take_entry`] has something to return.
-    pub fn has_entries(&self, env: &Environment) -> bool {
-        self.classes.values().any(|class| is_next_entry_within(env, class, usize::MAX))
+    /// Returns the size of the queues from which [`Self::take_entry`] can return something.
+    pub fn sum_ready_bytes(&self, env: &Environment) -> usize {
+        let classes =
+            self.classes.values().filter(|class| is_next_entry_within(env, class, usize::MAX));
+        classes.map(|class| class.queue.get_size_bytes()).sum()
     }
 
     /// Removes the next entry of at most `max_bytes` that no lane covers, and returns it with its

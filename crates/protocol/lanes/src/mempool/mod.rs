@@ -113,7 +113,7 @@ impl Mempool {
             ids = entries.map(|(&id, _)| id).collect();
         }
         self.coverage.record_batch(env, &batch.header, &ids);
-        self.router.record_batch(env, batch.header.term, &ids);
+        self.router.record_batch(env, &self.coverage, batch.header.term, &ids);
         self.router.backlog.record_batch(env, &batch.payload);
     }
 
@@ -130,6 +130,7 @@ impl Mempool {
         self.router.remove_expired_entries(env);
         self.candidates.follow_tip(env, included_ids);
         self.coverage.follow_tip(env);
+        self.router.backlog.remove_covered_entries(env, &self.coverage);
     }
 
     /// Takes entries from `peer`, which may forward at the rate of two lanes.
@@ -201,7 +202,7 @@ impl Mempool {
 
     /// Moves every entry that is due one step toward a batch. The node's own wait unless `may_route`.
     pub fn move_entries(&mut self, env: &mut Environment, may_route: bool) {
-        self.router.backlog.update_limit(env, |env| self.coverage.is_saturated(env));
+        self.router.backlog.update_limit(env, &self.coverage);
         let local_id = env.tip.local_id;
         let (height, proposers) = &self.proposers;
         let proposers = if *height > env.tip.height { proposers.as_slice() } else { &[] };

@@ -13,7 +13,7 @@ use super::LIST_PREFIX_BYTES;
 use super::candidates::Candidates;
 use super::coverage::Coverage;
 use crate::environment::Environment;
-use crate::limits::WINDOW_BATCH_COUNT;
+use crate::limits::{MAX_WHOLE_BATCH_BYTES, WINDOW_BATCH_COUNT};
 
 /// One term in progress.
 struct Lane {
@@ -35,15 +35,22 @@ impl Lane {
     }
 
     /// Returns whether the time for the next batch has come.
-    fn poll_interval(&self, env: &mut Environment, has_entries: bool) -> bool {
+    fn poll_interval(&self, env: &mut Environment, ready_bytes: usize) -> bool {
+        let has_entries = ready_bytes > 0;
         // In a pause, the second half of the window is kept for few and large batches.
         let is_paused = self.pending_sizes.len() >= WINDOW_BATCH_COUNT as usize / 2;
         if self.pending_sizes.len() >= WINDOW_BATCH_COUNT as usize || (is_paused && !has_entries) {
             return false;
         }
         let limits = env.limits;
-        let interval =
-            if has_entries && !is_paused { limits.batch_interval } else { limits.idle_interval };
+        // Each batch costs every node a message, and only the last before a proposal adds latency.
+        let may_wait = ready_bytes < MAX_WHOLE_BATCH_BYTES as usize * 7 / 8
+            && env.get_time_to_round_end() > 4 * limits.batch_interval;
+        let interval = match (has_entries && !is_paused, may_wait) {
+            (true, false) => limits.batch_interval,
+            (true, true) => (limits.batch_interval * 3 / 2).min(limits.idle_interval),
+            (false, _) => limits.idle_interval,
+        };
         let rate_interval = limits.compute_lane_time(*self.pending_sizes.back().unwrap_or(&0));
         self.last_batch_time
             .is_none_or(|time| env.clock.has_reached(time + interval.max(rate_interval)))
@@ -63,7 +70,7 @@ impl Lane {
         let payload_bytes =
             env.limits.window_bytes.checked_sub(used_bytes)?.min(env.limits.max_payload_bytes);
         let mut free_bytes = payload_bytes.checked_sub(LIST_PREFIX_BYTES)?;
-        if !self.poll_interval(env, candidates.has_entries(env)) {
+        if !self.poll_interval(env, candidates.sum_ready_bytes(env)) {
             return None;
         }
         let mut entries = Vec::new();

@@ -111,12 +111,20 @@ impl Router {
     }
 
     /// Credits the successes in a verified batch, and measures their latency.
-    pub fn record_batch(&mut self, env: &Environment, term: TermId, ids: &[TransactionId]) {
+    pub fn record_batch(
+        &mut self,
+        env: &Environment,
+        coverage: &Coverage,
+        term: TermId,
+        ids: &[TransactionId],
+    ) {
         let mut latency = None;
         for id in ids {
             let Some(held) = self.entries.get_mut(id) else { continue };
-            if !std::mem::replace(&mut held.is_seen, true) {
+            if coverage.covers_entry(env, id) {
                 self.backlog.remove_entry(env.get_time(), id);
+            }
+            if !std::mem::replace(&mut held.is_seen, true) {
                 self.budget.credit_success(env, get_encoded_size(&held.entry));
             }
             latency = latency.into_iter().chain(held.attempts.measure_latency(env, term)).min();

@@ -43,6 +43,29 @@ fn refuses_the_excess_of_twice_the_capacity_and_recovers_at_once() {
     assert!(latency < 3 * ROUND_INTERVAL && later_latency < ROUND_INTERVAL + SECOND);
 }
 
+#[test]
+fn no_node_exceeds_its_uplink_when_the_lanes_fill_at_once() {
+    let mut network = Network::start(96);
+    network.uplink_mbit_per_second = 1000;
+    network.offer_load(80, 3000, 2 * ROUND_INTERVAL);
+    let mut peak_bytes = 0;
+    for _ in 0..15 {
+        network.nodes.values_mut().for_each(|node| node.sent_bytes = 0);
+        network.offer_load(1500, 3000, SECOND);
+        peak_bytes =
+            network.nodes.values().map(|node| node.sent_bytes).fold(peak_bytes, usize::max);
+    }
+    let peak_mbit = peak_bytes * 8 / 1_000_000;
+    let received_bytes: usize = network.nodes.values().map(|node| node.received_bytes).sum();
+    println!(
+        "peak {peak_mbit} Mbit/s, final_bytes {}, received_bytes {}",
+        network.final_bytes,
+        received_bytes / 96
+    );
+    // Packet headers add 5%.
+    assert!(peak_mbit <= 95 && network.final_bytes > 45_000_000);
+}
+
 /// The flood has the size of a purchase, and no node holds much of it from any one account.
 #[test]
 fn admits_players_while_1000_accounts_flood() {

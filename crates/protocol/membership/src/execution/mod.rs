@@ -26,6 +26,9 @@ use crate::state::State;
 use crate::status::BlockTime;
 use crate::{DealingArithmetic, Event, Offence, ValidatorStage};
 
+/// Among fewer candidates, one validator may have several terms at once.
+const MIN_DISTINCT_CANDIDATE_COUNT: usize = 32;
+
 /// Everything besides its transactions that determines a block's effect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct BlockContext<'a> {
@@ -143,8 +146,18 @@ impl<'a> BlockExecution<'a> {
         let mut lanes = std::mem::take(&mut self.state.lanes);
         let mut sampler = Sampler::new(hash_value("dervanta/producers", &self.randomness));
         let candidates = LazyCell::new(|| self.state.list_producer_candidates(self.height));
+        let mut producers = Vec::from_iter(lanes.get_terms().iter().map(|term| term.producer));
         lanes.schedule_terms(&self.state.parameters, self.height, || {
-            candidates[sampler.sample_below(candidates.len() as u64) as usize]
+            loop {
+                let id = candidates[sampler.sample_below(candidates.len() as u64) as usize];
+                // Two full lanes exceed one uplink.
+                if !producers.contains(&id)
+                    || candidates.len() < MIN_DISTINCT_CANDIDATE_COUNT.max(2 * producers.len())
+                {
+                    producers.push(id);
+                    return id;
+                }
+            }
         });
         self.state.lanes = lanes;
     }

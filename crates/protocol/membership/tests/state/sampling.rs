@@ -96,6 +96,16 @@ fn slashed_validator_is_not_sampled_as_producer() {
 }
 
 #[test]
+fn no_validator_of_a_large_set_has_two_terms() {
+    let mut chain = TestChain::new(48, create_parameters());
+    for height in 1..20 {
+        chain.advance_to(height);
+        let terms = chain.membership.get_lane_schedule().get_terms();
+        assert_eq!(BTreeSet::from_iter(terms.iter().map(|term| term.producer)).len(), terms.len());
+    }
+}
+
+#[test]
 fn first_block_of_a_version_samples_nothing() {
     for is_first_block in [false, true] {
         let mut chain = TestChain::new(5, Parameters { epoch_length: 5, ..create_parameters() });
