@@ -71,6 +71,7 @@ impl Ledger {
         transaction: &Transaction,
         now_ms: u64,
     ) -> Result<Charge, Refusal> {
+        transaction.body.check_form()?;
         let offer = self.read_offer(parameters, id, &transaction.body)?;
         let fee = offer.check_prices(&self.prices)?;
         // Once the draw has closed, a late purchase can only fail. Its receipt then spares the buyer
@@ -122,14 +123,14 @@ impl Ledger {
         })
     }
 
-    /// Returns the offer of `body`, unless it is a no-op in the next block at any price.
+    /// Returns the offer of `body`, unless it is a no-op in the next block at any price. The caller
+    /// checks its form.
     pub(crate) fn read_offer(
         &self,
         parameters: &Parameters,
         id: &TransactionId,
         body: &TransactionBody,
     ) -> Result<Offer, Refusal> {
-        body.check_form()?;
         let (height, expiry, payer) = (self.height.get_next(), body.expiry, body.get_payer());
         let distance = expiry.0.checked_sub(height.0).ok_or(Refusal::AlreadyDecided)?;
         let max_distance = body.get_max_expiry_distance(parameters);

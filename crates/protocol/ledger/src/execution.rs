@@ -224,6 +224,8 @@ impl Ledger {
         {
             return None;
         }
+        // This can decompress 16 keys, so it follows the checks that an unpaid transaction fails.
+        body.check_form().ok()?;
         self.replay_set.insert_id(transaction_id, body.expiry);
 
         let mut group = None;

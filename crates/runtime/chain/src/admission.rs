@@ -57,9 +57,16 @@ impl Chain {
             let Entry::Account(transaction) = entry else { continue };
             let result_index = result_indices[entry_index];
             let result = &mut results[result_index];
-            let id = match verified_ids[entry_index] {
-                Ok(id) => id,
-                Err(error) => {
+            let id = match (verified_ids[entry_index], result.id) {
+                (Ok(id), _) => id,
+                // It may have executed under an earlier key. A refusal would tell its sender to pay again.
+                (Err(_), Some(id))
+                    if has_changed_key(&state, transaction)
+                        && is_decided(&state, &id, transaction) =>
+                {
+                    id
+                }
+                (Err(error), _) => {
                     result.error = Some(self.create_signer_error(transaction, error));
                     continue;
                 }
@@ -151,13 +158,12 @@ impl Chain {
     ) -> Result<Admission, ApiError> {
         let (expiry, parameters) = (transaction.body.expiry, state.get_parameters());
         let next_height = state.tip.height.get_next();
-        if expiry < next_height || state.ledger.is_included(&id, expiry) {
+        if is_decided(state, &id, transaction) {
             return Ok(Admission::Decided);
         }
         if pending.contains_id(&id) {
             // The pending copy may have the signature of a replaced key.
-            let may_differ =
-                state.ledger.get_key_records().has_stale_signer(&transaction.body, Height(0));
+            let may_differ = has_changed_key(state, transaction);
             return Ok(if may_differ { Admission::New } else { Admission::AlreadyPending });
         }
         let now_ms = self.get_clock().get_unix_time_ms();
@@ -227,4 +233,15 @@ impl Chain {
         let message = format!("the node is not synced, and at its height {message}");
         self.create_error(ErrorCode::NotSynced, message)
     }
+}
+
+/// Returns whether `transaction` is included or past its expiry.
+fn is_decided(state: &ChainState, id: &TransactionId, transaction: &Transaction) -> bool {
+    let expiry = transaction.body.expiry;
+    expiry <= state.tip.height || state.ledger.is_included(id, expiry)
+}
+
+/// Returns whether an account that signs `transaction` has ever changed its key.
+fn has_changed_key(state: &ChainState, transaction: &Transaction) -> bool {
+    state.ledger.get_key_records().has_stale_signer(&transaction.body, Height(0))
 }

@@ -4,6 +4,7 @@ mod budgets;
 mod dissemination;
 mod faulty_producers;
 mod incidents;
+mod key_changes;
 mod mempool;
 mod network;
 mod node;

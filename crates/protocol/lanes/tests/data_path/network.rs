@@ -11,6 +11,7 @@ use dervanta_test_keys::IdentityKeys;
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
 
+use crate::key_changes::ChangingKeys;
 use crate::node::{CHAIN_ID, FIRST_COSTLY_SENDER, Node, check_entry, create_entry};
 
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -257,7 +258,7 @@ impl Network {
             local_id,
             schedule: self.schedule.clone(),
             topology: self.topology.clone(),
-            keys: Arc::new(IdentityKeys(local_id)),
+            keys: Arc::new(ChangingKeys(IdentityKeys(local_id), self.height)),
         }
     }
 

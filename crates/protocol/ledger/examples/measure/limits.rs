@@ -1,6 +1,6 @@
 //! The most expensive blocks that accounts can cause.
 
-use dervanta_crypto::Ed25519Signature;
+use dervanta_crypto::{Ed25519Signature, Hash};
 use dervanta_ledger::Ledger;
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
@@ -14,6 +14,7 @@ use crate::{execute_next_block, print_duration};
 
 /// Number of the smallest transactions in a block of 20 MiB.
 const FULL_BLOCK_LENGTH: u32 = 280_000;
+const FULL_BLOCK_BYTES: u64 = 20 << 20;
 const COIN_PRIZES: [Prize; MAX_PRIZE_COUNT] = [Prize::Coins(Amount(1)); MAX_PRIZE_COUNT];
 
 /// Runs each scenario from genesis. Blocks that only prepare a scenario exceed the block size.
@@ -23,6 +24,9 @@ pub fn measure_limits() {
     measure_purchases(&mut genesis.clone());
     measure_retirement(&mut genesis.clone());
     measure_cancellations(&mut genesis.clone());
+    measure_refunds(&mut genesis.clone());
+    measure_groups(&mut genesis.clone());
+    measure_editions(&mut genesis.clone());
 }
 
 /// Exhausts both budgets with draws whose prizes go to uniformly chosen accounts.
@@ -76,6 +80,57 @@ fn measure_cancellations(ledger: &mut Ledger) {
     let cancellations =
         (0..DRAW_COUNT).map(|id| (0, Operation::CancelDraw { draw: DrawId(id.into()) }));
     measure_block(ledger, "the budget of cancellations", &build_transactions(3, cancellations));
+}
+
+/// Almost exhausts the close-time budget with one draw's refunds, and adds the largest refund.
+fn measure_refunds(ledger: &mut Ledger) {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let (creator, Operation::CreateDraw(terms)) = build_draw(MAX_REFUND_COUNT, 3, &COIN_PRIZES)
+    else {
+        unreachable!("build_draw returns CreateDraw");
+    };
+    let rules = vec![DrawRule::MinTicketCount(MAX_REFUND_COUNT)];
+    execute_operations(
+        ledger,
+        1,
+        vec![(creator, Operation::CreateDrawWithRules { terms, rules }); 2],
+    );
+    let purchases = (1..240_000 + MAX_REFUND_COUNT).map(|index| {
+        (rng.random_range(0..ACCOUNT_COUNT), build_purchase((index > 240_000).into()))
+    });
+    execute_operations(ledger, 2, purchases);
+    measure_block(ledger, "the budget of refunds", &[]);
+}
+
+/// Exhausts the operation budget of a full block with transfers to uniformly chosen accounts.
+fn measure_groups(ledger: &mut Ledger) {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut transfers = std::iter::repeat_with(|| Operation::Transfer {
+        recipient: AccountId(rng.random_range(0..ACCOUNT_COUNT)),
+        amount: Amount(1),
+    });
+    let group_count = (FULL_BLOCK_BYTES / SPACE_UNIT_BYTES) as usize / MAX_GROUP_LENGTH;
+    let mut block = build_transactions(1, (0..).zip(transfers.by_ref().take(group_count)));
+    for Transaction { body, .. } in &mut block {
+        let operations = (transfers.by_ref().take(MAX_GROUP_LENGTH))
+            .map(|operation| GroupOperation { signer_index: 0, operation, reference_mask: 0 })
+            .collect();
+        *body =
+            body.clone().with_group(AtomicGroup { cosigners: vec![], payer_index: 0, operations });
+    }
+    measure_block(ledger, "the budget of group operations", &block);
+}
+
+/// Creates as much state as a full block may.
+fn measure_editions(ledger: &mut Ledger) {
+    let metadata = Document { uri: String::new(), hash: Hash::ZERO };
+    let supply_cap = FULL_BLOCK_BYTES / ITEM_STATE_BYTES;
+    let terms = CollectionTerms { name: String::new(), supply_cap, metadata, royalty_ppm: 0 };
+    execute_operations(ledger, 1, [(0, Operation::CreateCollection(terms.into()))]);
+    let (collection, count, recipient) = (CollectionId(0), MAX_MINT_COUNT, AccountId(0));
+    let mints = (0..supply_cap / u64::from(count))
+        .map(|_| (0, Operation::MintEditions { collection, count, recipient }));
+    measure_block(ledger, "650,000 editions", &build_transactions(2, mints));
 }
 
 fn measure_block(ledger: &mut Ledger, label: &str, transactions: &[Transaction]) {

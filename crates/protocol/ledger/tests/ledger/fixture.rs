@@ -29,7 +29,11 @@ pub fn build_parameters() -> Parameters {
 }
 
 pub fn get_public_key() -> Ed25519PublicKey {
-    SigningKey::from_seed(&[1; 32]).get_public_key()
+    derive_key(1)
+}
+
+pub fn derive_key(seed_byte: u8) -> Ed25519PublicKey {
+    SigningKey::from_seed(&[seed_byte; 32]).get_public_key()
 }
 
 pub fn build_item(owner: u32) -> Item {
@@ -92,6 +96,60 @@ pub fn build_draw(price: u64, ticket_cap: u32, close_height: u64, prizes: &[Priz
 
 pub fn build_ticket_purchase(draw: u64, ticket_count: u32) -> Operation {
     Operation::BuyTickets { draw: DrawId(draw), ticket_count }
+}
+
+pub fn build_item_transfer(item: u64, recipient: u32) -> Operation {
+    Operation::TransferItem { item: ItemId(item), recipient: AccountId(recipient) }
+}
+
+/// Builds a transaction with a group. Signers are added in order of first use.
+pub struct GroupBuilder {
+    body: TransactionBody,
+    group: AtomicGroup,
+}
+
+impl GroupBuilder {
+    pub fn new(sender: u32, operation: Operation) -> Self {
+        let group = AtomicGroup { cosigners: Vec::new(), payer_index: 0, operations: Vec::new() };
+        Self { body: build_transaction(sender, 50, 0, operation).body, group }
+    }
+
+    pub fn add_operation(self, signer: u32, operation: Operation) -> Self {
+        self.add_entry(Cosigner::Account(AccountId(signer)), operation, 0)
+    }
+
+    pub fn add_entry(
+        mut self,
+        signer: Cosigner,
+        operation: Operation,
+        reference_mask: u32,
+    ) -> Self {
+        let signer_index = self.add_signer(signer);
+        self.group.operations.push(GroupOperation { signer_index, operation, reference_mask });
+        self
+    }
+
+    pub fn add_key(mut self, key: Ed25519PublicKey) -> Self {
+        self.add_signer(Cosigner::Key(key));
+        self
+    }
+
+    pub fn set_payer(mut self, payer: u32) -> Self {
+        self.group.payer_index = self.add_signer(Cosigner::Account(AccountId(payer)));
+        self
+    }
+
+    pub fn build(self) -> Transaction {
+        Transaction::new(self.body.with_group(self.group), Ed25519Signature([0; 64]))
+    }
+
+    fn add_signer(&mut self, signer: Cosigner) -> u8 {
+        let cosigners = &mut self.group.cosigners;
+        if signer != Cosigner::Account(self.body.sender) && !cosigners.contains(&signer) {
+            cosigners.push(signer);
+        }
+        cosigners.iter().position(|&other| other == signer).map_or(0, |index| index as u8 + 1)
+    }
 }
 
 #[derive(Clone)]
@@ -169,6 +227,12 @@ impl Fixture {
     pub fn execute_transactions(&mut self, transactions: &[Transaction]) -> Vec<Outcome> {
         let receipts = self.execute_block(transactions).results.receipts;
         receipts.iter().map(|receipt| receipt.outcome).collect()
+    }
+
+    /// Executes a block with only `group`, and returns its receipt.
+    pub fn execute_group(&mut self, mut group: GroupBuilder) -> Receipt {
+        group.body.salt = self.ledger.get_height().0;
+        self.execute_block(&[group.build()]).results.receipts.remove(0)
     }
 
     pub fn get_balance(&self, account: u32) -> u64 {

@@ -103,3 +103,22 @@ fn largest_trade_takes_one_unit_and_largest_draw_fits_the_limit() {
     body.extensions.push(build_memo(MAX_MEMO_BYTES));
     assert!(body.get_signed_size() + MAX_NAME_BYTES <= MAX_TRANSACTION_BYTES);
 }
+
+#[test]
+fn address_detects_each_mistyped_character_and_another_chain() {
+    let account = AccountId(12_345);
+    let address = account.format_address(&CHAIN_ID);
+    let parse_address = |text: &str| AccountId::parse_address(text, &CHAIN_ID);
+    assert_eq!(parse_address(&format!(" {}\r\n", address.to_uppercase())), Ok(account));
+    assert_eq!(parse_address("12345"), Err(AddressError::Malformed));
+    assert_eq!(
+        AccountId::parse_address(&address, &ChainId([8; 32])),
+        Err(AddressError::ChecksumMismatch)
+    );
+    for index in 0..address.len() {
+        for replacement in "0123456789abcdefv-é".split("") {
+            let text = [&address[..index], replacement, &address[index + 1..]].concat();
+            assert_eq!(parse_address(&text).is_ok(), text == address, "{text}");
+        }
+    }
+}

@@ -10,5 +10,6 @@ mod reads;
 mod receipts;
 mod recovery;
 mod sharing;
+mod signers;
 mod support;
 mod transfer;

@@ -94,15 +94,11 @@ impl DrawProof {
         self.check_chain_id(chain_id)?;
         let anchor = self.anchor.as_ref().ok_or(Error::NotAnchored)?;
         let draw = self.verify_contents(anchor, on_progress)?;
-        Ok((draw, self.find_root_of_trust(anchor, trusted_checkpoint, now_ms)?))
+        Ok((draw, anchor.find_root_of_trust(&self.genesis, trusted_checkpoint, now_ms)?))
     }
 
     pub(super) fn check_chain_id(&self, chain_id: ChainId) -> Result<(), Error> {
-        let actual = self.genesis.compute_chain_id();
-        match [chain_id, self.chain_id].into_iter().find(|id| *id != actual) {
-            Some(expected) => Err(Error::ChainIdMismatch { expected, actual }),
-            None => Ok(()),
-        }
+        check_genesis(&self.genesis, [chain_id, self.chain_id])
     }
 
     /// Checks everything that the file states against the root of `anchor`.
@@ -112,10 +108,7 @@ impl DrawProof {
         on_progress: ProgressObserver,
     ) -> Result<VerifiedDraw, Error> {
         let (verifier, root) = (Verifier::new(self.genesis.clone()), &anchor.history_root);
-        let draw = verify_finished_draw(root, self.draw_id, &anchor.draw)?;
-        let height = get_beacon_height(&draw).ok_or(Error::DrawNotClosed(self.draw_id))?;
-        let beacon =
-            verifier.verify_beacon_under_root(root, height, &self.beacon, Some(&anchor.beacon))?;
+        let (draw, beacon) = anchor.verify_draw(&verifier, self.draw_id, &self.beacon)?;
         self.check_claims(&verifier, Height(root.leaf_count), draw, beacon, on_progress)
     }
 
@@ -143,35 +136,67 @@ impl DrawProof {
         }
         Ok(VerifiedDraw { height, draw, purchases: self.purchases.clone(), beacon, winners })
     }
+}
 
-    fn find_root_of_trust(
+impl DrawAnchor {
+    /// Returns the timestamp of the block that closed the draw, unless that block has protocol
+    /// version 1. It is proven once the proof with this anchor has been verified.
+    pub fn get_closing_time_ms(&self) -> Option<u64> {
+        let HistoryBlock::Recorded(record) = &self.beacon.history.leaf.block else { return None };
+        self.beacon.headers.is_empty().then_some(record.timestamp_ms)
+    }
+
+    /// Verifies the record of `draw_id` and its `beacon` against `history_root`.
+    pub(super) fn verify_draw(
         &self,
-        anchor: &DrawAnchor,
+        verifier: &Verifier,
+        draw_id: DrawId,
+        beacon: &BeaconResponse,
+    ) -> Result<(Draw, VerifiedBeacon), Error> {
+        let root = &self.history_root;
+        let draw = verify_finished_draw(root, draw_id, &self.draw)?;
+        let height = get_beacon_height(&draw).ok_or(Error::DrawNotClosed(draw_id))?;
+        Ok((draw, verifier.verify_beacon_under_root(root, height, beacon, Some(&self.beacon))?))
+    }
+
+    pub(super) fn find_root_of_trust(
+        &self,
+        genesis: &GenesisHeader,
         checkpoint: Option<Checkpoint>,
         now_ms: u64,
     ) -> Result<RootOfTrust, Error> {
-        let genesis_root = (Checkpoint::from_genesis(&self.genesis), RootOfTrust::ChainId);
+        let chain_id = genesis.compute_chain_id();
+        let genesis_root = (Checkpoint::from_genesis(genesis), RootOfTrust::ChainId);
         let mut roots = [genesis_root]
             .into_iter()
             .chain(checkpoint.map(|root| (root, RootOfTrust::Checkpoint)))
-            .filter(|(root, _)| !root.is_expired(&self.genesis, now_ms));
-        let usable_certification = anchor.certification.as_ref().and_then(|certification| {
+            .filter(|(root, _)| !root.is_expired(genesis, now_ms));
+        let usable_certification = self.certification.as_ref().and_then(|certification| {
             let start_keys = &certification.key_path.start_keys;
             Some((
                 certification,
-                roots.find(|(root, _)| root.check_keys(&self.chain_id, start_keys).is_ok())?,
+                roots.find(|(root, _)| root.check_keys(&chain_id, start_keys).is_ok())?,
             ))
         });
         let Some((certification, (start, root_of_trust))) = usable_certification else {
             return (checkpoint
-                .filter(|root| root.has_history_root(&self.chain_id, &anchor.history_root)))
+                .filter(|root| root.has_history_root(&chain_id, &self.history_root)))
             .map(|_| RootOfTrust::Checkpoint)
             .ok_or(Error::NotAnchored);
         };
-        certification.verify_state(&self.chain_id, &start)?;
-        if certification.state.summary.history != anchor.history_root {
+        certification.verify_state(&chain_id, &start)?;
+        if certification.state.summary.history != self.history_root {
             return Err(Error::InvalidPath("history entry"));
         }
         Ok(root_of_trust)
+    }
+}
+
+/// Fails unless `genesis` hashes to each of `chain_ids`.
+pub(super) fn check_genesis(genesis: &GenesisHeader, chain_ids: [ChainId; 2]) -> Result<(), Error> {
+    let actual = genesis.compute_chain_id();
+    match chain_ids.into_iter().find(|id| *id != actual) {
+        Some(expected) => Err(Error::ChainIdMismatch { expected, actual }),
+        None => Ok(()),
     }
 }

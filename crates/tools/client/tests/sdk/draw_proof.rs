@@ -1,7 +1,7 @@
 //! Draw proofs across group rotations, from genesis and from a checkpoint.
 
 use dervanta_client::VerificationError as Error;
-use dervanta_client::{Client, ClientConfig, DrawProof, DrawStage, VerifiedDraw};
+use dervanta_client::{Client, ClientConfig, DrawProof, DrawStage, PlayerProof, VerifiedDraw};
 use dervanta_types::api::MAX_PAGE_SIZE;
 use dervanta_types::*;
 use parking_lot::Mutex;
@@ -147,4 +147,35 @@ async fn exports_a_draw_that_has_left_the_state() {
     assert_eq!(chain.lock().ledger.get_draw(DRAW), None);
     let proof = export_proof(create_config(&chain, &[ForgedCertificate, Honest]).await).await;
     assert_eq!(verify_proof(&proof, None).unwrap().winners.len(), 3);
+}
+
+#[tokio::test]
+async fn player_proof_shows_tickets_prizes_a_loss_and_the_closing_time() {
+    let chain = create_rotated_chain();
+    let proof = export_proof(create_config(&chain, &[Honest]).await).await;
+    let verify_player = |proof: &PlayerProof| {
+        let proof: PlayerProof =
+            serde_json::from_str(&serde_json::to_string(proof).unwrap()).unwrap();
+        proof.verify_offline(proof.chain_id, None, clock::get_unix_time_ms())
+    };
+    let Winner { ticket, account } = proof.winners[0];
+    let winner_proof = proof.create_player_proof(account).unwrap();
+    let result = verify_player(&winner_proof).unwrap();
+    assert!(result.tickets.iter().any(|range| range.contains(&ticket.into())));
+    assert_eq!(result.prizes[0], (ticket, Prize::Coins(Amount(5))));
+    let closing_state = chain.lock().states[BEACON_HEIGHT.to_index() - 2];
+    assert_eq!(
+        winner_proof.anchor.get_closing_time_ms(),
+        Some(closing_state.certificate.statement.timestamp_ms)
+    );
+
+    // Omitted tickets cannot turn a win into a loss.
+    let empty_proof = PlayerProof { leaves: Vec::new(), ..winner_proof.clone() };
+    assert_eq!(verify_player(&empty_proof).unwrap().prizes, result.prizes);
+    let mut other_proof = PlayerProof { account: AccountId(9), ..winner_proof };
+    assert_eq!(verify_player(&other_proof).unwrap().prizes, []);
+    other_proof.anchor.certification = None;
+    assert_eq!(verify_player(&other_proof), Err(Error::NotAnchored));
+    other_proof.leaves[0].leaf.purchases[0].buyer = AccountId(9);
+    assert_eq!(verify_player(&other_proof), Err(Error::TicketListMismatch));
 }

@@ -1,0 +1,99 @@
+//! Cosignatures, and signatures across a key change.
+
+use dervanta_lanes::EntryVerdict;
+use dervanta_types::api::ErrorCode::InvalidSignature;
+use dervanta_types::api::TransactionStatus::{Applied, Pending};
+use dervanta_types::*;
+
+use crate::support::*;
+
+const NEW_KEY_INDEX: u32 = 50;
+
+/// Signs `operation` of account 0 with `cosigners`, which all have the key at `key_index`.
+fn sign_group(
+    fixture: &Fixture,
+    operation: Operation,
+    cosigners: &[Cosigner],
+    key_index: u32,
+) -> Transaction {
+    let group =
+        AtomicGroup { cosigners: cosigners.to_vec(), payer_index: 0, operations: Vec::new() };
+    let (body, chain_id) =
+        (fixture.sign_operation(0, 9, operation).body, &fixture.genesis.chain_id);
+    let mut transaction = body.with_group(group).sign(chain_id, &get_account_key(0));
+    for signer_index in 1..=cosigners.len() as u8 {
+        transaction.sign_as(chain_id, signer_index, &get_account_key(key_index));
+    }
+    transaction
+}
+
+fn build_batch(transaction: &Transaction) -> Batch {
+    Batch::from_entries(&[Entry::Account(transaction.clone())])
+}
+
+#[tokio::test]
+async fn cosignature_is_valid_only_for_its_transaction_and_signer_index() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node().await;
+    let cosigners =
+        [Cosigner::Account(AccountId(1)), Cosigner::Key(get_account_key(1).get_public_key())];
+    let [valid, other] = [1, 2].map(|amount| {
+        sign_group(&fixture, fixture.sign_transfer(0, 9, amount).body.operation, &cosigners, 1)
+    });
+    for signature in [other.cosignatures[0], valid.cosignatures[1], valid.signature] {
+        let mut forged = valid.clone();
+        forged.cosignatures[0] = signature;
+        assert!(!node.chain.verify_batch(&build_batch(&forged), Height(0)));
+        let entry = (fixture.create_query(&forged).id, Entry::Account(forged.clone()));
+        assert_eq!(node.chain.check_entries(&[entry]), [EntryVerdict::Forged]);
+        assert_eq!(node.api.submit_transactions(&[forged]).await, Err((400, InvalidSignature)));
+    }
+    assert!(node.chain.verify_batch(&build_batch(&valid), Height(0)));
+    assert_eq!(node.api.submit_transactions(&[valid]).await, Ok(vec![Pending]));
+}
+
+#[tokio::test]
+async fn key_change_invalidates_no_batch_and_incriminates_no_relay() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let (stale, new_key) = (fixture.sign_transfer(0, 9, 1), get_account_key(NEW_KEY_INDEX));
+    let current = stale.body.clone().sign(&fixture.genesis.chain_id, &new_key);
+    let (id, public_key) = (fixture.create_query(&stale).id, new_key.get_public_key());
+    assert!(node.chain.verify_batch(&build_batch(&stale), Height(0)));
+    assert_eq!(node.api.submit_transactions(std::slice::from_ref(&stale)).await, Ok(vec![Pending]));
+
+    let change = Operation::ChangeKey { public_key };
+    node.commit_transactions(&[sign_group(
+        &fixture,
+        change,
+        &[Cosigner::Key(public_key)],
+        NEW_KEY_INDEX,
+    )]);
+    assert!(node.chain.verify_batch(&build_batch(&stale), Height(0)));
+    assert!(!node.chain.verify_batch(&build_batch(&stale), Height(1)));
+    assert!(node.chain.verify_batch(&build_batch(&current), Height(1)));
+    assert_eq!(
+        node.chain.check_entries(&[(id, Entry::Account(stale.clone()))]),
+        [EntryVerdict::Unusable]
+    );
+
+    assert_eq!(node.api.submit_transactions(&[stale]).await, Err((400, InvalidSignature)));
+    assert_eq!(node.api.submit_transactions(&[current]).await, Ok(vec![Pending]));
+    assert_eq!(*node.submitted_ids.lock(), [id; 2], "the new signature must reach the lanes");
+}
+
+#[tokio::test]
+async fn resubmission_of_an_applied_transaction_reports_it_after_a_key_change() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let public_key = get_account_key(NEW_KEY_INDEX).get_public_key();
+    let change = Operation::ChangeKey { public_key };
+    let transactions = [
+        fixture.sign_transfer(0, 9, 1),
+        sign_group(&fixture, change, &[Cosigner::Key(public_key)], NEW_KEY_INDEX),
+    ];
+    node.commit_transactions(&transactions);
+    assert_eq!(node.api.submit_transactions(&transactions).await, Ok(vec![Applied; 2]));
+    node.commit_empty_blocks(9);
+    assert_eq!(node.api.submit_transactions(&transactions).await, Ok(vec![Applied; 2]));
+}

@@ -1,0 +1,101 @@
+//! The proof of one player's tickets and prizes, without the draw's ticket list.
+
+use std::ops::Range;
+
+use dervanta_types::api::BeaconResponse;
+use dervanta_types::*;
+use serde::{Deserialize, Serialize};
+
+use super::proof::check_genesis;
+use super::{DrawAnchor, DrawProof};
+use crate::{VerificationError as Error, Verifier};
+
+/// A [`DrawProof`] with only those leaves of the ticket list that hold an account's tickets.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlayerProof {
+    /// The hash of `genesis`.
+    pub chain_id: ChainId,
+    /// The draw.
+    pub draw_id: DrawId,
+    /// The player.
+    pub account: AccountId,
+    /// The chain's genesis header.
+    pub genesis: GenesisHeader,
+    /// The link to a history root.
+    pub anchor: DrawAnchor,
+    /// The beacon of the height after the closing block.
+    pub beacon: BeaconResponse,
+    /// The leaves with the player's purchases, ascending.
+    pub leaves: Vec<LeafProof<TicketLeaf>>,
+}
+
+/// What a [`PlayerProof`] proves.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct PlayerResult {
+    /// The final record.
+    pub draw: Draw,
+    /// Tickets that the player held. A proof can omit others.
+    pub tickets: Vec<Range<u64>>,
+    /// Every winning ticket of the player, with its prize. It is empty exactly if the player lost.
+    pub prizes: Vec<(u32, Prize)>,
+}
+
+impl DrawProof {
+    /// Returns the part that concerns `account`, unless the file or the draw has version 1.
+    pub fn create_player_proof(&self, account: AccountId) -> Option<PlayerProof> {
+        Some(PlayerProof {
+            chain_id: self.chain_id,
+            draw_id: self.draw_id,
+            account,
+            genesis: self.genesis.clone(),
+            anchor: (self.anchor.clone()).filter(|anchor| {
+                anchor.draw.record.leaf.draw.ticket_list_format == TicketListFormat::Tree
+            })?,
+            beacon: self.beacon.clone(),
+            leaves: prove_tickets(&self.purchases, account).collect(),
+        })
+    }
+}
+
+impl PlayerProof {
+    /// Verifies the proof at the time `now_ms`, with the roots of trust of
+    /// [`DrawProof::verify_winners`].
+    pub fn verify_offline(
+        &self,
+        chain_id: ChainId,
+        trusted_checkpoint: Option<Checkpoint>,
+        now_ms: u64,
+    ) -> Result<PlayerResult, Error> {
+        let Self { draw_id, account, ref genesis, ref anchor, .. } = *self;
+        check_genesis(genesis, [chain_id, self.chain_id])?;
+        let (draw, beacon) =
+            anchor.verify_draw(&Verifier::new(genesis.clone()), draw_id, &self.beacon)?;
+        let tickets =
+            draw.verify_tickets(account, &self.leaves).ok_or(Error::TicketListMismatch)?;
+        let DrawStatus::Settled { winners, .. } = &draw.status else {
+            return Err(Error::DrawNotClosed(draw_id));
+        };
+        let (ticket_count, prize_count) = (draw.ticket_count.into(), draw.count_prizes());
+        let expected_tickets =
+            select_winning_tickets(&beacon.randomness, draw_id, ticket_count, prize_count);
+        let is_held = |ticket: u64| {
+            let index = tickets.partition_point(|range| range.end <= ticket);
+            tickets.get(index).is_some_and(|range| range.contains(&ticket))
+        };
+        if !winners.iter().map(|winner| u64::from(winner.ticket)).eq(expected_tickets)
+            || winners
+                .iter()
+                .any(|winner| winner.account != account && is_held(winner.ticket.into()))
+        {
+            return Err(Error::WinnersMismatch(draw_id));
+        }
+        anchor.find_root_of_trust(genesis, trusted_checkpoint, now_ms)?;
+        let prizes = (winners.iter().zip(draw.iter_awarded_prizes()))
+            .filter_map(|(winner, prize)| {
+                (winner.account == account).then_some((winner.ticket, prize))
+            })
+            .collect();
+        Ok(PlayerResult { draw, tickets, prizes })
+    }
+}
