@@ -1,15 +1,25 @@
 /** The verifying client. */
 
 import { BeaconSampler } from './beacon-sampler.js';
+import { getBalances, getStatements } from './calls/accounting.js';
+import { getBeacon, waitForBeacon } from './calls/beacons.js';
+import {
+  verifyAccountTickets,
+  verifyDraw,
+  verifyDrawProofOnline,
+  waitForDraw,
+} from './calls/draws.js';
+import type { PredictedFailure } from './calls/precheck.js';
+import { Reader } from './calls/reader.js';
+import { type ExecuteOptions, Sender, type SignOptions } from './calls/sender.js';
 import { ChainView, type FreshnessOptions } from './chain-view.js';
-import { ClientError, requireField, WalletError } from './errors.js';
+import { requireField, WalletError } from './errors.js';
 import { type ChainEvent, EventStream, type StreamOptions, type Topic } from './events.js';
-import { streamBeacon } from './future-beacon.js';
-import { type EndpointOptions, Endpoints, type ReadOptions } from './network/endpoints.js';
-import type { Attempt } from './reads/attempt.js';
+import { type EndpointOptions, Endpoints } from './network/endpoints.js';
 import { fetchGenesis } from './reads/genesis.js';
-import { fetchBeacon, fetchFinishedDraw, fetchHeader, findRecentBlock } from './reads/history.js';
-import { fetchAccountsByKey, fetchRecord, fetchTicketPages } from './reads/records.js';
+import { fetchHeader, findRecentBlock } from './reads/history.js';
+import { fetchAccountsByKey } from './reads/records.js';
+import type { Statement, StatementPeriod } from './reads/statements.js';
 import { fetchReceipt, fetchTransactionBody } from './reads/transactions.js';
 import type { CertifiedState, GroupKey } from './schema/chain.js';
 import {
@@ -21,39 +31,30 @@ import {
   U32,
   U53,
 } from './schema/codec.js';
+import type { Collection } from './schema/collection.js';
+import type { Draw } from './schema/draw.js';
 import type { Genesis } from './schema/genesis.js';
-import type { Account, Draw, Item } from './schema/ledger.js';
+import type { Account, Item } from './schema/ledger.js';
 import type { WithId } from './schema/marketplace.js';
 import type { Operation } from './schema/operation.js';
-import { ACCOUNT_TABLE, DRAW_TABLE, ITEM_TABLE, type Table } from './schema/proofs.js';
-import { MISSING_SIGNATURE, type Transaction, type TransactionBody } from './schema/transaction.js';
-import { Pacing } from './send/pacing.js';
-import { type SendOptions, type SendResult, sendTransactions } from './send/send.js';
+import { ACCOUNT_TABLE, COLLECTION_TABLE, DRAW_TABLE, ITEM_TABLE } from './schema/proofs.js';
+import type { Transaction, TransactionBody } from './schema/transaction.js';
+import type { SendOptions, SendResult } from './send/send.js';
 import type { CallOptions } from './timing.js';
-import { type BodyContext, type BodyOptions, createBody } from './transaction/body.js';
-import { type Quote, quoteBody } from './transaction/fees.js';
+import type { Quote } from './transaction/fees.js';
+import type { GroupStep } from './transaction/parties.js';
 import type { Signer } from './transaction/signer.js';
 import type { Checkpoint } from './trust/checkpoint.js';
 import { checkKeyList } from './trust/key-path.js';
 import { fetchKeyPath, type TrustOptions, TrustRoot } from './trust/trust-root.js';
 import { UnverifiedReader } from './unverified.js';
+import type { VerifiedTickets } from './verify/account-tickets.js';
 import type { VerifiedBeacon } from './verify/beacon.js';
-import {
-  type DrawOptions,
-  getBeaconHeight,
-  type VerifiedDraw,
-  verifyTickets,
-  verifyWinners,
-} from './verify/draw.js';
-import { checkClaims, openDrawProof } from './verify/draw-proof.js';
+import type { DrawOptions, VerifiedDraw } from './verify/draw.js';
 import type { VerifiedHeader } from './verify/header.js';
 import type { Verified, VerifiedReceipt } from './verify/proofs.js';
 import type { Wallet } from './wallet.js';
 
-/** Timeout of a read that may download every header of protocol version 1. */
-const HEADER_CHAIN_TIMEOUT_MS = 600_000;
-/** Time that each purchase adds to the read timeout of a ticket list: enough for 3 Mbit/s. */
-const PURCHASE_TIMEOUT_MS = 0.1;
 const SEARCHED_BLOCK_COUNT = defineInteger(1, 1000);
 const BLOCK_HEIGHT = defineInteger(1, Number.MAX_SAFE_INTEGER - 1);
 
@@ -69,13 +70,15 @@ export class Client {
   readonly unverified: UnverifiedReader;
   readonly #view: ChainView;
   readonly #endpoints: Endpoints;
-  readonly #pacing: Pacing;
+  readonly #reader: Reader;
+  readonly #sender: Sender;
 
   private constructor(view: ChainView, endpoints: Endpoints) {
     this.unverified = new UnverifiedReader(view, endpoints);
     this.#view = view;
     this.#endpoints = endpoints;
-    this.#pacing = new Pacing(view.keys.genesis.parameters);
+    this.#reader = new Reader(view, endpoints);
+    this.#sender = new Sender(this.#reader);
   }
 
   /** Downloads the genesis header that hashes to `options.chainId`, and selects a root of trust. */
@@ -108,10 +111,7 @@ export class Client {
 
   /** Returns the current state's roots and record counts, with their certificate. */
   async getState(options: CallOptions = {}): Promise<Verified<CertifiedState>> {
-    const state = await this.#read(
-      ({ view, node, signal }) => view.fetchState(node, signal),
-      options,
-    );
+    const state = await this.#reader.getState(options);
     return { height: state.certificate.statement.height, value: state };
   }
 
@@ -120,7 +120,7 @@ export class Client {
    * limited to the round that follows the current state, so it fails while the chain is paused.
    */
   async getChainTimeMs(options: CallOptions = {}): Promise<number> {
-    const { certificate } = await this.#read(
+    const { certificate } = await this.#reader.readWithFailover(
       ({ view, node, signal }) =>
         view.fetchState(node, signal, { ...view.getReadQuery(), allow_stale: false }),
       options,
@@ -131,14 +131,19 @@ export class Client {
 
   /** Returns the current value of the account `id`. */
   getAccount(id: number, options: CallOptions = {}): Promise<Verified<Account>> {
-    return this.#getValue(ACCOUNT_TABLE, id, options);
+    return this.#reader.getValue(ACCOUNT_TABLE, id, options);
   }
 
-  /** Returns the account of `wallet`, and fails if it has another key, as on another chain. */
+  /** Returns the account of `wallet`, and fails if it has another key, as after a key change. */
   async getWalletAccount(wallet: Wallet, options: CallOptions = {}): Promise<Verified<Account>> {
     const id = wallet.createSigner().account;
     const account = await this.getAccount(id, options);
     if (account.value.publicKey === wallet.publicKey) return account;
+    const changeHeight = account.value.keyChange?.height;
+    if (changeHeight) {
+      const message = `account ${id} has had another key than the wallet's since height ${changeHeight}`;
+      throw new WalletError('key_replaced', message);
+    }
     const message = `account ${id} of chain ${this.chainId} does not have the wallet's key; the wallet belongs to another chain or account`;
     throw new WalletError('wrong_account', message);
   }
@@ -159,17 +164,46 @@ export class Client {
 
   /** Returns the current value of the item `id`, which includes its owner. */
   getItem(id: number, options: CallOptions = {}): Promise<Verified<Item>> {
-    return this.#getValue(ITEM_TABLE, id, options);
+    return this.#reader.getValue(ITEM_TABLE, id, options);
   }
 
   /** Returns the current value of the draw `id`. */
   getDraw(id: number, options: CallOptions = {}): Promise<Verified<Draw>> {
-    return this.#getValue(DRAW_TABLE, id, options);
+    return this.#reader.getValue(DRAW_TABLE, id, options);
+  }
+
+  /** Returns the draw `id` once it is settled, refunded or cancelled. */
+  waitForDraw(id: number, options: CallOptions = {}): Promise<Verified<Draw>> {
+    return waitForDraw(this.#reader, id, options);
+  }
+
+  /** Returns the current value of the collection `id`. */
+  getCollection(id: number, options: CallOptions = {}): Promise<Verified<Collection>> {
+    return this.#reader.getValue(COLLECTION_TABLE, id, options);
+  }
+
+  /**
+   * Returns the balances of `accounts` after one block, by default the current one, from an indexed
+   * node. An account that did not exist yet has 0.
+   */
+  getBalances(
+    accounts: readonly number[],
+    options: CallOptions & { height?: number } = {},
+  ): Promise<Verified<bigint[]>> {
+    return getBalances(this.#reader, accounts, options);
+  }
+
+  /** Returns the statements of `accounts` up to one height, each reconciled with the proven balance. */
+  getStatements(
+    accounts: readonly number[],
+    options: CallOptions & StatementPeriod = {},
+  ): Promise<Statement[]> {
+    return getStatements(this.#reader, accounts, options);
   }
 
   /** Returns the keys of the groups that are active before or after the current block. */
   getGroupKeys(options: CallOptions = {}): Promise<Verified<GroupKey[]>> {
-    return this.#read(async ({ view, node, signal }) => {
+    return this.#reader.readWithFailover(async ({ view, node, signal }) => {
       const { certificate, summary } = await view.fetchState(node, signal);
       const { height } = certificate.statement;
       const path = await fetchKeyPath(node, height, certificate.groupId, signal);
@@ -182,14 +216,13 @@ export class Client {
   /** Returns the beacon of `height`. */
   async getBeacon(height: number, options: CallOptions = {}): Promise<VerifiedBeacon> {
     checkArgument('height', U53, height);
-    return this.#readHistory((attempt) => fetchBeacon(attempt, height), options);
+    return getBeacon(this.#reader, height, options);
   }
 
   /** Returns the beacon of `height` as soon as it exists. Only `options.signal` limits the wait. */
   async waitForBeacon(height: number, options: CallOptions = {}): Promise<VerifiedBeacon> {
     checkArgument('height', BLOCK_HEIGHT, height);
-    const beacon = await streamBeacon(this.#view, this.#endpoints, height, options.signal);
-    return beacon ?? this.getBeacon(height, options);
+    return waitForBeacon(this.#reader, height, options);
   }
 
   /**
@@ -208,7 +241,7 @@ export class Client {
   /** Returns the header of `height`. */
   async getHeader(height: number, options: CallOptions = {}): Promise<VerifiedHeader> {
     checkArgument('height', BLOCK_HEIGHT, height);
-    return this.#readHistory((attempt) => fetchHeader(attempt, height), options);
+    return this.#reader.readHistory((attempt) => fetchHeader(attempt, height), options);
   }
 
   /** Returns the height of `blockId`, or proves that none of the newest `blockCount` blocks has it. */
@@ -219,7 +252,10 @@ export class Client {
   ): Promise<number | undefined> {
     checkArgument('blockId', HASH, blockId);
     checkArgument('blockCount', SEARCHED_BLOCK_COUNT, blockCount);
-    return this.#read((attempt) => findRecentBlock(attempt, blockId, blockCount), options);
+    return this.#reader.readWithFailover(
+      (attempt) => findRecentBlock(attempt, blockId, blockCount),
+      options,
+    );
   }
 
   /**
@@ -228,7 +264,10 @@ export class Client {
    */
   async getTransactionBody(id: Hex, { signal }: CallOptions = {}): Promise<TransactionBody> {
     checkArgument('id', HASH, id);
-    return this.#read((attempt) => fetchTransactionBody(attempt, id), { signal, needsIndex: true });
+    return this.#reader.readWithFailover((attempt) => fetchTransactionBody(attempt, id), {
+      signal,
+      needsIndex: true,
+    });
   }
 
   /**
@@ -240,45 +279,37 @@ export class Client {
     options: CallOptions & { expiry?: number } = {},
   ): Promise<VerifiedReceipt> {
     checkArgument('id', HASH, id);
-    return this.#read((attempt) => fetchReceipt(attempt, id, options.expiry), options);
+    return this.#reader.readWithFailover(
+      (attempt) => fetchReceipt(attempt, id, options.expiry),
+      options,
+    );
   }
 
   /** Recomputes the winners of a closed or settled draw from its ticket list and its beacon. */
-  async verifyDraw(
+  verifyDraw(
     drawId: number,
     options: DrawOptions = {},
   ): Promise<VerifiedDraw & { state: CertifiedState }> {
-    const facts = await this.#getDrawFacts(drawId, options);
-    const [{ draw }, { signal, onProgress }] = [facts, options];
-    const tickets = await this.#read(
-      (attempt) =>
-        verifyTickets(draw, fetchTicketPages(attempt, drawId, draw), { ...attempt, onProgress }),
-      {
-        signal,
-        timeoutMs: this.#endpoints.readTimeoutMs + PURCHASE_TIMEOUT_MS * draw.purchaseCount,
-        isHedged: false,
-      },
-    );
-    onProgress?.({ stage: 'winners' });
-    return verifyWinners({ ...facts, drawId, tickets });
+    return verifyDraw(this.#reader, drawId, options);
+  }
+
+  /** Proves the tickets of `account` in a settled or refunded draw, and whether they won, without the whole list. */
+  async verifyTickets(
+    drawId: number,
+    account: number,
+    options: CallOptions = {},
+  ): Promise<VerifiedTickets> {
+    checkArgument('drawId', U53, drawId);
+    checkArgument('account', U32, account);
+    return verifyAccountTickets(this.#reader, drawId, account, options);
   }
 
   /**
    * Verifies the `text` of a draw proof of any age or format version against the current state,
    * whatever its own anchor. An old draw needs an archive node among the endpoints.
    */
-  async verifyDrawProof(text: string, options: DrawOptions = {}): Promise<VerifiedDraw> {
-    const proof = openDrawProof(this.chainId, text);
-    const facts = await this.#getDrawFacts(proof.drawId, options);
-    if (proof.anchor && facts.draw.status.type === 'closed') {
-      // The file holds the settled record, and the node may be one block behind that.
-      const { state, record } = await this.#read(
-        (attempt) => fetchFinishedDraw(attempt, proof.drawId),
-        options,
-      );
-      Object.assign(facts, { height: state.certificate.statement.height, state, draw: record });
-    }
-    return checkClaims(proof, facts, options);
+  verifyDrawProof(text: string, options: DrawOptions = {}): Promise<VerifiedDraw> {
+    return verifyDrawProofOnline(this.#reader, text, options);
   }
 
   /** Follows the keys to the current state, and returns them as a root of trust. */
@@ -287,34 +318,62 @@ export class Client {
     return { ...this.#view.keys.checkpoint };
   }
 
-  /** Returns what `operation` costs `sender` at the verified current prices. */
-  async quoteOperation(
-    sender: number,
-    operation: Operation,
-    options: BodyOptions & CallOptions = {},
-  ): Promise<Quote> {
-    const context = await this.#getBodyContext(options);
-    return quoteBody(createBody(sender, operation, context, options), context);
+  /** Returns what `operation` costs at the verified current prices. */
+  quoteOperation(sender: number, operation: Operation, options: SignOptions = {}): Promise<Quote> {
+    return this.quoteGroup([{ signer: sender, operation }], options);
   }
 
-  /** Returns the transaction of `operation` without a signature, for a signer that is elsewhere. */
-  async prepareOperation(
+  /** Returns the transaction of `operation` without the signature of `sender`, whose key is elsewhere. */
+  prepareOperation(
     sender: number,
     operation: Operation,
-    options: BodyOptions & CallOptions = {},
+    options: SignOptions = {},
   ): Promise<Transaction> {
-    const body = createBody(sender, operation, await this.#getBodyContext(options), options);
-    return { body, signature: MISSING_SIGNATURE };
+    return this.signGroup([{ signer: sender, operation }], options);
   }
 
   /** Signs `operation` without sending it. It reads the state if no recent one is known. */
-  async signOperation(
+  signOperation(
     signer: Signer,
     operation: Operation,
-    options: BodyOptions & CallOptions = {},
+    options: SignOptions = {},
   ): Promise<Transaction> {
-    const transaction = await this.prepareOperation(signer.account, operation, options);
-    return signer.signTransaction(this.chainId, transaction);
+    return this.signGroup([{ signer, operation }], options);
+  }
+
+  /** Signs `operation` once, sends it and waits. An exception means that nothing was sent. */
+  executeOperation(
+    signer: Signer,
+    operation: Operation,
+    options: ExecuteOptions = {},
+  ): Promise<SendResult> {
+    return this.executeGroup([{ signer, operation }], options);
+  }
+
+  /** Returns what the group of `steps` costs at the verified current prices. */
+  quoteGroup(steps: readonly GroupStep[], options: SignOptions = {}): Promise<Quote> {
+    return this.#sender.quoteSteps(steps, options);
+  }
+
+  /**
+   * Returns one transaction whose 1 to 16 `steps` apply together or not at all. It has the signature
+   * of each `Signer` and `Wallet`, and lacks that of each party that is only named.
+   */
+  signGroup(steps: readonly GroupStep[], options: SignOptions = {}): Promise<Transaction> {
+    return this.#sender.signSteps(steps, options);
+  }
+
+  /** Performs {@link executeOperation} for a group whose keys are all present. */
+  executeGroup(steps: readonly GroupStep[], options: ExecuteOptions = {}): Promise<SendResult> {
+    return this.#sender.executeSteps(steps, options);
+  }
+
+  /** Returns why `transaction` would fail in the current state, if the client can tell. It needs no signature. */
+  predictFailure(
+    { body }: Transaction,
+    options: CallOptions = {},
+  ): Promise<PredictedFailure | undefined> {
+    return this.#sender.predictFailure(body, options);
   }
 
   /** Sends `transactions` in shared requests, and returns their results in the same order. */
@@ -322,23 +381,12 @@ export class Client {
     transactions: readonly Transaction[],
     options: SendOptions = {},
   ): Promise<SendResult[]> {
-    const context = { view: this.#view, endpoints: this.#endpoints, pacing: this.#pacing };
-    return sendTransactions(context, transactions, options);
+    return this.#sender.sendTransactions(transactions, options);
   }
 
   /** Sends `transaction` until it has an outcome. Sending it again is always safe. */
-  async sendTransaction(transaction: Transaction, options: SendOptions = {}): Promise<SendResult> {
-    const [result] = await this.sendTransactions([transaction], options);
-    return result as SendResult;
-  }
-
-  /** Signs `operation` once, sends it and waits. An exception means that nothing was sent. */
-  async executeOperation(
-    signer: Signer,
-    operation: Operation,
-    options: BodyOptions & SendOptions = {},
-  ): Promise<SendResult> {
-    return this.sendTransaction(await this.signOperation(signer, operation, options), options);
+  sendTransaction(transaction: Transaction, options: SendOptions = {}): Promise<SendResult> {
+    return this.#sender.sendTransaction(transaction, options);
   }
 
   /**
@@ -350,55 +398,5 @@ export class Client {
   ): AsyncGenerator<Extract<ChainEvent, { type: T }>, void> {
     const events = new EventStream(this.#view, this.#endpoints, options).readEvents(options.signal);
     return events as AsyncGenerator<Extract<ChainEvent, { type: T }>, void>;
-  }
-
-  async #getValue<R>(table: Table<R>, id: number, options: CallOptions): Promise<Verified<R>> {
-    const minHeight = this.highestHeight;
-    const { state, record } = await this.#getRecord(table, id, options);
-    // Only a finished draw can have a lower state, and it has the same value at every later height.
-    return { height: Math.max(state.certificate.statement.height, minHeight), value: record };
-  }
-
-  async #getRecord<R>(table: Table<R>, id: number, options: CallOptions) {
-    checkArgument('id', table.kind === 'account' ? U32 : U53, id);
-    const { state, record } = await this.#read(
-      (attempt) => fetchRecord(attempt, table, id),
-      options,
-    );
-    if (record !== undefined) return { state, record };
-    const { height } = state.certificate.statement;
-    throw new ClientError('not_found', `${table.kind} ${id} does not exist at height ${height}`);
-  }
-
-  /** Proves the record and the beacon of a closed or settled draw. */
-  async #getDrawFacts(drawId: number, { signal, onProgress }: DrawOptions) {
-    onProgress?.({ stage: 'record' });
-    const { state, record: draw } = await this.#getRecord(DRAW_TABLE, drawId, { signal });
-    const beaconHeight = getBeaconHeight(drawId, draw);
-    onProgress?.({ stage: 'beacon' });
-    const beacon = await this.getBeacon(beaconHeight, { signal });
-    return { height: state.certificate.statement.height, state, draw, beacon };
-  }
-
-  async #getBodyContext({ signal }: CallOptions): Promise<BodyContext> {
-    signal?.throwIfAborted();
-    const state = (await this.#view.findRecentState()) ?? (await this.getState({ signal })).value;
-    const { roundIntervalMs } = this.genesis.parameters;
-    return { ...state.certificate.statement, roundIntervalMs, prices: state.summary.ledger.prices };
-  }
-
-  #readHistory<T>(read: (attempt: Attempt) => Promise<T>, { signal }: CallOptions): Promise<T> {
-    const hasVersion1Blocks = this.genesis.version === 1;
-    return this.#read(read, {
-      signal,
-      ...(hasVersion1Blocks && { timeoutMs: HEADER_CHAIN_TIMEOUT_MS, isHedged: false }),
-    });
-  }
-
-  #read<T>(read: (attempt: Attempt) => Promise<T>, options: ReadOptions): Promise<T> {
-    return this.#endpoints.readWithFailover(
-      (node, signal) => read({ view: this.#view, node, signal }),
-      options,
-    );
   }
 }

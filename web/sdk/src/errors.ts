@@ -58,6 +58,7 @@ export class VerificationError extends DervantaError<
   | 'false_beacon'
   | 'false_draw_record'
   | 'event_out_of_order'
+  | 'statement_mismatch'
 > {
   override readonly name = 'VerificationError';
 }
@@ -130,6 +131,9 @@ export class WalletError extends DervantaError<
   | 'key_mismatch'
   | 'no_account'
   | 'wrong_account'
+  | 'key_replaced'
+  | 'not_a_signer'
+  | 'sponsorship_refused'
 > {
   override readonly name = 'WalletError';
 }

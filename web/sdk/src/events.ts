@@ -1,5 +1,5 @@
 /**
- * A resumable stream of beacons, blocks and changes of draws.
+ * A resumable stream of beacons, blocks, changes of draws, and the activity of accounts.
  *
  * The stream always requests beacons. Each height starts with one, so only a verified beacon moves
  * the position to the next height, and a node can neither skip heights nor stall unnoticed.
@@ -26,9 +26,12 @@ import {
   defineRecord,
   parseJson,
   type Parser,
+  U32,
   U53,
 } from './schema/codec.js';
-import { type DrawStatus, type Winner, WINNERS } from './schema/ledger.js';
+import { type DrawStatus, type Winner, WINNERS } from './schema/draw.js';
+import { TRANSACTION_ENTRY, type TransactionEntry } from './schema/marketplace.js';
+import { STATEMENT_ROW, type StatementRow } from './schema/statement.js';
 import { BLOCK, type Block } from './schema/views.js';
 import { Deadline } from './timing.js';
 import type { VerifiedBeacon } from './verify/beacon.js';
@@ -38,13 +41,18 @@ import { checkHeight } from './verify/proofs.js';
 const MAX_EVENT_BYTES = 1024 * 1024;
 const BEACON_INDEX = 0;
 const BLOCK_INDEX = 1;
+const FIRST_TRANSACTION_INDEX = 2 ** 30;
+const FIRST_BALANCE_INDEX = 2 ** 31;
 /** The index of the end of a height. No event has it. */
 const FINAL_INDEX = 2 ** 32 - 1;
 /** A stream without a beacon for this many round intervals, plus the request timeout, has failed. */
 const BEACON_TIMEOUT_ROUND_COUNT = 3;
 /** The errors after which a node can never continue the stream. */
-const PERMANENT_ERROR_CODES = ['pruned', 'trust_expired'];
-const TOPICS = ['beacon', 'block', 'draw'] as const;
+const PERMANENT_ERROR_CODES = ['pruned', 'not_indexed', 'trust_expired'];
+const CHAIN_TOPICS = ['beacon', 'block', 'draw'] as const;
+const ACCOUNT_TOPICS = ['draw', 'transaction', 'balance'] as const;
+const TOPICS = [...CHAIN_TOPICS, 'transaction', 'balance'] as const;
+const ACCOUNTS = defineList(U32, 256, 1);
 
 /** A kind of event. */
 export type Topic = (typeof TOPICS)[number];
@@ -63,12 +71,16 @@ export type ChainEvent = { id: string; height: number } & (
   | { type: 'beacon'; beacon: VerifiedBeacon }
   | { type: 'block'; unverifiedBlock: Block }
   | { type: 'draw'; unverifiedChange: DrawChange }
+  | { type: 'transaction'; unverifiedTransaction: TransactionEntry }
+  | { type: 'balance'; unverifiedRow: StatementRow }
 );
 
 /** Settings of a stream. */
 export interface StreamOptions<T extends Topic = Topic> {
-  /** Default: all. */
+  /** Default: `beacon`, `block` and `draw`; with `accounts`, `draw`, `transaction` and `balance`. */
   topics?: readonly T[];
+  /** Limits draws, transactions and balances to those of 1 to 256 accounts. It needs an indexed node. */
+  accounts?: readonly number[];
   /** Starts with the height after this one. Default: the current height. */
   after?: number;
   /** Starts after this event, whatever `after` is. */
@@ -79,7 +91,7 @@ export interface StreamOptions<T extends Topic = Topic> {
 const DRAW_CHANGE = defineRecord<DrawChange>({
   height: U53,
   draw: U53,
-  status: defineEnum(['open', 'closed', 'settled', 'cancelled']),
+  status: defineEnum(['open', 'closed', 'settled', 'cancelled', 'refunded']),
   winners: defineOptional(WINNERS),
 });
 
@@ -92,19 +104,31 @@ interface Position {
 /** The state of one stream, which survives its connections. */
 export class EventStream {
   readonly #topics: readonly Topic[];
+  readonly #accounts: number[] | undefined;
   /** The last event that was accepted. */
   #position: Position | undefined;
 
   constructor(
     private readonly view: ChainView,
     private readonly endpoints: Endpoints,
-    { topics = TOPICS, after, lastEventId }: StreamOptions,
+    {
+      accounts,
+      topics = accounts ? ACCOUNT_TOPICS : CHAIN_TOPICS,
+      after,
+      lastEventId,
+    }: StreamOptions,
   ) {
     this.#topics = checkArgument(
       'topics',
       defineList(defineEnum(TOPICS), TOPICS.length, 1),
       topics,
     );
+    this.#accounts = accounts && checkArgument('accounts', ACCOUNTS, accounts);
+    if (!accounts && (topics.includes('transaction') || topics.includes('balance'))) {
+      throw new FormatError('the topics transaction and balance need the option accounts', [
+        'topics',
+      ]);
+    }
     if (lastEventId !== undefined) {
       this.#position = convertField('lastEventId', () => parseEventId(lastEventId));
     } else if (after !== undefined) {
@@ -123,7 +147,7 @@ export class EventStream {
       } catch (thrown) {
         signal?.throwIfAborted();
         const error = requireNodeFault(thrown);
-        this.endpoints.recordFailure(node, error);
+        if (error.code !== 'not_indexed') this.endpoints.recordFailure(node, error);
         if (PERMANENT_ERROR_CODES.includes(error.code)) rotation.excludeNode(node);
         // No node can renew expired keys, so an unreachable one must not keep the stream waiting.
         const isExpired = error.code === 'trust_expired' && this.view.keys.isExpired(Date.now());
@@ -147,7 +171,12 @@ export class EventStream {
         index: FINAL_INDEX,
       });
       const topics = [...new Set(['beacon', ...this.#topics])].join(',');
-      const query = { topics, last_event_id: formatEventId(position) };
+      if (this.#accounts) await node.checkIndex(signal);
+      const query = {
+        topics,
+        account: this.#accounts?.join(','),
+        last_event_id: formatEventId(position),
+      };
       const response = await node.openResponse({ path: 'events', query }, signal);
       for await (const message of readMessages(response)) {
         const next = parseEventId(message.id ?? '');
@@ -184,9 +213,11 @@ export class EventStream {
   /** Fails unless `next` can directly follow `last` among the requested topics. */
   #checkOrder(last: Position, next: Position): void {
     const isBlockDue = last.index === BEACON_INDEX && this.#topics.includes('block');
+    const nextIndex = isBlockDue ? BLOCK_INDEX : Math.max(last.index, BLOCK_INDEX) + 1;
+    const allowsGap = this.#accounts !== undefined && !isBlockDue;
     const isInOrder =
       next.height === last.height
-        ? next.index === (isBlockDue ? BLOCK_INDEX : Math.max(last.index, BLOCK_INDEX) + 1)
+        ? next.index === nextIndex || (allowsGap && next.index > nextIndex)
         : next.height === last.height + 1 && next.index === BEACON_INDEX && !isBlockDue;
     if (!isInOrder) {
       const message = `event ${formatEventId(next)} does not follow ${formatEventId(last)}`;
@@ -206,6 +237,17 @@ export class EventStream {
       checkHeight(height, value.height);
       return value;
     };
+    if (position.index >= FIRST_BALANCE_INDEX) {
+      return { type: 'balance', id, height, unverifiedRow: parseData(STATEMENT_ROW) };
+    }
+    if (position.index >= FIRST_TRANSACTION_INDEX) {
+      return {
+        type: 'transaction',
+        id,
+        height,
+        unverifiedTransaction: parseData(TRANSACTION_ENTRY),
+      };
+    }
     switch (position.index) {
       case BEACON_INDEX: {
         const beacon = await acceptBeacon({ view: this.view, node, signal }, parseData(BEACON));

@@ -1,9 +1,20 @@
 /** A verifying client of the Dervanta ledger. `Client.connect` is the entry point. */
 
+export { formatAddress, parseAddress } from './address.js';
 export { BeaconSampler } from './beacon-sampler.js';
+export type { PredictedFailure } from './calls/precheck.js';
+export type { ExecuteOptions, SignOptions } from './calls/sender.js';
 export { Client, type ClientOptions } from './client.js';
 export type { Sample } from './crypto/sampler.js';
-export { isDrawActive } from './draw.js';
+export {
+  computeOddsAtCap,
+  countPrizes,
+  type DrawDefinition,
+  filterRules,
+  isDrawActive,
+  listAwardedPrizes,
+  type Odds,
+} from './draw.js';
 export {
   ClientError,
   DervantaError,
@@ -18,6 +29,7 @@ export {
 export type { ChainEvent, DrawChange, StreamOptions, Topic } from './events.js';
 export { parseBondRequest, parseEvidence } from './files.js';
 export type { ListOptions, Page, PagedList } from './paged-list.js';
+export type { Statement, StatementPeriod } from './reads/statements.js';
 export type {
   Beacon,
   Certificate,
@@ -32,27 +44,46 @@ export type {
   VoteKind,
 } from './schema/chain.js';
 export type { Hex } from './schema/codec.js';
+export {
+  type Collection,
+  type CollectionTerms,
+  computeShare,
+  type DocumentReference,
+  MAX_MINT_COUNT,
+} from './schema/collection.js';
 export type { Diagnosis, PauseReason, Shortfall, SyncProgress, Tally } from './schema/diagnosis.js';
 export type { ChainParameters, Genesis } from './schema/genesis.js';
-export { MAX_NAME_BYTES, MAX_PRIZE_COUNT } from './schema/ledger.js';
+export { MAX_PRIZE_COUNT, MAX_WINNER_COUNT } from './schema/draw.js';
+export { MAX_NAME_BYTES } from './schema/ledger.js';
 export type {
-  Account,
-  Created,
   Draw,
+  DrawRule,
   DrawStatus,
   DrawTerms,
-  Failure,
-  Item,
-  Outcome,
-  Owner,
   Prize,
+  PrizeTier,
   Purchase,
   Winner,
-} from './schema/ledger.js';
-export type { HistoryEntry, TicketEntry, TransactionEntry, WithId } from './schema/marketplace.js';
+} from './schema/draw.js';
+export type { Account, AccountKeyChange, Edition, Item, Owner } from './schema/ledger.js';
+export type { Created, Failure, GroupOutcome, Outcome } from './schema/outcome.js';
+export type {
+  HistoryEntry,
+  TicketEntry,
+  TradeEntry,
+  TransactionEntry,
+  WithId,
+} from './schema/marketplace.js';
 export type { BondRequest, Conflict, Evidence, Operation } from './schema/operation.js';
 export type { ApiError } from './schema/responses.js';
-export type { Transaction, TransactionBody, TransactionExtension } from './schema/transaction.js';
+export type { BalanceCause, StatementRow } from './schema/statement.js';
+export type {
+  AtomicGroup,
+  SignerId,
+  Transaction,
+  TransactionBody,
+  TransactionExtension,
+} from './schema/transaction.js';
 export type { Block, Dkg, Group, NodeStatus, Validator } from './schema/views.js';
 export type { SendOutcome } from './send/entry.js';
 export type { SendOptions, SendResult } from './send/send.js';
@@ -66,6 +97,14 @@ export {
 } from './transaction/encoding.js';
 export type { BodyOptions } from './transaction/body.js';
 export type { Quote } from './transaction/fees.js';
+export {
+  type BodyDescription,
+  describeBody,
+  listMissingSigners,
+  type Step,
+} from './transaction/group.js';
+export type { GroupStep, PartyOptions } from './transaction/parties.js';
+export type { Reference, StepOperation } from './transaction/references.js';
 export type { Signer } from './transaction/signer.js';
 export {
   type Checkpoint,
@@ -75,7 +114,8 @@ export {
 } from './trust/checkpoint.js';
 export type { CheckpointStore } from './trust/checkpoint-store.js';
 export type { TrustOptions } from './trust/trust-root.js';
-export type { NodeOptions, UnverifiedReader } from './unverified.js';
+export type { ListingFilter, NodeOptions, UnverifiedReader } from './unverified.js';
+export type { VerifiedTickets } from './verify/account-tickets.js';
 export type { GroupSelection, VerifiedBeacon } from './verify/beacon.js';
 export type { DrawOptions, DrawProgress, VerifiedDraw, VerifiedWinner } from './verify/draw.js';
 export { type DrawProofOptions, verifyDrawProof } from './verify/draw-proof.js';

@@ -4,41 +4,47 @@ import type { ChainView } from './chain-view.js';
 import type { Endpoints, ReadOptions } from './network/endpoints.js';
 import { NodeClient, type NodeRequest } from './network/node-client.js';
 import { definePage, type ListOptions, MAX_PAGE_SIZE, PagedList } from './paged-list.js';
+import { fetchStatementPage, type StatementPeriod } from './reads/statements.js';
 import {
   checkArgument,
+  defineEnum,
   defineInteger,
+  defineOptional,
   defineRecord,
   ED25519_PUBLIC_KEY,
+  encodeValue,
   HASH,
   type Hex,
   type Parser,
   U32,
   U53,
+  U64,
 } from './schema/codec.js';
+import { COLLECTION, type Collection } from './schema/collection.js';
 import { DIAGNOSIS, type Diagnosis } from './schema/diagnosis.js';
 import {
-  ACCOUNT,
-  type Account,
   DRAW,
   type Draw,
   type DrawStatus,
-  ITEM,
-  type Item,
   type Purchase,
   type Winner,
   WINNERS,
-} from './schema/ledger.js';
+} from './schema/draw.js';
+import { ACCOUNT, type Account, ITEM, type Item } from './schema/ledger.js';
 import {
   defineWithId,
   HISTORY_ENTRY,
   type HistoryEntry,
   TICKET_ENTRY,
   type TicketEntry,
+  TRADE_ENTRY,
+  type TradeEntry,
   TRANSACTION_ENTRY,
   type TransactionEntry,
   type WithId,
 } from './schema/marketplace.js';
 import { TICKET_PAGE } from './schema/responses.js';
+import type { StatementRow } from './schema/statement.js';
 import {
   BLOCK,
   type Block,
@@ -55,11 +61,26 @@ import type { CallOptions } from './timing.js';
 
 const WINNERS_RESPONSE = defineRecord({ beaconHeight: U53, winners: WINNERS });
 const PAGE_SIZE = defineInteger(1, MAX_PAGE_SIZE);
+const LISTING_FILTER = defineRecord({
+  collection: defineOptional(U53),
+  minPrice: defineOptional(U64),
+  maxPrice: defineOptional(U64),
+  sort: defineOptional(defineEnum(['id', 'price_ascending', 'price_descending'])),
+});
 
 /** Settings of a call that describes a node. */
 export interface NodeOptions extends CallOptions {
   /** Asks this endpoint, once. Default: any, with failover. */
   endpoint?: string;
+}
+
+/** A selection and order of listings. The bounds are inclusive. */
+export interface ListingFilter {
+  collection?: number;
+  minPrice?: bigint;
+  maxPrice?: bigint;
+  /** Default: `id`. With a bound, the default is `price_ascending`, and `id` is refused. */
+  sort?: 'id' | 'price_ascending' | 'price_descending';
 }
 
 /**
@@ -128,9 +149,14 @@ export class UnverifiedReader {
     return this.#createList(VALIDATOR, { path: 'validators' }, options, false);
   }
 
-  /** Lists the groups, ascending by ID. A cursor is the ID to start from. */
-  listGroups(options: ListOptions = {}): PagedList<Group> {
-    return this.#createList(GROUP, { path: 'groups' }, options, false);
+  /** Lists the groups, or those in `options.stage`, ascending by ID. A cursor is the ID to start from. */
+  listGroups(options: ListOptions & { stage?: Group['stage'] } = {}): PagedList<Group> {
+    return this.#createList(
+      GROUP,
+      { path: 'groups', query: { stage: options.stage } },
+      options,
+      false,
+    );
   }
 
   /** Lists the DKGs in progress. */
@@ -156,6 +182,15 @@ export class UnverifiedReader {
     return this.#createList(defineWithId(ACCOUNT), { path: 'accounts', query }, options);
   }
 
+  /** Lists the accounts that `recoveryKey` can recover. Any account can name any key. */
+  listAccountsByRecoveryKey(
+    recoveryKey: Hex,
+    options: ListOptions = {},
+  ): PagedList<WithId<Account>> {
+    const query = { recovery_key: checkArgument('recoveryKey', ED25519_PUBLIC_KEY, recoveryKey) };
+    return this.#createList(defineWithId(ACCOUNT), { path: 'accounts', query }, options);
+  }
+
   /** Lists the items that `account` owns. */
   listAccountItems(account: number, options: ListOptions = {}): PagedList<WithId<Item>> {
     return this.#createList(defineWithId(ITEM), getAccountRequest(account, 'items'), options);
@@ -171,9 +206,45 @@ export class UnverifiedReader {
     return this.#createList(HISTORY_ENTRY, getAccountRequest(account, 'history'), options);
   }
 
+  /** Lists the changes of the balance of `account`, oldest first. `Client.getStatements` reconciles them. */
+  listStatementRows(
+    account: number,
+    options: ListOptions & StatementPeriod = {},
+  ): PagedList<StatementRow> {
+    checkArgument('account', U32, account);
+    return new PagedList((cursor) =>
+      this.endpoints.readWithFailover(
+        (node, signal) =>
+          fetchStatementPage({ view: this.view, node, signal }, account, options, cursor),
+        { signal: options.signal, needsIndex: true },
+      ),
+    );
+  }
+
   /** Lists the items that are for sale. */
-  listListings(options: ListOptions = {}): PagedList<WithId<Item>> {
-    return this.#createList(defineWithId(ITEM), { path: 'listings' }, options);
+  listListings(options: ListOptions & ListingFilter = {}): PagedList<WithId<Item>> {
+    const { collection = null, minPrice = null, maxPrice = null, sort = null } = options;
+    encodeValue(LISTING_FILTER, { collection, minPrice, maxPrice, sort });
+    const query = { collection, min_price: minPrice, max_price: maxPrice, sort };
+    return this.#createList(defineWithId(ITEM), { path: 'listings', query }, options);
+  }
+
+  /** Lists the sales, transfers and awards of `item`, newest first. */
+  listItemTrades(item: number, options: ListOptions = {}): PagedList<TradeEntry> {
+    const path = `items/${checkArgument('item', U53, item)}/trades`;
+    return this.#createList(TRADE_ENTRY, { path }, options);
+  }
+
+  /** Lists the collections, or those of `options.issuer`, newest first. */
+  listCollections(options: ListOptions & { issuer?: number } = {}): PagedList<WithId<Collection>> {
+    const request = { path: 'collections', query: { issuer: options.issuer } };
+    return this.#createList(defineWithId(COLLECTION), request, options);
+  }
+
+  /** Lists the items of `collection` that are not burned, ascending by serial number. */
+  listCollectionItems(collection: number, options: ListOptions = {}): PagedList<WithId<Item>> {
+    const path = `collections/${checkArgument('collection', U53, collection)}/items`;
+    return this.#createList(defineWithId(ITEM), { path }, options);
   }
 
   /** Lists the draws, or those with `options.status`, newest first. */

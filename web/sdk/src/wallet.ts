@@ -18,7 +18,8 @@ import {
   parseJson,
   U32,
 } from './schema/codec.js';
-import { Signer } from './transaction/signer.js';
+import type { Transaction } from './schema/transaction.js';
+import { addSignature, Signer } from './transaction/signer.js';
 
 const WALLET_VERSION = 1;
 const MAX_WALLET_LENGTH = 4096;
@@ -100,6 +101,19 @@ export class Wallet {
       secret,
     };
     return `${JSON.stringify(file, null, 2)}\n`;
+  }
+
+  /**
+   * Returns a copy of `transaction` that this key has signed by itself, as an admission key, a
+   * recovery key or a new key. The signature does not act for the wallet's account.
+   */
+  cosignTransaction(chainId: Hex, transaction: Transaction): Promise<Transaction> {
+    return addSignature(
+      chainId,
+      transaction,
+      { type: 'key', publicKey: this.publicKey },
+      this.#key,
+    );
   }
 
   /** Returns a signer for the wallet's account. */

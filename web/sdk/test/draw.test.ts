@@ -1,8 +1,8 @@
-/** The rule for a draw that sells tickets. */
+/** What follows from the record of a draw. */
 
 import { expect, test } from 'vitest';
 
-import { type Draw, isDrawActive } from '../src/index.js';
+import { computeOddsAtCap, type Draw, isDrawActive } from '../src/index.js';
 
 const DRAW: Draw = {
   creator: 0,
@@ -20,6 +20,7 @@ const DRAW: Draw = {
   ticketListFormat: 'tree',
   statusHeight: 1,
   openTimeMs: 1,
+  rules: [],
   deposit: 0n,
 };
 
@@ -33,4 +34,25 @@ test.each<Partial<Draw>>([
   { status: { type: 'cancelled' } },
 ])('a draw with %o is not active', (fields) => {
   expect(isDrawActive({ ...DRAW, ...fields }, 0)).toBe(false);
+});
+
+test.each([
+  [0, 0],
+  [1, 3 / 10],
+  [2, 1 - (7 * 6) / (10 * 9)],
+  [8, 1],
+  [10, 1],
+])('computes the odds of %i of 10 tickets at 3 prizes', (ticketCount, expectedProbability) => {
+  const terms = {
+    ...DRAW.terms,
+    ticketPrice: 10n,
+    ticketCap: 10,
+    prizes: [{ type: 'item', id: 0 } as const],
+  };
+  const rules = [
+    { type: 'prize_tier', winnerCount: 2, amount: 5n, revenueSharePpm: 510_000 } as const,
+  ];
+  const odds = computeOddsAtCap({ terms, rules }, ticketCount);
+  expect(odds.winProbability).toBeCloseTo(expectedProbability, 12);
+  expect(odds).toMatchObject({ totalPrizeCoins: 60n, expectedCoins: 6 * ticketCount });
 });

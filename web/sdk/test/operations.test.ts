@@ -21,22 +21,12 @@ const {
   connectClient,
   applyOperation,
   createRecord,
+  createAccount,
   settleDraw,
   runCli,
 } = await startFixture();
 const { unverified } = client;
 const FEE = client.genesis.parameters.transactionFee;
-
-async function createAccount(amount: bigint) {
-  const wallet = Wallet.generate();
-  const id = await createRecord(seller, {
-    type: 'create_account',
-    publicKey: wallet.publicKey,
-    amount,
-  });
-  wallet.account = id;
-  return { id, wallet, signer: wallet.createSigner() };
-}
 
 describe.concurrent('operations', () => {
   test('creates an account, transfers coins, and executes a resent transaction once', async () => {
@@ -44,7 +34,11 @@ describe.concurrent('operations', () => {
     const result = await applyOperation(signer, TRANSFER);
     expect(await client.sendTransaction(result.transaction)).toEqual(result);
 
-    const account = { publicKey: wallet.publicKey, balance: 1000n - TRANSFER.amount - FEE };
+    const account = {
+      publicKey: wallet.publicKey,
+      balance: 1000n - TRANSFER.amount - FEE,
+      keyChange: null,
+    };
     expect((await client.getAccount(id)).value).toEqual(account);
     expect(await client.getReceipt(result.id)).toEqual({
       height: result.height,
@@ -89,6 +83,7 @@ describe.concurrent('operations', () => {
       issuer: 0,
       price: null,
       listingSequence: 0,
+      edition: null,
       owner: { type: 'account', id: 50 },
     });
     const items = await collectElements(unverified.listAccountItems(50, { limit: 1 }));
@@ -308,8 +303,8 @@ test('rejects a wallet whose account has another key, and finds each account of 
   const strangerId = await createRecord(buyer, { type: 'create_account', publicKey, amount: 0n });
   expect((await client.getWalletAccount(wallet)).value.balance).toBe(100n);
   expect(await client.findAccounts(publicKey)).toEqual([
-    { id, publicKey, balance: 100n },
-    { id: strangerId, publicKey, balance: 0n },
+    { id, publicKey, balance: 100n, keyChange: null },
+    { id: strangerId, publicKey, balance: 0n, keyChange: null },
   ]);
   wallet.account = 0;
   await expect(client.getWalletAccount(wallet)).rejects.toMatchObject({ code: 'wrong_account' });

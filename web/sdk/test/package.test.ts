@@ -1,54 +1,128 @@
-import { execFile } from 'node:child_process';
-import { mkdtemp, readdir, rm, writeFile } from 'node:fs/promises';
+/** The examples, with the packed SDK in a project outside the checkout. */
+
+import { execFile, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { cp, mkdtemp, readdir, rm, writeFile } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
-import { expect, onTestFinished, test } from 'vitest';
-import { startDevnet } from './support/devnet.js';
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from 'vitest';
+import { startFixture } from './support/fixture.js';
+import { type ProxyHandler, startProxy } from './support/proxy.js';
 
 const PACKAGE_DIRECTORY = fileURLToPath(new URL('..', import.meta.url));
+const PLAYER_COUNT = 1000;
 
-async function runProgram(directory: string, program: string, ...programArguments: string[]) {
-  return (
-    await promisify(execFile)(program, programArguments, {
-      cwd: directory,
-      env: { ...process.env, XDG_STATE_HOME: directory },
-    })
-  ).stdout;
+const { devnet, client } = await startFixture({
+  'round-interval': process.env.DERVANTA_EXAMPLE_ROUND_INTERVAL ?? '500ms',
+});
+const projectDirectory = await mkdtemp(join(tmpdir(), 'dervanta-project-'));
+const processOptions = {
+  cwd: projectDirectory,
+  env: { ...process.env, XDG_STATE_HOME: projectDirectory },
+};
+afterAll(() => rm(projectDirectory, { recursive: true }));
+
+async function runProgram(program: string, ...programArguments: string[]) {
+  return (await promisify(execFile)(program, programArguments, processOptions)).stdout;
 }
 
-test('runs the examples from the packed archive in an empty project', async () => {
-  const projectDirectory = await mkdtemp(join(tmpdir(), 'dervanta-project-'));
-  onTestFinished(() => rm(projectDirectory, { recursive: true }));
-  const devnet = await startDevnet();
-  onTestFinished(devnet.stop);
-
-  await runProgram(PACKAGE_DIRECTORY, 'npm', 'pack', `--pack-destination=${projectDirectory}`);
-  const archiveNames = await readdir(projectDirectory);
-  await writeFile(join(projectDirectory, 'package.json'), '{}');
-  await runProgram(
-    projectDirectory,
-    'npm',
-    'install',
-    '--prefer-offline',
-    '--no-audit',
-    ...archiveNames,
+function runPackedExample(name: string) {
+  return runProgram(
+    process.execPath,
+    `node_modules/@dervanta/sdk/examples/${name}`,
+    devnet.directory,
   );
+}
 
-  const runExample = (name: string) =>
-    runProgram(
-      projectDirectory,
-      process.execPath,
-      `node_modules/@dervanta/sdk/examples/${name}`,
-      devnet.directory,
-    );
-  expect(await runExample('run-draw.js')).toMatch(
+beforeAll(async () => {
+  await runProgram('npm', 'pack', PACKAGE_DIRECTORY);
+  const archiveNames = await readdir(projectDirectory);
+  await cp(join(PACKAGE_DIRECTORY, '../examples/game-backend'), projectDirectory, {
+    recursive: true,
+  });
+  await runProgram('npm', 'install', '--prefer-offline', '--no-audit', ...archiveNames);
+  await runProgram('npm', 'run', 'build');
+});
+
+test('runs the draw example', async () => {
+  expect(await runPackedExample('run-draw.js')).toMatch(
     /^Prize 0: ticket [0-5] of account [1-3]\nPrize 1: ticket [0-5]/m,
   );
+});
 
-  const output = await runExample('open-loot-box.js');
+test('opens a loot box with the beacon after its payment', async () => {
+  const output = await runPackedExample('open-loot-box.js');
   const [, height, rarity = ''] =
     /at height (\d+), and gets: (common|rare|legendary)/.exec(output) ?? [];
   expect(output).toContain(`Beacon ${Number(height) + 1} gives: ${rarity}`);
 });
+
+/**
+ * Runs the game through proxies, and kills it once a node holds a part of the second batch of
+ * rewards. Some rewards are then recorded, some only sent, some only stored, and some not signed.
+ */
+async function runGameUntilMidPayout(): Promise<string> {
+  let [output, isKillScheduled] = ['', false];
+  const handleSubmission: ProxyHandler = async ({ forward }) => {
+    if (!output.includes('Paid 250 of')) return forward();
+    if (!isKillScheduled) {
+      isKillScheduled = true;
+      await forward().finally(() => game.kill('SIGKILL'));
+    }
+    await exit;
+    return new Response();
+  };
+  const urls = await Promise.all(
+    devnet.endpoints.map((url) => startProxy(url, /transactions/, handleSubmission)),
+  );
+  const manifest = { ...devnet.manifest, nodes: urls.map((url) => ({ api_url: url })) };
+  await writeFile(join(projectDirectory, 'devnet.json'), JSON.stringify(manifest));
+  await cp(join(devnet.directory, 'wallets'), join(projectDirectory, 'wallets'), {
+    recursive: true,
+  });
+
+  const game = spawn(process.execPath, ['dist/main.js', '.', 'season.jsonl'], {
+    ...processOptions,
+    stdio: ['ignore', 'pipe', 'inherit'],
+  });
+  onTestFinished(() => void game.kill());
+  game.stdout.setEncoding('utf8').on('data', (text: string) => (output += text));
+  const exit = once(game, 'close');
+  expect(await exit, output).toEqual([null, 'SIGKILL']);
+  return output;
+}
+
+test(
+  'runs the game, which pays each player once although it is killed in mid-payout',
+  { timeout: 600_000 },
+  async () => {
+    const firstAccount = (await client.getState()).value.summary.ledger.accountCount;
+    const accounts = Array.from({ length: PLAYER_COUNT }, (_, index) => firstAccount + index);
+    const listRewards = async () =>
+      (await client.getStatements(accounts)).map(({ rows }) =>
+        rows.filter(({ cause }) => cause === 'transfer').map(({ amount }) => amount),
+      );
+
+    const firstOutput = await runGameUntilMidPayout();
+    expect(firstOutput).not.toContain('Paid 500 of');
+    await vi.waitFor(
+      async () => expect((await listRewards()).flat().length).toBeGreaterThan(250),
+      60_000,
+    );
+
+    const output = await runProgram(
+      process.execPath,
+      'dist/main.js',
+      devnet.directory,
+      'season.jsonl',
+    );
+    console.log(`${firstOutput}SIGKILL\n${output}`);
+    expect(output).toContain('selected 501 winners');
+    expect(output).toContain('refunded 100 tickets');
+    // Each reward and each prize in coins has a row, and each refunded ticket has two.
+    expect(output).toContain('1000 statements with 1700 rows are exact');
+    expect(await listRewards()).toEqual(accounts.map((account) => [100n + BigInt(account % 50)]));
+  },
+);

@@ -7,6 +7,7 @@ import { hashParts } from '../src/crypto/hash.js';
 import { isPathValid } from '../src/crypto/merkle.js';
 import { Sampler } from '../src/crypto/sampler.js';
 import {
+  BeaconSampler,
   computeTransactionId,
   decodeTransaction,
   encodeTransaction,
@@ -15,7 +16,8 @@ import {
 } from '../src/index.js';
 import { MERKLE_ROOT } from '../src/schema/chain.js';
 import { encodeValue } from '../src/schema/codec.js';
-import { OUTCOME, PURCHASE } from '../src/schema/ledger.js';
+import { PURCHASE } from '../src/schema/draw.js';
+import { OUTCOME } from '../src/schema/outcome.js';
 import { OPERATION } from '../src/schema/operation.js';
 import { MERKLE_PATH } from '../src/schema/proofs.js';
 import { TRANSACTION_BODY } from '../src/schema/transaction.js';
@@ -46,6 +48,16 @@ test.each(VECTORS.merkle_trees)(
 test.each(VECTORS.samples)('samples below $bound', ({ seed, bound, values }) => {
   const sampler = new Sampler(seed);
   expect(values.map(() => String(sampler.sampleBelow(BigInt(bound)).value))).toEqual(values);
+});
+
+test.each(VECTORS.beacon_samples)('samples from a beacon with the context $context', (vector) => {
+  const [sampler, { below, distinct, weighted }] = [
+    new BeaconSampler(vector, vector.context),
+    vector,
+  ];
+  expect(sampler.sampleBelow(below.bound)).toBe(below.value);
+  expect(sampler.sampleDistinct(distinct.population, distinct.count)).toEqual(distinct.values);
+  expect(sampler.sampleWeighted(weighted.weights)).toBe(weighted.index);
 });
 
 test.each(VECTORS.winners)('selects the winners of draw $draw_id', (vector) => {

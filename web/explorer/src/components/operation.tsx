@@ -106,6 +106,32 @@ export function OperationSummary({ operation }: { operation: Operation }) {
           Cancel <IndexLink kind="draw" index={operation.draw} />
         </>
       );
+    case 'change_key':
+      return <>Change the account's key</>;
+    case 'set_recovery_key':
+      return <>{operation.recoveryKey === null ? 'Remove' : 'Set'} the recovery key</>;
+    case 'recover_account':
+      return (
+        <>
+          Recover <IndexLink kind="address" index={operation.account} />
+        </>
+      );
+    case 'create_collection':
+      return (
+        <>
+          Create the collection{' '}
+          <q>
+            <Name name={operation.name} />
+          </q>
+        </>
+      );
+    case 'mint_editions':
+      return (
+        <>
+          Mint {formatCount(operation.count, 'item')} of collection{' '}
+          {formatNumber(operation.collection)}
+        </>
+      );
     case 'bond':
       return <>Bond a validator</>;
     case 'exit':
@@ -137,6 +163,14 @@ export function OutcomeDetail({ outcome, operation }: { outcome: Outcome; operat
       return <>Issued {formatTickets(created.firstTicket, operation.ticketCount)}.</>;
     case 'validator':
       return <>Created validator {formatNumber(created.id)}.</>;
+    case 'collection':
+      return <>Created collection {formatNumber(created.id)}.</>;
+    case 'items':
+      return (
+        <>
+          Created items from <IndexLink kind="item" index={created.firstItem} />.
+        </>
+      );
     default:
       return (
         <>

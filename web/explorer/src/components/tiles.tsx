@@ -10,6 +10,7 @@ const TONE_BY_STATUS: Record<DrawStatus['type'], Tone> = {
   closed: 'warning',
   settled: 'neutral',
   cancelled: 'neutral',
+  refunded: 'neutral',
 };
 
 export function DrawStatusBadge({ status }: { status: DrawStatus }) {

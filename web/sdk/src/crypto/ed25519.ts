@@ -57,3 +57,12 @@ async function importWebKey(seed: Uint8Array): Promise<CryptoKey | undefined> {
     return undefined;
   }
 }
+
+/** Returns whether nobody can sign for `publicKey`, or anybody can. */
+export function isWeakKey(publicKey: Hex): boolean {
+  try {
+    return ed25519.Point.fromBytes(hexToBytes(publicKey), true).isSmallOrder();
+  } catch {
+    return true;
+  }
+}

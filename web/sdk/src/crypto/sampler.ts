@@ -15,7 +15,7 @@ export interface Sample {
 }
 
 /** Step `i` of a Fisher-Yates shuffle, which swaps the elements at `i` and `position`. */
-interface ShuffleStep {
+export interface ShuffleStep {
   sample: Sample;
   /** `i + sample.value`. */
   position: number;

@@ -11,7 +11,7 @@ const MAX_RESPONSE_BYTES = 8 * 1024 * 1024;
 export interface NodeRequest {
   /** Path below `/v1/`. */
   path: string;
-  query?: Record<string, string | number | boolean | undefined>;
+  query?: Record<string, string | number | bigint | boolean | null | undefined>;
   /** JSON body, which makes the request a POST. */
   body?: unknown;
   /** Time for which the node may hold the request, in addition to the request timeout. */
@@ -63,7 +63,7 @@ export class NodeClient {
   ): Promise<Response> {
     const url = new URL(`${this.endpoint}/v1/${path}`);
     for (const [name, value] of Object.entries(query)) {
-      if (value !== undefined) url.searchParams.set(name, String(value));
+      if (value !== undefined && value !== null) url.searchParams.set(name, String(value));
     }
     // A request without custom headers needs no CORS preflight. The HTTP cache is bypassed, since
     // it would repeat a false answer, or one from an earlier chain at the same URL.

@@ -1,11 +1,20 @@
 /** Reads of blocks, beacons and finished draws of any age, under the history root of a current state. */
 
 import { requireField } from '../errors.js';
+import type { NodeRequest } from '../network/node-client.js';
+import { MAX_PAGE_SIZE } from '../paged-list.js';
 import { BEACON, type Beacon } from '../schema/chain.js';
 import type { Codec, Hex } from '../schema/codec.js';
-import { FINISHED_DRAW_PROOF, HISTORY_PROOF, type HistoryLeaf } from '../schema/history.js';
+import { PURCHASES_PER_LEAF } from '../schema/draw.js';
+import {
+  FINISHED_DRAW_PROOF,
+  HISTORY_PROOF,
+  type HistoryLeaf,
+  TICKET_PROOF,
+} from '../schema/history.js';
 import { defineHistoryResponse } from '../schema/responses.js';
 import { BLOCK } from '../schema/views.js';
+import { verifyAccountPurchases } from '../verify/account-tickets.js';
 import {
   getFirstBeaconInputs,
   type VerifiedBeacon,
@@ -13,7 +22,12 @@ import {
   verifyBeaconByHeader,
 } from '../verify/beacon.js';
 import { type VerifiedHeader, verifyHeader } from '../verify/header.js';
-import { checkHeight, verifyFinishedDraw, verifyHistory } from '../verify/proofs.js';
+import {
+  checkEntryCount,
+  checkHeight,
+  verifyFinishedDraw,
+  verifyHistory,
+} from '../verify/proofs.js';
 import type { BlockReference } from './ancestor-ids.js';
 import { type Attempt, CONCURRENT_REQUEST_COUNT } from './attempt.js';
 
@@ -22,8 +36,9 @@ async function fetchHistoryProof<Proof>(
   { view, node, signal }: Attempt,
   codec: Codec<Proof>,
   path: string,
+  query?: NodeRequest['query'],
 ) {
-  const response = await node.fetchJson(defineHistoryResponse(codec), { path }, signal);
+  const response = await node.fetchJson(defineHistoryResponse(codec), { path, query }, signal);
   await view.acceptState(node, response.state, signal);
   return response;
 }
@@ -38,7 +53,7 @@ async function fetchHistoryBlock(attempt: Attempt, height: number): Promise<Hist
   return proof.leaf.block;
 }
 
-/** Returns the final record of the settled or cancelled draw `drawId`, and the state that proves it. */
+/** Returns the final record of the finished draw `drawId`, and the state that proves it. */
 export async function fetchFinishedDraw(attempt: Attempt, drawId: number) {
   const { state, proof } = await fetchHistoryProof(
     attempt,
@@ -46,6 +61,29 @@ export async function fetchFinishedDraw(attempt: Attempt, drawId: number) {
     `history/draws/${drawId}`,
   );
   return { state, record: verifyFinishedDraw(state.summary.history, drawId, proof) };
+}
+
+/** Returns the record of the settled or refunded draw `drawId`, and the purchases of `account` in it. */
+export async function fetchTicketProof(attempt: Attempt, drawId: number, account: number) {
+  const fetchPage = (cursor: number) =>
+    fetchHistoryProof(attempt, TICKET_PROOF, `draws/${drawId}/ticket-proof`, {
+      account,
+      cursor,
+      limit: MAX_PAGE_SIZE,
+    });
+  const { state, proof } = await fetchPage(0);
+  const draw = verifyFinishedDraw(state.summary.history, drawId, proof.draw);
+  const leaves = [...proof.leaves];
+  // Pages must be full, so the certified `purchaseCount` bounds the memory and the request count.
+  for (
+    let page = proof;
+    page.nextCursor !== null && leaves.length * PURCHASES_PER_LEAF < draw.purchaseCount;
+  ) {
+    checkEntryCount(MAX_PAGE_SIZE, page.leaves.length);
+    page = (await fetchPage(page.nextCursor)).proof;
+    leaves.push(...page.leaves);
+  }
+  return { draw, purchases: verifyAccountPurchases(draw, account, leaves) };
 }
 
 /** Returns the verified beacon of `height`. */

@@ -92,7 +92,7 @@ export function checkArgument<T>(name: string | number, parser: Parser<T>, value
   return convertField(name, () => parser.parse(value));
 }
 
-function checkObject(value: unknown): Record<string, unknown> {
+export function checkObject(value: unknown): Record<string, unknown> {
   const isObject = typeof value === 'object' && value !== null && !Array.isArray(value);
   return isObject ? (value as Record<string, unknown>) : rejectValue('an object');
 }
@@ -312,22 +312,16 @@ export function mergeRecords<A, B>(first: Codec<A>, second: Codec<B>): Codec<A &
   };
 }
 
-/**
- * Defines a `record` that ends with `fieldCount` optional fields or lists that the protocol reserves.
- * They are always absent or empty, and the value omits them.
- */
-export function appendReservedFields<T>(record: Codec<T>, fieldCount: number): Codec<T> {
+/** Defines a type whose JSON and binary forms are those of another type, with `codec`. */
+export function mapCodec<T, Encoded>(
+  codec: Codec<Encoded>,
+  decode: (encoded: Encoded) => T,
+  encode: (value: T) => Encoded,
+): Codec<T> {
   return {
-    parse: (json) => record.parse(json),
-    write(value, output) {
-      record.write(value, output);
-      writeBytes(new Uint8Array(fieldCount), output);
-    },
-    read(input) {
-      const value = record.read(input);
-      input.readBytes(fieldCount);
-      return value;
-    },
+    parse: (json) => decode(codec.parse(json)),
+    write: (value, output) => codec.write(encode(value), output),
+    read: (input) => decode(codec.read(input)),
   };
 }
 

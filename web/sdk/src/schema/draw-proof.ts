@@ -17,7 +17,7 @@ import {
 import { GENESIS } from './genesis.js';
 import { BEACON_PROOF, FINISHED_DRAW_PROOF } from './history.js';
 import { KEY_PATH } from './key-path.js';
-import { DRAW_TERMS, type Purchase, WINNERS } from './ledger.js';
+import { DRAW_TERMS, type Purchase, WINNERS } from './draw.js';
 
 const DRAW_PROOF_VERSION = 2;
 /** Maximum number of characters in a proof. */

@@ -1,5 +1,6 @@
 /** The history tree, which proves everything that was ever final from any later state. */
 
+import { MAX_PAGE_SIZE } from '../paged-list.js';
 import {
   GROUP_KEY,
   GROUP_KEYS,
@@ -24,7 +25,8 @@ import {
   U53,
   U64,
 } from './codec.js';
-import { DRAW, type Draw, OUTCOME, type Outcome } from './ledger.js';
+import { DRAW, type Draw, TICKET_LEAF } from './draw.js';
+import { GROUP_OUTCOME, type GroupOutcome, OUTCOME, type Outcome } from './outcome.js';
 import { defineLeafProof, type LeafProof } from './proofs.js';
 
 /** The identity of a final block, and the group that its beacon selects. */
@@ -73,20 +75,25 @@ export interface Receipt {
   transactionId: Hex;
   outcome: Outcome;
   fee: bigint | null;
+  group: GroupOutcome | null;
 }
 
-/** A receipt of version 1 ends with its outcome. */
-const RECEIPT_FEE: Codec<bigint | null> = {
-  ...defineOptional(U64),
-  write(fee, output) {
-    if (fee !== null) defineOptional(U64).write(fee, output);
-  },
-};
+/** Defines a trailing field that has no bytes if it is `null`. */
+function defineTrailing<T>(codec: Codec<T>): Codec<T | null> {
+  const optional = defineOptional(codec);
+  return {
+    ...optional,
+    write(value, output) {
+      if (value !== null) optional.write(value, output);
+    },
+  };
+}
 
 export const RECEIPT = defineRecord<Receipt>({
   transactionId: HASH,
   outcome: OUTCOME,
-  fee: RECEIPT_FEE,
+  fee: defineTrailing(U64),
+  group: defineTrailing(GROUP_OUTCOME),
 });
 
 /** Proof that a transaction has a receipt in a final block. */
@@ -126,6 +133,13 @@ export interface FinishedDrawProof {
 export const FINISHED_DRAW_PROOF = defineRecord<FinishedDrawProof>({
   record: defineLeafProof(DRAW_RECORD),
   history: HISTORY_PROOF,
+});
+
+/** A page of the leaves of a finished draw's ticket list that concern one account. */
+export const TICKET_PROOF = defineRecord({
+  draw: FINISHED_DRAW_PROOF,
+  leaves: defineList(defineLeafProof(TICKET_LEAF), MAX_PAGE_SIZE),
+  nextCursor: defineOptional(U53),
 });
 
 /** Proof of the key and the message of a beacon. */

@@ -3,6 +3,7 @@
 import {
   type Codec,
   defineEnum,
+  defineList,
   defineOptional,
   defineRecord,
   HASH,
@@ -13,7 +14,8 @@ import {
   U53,
   U64,
 } from './codec.js';
-import { OUTCOME, type Outcome, PRIZE, type Prize } from './ledger.js';
+import { MAX_PRIZE_COUNT, PRIZE, type Prize } from './draw.js';
+import { GROUP_OUTCOME, type GroupOutcome, OUTCOME, type Outcome } from './outcome.js';
 import { TRANSACTION_BODY, type TransactionBody } from './transaction.js';
 
 /** A record with its index. */
@@ -30,6 +32,11 @@ export interface TicketEntry {
   ticketCount: number;
   height: number;
   transactionId: Hex;
+  /** `open` until the draw is settled or refunded. */
+  result: 'open' | 'won' | 'lost' | 'refunded';
+  prizeCount: number;
+  wonCoins: bigint;
+  wonItems: number[];
 }
 
 export const TICKET_ENTRY = defineRecord<TicketEntry>({
@@ -38,6 +45,37 @@ export const TICKET_ENTRY = defineRecord<TicketEntry>({
   ticketCount: U32,
   height: U53,
   transactionId: HASH,
+  result: defineEnum(['open', 'won', 'lost', 'refunded']),
+  prizeCount: U32,
+  wonCoins: U64,
+  wonItems: defineList(U53, MAX_PRIZE_COUNT),
+});
+
+/** A change of an item's owner. */
+export interface TradeEntry {
+  height: number;
+  timestampMs: number;
+  kind: 'sale' | 'transfer' | 'prize';
+  previousOwner: number;
+  owner: number;
+  /** In a sale: the price, and the part of it that went to the issuer. */
+  price: bigint | null;
+  royalty: bigint | null;
+  /** The draw that awarded the item. */
+  draw: number | null;
+  transactionId: Hex | null;
+}
+
+export const TRADE_ENTRY = defineRecord<TradeEntry>({
+  height: U53,
+  timestampMs: U53,
+  kind: defineEnum(['sale', 'transfer', 'prize']),
+  previousOwner: U32,
+  owner: U32,
+  price: defineOptional(U64),
+  royalty: defineOptional(U64),
+  draw: defineOptional(U53),
+  transactionId: defineOptional(HASH),
 });
 
 /** An included transaction. */
@@ -47,6 +85,8 @@ export interface TransactionEntry extends TransactionBody {
   outcome: Outcome;
   /** `null` in a block of protocol version 1. */
   fee: bigint | null;
+  /** Present if the transaction has several operations, and reached the first. */
+  group: GroupOutcome | null;
 }
 
 const INCLUSION = defineRecord({
@@ -54,6 +94,7 @@ const INCLUSION = defineRecord({
   height: U53,
   outcome: OUTCOME,
   fee: defineOptional(U64),
+  group: defineOptional(GROUP_OUTCOME),
 });
 
 export const TRANSACTION_ENTRY: Parser<TransactionEntry> = {

@@ -11,7 +11,10 @@ import {
 import {
   BLS_PUBLIC_KEY,
   BLS_SIGNATURE,
+  convertField,
   defineByteArray,
+  defineInteger,
+  defineOptional,
   definePair,
   defineRecord,
   defineString,
@@ -21,11 +24,14 @@ import {
   ED25519_SIGNATURE,
   HASH,
   type Hex,
+  mapCodec,
   U32,
   U53,
   U64,
 } from './codec.js';
-import { DRAW_TERMS, type DrawTerms, NAME, TICKET_COUNT } from './ledger.js';
+import { COLLECTION_TERMS, type CollectionTerms, MAX_MINT_COUNT } from './collection.js';
+import { DRAW_RULES, DRAW_TERMS, type DrawRule, type DrawTerms, TICKET_COUNT } from './draw.js';
+import { NAME } from './ledger.js';
 
 /** A 253-byte DNS name, a colon and a port. */
 export const ADDRESS = defineString(259);
@@ -102,7 +108,7 @@ export const EVIDENCE = defineRecord<Evidence>({
   }),
 });
 
-/** The effect that a transaction requests. */
+/** The effect that a transaction requests. A purchase with `total` fails at any other cost. */
 export type Operation =
   | { type: 'create_account'; publicKey: Hex; amount: bigint }
   | { type: 'transfer'; recipient: number; amount: bigint }
@@ -111,16 +117,27 @@ export type Operation =
   | { type: 'list_item'; item: number; price: bigint }
   | { type: 'cancel_listing'; item: number }
   | { type: 'buy_item'; item: number; price: bigint }
-  | ({ type: 'create_draw' } & DrawTerms)
-  | { type: 'buy_tickets'; draw: number; ticketCount: number }
+  | ({ type: 'create_draw'; rules?: DrawRule[] } & DrawTerms)
+  | { type: 'buy_tickets'; draw: number; ticketCount: number; total?: bigint }
   | { type: 'cancel_draw'; draw: number }
   | ({ type: 'bond' } & BondRequest)
   | { type: 'exit'; validator: number }
   | { type: 'withdraw'; validator: number }
   | ({ type: 'submit_evidence' } & Evidence)
-  | { type: 'burn_item'; item: number };
+  | { type: 'burn_item'; item: number }
+  | { type: 'change_key'; publicKey: Hex }
+  | { type: 'set_recovery_key'; recoveryKey: Hex | null }
+  | { type: 'recover_account'; account: number; publicKey: Hex }
+  | ({ type: 'create_collection' } & CollectionTerms)
+  | { type: 'mint_editions'; collection: number; count: number; recipient: number };
 
-export const OPERATION = defineVariant<Operation>({
+/** In the encoding, each optional field of an operation makes another variant. */
+type EncodedOperation =
+  | Operation
+  | { type: 'create_draw_with_rules'; terms: DrawTerms; rules: DrawRule[] }
+  | { type: 'buy_tickets_with_total'; draw: number; ticketCount: number; total: bigint };
+
+const ENCODED_OPERATION = defineVariant<EncodedOperation>({
   create_account: defineRecord({ publicKey: ED25519_PUBLIC_KEY, amount: U64 }),
   transfer: defineRecord({ recipient: U32, amount: U64 }),
   mint_item: defineRecord({ name: NAME }),
@@ -136,4 +153,38 @@ export const OPERATION = defineVariant<Operation>({
   withdraw: defineRecord({ validator: U32 }),
   submit_evidence: EVIDENCE,
   burn_item: defineRecord({ item: U53 }),
+  change_key: defineRecord({ publicKey: ED25519_PUBLIC_KEY }),
+  set_recovery_key: defineRecord({ recoveryKey: defineOptional(ED25519_PUBLIC_KEY) }),
+  recover_account: defineRecord({ account: U32, publicKey: ED25519_PUBLIC_KEY }),
+  create_collection: COLLECTION_TERMS,
+  mint_editions: defineRecord({
+    collection: U53,
+    count: defineInteger(1, MAX_MINT_COUNT),
+    recipient: U32,
+  }),
+  create_draw_with_rules: {
+    ...defineRecord({ terms: DRAW_TERMS, rules: DRAW_RULES }),
+    // The caller's operation has no field `terms` for an error to name.
+    write({ terms, rules }, output) {
+      DRAW_TERMS.write(terms, output);
+      convertField('rules', () => DRAW_RULES.write(rules, output));
+    },
+  },
+  buy_tickets_with_total: defineRecord({ draw: U53, ticketCount: TICKET_COUNT, total: U64 }),
 });
+
+export const OPERATION = mapCodec(ENCODED_OPERATION, mergeVariants, selectVariant);
+
+function mergeVariants(encoded: EncodedOperation): Operation {
+  if (encoded.type === 'buy_tickets_with_total') return { ...encoded, type: 'buy_tickets' };
+  if (encoded.type !== 'create_draw_with_rules') return encoded;
+  return { type: 'create_draw', ...encoded.terms, rules: encoded.rules };
+}
+
+function selectVariant(operation: Operation): EncodedOperation {
+  if (operation.type === 'buy_tickets' && operation.total !== undefined) {
+    return { ...operation, type: 'buy_tickets_with_total', total: operation.total };
+  }
+  if (operation.type !== 'create_draw' || operation.rules === undefined) return operation;
+  return { type: 'create_draw_with_rules', terms: operation, rules: operation.rules };
+}

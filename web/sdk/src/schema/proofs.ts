@@ -2,7 +2,9 @@
 
 import { type LedgerSummary, type MerkleRoot } from './chain.js';
 import { type Codec, defineList, defineRecord, HASH, type Hex, U53 } from './codec.js';
-import { ACCOUNT, BURNED_ITEM, DRAW, ITEM } from './ledger.js';
+import { COLLECTION } from './collection.js';
+import { DRAW } from './draw.js';
+import { ACCOUNT, BURNED_ITEM, ITEM } from './ledger.js';
 
 const MAX_TREE_DEPTH = 64;
 
@@ -27,9 +29,11 @@ export function defineLeafProof<T>(leaf: Codec<T>): Codec<LeafProof<T>> {
   return defineRecord<LeafProof<T>>({ leaf, path: MERKLE_PATH });
 }
 
+export type RecordKind = 'account' | 'item' | 'draw' | 'collection';
+
 /** One of the state's tables. Leaf `i` is the list of the records from `i * recordsPerLeaf`. */
 export interface Table<R> {
-  kind: 'account' | 'item' | 'draw';
+  kind: RecordKind;
   recordsPerLeaf: number;
   leaf: Codec<R[]>;
   /** The value of each record of an empty leaf. Without one, those records have left the state. */
@@ -39,7 +43,7 @@ export interface Table<R> {
 }
 
 function defineTable<R>(
-  kind: Table<R>['kind'],
+  kind: RecordKind,
   record: Codec<R>,
   recordsPerLeaf: number,
   removedRecord?: R,
@@ -50,10 +54,18 @@ function defineTable<R>(
     removedRecord,
     leaf: defineList(record, recordsPerLeaf),
     getRoot: (ledger) => ledger[`${kind}s`],
-    getCount: (ledger) => ledger[`${kind}Count`],
+    getCount: (ledger) =>
+      kind === 'collection' ? ledger.collections.leafCount : ledger[`${kind}Count`],
   };
 }
 
 export const ACCOUNT_TABLE = defineTable('account', ACCOUNT, 8);
 export const ITEM_TABLE = defineTable('item', ITEM, 16, BURNED_ITEM);
 export const DRAW_TABLE = defineTable('draw', DRAW, 1);
+export const COLLECTION_TABLE = defineTable('collection', COLLECTION, 1);
+export const TABLES = {
+  account: ACCOUNT_TABLE,
+  item: ITEM_TABLE,
+  draw: DRAW_TABLE,
+  collection: COLLECTION_TABLE,
+};

@@ -12,7 +12,7 @@ import {
   U53,
 } from './codec.js';
 import { EXPIRY_PROOF, RECEIPT_PROOF } from './history.js';
-import { PURCHASE } from './ledger.js';
+import { PURCHASE } from './draw.js';
 import { defineLeafProof, type Table } from './proofs.js';
 
 /** Maximum number of purchases in one page of a ticket list. */

@@ -10,29 +10,61 @@ import {
   defineString,
   defineVariant,
   defineWrapper,
+  ED25519_PUBLIC_KEY,
   ED25519_SIGNATURE,
   type Hex,
   U32,
   U53,
   U64,
+  U8,
 } from './codec.js';
 import { OPERATION, type Operation } from './operation.js';
 
 /** Maximum length of a memo, in UTF-8 bytes. */
 export const MAX_MEMO_BYTES = 256;
 
+/** Maximum number of signers, and of operations, in one transaction. */
+export const MAX_GROUP_LENGTH = 16;
+
+export const MEMO = defineString(MAX_MEMO_BYTES);
+
+/** A signer of a transaction: an account with its current key, or a key by itself. */
+export type SignerId = { type: 'account'; id: number } | { type: 'key'; publicKey: Hex };
+
+/** The signers and operations from index 1. `describeBody` resolves the indices. */
+export interface AtomicGroup {
+  cosigners: SignerId[];
+  /** The signer that pays the fee. */
+  payerIndex: number;
+  /** Bit `i` of `referenceMask` makes the `i`-th ID in `operation` the index of an earlier operation. */
+  operations: { signerIndex: number; operation: Operation; referenceMask: number }[];
+}
+
+const SIGNER_ID = defineVariant<SignerId>({
+  account: defineWrapper('id', U32),
+  key: defineWrapper('publicKey', ED25519_PUBLIC_KEY),
+});
+const GROUP_OPERATION = defineRecord({ signerIndex: U8, operation: OPERATION, referenceMask: U32 });
+
 /** An optional part of a transaction. A body has each at most once, in this order. */
 export type TransactionExtension =
-  { type: 'listing_sequence'; sequence: number } | { type: 'memo'; text: string };
+  | { type: 'listing_sequence'; sequence: number }
+  | { type: 'memo'; text: string }
+  | ({ type: 'group' } & AtomicGroup);
 
 const EXTENSION = defineVariant<TransactionExtension>({
   listing_sequence: defineWrapper('sequence', U53),
-  memo: defineWrapper('text', defineString(MAX_MEMO_BYTES)),
+  memo: defineWrapper('text', MEMO),
+  group: defineRecord<AtomicGroup>({
+    cosigners: defineList(SIGNER_ID, MAX_GROUP_LENGTH - 1),
+    payerIndex: U8,
+    operations: defineList(GROUP_OPERATION, MAX_GROUP_LENGTH - 1),
+  }),
 });
 
 /** The part of a transaction that its ID and signature cover. */
 export interface TransactionBody {
-  /** Account that signs and pays the fee. */
+  /** Account that requests `operation`. It pays the fee unless a group names another payer. */
   sender: number;
   /** Last height at which the transaction may execute. */
   expiry: number;
@@ -45,6 +77,17 @@ export interface TransactionBody {
   extensions?: TransactionExtension[];
 }
 
+/** Returns the extension of `body` that has `type`. */
+export function findExtension<Type extends TransactionExtension['type']>(
+  body: TransactionBody,
+  type: Type,
+) {
+  return body.extensions?.find(
+    (extension): extension is Extract<TransactionExtension, { type: Type }> =>
+      extension.type === type,
+  );
+}
+
 const FORMAT_1_BODY = defineRecord({ sender: U32, expiry: U53, salt: U32, operation: OPERATION });
 const FORMAT_2_BODY = defineRecord({
   sender: U32,
@@ -52,7 +95,7 @@ const FORMAT_2_BODY = defineRecord({
   salt: U53,
   maxFee: U64,
   operation: OPERATION,
-  extensions: defineList(EXTENSION, 2),
+  extensions: defineList(EXTENSION, 3),
 });
 const MAX_FEE_FIELD = defineRecord({ maxFee: defineOptional(U64) });
 
@@ -66,10 +109,13 @@ export const TRANSACTION_BODY: Omit<Codec<TransactionBody>, 'read'> = {
   write: (body, output) => selectCodec(body.maxFee).write(body, output),
 };
 
-/** A body with its signature. `formatTransaction` stores it as text. */
+/** A body with its signatures. `formatTransaction` stores it as text. */
 export interface Transaction {
   body: TransactionBody;
+  /** The sender's. */
   signature: Hex;
+  /** One for each cosigner; present if `body` has a group. */
+  cosignatures?: Hex[];
 }
 
 /** The value of a signature that its signer has not added yet. */
@@ -83,10 +129,19 @@ export const TRANSACTION: Omit<Codec<Transaction>, 'parse'> = {
     FORMAT.write(transaction.body.maxFee === undefined ? 1 : 2, output);
     TRANSACTION_BODY.write(transaction.body, output);
     SIGNATURE_FIELD.write(transaction, output);
+    for (const index of findExtension(transaction.body, 'group')?.cosigners.keys() ?? []) {
+      convertField('cosignatures', () =>
+        ED25519_SIGNATURE.write(transaction.cosignatures?.[index] ?? '', output),
+      );
+    }
   },
   read(input) {
     const format = convertField('format', () => FORMAT.read(input));
     const body = (format === 1 ? FORMAT_1_BODY : FORMAT_2_BODY).read(input);
-    return { body, ...SIGNATURE_FIELD.read(input) };
+    const { signature } = SIGNATURE_FIELD.read(input);
+    const cosignatures = findExtension(body, 'group')?.cosigners.map(() =>
+      ED25519_SIGNATURE.read(input),
+    );
+    return { body, signature, ...(cosignatures && { cosignatures }) };
   },
 };

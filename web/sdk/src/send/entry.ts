@@ -1,27 +1,42 @@
 /** What is known about one transaction, and the outcomes that follow from it. */
 
-import { requireField } from '../errors.js';
+import { FormatError, requireField } from '../errors.js';
 import { type Admission, isPossiblyAccepted } from '../network/admission.js';
 import type { Endpoint } from '../network/endpoints.js';
 import type { CertifiedState } from '../schema/chain.js';
 import type { Hex } from '../schema/codec.js';
-import type { Created, Failure } from '../schema/ledger.js';
+import type { Created, Failure } from '../schema/outcome.js';
 import type { ApiError, ReceiptResult } from '../schema/responses.js';
 import type { Transaction } from '../schema/transaction.js';
 import { computeTransactionId, encodeTransaction } from '../transaction/encoding.js';
+import { formatSigner, listMissingSigners } from '../transaction/group.js';
 import { verifyExpiry, verifyReceipt } from '../verify/proofs.js';
 
 /**
  * What became of a transaction.
  *
- * - `applied`, `failed`: proven to be in the final block of `height`.
+ * - `applied`, `failed`: proven to be in the final block of `height`. `allCreated` has an element for
+ *   each operation, and `created` is the first. `operationIndex` is the one that failed among several.
  * - `expired`: proven never to be included. It is safe to sign again.
- * - `refused`: enough nodes refused it, and none may have accepted it.
+ * - `refused`: enough nodes refused it, and none may have accepted it. Or it was not sent,
+ *   because its precheck failed.
  * - `unknown`: it may still execute. Send the same transaction again, and do not sign again.
  */
 export type SendOutcome =
-  | { status: 'applied'; height: number; created: Created; fee: bigint | null }
-  | { status: 'failed'; height: number; failure: Failure; fee: bigint | null }
+  | {
+      status: 'applied';
+      height: number;
+      created: Created;
+      allCreated: Created[];
+      fee: bigint | null;
+    }
+  | {
+      status: 'failed';
+      height: number;
+      failure: Failure;
+      operationIndex: number | null;
+      fee: bigint | null;
+    }
   | { status: 'expired' }
   | { status: 'refused'; error: ApiError }
   | { status: 'unknown' };
@@ -50,6 +65,12 @@ export class Entry {
     this.id = computeTransactionId(chainId, transaction.body);
     this.expiry = transaction.body.expiry;
     this.bytes = encodeTransaction(transaction);
+    const missingSigners = listMissingSigners(transaction).map(formatSigner);
+    if (missingSigners.length > 0) {
+      throw new FormatError(
+        `transaction ${this.id} lacks the signature of ${missingSigners.join(' and ')}`,
+      );
+    }
     // Genesis holds no transactions, and has no history entry to prove that.
     this.outcome = { status: this.expiry === 0 ? 'expired' : 'unknown' };
   }
@@ -86,11 +107,23 @@ export class Entry {
       this.outcome = { status: 'expired' };
     } else if (result.status === 'applied' || result.status === 'failed') {
       const proof = requireField(result.receiptProof, 'receipt_proof');
-      const { height, value, fee } = verifyReceipt(getHistoryRoot(), this.id, proof);
+      const { height, value, fee, group } = verifyReceipt(getHistoryRoot(), this.id, proof);
       this.outcome =
         value.type === 'applied'
-          ? { status: 'applied', height, created: value.created, fee }
-          : { status: 'failed', height, failure: value.failure, fee };
+          ? {
+              status: 'applied',
+              height,
+              created: value.created,
+              allCreated: group?.type === 'applied' ? group.created : [value.created],
+              fee,
+            }
+          : {
+              status: 'failed',
+              height,
+              failure: value.failure,
+              operationIndex: group?.type === 'failed' ? group.operationIndex : null,
+              fee,
+            };
     }
   }
 }

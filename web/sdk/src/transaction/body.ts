@@ -3,15 +3,18 @@
 import { randomBytes } from '@noble/hashes/utils.js';
 import { FormatError } from '../errors.js';
 import { checkArgument, defineInteger } from '../schema/codec.js';
-import type { Operation } from '../schema/operation.js';
-import type { TransactionBody, TransactionExtension } from '../schema/transaction.js';
+import { MEMO, type TransactionBody, type TransactionExtension } from '../schema/transaction.js';
 import {
   FORMAT_1_EXPIRY_DISTANCE,
   getDefaultExpiryDistance,
+  measureTransaction,
   type PriceContext,
   quoteBody,
 } from './fees.js';
+import { checkPlan } from './form.js';
+import { packPlan, type Plan } from './group.js';
 
+const MAX_TRANSACTION_BYTES = 4096;
 const SALT_MODULUS = 2 ** 53;
 const SEQUENCES_PER_HEIGHT = 2 ** 20;
 const VALIDITY_MS = defineInteger(1, 24 * 3_600_000);
@@ -25,7 +28,7 @@ let lastListingSequence = 0;
 
 /** Settings of a new transaction. */
 export interface BodyOptions {
-  /** The most that the sender pays. Default: the fee at 4 times the price of space and twice that of state. */
+  /** The highest fee. Default: the fee at 4 times the price of space and twice that of state. */
   maxFee?: bigint;
   /** Last height at which it may execute, at most a day ahead. Default: about a minute ahead. */
   expiry?: number;
@@ -40,31 +43,38 @@ export interface BodyOptions {
 /** `timestampMs` is that of the block. Without it, a listing is ordered by its expiry. */
 export type BodyContext = PriceContext & { timestampMs?: number };
 
-/** Returns the body with which `sender` requests `operation` after the block of `context`. */
+/** Returns the body that requests `plan` after the block of `context`. */
 export function createBody(
-  sender: number,
-  operation: Operation,
+  plan: Plan,
   context: BodyContext,
   options: BodyOptions,
 ): TransactionBody {
   const { height, timestampMs, roundIntervalMs } = context;
+  const { sender, operation, group } = packPlan(plan);
+  checkPlan(plan, group !== undefined);
   const extensions: TransactionExtension[] = [];
-  if (timestampMs !== undefined && ['list_item', 'cancel_listing'].includes(operation.type)) {
+  const hasListing = plan.steps.some((step) =>
+    ['list_item', 'cancel_listing'].includes(step.operation.type),
+  );
+  if (timestampMs !== undefined && hasListing) {
     extensions.push({
       type: 'listing_sequence',
       sequence: generateListingSequence(height, timestampMs),
     });
   }
-  if (options.memo !== undefined) extensions.push({ type: 'memo', text: options.memo });
+  if (options.memo !== undefined)
+    extensions.push({ type: 'memo', text: checkArgument('memo', MEMO, options.memo) });
+  if (group) extensions.push({ type: 'group', ...group });
   const expiry = options.expiry ?? height + getExpiryDistance(roundIntervalMs, options.validForMs);
   const body = { sender, expiry, salt: options.salt ?? generateSalt(), operation, extensions };
   // The quote encodes the body, which validates each field.
   const { maxFee } = quoteBody(body, context);
-  if (operation.type === 'create_draw' && operation.prizes.length > operation.ticketCap) {
-    const reason = `expected at most ticketCap (${operation.ticketCap}) prizes, since a ticket wins at most one`;
-    throw new FormatError(reason, ['operation', 'prizes']);
-  }
-  return { ...body, maxFee: options.maxFee ?? maxFee };
+  const completeBody = { ...body, maxFee: options.maxFee ?? maxFee };
+  const sizeBytes = measureTransaction(completeBody);
+  if (sizeBytes <= MAX_TRANSACTION_BYTES) return completeBody;
+  throw new FormatError(
+    `the signed transaction has ${sizeBytes} bytes; expected at most ${MAX_TRANSACTION_BYTES}`,
+  );
 }
 
 function getExpiryDistance(roundIntervalMs: number, validForMs: number | undefined): number {

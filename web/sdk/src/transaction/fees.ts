@@ -1,11 +1,13 @@
 /** What a transaction uses, and the fee for it. */
 
 import { utf8ToBytes } from '@noble/hashes/utils.js';
+import { countPrizes, filterRules } from '../draw.js';
 import type { Prices } from '../schema/chain.js';
 import { encodeValue, MAX_U64 } from '../schema/codec.js';
-import { MAX_PURCHASE_COUNT } from '../schema/ledger.js';
+import { MAX_PURCHASE_COUNT } from '../schema/draw.js';
 import type { Operation } from '../schema/operation.js';
-import { TRANSACTION_BODY, type TransactionBody } from '../schema/transaction.js';
+import { findExtension, TRANSACTION_BODY, type TransactionBody } from '../schema/transaction.js';
+import { listSigners } from './group.js';
 
 /** The greatest distance from a block to the expiry of a transaction of format 1. */
 export const FORMAT_1_EXPIRY_DISTANCE = 60;
@@ -13,10 +15,20 @@ const DEFAULT_VALIDITY_MS = 60_000;
 const [MIN_DEFAULT_EXPIRY_DISTANCE, MAX_DEFAULT_EXPIRY_DISTANCE] = [12, 120];
 /** Block space is sold in units of this size. */
 const SPACE_UNIT_BYTES = 128;
-/** The format byte and the signature. */
-const ENVELOPE_BYTES = 65;
-/** Sizes in the state, without names. */
-const STATE_BYTES = { account: 48, item: 32, draw: 512, prize: 24, purchase: 10, replayEntry: 40 };
+const SIGNATURE_BYTES = 64;
+/** Sizes in the state, without names and URIs. */
+const STATE_BYTES = {
+  account: 48,
+  key: 128,
+  item: 32,
+  collection: 256,
+  draw: 512,
+  prize: 24,
+  rule: 64,
+  purchase: 10,
+  holding: 24,
+  replayEntry: 40,
+};
 /** Factors by which the prices may rise before the default maximum fee is too low. */
 const PRICE_MARGINS: Prices = { spaceUnit: 4n, stateByte: 2n };
 
@@ -45,15 +57,13 @@ export function getDefaultExpiryDistance(roundIntervalMs: number): number {
 
 /** Returns the cost of `body` in the block after that of `context`, whatever `body.maxFee` is. */
 export function quoteBody(body: TransactionBody, context: PriceContext): Quote {
-  const [{ operation }, { prices }] = [body, context];
+  const { prices } = context;
   const maxPrices = {
     spaceUnit: PRICE_MARGINS.spaceUnit * prices.spaceUnit,
     stateByte: PRICE_MARGINS.stateByte * prices.stateByte,
   };
   const maxFee = computeFee({ ...body, maxFee: MAX_U64 }, { ...context, prices: maxPrices });
-  const purchaseCount =
-    operation.type === 'create_draw' ? Math.min(operation.ticketCap, MAX_PURCHASE_COUNT) : 0;
-  const deposit = BigInt(STATE_BYTES.purchase * purchaseCount) * prices.stateByte;
+  const deposit = BigInt(sumOverOperations(body, measureReservedState)) * prices.stateByte;
   return { fee: computeFee({ ...body, maxFee }, context), maxFee, deposit };
 }
 
@@ -61,7 +71,7 @@ function computeFee(
   body: TransactionBody,
   { height, roundIntervalMs, prices }: PriceContext,
 ): bigint {
-  const sizeBytes = encodeValue(TRANSACTION_BODY, body).length + ENVELOPE_BYTES;
+  const sizeBytes = measureTransaction(body) + measureGroupSurcharge(body);
   const freeDistance = Math.max(
     Math.floor((getDefaultExpiryDistance(roundIntervalMs) * 5) / 4),
     FORMAT_1_EXPIRY_DISTANCE,
@@ -69,23 +79,74 @@ function computeFee(
   const replayBytes = body.expiry - (height + 1) > freeDistance ? STATE_BYTES.replayEntry : 0;
   const fee =
     BigInt(Math.ceil(sizeBytes / SPACE_UNIT_BYTES)) * prices.spaceUnit +
-    BigInt(replayBytes + measureNewState(body.operation)) * prices.stateByte;
+    BigInt(replayBytes + sumOverOperations(body, measureNewState)) * prices.stateByte;
   return fee < MAX_U64 ? fee : MAX_U64;
+}
+
+/** Returns the size of `body` with its format byte and all its signatures. */
+export function measureTransaction(body: TransactionBody): number {
+  return (
+    1 + encodeValue(TRANSACTION_BODY, body).length + SIGNATURE_BYTES * listSigners(body).length
+  );
+}
+
+/** Returns the bytes with which each further operation and signature costs a unit of space. */
+function measureGroupSurcharge(body: TransactionBody): number {
+  const { operations = [], cosigners = [] } = findExtension(body, 'group') ?? {};
+  return (
+    SPACE_UNIT_BYTES * operations.length + (SPACE_UNIT_BYTES - SIGNATURE_BYTES) * cosigners.length
+  );
+}
+
+function sumOverOperations(
+  body: TransactionBody,
+  measure: (operation: Operation) => number,
+): number {
+  const { operations = [] } = findExtension(body, 'group') ?? {};
+  return operations.reduce(
+    (sum, { operation }) => sum + measure(operation),
+    measure(body.operation),
+  );
 }
 
 function measureNewState(operation: Operation): number {
   switch (operation.type) {
     case 'create_account':
       return STATE_BYTES.account;
+    case 'change_key':
+    case 'set_recovery_key':
+      return STATE_BYTES.key;
     case 'mint_item':
-      return STATE_BYTES.item + utf8ToBytes(operation.name).length;
-    case 'create_draw':
+      return STATE_BYTES.item + measureText(operation.name);
+    case 'mint_editions':
+      return STATE_BYTES.item * operation.count;
+    case 'create_collection':
+      return STATE_BYTES.collection + measureText(operation.name + operation.metadata.uri);
+    case 'create_draw': {
+      const { name, prizes, rules = [] } = operation;
+      const [document] = filterRules(rules, 'document');
       return (
         STATE_BYTES.draw +
-        utf8ToBytes(operation.name).length +
-        STATE_BYTES.prize * operation.prizes.length
+        measureText(name + (document?.uri ?? '')) +
+        STATE_BYTES.prize * countPrizes(prizes, rules) +
+        STATE_BYTES.rule * rules.length
       );
+    }
     default:
       return 0;
   }
+}
+
+/** Returns the size of the longest ticket list of a new draw. */
+function measureReservedState(operation: Operation): number {
+  if (operation.type !== 'create_draw') return 0;
+  const hasLimit = operation.rules?.some(({ type }) => type === 'account_limit');
+  return (
+    (STATE_BYTES.purchase + (hasLimit ? STATE_BYTES.holding : 0)) *
+    Math.min(operation.ticketCap, MAX_PURCHASE_COUNT)
+  );
+}
+
+function measureText(text: string): number {
+  return utf8ToBytes(text).length;
 }

@@ -4,11 +4,18 @@ import { concatBytes, hexToBytes } from '@noble/hashes/utils.js';
 import type { SigningKey } from '../crypto/ed25519.js';
 import { encodeDomain } from '../crypto/hash.js';
 import { WalletError } from '../errors.js';
-import { checkArgument, type Hex, U32 } from '../schema/codec.js';
+import { checkArgument, convertField, encodeValue, type Hex, U32, U64 } from '../schema/codec.js';
 import type { Operation } from '../schema/operation.js';
-import type { Transaction, TransactionBody } from '../schema/transaction.js';
+import type { SignerId, Transaction, TransactionBody } from '../schema/transaction.js';
 import { type BodyOptions, createBody } from './body.js';
 import { computeTransactionId } from './encoding.js';
+import {
+  areSignersEqual,
+  createUnsignedTransaction,
+  describeBody,
+  formatSigner,
+  listSigners,
+} from './group.js';
 
 const TRANSACTION_NAMESPACE = encodeDomain('dervanta/transaction');
 /** A chain with the default parameters. From height 0, any expiry that can be distant is. */
@@ -21,29 +28,51 @@ const OFFLINE_CONTEXT = {
 /** Signs for one account. `Wallet.createSigner` returns one. */
 export class Signer {
   readonly account: number;
+  readonly #id: SignerId;
   readonly #key: SigningKey;
 
   constructor(account: number, key: SigningKey) {
     this.account = checkArgument('account', U32, account);
+    this.#id = { type: 'account', id: account };
     this.#key = key;
   }
 
-  /** Returns a copy of `transaction` with this account's signature. */
-  async signTransaction(chainId: Hex, transaction: Transaction): Promise<Transaction> {
-    const body = structuredClone(transaction.body);
-    if (body.sender !== this.account) {
+  /**
+   * Returns a copy of `transaction` with this account's signature, which authorizes each of its
+   * steps and any fee. Check another party's transaction with `describeBody` first.
+   */
+  signTransaction(chainId: Hex, transaction: Transaction): Promise<Transaction> {
+    return addSignature(chainId, transaction, this.#id, this.#key);
+  }
+
+  /** Signs `transaction` only if that can cost this account nothing but a fee of at most `maxFee`. */
+  async sponsorTransaction(
+    chainId: Hex,
+    transaction: Transaction,
+    maxFee: bigint,
+  ): Promise<Transaction> {
+    convertField('maxFee', () => encodeValue(U64, maxFee));
+    const { body } = transaction;
+    const ownStep = describeBody(body).steps.find(({ signer }) =>
+      areSignersEqual(signer, this.#id),
+    );
+    if (ownStep) {
+      const message = `the transaction requests ${ownStep.operation.type} in the name of the sponsor, account ${this.account}`;
+      throw new WalletError('sponsorship_refused', message);
+    }
+    if (body.maxFee !== undefined && body.maxFee > maxFee) {
       throw new WalletError(
-        'wrong_account',
-        `account ${this.account} is not a signer of the transaction`,
+        'sponsorship_refused',
+        `the transaction has maxFee ${body.maxFee}; expected at most ${maxFee}`,
       );
     }
-    return { body, signature: await this.#key.signMessage(createMessage(chainId, body)) };
+    return this.signTransaction(chainId, transaction);
   }
 
   /** Signs `body`, whose sender must be this account. */
   signBody(chainId: Hex, body: TransactionBody): Transaction {
-    const signature = this.#key.signMessageSync(createMessage(chainId, body));
-    return { body: structuredClone(body), signature };
+    const signature = this.#key.signMessageSync(createMessage(chainId, body, 0));
+    return { ...createUnsignedTransaction(structuredClone(body)), signature };
   }
 
   /**
@@ -56,11 +85,37 @@ export class Signer {
     operation: Operation,
     options: Omit<BodyOptions, 'expiry' | 'validForMs'> = {},
   ): Transaction {
-    const body = createBody(this.account, operation, OFFLINE_CONTEXT, { ...options, expiry });
-    return this.signBody(chainId, body);
+    const plan = { steps: [{ signer: this.#id, operation }] };
+    return this.signBody(chainId, createBody(plan, OFFLINE_CONTEXT, { ...options, expiry }));
   }
 }
 
-function createMessage(chainId: Hex, body: TransactionBody) {
-  return concatBytes(TRANSACTION_NAMESPACE, hexToBytes(computeTransactionId(chainId, body)));
+/** Returns a copy of `transaction` that `key` has signed in the role of `signer`. */
+export async function addSignature(
+  chainId: Hex,
+  transaction: Transaction,
+  signer: SignerId,
+  key: SigningKey,
+): Promise<Transaction> {
+  const copy = structuredClone(transaction);
+  const signerIndex = listSigners(copy.body).findIndex((other) => areSignersEqual(other, signer));
+  if (signerIndex < 0) {
+    throw new WalletError(
+      'not_a_signer',
+      `${formatSigner(signer)} is not a signer of the transaction`,
+    );
+  }
+  const signature = await key.signMessage(createMessage(chainId, copy.body, signerIndex));
+  if (signerIndex === 0) return { ...copy, signature };
+  return { ...copy, cosignatures: copy.cosignatures?.with(signerIndex - 1, signature) };
+}
+
+/** A cosigner's message has its index, which limits the signature to one of the roles of its key. */
+function createMessage(chainId: Hex, body: TransactionBody, signerIndex: number) {
+  const id = hexToBytes(computeTransactionId(chainId, body));
+  return concatBytes(
+    TRANSACTION_NAMESPACE,
+    id,
+    Uint8Array.from(signerIndex > 0 ? [signerIndex] : []),
+  );
 }

@@ -31,10 +31,14 @@ export interface VerifiedBeacon extends Beacon {
   selection: GroupSelection | null;
   /** The signed message: SHA-256 of the chain ID, the height and the previous beacon. */
   message: Hex;
+  /** Timestamp of the block before this beacon; `null` at height 1 and under protocol version 1. */
+  previousTimestampMs: number | null;
 }
 
 /** The previous beacon, and the group that it selects. */
-type BeaconInputs = Pick<BlockRecord, 'beacon' | 'group' | 'activeGroupCount'>;
+type BeaconInputs = Pick<BlockRecord, 'beacon' | 'group' | 'activeGroupCount'> & {
+  timestampMs?: number;
+};
 
 /** Returns the inputs of the beacon of height 1. */
 export function getFirstBeaconInputs(chainId: Hex, genesisKeys: GroupKey[]): BeaconInputs {
@@ -53,7 +57,12 @@ export function verifyBeacon(chainId: Hex, previous: BeaconInputs, beacon: Beaco
   }
   checkField(beacon, 'group_public_key', beacon.groupPublicKey === group.publicKey);
   const selection = selectGroup(previous.beacon, previous.activeGroupCount);
-  return { ...beacon, selection, message: verifySignature(chainId, beacon) };
+  return {
+    ...beacon,
+    selection,
+    previousTimestampMs: previous.timestampMs ?? null,
+    message: verifySignature(chainId, beacon),
+  };
 }
 
 /**
@@ -63,7 +72,12 @@ export function verifyBeacon(chainId: Hex, previous: BeaconInputs, beacon: Beaco
 export function verifyBeaconByHeader(chainId: Hex, header: Header, beacon: Beacon): VerifiedBeacon {
   checkHeight(beacon.height, header.height);
   checkField(beacon, 'signature', beacon.signature === header.beacon);
-  return { ...beacon, selection: null, message: verifySignature(chainId, beacon) };
+  return {
+    ...beacon,
+    selection: null,
+    previousTimestampMs: null,
+    message: verifySignature(chainId, beacon),
+  };
 }
 
 /** Checks `beacon` against a `proof` under the trusted `historyRoot`. */

@@ -10,7 +10,7 @@ import {
   parseDrawProof,
   VERSION_1_DRAW,
 } from '../schema/draw-proof.js';
-import { DRAW } from '../schema/ledger.js';
+import { DRAW } from '../schema/draw.js';
 import {
   type Checkpoint,
   convertCheckpointOption,

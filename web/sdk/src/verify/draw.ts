@@ -2,10 +2,11 @@
 
 import { hashParts } from '../crypto/hash.js';
 import { type Sample, Sampler } from '../crypto/sampler.js';
-import { VerificationError } from '../errors.js';
+import { listAwardedPrizes } from '../draw.js';
+import { requireField, VerificationError } from '../errors.js';
 import type { CertifiedState } from '../schema/chain.js';
 import { encodeValue, type Hex, U53 } from '../schema/codec.js';
-import type { Draw, Purchase, Winner } from '../schema/ledger.js';
+import type { Draw, Prize, Purchase, Winner } from '../schema/draw.js';
 import { yieldToEventLoop } from '../timing.js';
 import type { VerifiedBeacon } from './beacon.js';
 import { checkHeight } from './proofs.js';
@@ -16,6 +17,7 @@ const TASK_PURCHASE_COUNT = 2500;
 
 /** The winner of the prize with the same index, with the step of the shuffle that selected it. */
 export interface VerifiedWinner extends Winner {
+  prize: Prize;
   sample: Sample;
   /** Prize `i` goes to the ticket at position `i + sample.value` of the partly shuffled tickets. */
   position: number;
@@ -39,6 +41,8 @@ export interface VerifiedDraw {
   tickets: TicketList;
   /** The beacon of the height after the closing block. */
   beacon: VerifiedBeacon;
+  /** Timestamp of the closing block; `null` under protocol version 1. `draw` has the opening time. */
+  closingTimeMs: number | null;
   /** Seed of the sampler, derived from the beacon's randomness and `drawId`. */
   seed: Hex;
   /** Winners in prize order. Prizes beyond the number of tickets go back to the creator. */
@@ -90,15 +94,25 @@ export async function verifyTickets(
   return tickets;
 }
 
+/** Returns the first `prizeCount` steps of the shuffle of a draw's tickets, and its seed. */
+export function shuffleTickets(
+  randomness: Hex,
+  drawId: number,
+  ticketCount: number,
+  prizeCount: number,
+) {
+  const seed = hashParts('dervanta/draw', randomness, encodeValue(U53, drawId));
+  return { seed, steps: new Sampler(seed).sampleDistinct(ticketCount, prizeCount) };
+}
+
 /** Selects the winners of `prizeCount` prizes, uniformly and without replacement over tickets. */
 export function selectWinners(
   randomness: Hex,
   drawId: number,
   tickets: TicketList,
   prizeCount: number,
-): Pick<VerifiedDraw, 'seed' | 'winners'> {
-  const seed = hashParts('dervanta/draw', randomness, encodeValue(U53, drawId));
-  const steps = new Sampler(seed).sampleDistinct(tickets.ticketCount, prizeCount);
+): { seed: Hex; winners: Omit<VerifiedWinner, 'prize'>[] } {
+  const { seed, steps } = shuffleTickets(randomness, drawId, tickets.ticketCount, prizeCount);
   const winners = steps.map(
     ({ sample, position, element: ticket, movedByStep, displacedElement }) => {
       const purchase = tickets.findPurchase(ticket);
@@ -110,17 +124,22 @@ export function selectWinners(
 }
 
 /** Recomputes the winners from verified `inputs`, and compares them with any settled ones. */
-export function verifyWinners<Inputs extends Omit<VerifiedDraw, 'seed' | 'winners'>>(
-  inputs: Inputs,
-): Inputs & VerifiedDraw {
+export function verifyWinners<
+  Inputs extends Omit<VerifiedDraw, 'closingTimeMs' | 'seed' | 'winners'>,
+>(inputs: Inputs): Inputs & VerifiedDraw {
   const { drawId, draw, tickets, beacon } = inputs;
   checkHeight(getBeaconHeight(drawId, draw), beacon.height);
-  const result = selectWinners(beacon.randomness, drawId, tickets, draw.terms.prizes.length);
+  const prizes = listAwardedPrizes(draw, tickets.ticketCount);
+  const result = selectWinners(beacon.randomness, drawId, tickets, prizes.length);
   if (draw.status.type === 'settled' && !areWinnersEqual(draw.status.winners, result.winners)) {
     const message = `the settled winners of draw ${drawId} differ from the recomputed winners`;
     throw new VerificationError('winners_mismatch', message);
   }
-  return { ...inputs, ...result };
+  const winners = result.winners.map((winner, index) => ({
+    ...winner,
+    prize: requireField(prizes[index], 'prize'),
+  }));
+  return { ...inputs, closingTimeMs: beacon.previousTimestampMs, seed: result.seed, winners };
 }
 
 export function areWinnersEqual(left: Winner[], right: Winner[]): boolean {

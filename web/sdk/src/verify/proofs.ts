@@ -13,7 +13,8 @@ import {
   RECEIPT,
   type ReceiptProof,
 } from '../schema/history.js';
-import type { Draw, Outcome } from '../schema/ledger.js';
+import type { Draw } from '../schema/draw.js';
+import type { GroupOutcome, Outcome } from '../schema/outcome.js';
 import type { LeafProof, Table } from '../schema/proofs.js';
 
 /** A proven value. */
@@ -27,6 +28,8 @@ export interface Verified<T> {
 export interface VerifiedReceipt extends Verified<Outcome> {
   /** The fee that was paid; `null` in a block of protocol version 1. */
   fee: bigint | null;
+  /** Present if the transaction has several operations, and reached the first. */
+  group?: GroupOutcome;
 }
 
 /** Returns the record at `recordIndex` in `table`, or `undefined` if it has left the state. */
@@ -71,14 +74,14 @@ export function verifyReceipt(
   id: Hex,
   proof: ReceiptProof,
 ): VerifiedReceipt {
-  const { transactionId, outcome, fee } = proof.receipt.leaf;
+  const { transactionId, outcome, fee, group } = proof.receipt.leaf;
   if (transactionId !== id) {
     const message = `the receipt belongs to transaction ${transactionId}; expected ${id}`;
     throw new VerificationError('wrong_transaction', message);
   }
   const height = verifyHistory(historyRoot, proof.history);
   verifyLeaf('receipt', RECEIPT, proof.receipt, proof.history.leaf.receiptRoot);
-  return { height, value: outcome, fee };
+  return { height, value: outcome, fee, ...(group && { group }) };
 }
 
 /**
@@ -129,7 +132,13 @@ export function verifyHistory(historyRoot: MerkleRoot, proof: LeafProof<HistoryL
   return proof.path.leafIndex + 1;
 }
 
-function verifyLeaf<T>(leafName: string, codec: Codec<T>, proof: LeafProof<T>, root: MerkleRoot) {
+/** Fails unless `proof` leads to `root`. */
+export function verifyLeaf<T>(
+  leafName: string,
+  codec: Codec<T>,
+  proof: LeafProof<T>,
+  root: MerkleRoot,
+) {
   if (!isPathValid(encodeValue(codec, proof.leaf), proof.path, root)) {
     const message = `the Merkle path of the ${leafName} does not lead to the certified root`;
     throw new VerificationError('invalid_path', message);

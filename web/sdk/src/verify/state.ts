@@ -25,7 +25,10 @@ export function hashStateStatement(chainId: Hex, statement: StateStatement): Hex
 }
 
 /** Fails unless `statement` has `stateRoot`. */
-export function checkStateRoot(statement: StateStatement, stateRoot: Hex | undefined): void {
+export function checkStateRoot(
+  statement: Pick<StateStatement, 'height' | 'stateRoot'>,
+  stateRoot: Hex | undefined,
+): void {
   if (stateRoot === statement.stateRoot) return;
   const message = `the state summary does not hash to the certified state_root at height ${statement.height}`;
   throw new VerificationError('state_root_mismatch', message);

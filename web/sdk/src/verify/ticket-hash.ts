@@ -5,12 +5,11 @@ import { bytesToHex, concatBytes } from '@noble/hashes/utils.js';
 import { encodeDomain } from '../crypto/hash.js';
 import { hashLeaf, MerkleFrontier } from '../crypto/merkle.js';
 import { definePair, encodeValue, type Hex, U53 } from '../schema/codec.js';
-import type { Purchase } from '../schema/ledger.js';
+import { type Purchase, PURCHASES_PER_LEAF } from '../schema/draw.js';
 
 const CHAIN_DOMAIN = encodeDomain('dervanta/ticket-list');
 const PURCHASE_OFFSET = CHAIN_DOMAIN.length + sha256.outputLen;
 const MAX_PURCHASE_BYTES = 10;
-const PURCHASES_PER_LEAF = 64;
 /** The first ticket of a leaf, and its number of purchases. */
 const LEAF_HEADER = definePair(U53, U53);
 

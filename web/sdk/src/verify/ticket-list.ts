@@ -1,7 +1,7 @@
 /** A draw's ticket list: its commitment, and the holder of each ticket. */
 
 import type { Hex } from '../schema/codec.js';
-import type { Purchase, TicketListFormat } from '../schema/ledger.js';
+import type { Purchase, TicketListFormat } from '../schema/draw.js';
 import { ChainHasher, type TicketHasher, TreeHasher } from './ticket-hash.js';
 
 /** A purchase with its position in the ticket list. */

@@ -7,6 +7,7 @@ import { afterAll, assert } from 'vitest';
 import {
   Client,
   type ClientOptions,
+  type ExecuteOptions,
   type Operation,
   type Signer,
   Wallet,
@@ -24,6 +25,18 @@ export function describeDraw(ticketCap: number) {
     ticketCap,
     closeTimeMs: 2n ** 64n - 1n,
     prizes: [{ type: 'coins', amount: 500n }],
+  } satisfies Operation;
+}
+
+/** Returns the operation that creates a collection with a royalty of 10%. */
+export function describeCollection(supplyCap: number) {
+  const metadata = { uri: 'https://game.example/dragons.json', hash: '01'.repeat(32) };
+  return {
+    type: 'create_collection',
+    name: 'Dragons',
+    supplyCap,
+    metadata,
+    royaltyPpm: 100_000,
   } satisfies Operation;
 }
 
@@ -50,8 +63,8 @@ export async function createFixture(devnet: Devnet) {
   const client = await connectClient();
   const [seller, buyer] = [await loadSigner(0), await loadSigner(1)];
 
-  async function applyOperation(signer: Signer, operation: Operation) {
-    const result = await client.executeOperation(signer, operation);
+  async function applyOperation(signer: Signer, operation: Operation, options?: ExecuteOptions) {
+    const result = await client.executeOperation(signer, operation, options);
     assert(result.status === 'applied', `${operation.type} has status ${result.status}`);
     return result;
   }
@@ -61,6 +74,17 @@ export async function createFixture(devnet: Devnet) {
     const { created } = await applyOperation(signer, operation);
     assert('id' in created);
     return created.id;
+  }
+
+  async function createAccount(amount: bigint) {
+    const wallet = Wallet.generate();
+    const id = await createRecord(seller, {
+      type: 'create_account',
+      publicKey: wallet.publicKey,
+      amount,
+    });
+    wallet.account = id;
+    return { id, wallet, signer: wallet.createSigner() };
   }
 
   /** Returns the ID of a draw that `purchaseCount` purchases have closed, once it has settled. */
@@ -95,6 +119,7 @@ export async function createFixture(devnet: Devnet) {
     connectClient,
     applyOperation,
     createRecord,
+    createAccount,
     settleDraw,
     runCli,
   };

@@ -15,6 +15,13 @@ interface Vectors {
   hashes: { domain: string; parts: string[]; hash: string }[];
   merkle_trees: { root: unknown; paths: unknown[] }[];
   samples: { seed: string; bound: string; values: string[] }[];
+  beacon_samples: {
+    randomness: string;
+    context: string;
+    below: { bound: number; value: number };
+    distinct: { population: number; count: number; values: number[] };
+    weighted: { weights: number[]; index: number };
+  }[];
   winners: {
     randomness: string;
     draw_id: number;
@@ -42,6 +49,26 @@ interface Vectors {
   proofs: Record<'account' | 'item' | 'receipt' | 'expiry' | 'draw', ProofCase> & {
     ledger: unknown;
     history_root: unknown;
+  };
+  marketplace: Record<
+    'ledger' | 'account' | 'item' | 'collection' | 'settled_draw' | 'refunded_draw',
+    unknown
+  > & {
+    chain_id: string;
+    addresses: [number, string][];
+    transactions: {
+      body: unknown;
+      seed_bytes: number[];
+      id: string;
+      encoding: string;
+      size_bytes: number;
+      state_bytes: number;
+      receipt: unknown;
+      receipt_leaf_hash: string;
+    }[];
+    malformed_bodies: { body: unknown; error: string }[];
+    awarded_prizes: unknown[];
+    ticket_proof: unknown[];
   };
   trust: {
     genesis: unknown;

@@ -1,0 +1,44 @@
+/** Beacons of past and of future heights. */
+
+import { EventStream } from '../events.js';
+import { fetchBeacon } from '../reads/history.js';
+import { type CallOptions, waitUntil } from '../timing.js';
+import type { VerifiedBeacon } from '../verify/beacon.js';
+import type { Reader } from './reader.js';
+
+/** Bounds the delay that a node can cause with an outdated state. */
+const MAX_SLEEP_MS = 5000;
+/** A stream leaves a node that sends no beacon for three rounds, so it starts only this close. */
+const MAX_STREAM_DISTANCE = 2;
+
+export function getBeacon(
+  reader: Reader,
+  height: number,
+  options: CallOptions,
+): Promise<VerifiedBeacon> {
+  return reader.readHistory((attempt) => fetchBeacon(attempt, height), options);
+}
+
+export async function waitForBeacon(
+  reader: Reader,
+  height: number,
+  { signal }: CallOptions,
+): Promise<VerifiedBeacon> {
+  const { view, endpoints, roundIntervalMs } = reader;
+  const countRemainingRounds = () => height - MAX_STREAM_DISTANCE - view.highestHeight;
+  while (countRemainingRounds() > 0) {
+    await endpoints.readWithFailover(
+      (node, signal) => view.fetchState(node, signal, { min_height: 0, allow_stale: true }),
+      { signal },
+    );
+    const sleepMs = Math.min(countRemainingRounds() * roundIntervalMs, MAX_SLEEP_MS);
+    await waitUntil(performance.now() + sleepMs, signal);
+  }
+  if (height > view.highestHeight) {
+    const stream = new EventStream(view, endpoints, { topics: ['beacon'], after: height - 1 });
+    for await (const event of stream.readEvents(signal)) {
+      if (event.type === 'beacon') return event.beacon;
+    }
+  }
+  return getBeacon(reader, height, { signal });
+}

@@ -1,0 +1,71 @@
+/** Verified reads with failover. The other modules here combine them into the client's calls. */
+
+import type { ChainView } from '../chain-view.js';
+import { ClientError } from '../errors.js';
+import type { Endpoints, ReadOptions } from '../network/endpoints.js';
+import type { Attempt } from '../reads/attempt.js';
+import { fetchRecord, type RecordLookup } from '../reads/records.js';
+import type { CertifiedState } from '../schema/chain.js';
+import { checkArgument, U32, U53 } from '../schema/codec.js';
+import type { Table } from '../schema/proofs.js';
+import type { CallOptions } from '../timing.js';
+import type { Verified } from '../verify/proofs.js';
+
+/** Timeout of a read that may download every header of protocol version 1. */
+const HEADER_CHAIN_TIMEOUT_MS = 600_000;
+
+export class Reader {
+  constructor(
+    readonly view: ChainView,
+    readonly endpoints: Endpoints,
+  ) {}
+
+  get roundIntervalMs(): number {
+    return this.view.keys.genesis.parameters.roundIntervalMs;
+  }
+
+  readWithFailover<T>(read: (attempt: Attempt) => Promise<T>, options: ReadOptions): Promise<T> {
+    return this.endpoints.readWithFailover(
+      (node, signal) => read({ view: this.view, node, signal }),
+      options,
+    );
+  }
+
+  /** Performs a `read` of a header or a beacon. */
+  readHistory<T>(read: (attempt: Attempt) => Promise<T>, { signal }: CallOptions): Promise<T> {
+    const hasVersion1Blocks = this.view.keys.genesis.version === 1;
+    return this.readWithFailover(read, {
+      signal,
+      ...(hasVersion1Blocks && { timeoutMs: HEADER_CHAIN_TIMEOUT_MS, isHedged: false }),
+    });
+  }
+
+  getState({ signal }: CallOptions): Promise<CertifiedState> {
+    return this.readWithFailover(({ view, node, signal }) => view.fetchState(node, signal), {
+      signal,
+    });
+  }
+
+  async findRecord<R>(
+    table: Table<R>,
+    id: number,
+    { signal }: CallOptions,
+  ): Promise<RecordLookup<R>> {
+    checkArgument('id', table.kind === 'account' ? U32 : U53, id);
+    return this.readWithFailover((attempt) => fetchRecord(attempt, table, id), { signal });
+  }
+
+  async getRecord<R>(table: Table<R>, id: number, options: CallOptions) {
+    const { state, record } = await this.findRecord(table, id, options);
+    if (record !== undefined) return { state, record };
+    const { height } = state.certificate.statement;
+    throw new ClientError('not_found', `${table.kind} ${id} does not exist at height ${height}`);
+  }
+
+  async getValue<R>(table: Table<R>, id: number, options: CallOptions): Promise<Verified<R>> {
+    const minHeight = this.view.highestHeight;
+    const { state, record } = await this.getRecord(table, id, options);
+    // Only a finished draw can have a lower state, and it has the same value at every later height.
+    return { height: Math.max(state.certificate.statement.height, minHeight), value: record };
+  }
+}

@@ -1,0 +1,104 @@
+/** Builds, signs, checks and sends new transactions. */
+
+import type { Transaction, TransactionBody } from '../schema/transaction.js';
+import { Pacing } from '../send/pacing.js';
+import { type SendOptions, type SendResult, sendTransactions } from '../send/send.js';
+import { type CallOptions, waitUntil } from '../timing.js';
+import { type BodyOptions, createBody } from '../transaction/body.js';
+import { computeTransactionId } from '../transaction/encoding.js';
+import { type Quote, quoteBody } from '../transaction/fees.js';
+import { createUnsignedTransaction } from '../transaction/group.js';
+import {
+  createPlan,
+  type GroupStep,
+  type PartyOptions,
+  signAsParties,
+} from '../transaction/parties.js';
+import { needsPrecheck, type PredictedFailure, predictFailure } from './precheck.js';
+import type { Reader } from './reader.js';
+
+/** Settings of a new transaction. */
+export type SignOptions = BodyOptions & PartyOptions & CallOptions;
+
+/** Settings of a transaction that is signed and sent in one call. */
+export interface ExecuteOptions extends BodyOptions, PartyOptions, SendOptions {
+  /**
+   * Whether to read the state first, and to return `refused` if the transaction would fail. Default:
+   * `true`, except for a plain purchase, trade or transfer.
+   */
+  precheck?: boolean;
+}
+
+export class Sender {
+  readonly #pacing: Pacing;
+
+  constructor(private readonly reader: Reader) {
+    this.#pacing = new Pacing(reader.view.keys.genesis.parameters);
+  }
+
+  async quoteSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Quote> {
+    const context = await this.#getContext(options);
+    return quoteBody(createBody(createPlan(steps, options), context, options), context);
+  }
+
+  async signSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Transaction> {
+    const body = createBody(createPlan(steps, options), await this.#getContext(options), options);
+    return signAsParties(
+      this.reader.view.keys.chainId,
+      createUnsignedTransaction(body),
+      steps,
+      options,
+    );
+  }
+
+  async predictFailure(
+    body: TransactionBody,
+    options: CallOptions,
+  ): Promise<PredictedFailure | undefined> {
+    return predictFailure(this.reader, body, await this.#getContext(options), options);
+  }
+
+  sendTransactions(
+    transactions: readonly Transaction[],
+    options: SendOptions,
+  ): Promise<SendResult[]> {
+    const { view, endpoints } = this.reader;
+    return sendTransactions({ view, endpoints, pacing: this.#pacing }, transactions, options);
+  }
+
+  async sendTransaction(transaction: Transaction, options: SendOptions): Promise<SendResult> {
+    const [result] = await this.sendTransactions([transaction], options);
+    return result as SendResult;
+  }
+
+  async executeSteps(steps: readonly GroupStep[], options: ExecuteOptions): Promise<SendResult> {
+    const transaction = await this.signSteps(steps, options);
+    const { body } = transaction;
+    const error = await this.#findPersistentFailure(body, options);
+    if (!error) return this.sendTransaction(transaction, options);
+    const id = computeTransactionId(this.reader.view.keys.chainId, body);
+    return { id, transaction, status: 'refused', error };
+  }
+
+  async #findPersistentFailure(body: TransactionBody, options: ExecuteOptions) {
+    const isChecked =
+      options.precheck ?? needsPrecheck(body, (await this.#getContext(options)).ledger);
+    if (!isChecked || !(await this.predictFailure(body, options))) return undefined;
+    // Until then, a node may lack a block that the caller knows of through another client.
+    await waitUntil(performance.now() + this.#pacing.spreadDelayMs, options.signal);
+    return this.predictFailure(body, options);
+  }
+
+  async #getContext({ signal }: CallOptions) {
+    signal?.throwIfAborted();
+    const { view, roundIntervalMs } = this.reader;
+    const { certificate, summary } =
+      (await view.findRecentState()) ?? (await this.reader.getState({ signal }));
+    return {
+      ...certificate.statement,
+      roundIntervalMs,
+      prices: summary.ledger.prices,
+      ledger: summary.ledger,
+    };
+  }
+}

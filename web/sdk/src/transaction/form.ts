@@ -1,0 +1,148 @@
+/** The checks of a new transaction that need no state. Each error names its field. */
+
+import { isWeakKey } from '../crypto/ed25519.js';
+import { countPrizes, filterRules } from '../draw.js';
+import { FormatError } from '../errors.js';
+import { convertField, encodeValue, type Hex } from '../schema/codec.js';
+import { MAX_SHARE_PPM } from '../schema/collection.js';
+import { type DrawRule, type DrawTerms, MAX_WINNER_COUNT } from '../schema/draw.js';
+import { OPERATION, type Operation } from '../schema/operation.js';
+import type { RecordKind } from '../schema/proofs.js';
+import type { Plan, Step } from './group.js';
+import { isReference, listIds, packReferences } from './references.js';
+
+const CREATED_KIND: Partial<Record<Operation['type'], RecordKind>> = {
+  create_account: 'account',
+  mint_item: 'item',
+  mint_editions: 'item',
+  create_draw: 'draw',
+  create_collection: 'collection',
+};
+const REGISTRY_OPERATIONS: Operation['type'][] = ['bond', 'exit', 'withdraw', 'submit_evidence'];
+
+/** Fails if the transaction of `plan` could apply in no state. */
+export function checkPlan(plan: Plan, isGroup: boolean): void {
+  for (const [index, step] of plan.steps.entries()) {
+    const checkCurrentStep = () => checkStep(plan, step, index, isGroup);
+    if (plan.steps.length === 1) checkCurrentStep();
+    else convertField('steps', () => convertField(index, checkCurrentStep));
+  }
+}
+
+function checkStep(
+  { steps, cosignerKeys = [] }: Plan,
+  step: Step,
+  index: number,
+  isGroup: boolean,
+): void {
+  const [{ signer }, { operation }] = [step, packReferences(step.operation)];
+  convertField('operation', () => checkOperation(operation));
+  const earlierOperations = steps.slice(0, index).map((earlier) => earlier.operation);
+  if (signer.type === 'key') {
+    const isAssigned = earlierOperations.some(
+      (earlier) => 'publicKey' in earlier && earlier.publicKey === signer.publicKey,
+    );
+    checkCondition(
+      isAssigned,
+      'expected an account, or a key that an earlier step assigns to one',
+      'signer',
+    );
+  }
+  for (const { id, kind } of listIds(step.operation)) {
+    if (!isReference(id)) continue;
+    const creator = earlierOperations[id.createdBy];
+    const reason = `createdBy ${id.createdBy} is not the index of an earlier step that creates the ${kind}`;
+    checkCondition(
+      creator !== undefined && CREATED_KIND[creator.type] === kind,
+      reason,
+      'operation',
+    );
+  }
+  if (operation.type === 'change_key' || operation.type === 'recover_account') {
+    const stepKeys = steps.flatMap(({ signer }) =>
+      signer.type === 'key' ? [signer.publicKey] : [],
+    );
+    const reason = 'expected the new key among cosigners, which proves that somebody holds it';
+    checkCondition(
+      [...cosignerKeys, ...stepKeys].includes(operation.publicKey),
+      reason,
+      'operation',
+      'publicKey',
+    );
+  }
+  checkCondition(
+    !isGroup || !REGISTRY_OPERATIONS.includes(operation.type),
+    `${operation.type} cannot have a sponsor, a cosigner or further steps`,
+    'operation',
+  );
+  const isBulk =
+    operation.type === 'cancel_draw' || (operation.type === 'mint_editions' && operation.count > 1);
+  checkCondition(
+    !isBulk || index === steps.length - 1,
+    'only the last step may cancel a draw or mint several items',
+    'operation',
+  );
+}
+
+function checkOperation(operation: Operation): void {
+  encodeValue(OPERATION, operation);
+  if ('publicKey' in operation) checkKey(operation.publicKey, 'publicKey');
+  if (operation.type === 'set_recovery_key' && operation.recoveryKey !== null) {
+    checkKey(operation.recoveryKey, 'recoveryKey');
+  }
+  if (operation.type === 'create_draw') checkDraw(operation, operation.rules ?? []);
+}
+
+function checkDraw({ prizes, ticketCap }: DrawTerms, rules: DrawRule[]): void {
+  const prizeCount = countPrizes(prizes, rules);
+  checkCondition(
+    prizeCount >= 1 && prizeCount <= MAX_WINNER_COUNT,
+    `expected 1 to ${MAX_WINNER_COUNT} prizes, including those of tiers`,
+    'prizes',
+  );
+  checkCondition(
+    prizeCount <= ticketCap,
+    `expected at most ticketCap (${ticketCap}) prizes, since a ticket wins at most one`,
+    'prizes',
+  );
+  const totalPpm = filterRules(rules, 'prize_tier').reduce(
+    (sum, tier) => sum + tier.revenueSharePpm,
+    0,
+  );
+  checkCondition(
+    totalPpm <= MAX_SHARE_PPM,
+    `revenueSharePpm sums to ${totalPpm}; expected at most ${MAX_SHARE_PPM}`,
+    'rules',
+  );
+  for (const [index, rule] of rules.entries()) {
+    const isFirst = rules.findIndex(({ type }) => type === rule.type) === index;
+    checkCondition(
+      isFirst || rule.type === 'prize_tier',
+      `expected at most one ${rule.type}`,
+      'rules',
+      index,
+    );
+    if (rule.type === 'admission_key') checkKey(rule.publicKey, 'rules', index, 'publicKey');
+    if (rule.type === 'min_ticket_count') {
+      checkCondition(
+        rule.ticketCount <= ticketCap,
+        `expected at most ticketCap (${ticketCap})`,
+        'rules',
+        index,
+        'ticketCount',
+      );
+    }
+  }
+}
+
+function checkKey(publicKey: Hex, ...path: (string | number)[]): void {
+  checkCondition(
+    !isWeakKey(publicKey),
+    'expected an Ed25519 public key: a curve point of large order',
+    ...path,
+  );
+}
+
+function checkCondition(isValid: boolean, reason: string, ...path: (string | number)[]): void {
+  if (!isValid) throw new FormatError(reason, path);
+}

@@ -1,0 +1,75 @@
+/** The parties to a new transaction. Those whose keys are present sign at once, and others later. */
+
+import { FormatError } from '../errors.js';
+import { checkArgument, ED25519_PUBLIC_KEY, type Hex, U32 } from '../schema/codec.js';
+import type { SignerId, Transaction } from '../schema/transaction.js';
+import { Wallet } from '../wallet.js';
+import type { Plan, Step } from './group.js';
+import { Signer } from './signer.js';
+
+/**
+ * A step of a new group. Its signer is an account, as a `Signer` or an index. It can also be the
+ * key of an account that an earlier step creates, as a `Wallet` without an account or a public key.
+ */
+export type GroupStep = Step<Signer | number | Wallet | Hex>;
+
+/** The signers besides those of the steps. An index or a public key leaves a signature missing. */
+export interface PartyOptions {
+  /** The account that pays the fee. Default: the signer of the first operation. */
+  sponsor?: Signer | number;
+  /** Keys that must approve: a draw's admission key, a recovery key, or an account's new key. */
+  cosigners?: readonly (Wallet | Hex)[];
+}
+
+export function createPlan(
+  steps: readonly GroupStep[],
+  { sponsor, cosigners = [] }: PartyOptions,
+): Plan {
+  return {
+    steps: steps.map(({ signer, operation }) => ({
+      signer: identifySigner(resolveWallet(signer)),
+      operation,
+    })),
+    sponsor: sponsor === undefined ? undefined : getAccount('sponsor', sponsor),
+    cosignerKeys: cosigners.map((cosigner) => getPublicKey('cosigners', cosigner)),
+  };
+}
+
+/** Returns `transaction` with the signature of each party whose key is present. */
+export async function signAsParties(
+  chainId: Hex,
+  transaction: Transaction,
+  steps: readonly GroupStep[],
+  { sponsor, cosigners = [] }: PartyOptions,
+): Promise<Transaction> {
+  for (const party of new Set([
+    ...steps.map(({ signer }) => resolveWallet(signer)),
+    sponsor,
+    ...cosigners,
+  ])) {
+    if (party instanceof Signer) transaction = await party.signTransaction(chainId, transaction);
+    if (party instanceof Wallet) transaction = await party.cosignTransaction(chainId, transaction);
+  }
+  return transaction;
+}
+
+/** In a step, a wallet that has an account acts as that account. */
+function resolveWallet(signer: GroupStep['signer']): GroupStep['signer'] {
+  return signer instanceof Wallet && signer.account !== null ? signer.createSigner() : signer;
+}
+
+function identifySigner(signer: GroupStep['signer']): SignerId {
+  return signer instanceof Wallet || typeof signer === 'string'
+    ? { type: 'key', publicKey: getPublicKey('signer', signer) }
+    : { type: 'account', id: getAccount('signer', signer) };
+}
+
+function getAccount(name: string, party: Signer | number): number {
+  if (party instanceof Signer) return party.account;
+  if (typeof party === 'number') return checkArgument(name, U32, party);
+  throw new FormatError('expected a Signer or the index of an account', [name]);
+}
+
+function getPublicKey(name: string, party: Wallet | Hex): Hex {
+  return party instanceof Wallet ? party.publicKey : checkArgument(name, ED25519_PUBLIC_KEY, party);
+}

@@ -1,0 +1,305 @@
+/**
+ * Predicts the failure of a transaction from copies of the records that it names. It misses those
+ * after a step that refers to a new record, and those that depend on a buyer's earlier tickets, on a
+ * draw's deposit or on validators.
+ */
+
+import { filterRules, isDrawActive, sumCoinPrizes } from '../draw.js';
+import { type Collection, computeShare } from '../schema/collection.js';
+import type { Draw } from '../schema/draw.js';
+import type { Account, Item } from '../schema/ledger.js';
+import type { Operation } from '../schema/operation.js';
+import type { Failure } from '../schema/outcome.js';
+import type { RecordKind } from '../schema/proofs.js';
+import { areSignersEqual, type BodyDescription } from './group.js';
+import { packReferences } from './references.js';
+
+interface RecordByKind {
+  account: Account;
+  item: Item;
+  draw: Draw;
+  collection: Collection;
+}
+
+/** Records by ID. A simulation changes them, and treats an absent one as nonexistent. */
+export type Records = { [Kind in RecordKind]: Map<number, RecordByKind[Kind]> };
+
+type OperationOf<Type> = Extract<Operation, { type: Type }>;
+
+/** Why a transaction would fail. */
+export interface SimulatedFailure {
+  code: Failure;
+  message: string;
+  /** `null` if the fee is the cause. */
+  operationIndex: number | null;
+}
+
+class Rejection extends Error {
+  constructor(
+    readonly code: Failure,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+export class Simulation {
+  /** The accounts that gave or sold an item with a royalty. */
+  readonly #royaltySellers = new Set<number>();
+  /** The recipients of transfers of coins. */
+  readonly #payees = new Set<number>();
+
+  /** `timestampMs` is that of a final block. */
+  constructor(
+    private readonly description: BodyDescription,
+    private readonly records: Records,
+    private readonly timestampMs: number,
+  ) {}
+
+  /** Charges `fee` and applies the steps, until one fails. */
+  findFailure(fee: bigint): SimulatedFailure | undefined {
+    let operationIndex: number | null = null;
+    try {
+      this.#debitCoins(this.description.payer, fee, 'insufficient_fee');
+      for (const [index, step] of this.description.steps.entries()) {
+        const { operation, referenceMask } = packReferences(step.operation);
+        if (step.signer.type === 'key' || referenceMask !== 0) break;
+        operationIndex = index;
+        this.#applyOperation(step.signer.id, operation);
+        this.#checkRoyalties();
+      }
+      return undefined;
+    } catch (error) {
+      if (!(error instanceof Rejection)) throw error;
+      return { code: error.code, message: error.message, operationIndex };
+    }
+  }
+
+  #applyOperation(signer: number, operation: Operation): void {
+    const account = this.#getRecord('account', signer);
+    switch (operation.type) {
+      case 'create_account':
+        this.#debitCoins(signer, operation.amount);
+        break;
+      case 'transfer':
+        this.#getRecord('account', operation.recipient);
+        this.#debitCoins(signer, operation.amount);
+        if (operation.amount > 0n) this.#payees.add(operation.recipient);
+        this.#creditCoins(operation.recipient, operation.amount);
+        break;
+      case 'transfer_item':
+        this.#moveItem(this.#getOwnedItem(signer, operation.item), signer, operation.recipient);
+        this.#getRecord('account', operation.recipient);
+        break;
+      case 'list_item':
+        this.#getOwnedItem(signer, operation.item).price = operation.price;
+        break;
+      case 'cancel_listing':
+        this.#getOwnedItem(signer, operation.item).price = null;
+        break;
+      case 'burn_item':
+        this.#getOwnedItem(signer, operation.item).owner = { type: 'burned' };
+        break;
+      case 'buy_item':
+        this.#buyItem(signer, operation);
+        break;
+      case 'create_draw':
+        this.#createDraw(signer, operation);
+        break;
+      case 'buy_tickets':
+        this.#buyTickets(signer, operation);
+        break;
+      case 'cancel_draw':
+        this.#cancelDraw(signer, operation.draw);
+        break;
+      case 'set_recovery_key':
+        if (account.keyChange?.recoveryKey) this.#checkRecoveryKey(signer);
+        account.keyChange = { height: 0, recoveryKey: operation.recoveryKey };
+        break;
+      case 'recover_account':
+        this.#checkRecoveryKey(operation.account);
+        break;
+      case 'mint_editions':
+        this.#mintEditions(signer, operation);
+        break;
+    }
+  }
+
+  #buyItem(buyer: number, { item: id, price }: OperationOf<'buy_item'>): void {
+    const item = this.#getItem(id);
+    if (item.price === null || item.owner.type !== 'account') {
+      throw new Rejection('item_not_listed', `item ${id} is not for sale`);
+    }
+    if (item.price !== price)
+      throw new Rejection('price_mismatch', `item ${id} costs ${item.price}; price is ${price}`);
+    const seller = item.owner.id;
+    const royalty = computeShare(price, this.#getRoyaltyPpm(item, seller));
+    this.#moveItem(item, seller, buyer);
+    this.#debitCoins(buyer, price);
+    this.#creditCoins(item.issuer, royalty);
+    this.#creditCoins(seller, price - royalty);
+  }
+
+  #createDraw(
+    creator: number,
+    { closeTimeMs, prizes, rules = [] }: OperationOf<'create_draw'>,
+  ): void {
+    if (closeTimeMs <= this.timestampMs) {
+      throw new Rejection(
+        'close_time_passed',
+        `closeTimeMs is ${closeTimeMs}; the chain's time is ${this.timestampMs}`,
+      );
+    }
+    for (const prize of prizes) {
+      if (prize.type === 'coins') continue;
+      // No check depends on the ID of the draw that holds an item.
+      Object.assign(this.#getOwnedItem(creator, prize.id), {
+        owner: { type: 'draw', id: 0 },
+        price: null,
+      });
+    }
+    const escrow = filterRules(rules, 'prize_tier').reduce(
+      (sum, tier) => sum + tier.amount * BigInt(tier.winnerCount),
+      sumCoinPrizes(prizes),
+    );
+    this.#debitCoins(creator, escrow);
+  }
+
+  #buyTickets(buyer: number, { draw: id, ticketCount, total }: OperationOf<'buy_tickets'>): void {
+    const draw = this.#getRecord('draw', id);
+    const remainingCount = draw.terms.ticketCap - draw.ticketCount;
+    if (remainingCount > 0) this.#checkSale(id, draw);
+    if (ticketCount > remainingCount) {
+      throw new Rejection(
+        'sold_out',
+        `draw ${id} has ${remainingCount} tickets left; ticketCount is ${ticketCount}`,
+      );
+    }
+    const cost = draw.terms.ticketPrice * BigInt(ticketCount);
+    if (total !== undefined && total !== cost) {
+      throw new Rejection(
+        'price_mismatch',
+        `${ticketCount} tickets of draw ${id} cost ${cost}; total is ${total}`,
+      );
+    }
+    const [admission] = filterRules(draw.rules, 'admission_key');
+    if (admission && !this.#isCosigner(admission.publicKey)) {
+      throw new Rejection(
+        'admission_key_required',
+        `draw ${id} needs the cosigner ${admission.publicKey}`,
+      );
+    }
+    const [limit] = filterRules(draw.rules, 'account_limit');
+    if (limit && ticketCount > limit.ticketCount) {
+      throw new Rejection(
+        'account_limit_exceeded',
+        `draw ${id} sells an account at most ${limit.ticketCount} tickets`,
+      );
+    }
+    this.#debitCoins(buyer, cost);
+    draw.ticketCount += ticketCount;
+  }
+
+  #cancelDraw(signer: number, id: number): void {
+    const draw = this.#getRecord('draw', id);
+    if (draw.creator !== signer)
+      throw new Rejection('not_draw_creator', `account ${signer} did not create draw ${id}`);
+    this.#checkSale(id, draw);
+    if (draw.ticketCount > 0)
+      throw new Rejection('draw_has_tickets', `draw ${id} has sold tickets`);
+  }
+
+  #mintEditions(
+    signer: number,
+    { collection: id, count, recipient }: OperationOf<'mint_editions'>,
+  ): void {
+    const collection = this.#getRecord('collection', id);
+    if (collection.issuer !== signer) {
+      throw new Rejection(
+        'not_collection_issuer',
+        `account ${signer} is not the issuer of collection ${id}`,
+      );
+    }
+    const remainingCount = collection.terms.supplyCap - collection.mintedCount;
+    if (count > remainingCount) {
+      throw new Rejection(
+        'supply_cap_exceeded',
+        `collection ${id} can mint ${remainingCount} more items; count is ${count}`,
+      );
+    }
+    this.#getRecord('account', recipient);
+    collection.mintedCount += count;
+  }
+
+  #checkSale(id: number, draw: Draw): void {
+    if (!isDrawActive(draw, this.timestampMs))
+      throw new Rejection('draw_not_open', `the sales of draw ${id} have ended`);
+  }
+
+  #checkRecoveryKey(id: number): void {
+    const key = this.#getRecord('account', id).keyChange?.recoveryKey;
+    if (key && this.#isCosigner(key)) return;
+    const message = key
+      ? `account ${id} needs its recovery key ${key} as a cosigner`
+      : `account ${id} has no recovery key`;
+    throw new Rejection('recovery_key_required', message);
+  }
+
+  #checkRoyalties(): void {
+    const seller = [...this.#royaltySellers].find((account) => this.#payees.has(account));
+    if (seller === undefined) return;
+    const message = `account ${seller} gives an item with a royalty and receives a transfer; use list_item and buy_item`;
+    throw new Rejection('royalty_bypassed', message);
+  }
+
+  #isCosigner(publicKey: string): boolean {
+    return this.description.signers.some((signer) =>
+      areSignersEqual(signer, { type: 'key', publicKey }),
+    );
+  }
+
+  #getRecord<Kind extends RecordKind>(kind: Kind, id: number): RecordByKind[Kind] {
+    const record = this.records[kind].get(id);
+    if (record) return record;
+    throw new Rejection(`unknown_${kind}`, `${kind} ${id} does not exist`);
+  }
+
+  #getItem(id: number): Item {
+    const item = this.#getRecord('item', id);
+    if (item.owner.type !== 'burned') return item;
+    throw new Rejection('unknown_item', `item ${id} is burned`);
+  }
+
+  #getOwnedItem(owner: number, id: number): Item {
+    const item = this.#getItem(id);
+    if (item.owner.type === 'account' && item.owner.id === owner) return item;
+    throw new Rejection('not_item_owner', `account ${owner} does not own item ${id}`);
+  }
+
+  #getRoyaltyPpm({ edition, issuer }: Item, seller: number): number {
+    return edition && issuer !== seller
+      ? this.#getRecord('collection', edition.collection).terms.royaltyPpm
+      : 0;
+  }
+
+  #moveItem(item: Item, owner: number, recipient: number): void {
+    if (this.#getRoyaltyPpm(item, owner) > 0) this.#royaltySellers.add(owner);
+    [item.owner, item.price] = [{ type: 'account', id: recipient }, null];
+  }
+
+  #debitCoins(id: number, amount: bigint, code: Failure = 'insufficient_balance'): void {
+    const account = this.#getRecord('account', id);
+    if (account.balance < amount)
+      throw new Rejection(
+        code,
+        `account ${id} needs ${amount} coins, and has ${account.balance} left`,
+      );
+    account.balance -= amount;
+  }
+
+  /** A seller or an issuer that the transaction does not name is absent, and spends nothing in it. */
+  #creditCoins(id: number, amount: bigint): void {
+    const account = this.records.account.get(id);
+    if (account) account.balance += amount;
+  }
+}
