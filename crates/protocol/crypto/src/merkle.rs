@@ -9,8 +9,10 @@ use utoipa::ToSchema;
 use crate::hash::hash_messages;
 use crate::{Hash, hash_bytes};
 
-/// Number of messages that are hashed in one call. They stay in the processor's cache.
+/// Number of leaves that are sorted by length together. They stay in the processor's cache.
 const BATCH_LENGTH: usize = 512;
+/// Number of messages that are hashed in one call. Their digests fit the allocator's thread cache.
+const CALL_LENGTH: usize = 32;
 
 /// Returns the hash of a leaf that holds `data`.
 pub fn hash_leaf(data: &[u8]) -> Hash {
@@ -37,34 +39,43 @@ pub fn hash_leaves<T>(
             hashes.push(Hash::ZERO);
         }
         ranges.sort_unstable_by_key(|(_, range)| range.len());
-        let messages: Vec<_> = ranges.iter().map(|(_, range)| &bytes[range.clone()]).collect();
-        for ((index, _), hash) in ranges.iter().zip(hash_messages(&messages)) {
-            hashes[*index] = hash;
+        for ranges in ranges.chunks(CALL_LENGTH) {
+            let mut messages = [&[][..]; CALL_LENGTH];
+            for (message, (_, range)) in messages.iter_mut().zip(ranges) {
+                *message = &bytes[range.clone()];
+            }
+            for ((index, _), hash) in ranges.iter().zip(hash_messages(&messages[..ranges.len()])) {
+                hashes[*index] = hash;
+            }
         }
     }
     hashes
 }
 
-fn encode_children([left, right]: &[Hash; 2]) -> [u8; 65] {
-    let mut bytes = [1; 65];
-    bytes[1..33].copy_from_slice(&left.0);
-    bytes[33..].copy_from_slice(&right.0);
-    bytes
+#[inline]
+fn encode_children([left, right]: &[Hash; 2], message: &mut [u8; 65]) {
+    message[0] = 1;
+    message[1..33].copy_from_slice(&left.0);
+    message[33..].copy_from_slice(&right.0);
 }
 
 /// Returns the hash of the inner node above `left` and `right`.
 pub fn hash_children(left: &Hash, right: &Hash) -> Hash {
-    hash_bytes(&[&encode_children(&[*left, *right])])
+    let mut message = [0; _];
+    encode_children(&[*left, *right], &mut message);
+    hash_bytes(&[&message])
 }
 
-/// Returns [`hash_children`] of each of `pairs`, in less time.
-pub fn hash_pairs<'a>(pairs: impl IntoIterator<Item = &'a [Hash; 2]>) -> Vec<Hash> {
-    let mut messages = pairs.into_iter().map(encode_children).peekable();
-    let mut hashes = Vec::with_capacity(messages.size_hint().0 + 1);
-    while messages.peek().is_some() {
-        hashes.extend(hash_messages(&Vec::from_iter(messages.by_ref().take(BATCH_LENGTH))));
+/// Returns the level above `nodes`: [`hash_children`] of each pair, and then any unpaired node.
+pub fn hash_parents(nodes: &[Hash]) -> Vec<Hash> {
+    let (pairs, unpaired_node) = nodes.as_chunks();
+    let (mut parents, mut messages) = (Vec::with_capacity(pairs.len() + 1), [[0; _]; CALL_LENGTH]);
+    for pairs in pairs.chunks(CALL_LENGTH) {
+        pairs.iter().zip(&mut messages).for_each(|(pair, message)| encode_children(pair, message));
+        parents.extend(hash_messages(&messages[..pairs.len()]));
     }
-    hashes
+    parents.extend(unpaired_node);
+    parents
 }
 
 /// A commitment to a list of leaves. The count fixes the shape of the tree.
@@ -118,12 +129,7 @@ pub struct MerkleTree {
 impl MerkleTree {
     /// Builds the tree over `leaf_hashes`.
     pub fn from_leaves(leaf_hashes: impl IntoIterator<Item = Hash>) -> Self {
-        let hash_level = |nodes: &Vec<Hash>| {
-            let (pairs, unpaired_node) = nodes.as_chunks();
-            let mut parents = hash_pairs(pairs);
-            parents.extend(unpaired_node);
-            (nodes.len() > 1).then_some(parents)
-        };
+        let hash_level = |nodes: &Vec<Hash>| (nodes.len() > 1).then(|| hash_parents(nodes));
         let leaves = Some(Vec::from_iter(leaf_hashes)).filter(|leaves| !leaves.is_empty());
         Self { levels: std::iter::successors(leaves, hash_level).collect() }
     }

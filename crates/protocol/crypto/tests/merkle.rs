@@ -96,13 +96,13 @@ fn frontier_gives_the_root_and_the_paths_of_every_prefix() {
 
 #[test]
 fn hashes_batches_like_single_nodes() {
-    use dervanta_crypto::merkle::{hash_children, hash_leaves, hash_pairs};
+    use dervanta_crypto::merkle::{hash_children, hash_leaves, hash_parents};
     for count in [0, 1, 6, 7, 16, 33, 1_200] {
         let values: Vec<_> = (0..count).map(|index| vec![index as u8; index % 9 * 27]).collect();
         let hashes = hash_leaves(&values, |value, buffer| buffer.extend(value));
         assert_eq!(hashes, Vec::from_iter(values.iter().map(|value| hash_leaf(value))));
         let pairs = hashes.as_chunks().0;
         let expected = pairs.iter().map(|[left, right]| hash_children(left, right));
-        assert_eq!(hash_pairs(pairs), Vec::from_iter(expected));
+        assert_eq!(hash_parents(pairs.as_flattened()), Vec::from_iter(expected));
     }
 }

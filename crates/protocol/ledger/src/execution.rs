@@ -114,7 +114,7 @@ impl Ledger {
             group_operation_count,
             fees,
         };
-        self.accounts.reserve_rows(transactions.len() / 2);
+        self.accounts.reserve_rows(transactions.len());
         self.items.reserve_rows(transactions.len() / 4);
         results.receipts.reserve_exact(transactions.len());
         let mut chunk = Vec::with_capacity(PREFETCH_LENGTH);
@@ -201,8 +201,14 @@ impl Ledger {
                 _ => {}
             }
         }
-        self.accounts.prefetch_rows(&accounts);
         self.items.prefetch_rows(&items);
+        for CheckedTransaction { body, .. } in transactions {
+            if let Operation::BuyItem { item, .. } = body.operation {
+                let seller = self.items.get_row(item.0).and_then(|row| row.owner.get_account());
+                accounts.extend(seller.map(|seller| u64::from(seller.0)));
+            }
+        }
+        self.accounts.prefetch_rows(&accounts);
     }
 
     /// Returns the receipt, or `None` for a no-op.

@@ -27,9 +27,19 @@ const UNMERGED_RUN_COUNT: usize = 4;
 /// An ID, and the little-endian distance from the block that included it to its expiry.
 pub(crate) type ReplayEntry = [u8; 36];
 
-fn build_entry(id: &TransactionId, inclusion_distance: u32) -> ReplayEntry {
+/// An ID as two big-endian integers. It has the ID's order, and is faster to compare and to hash.
+type IdKey = (u128, u128);
+
+/// Returns the key of the ID at the start of `bytes`.
+fn get_id_key<const LENGTH: usize>(bytes: &[u8; LENGTH]) -> IdKey {
+    let (halves, _) = bytes.as_chunks();
+    (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+}
+
+fn build_entry((high, low): IdKey, inclusion_distance: u32) -> ReplayEntry {
     let mut entry = [0; 36];
-    entry[..32].copy_from_slice(&id.0);
+    entry[..16].copy_from_slice(&high.to_be_bytes());
+    entry[16..32].copy_from_slice(&low.to_be_bytes());
     entry[32..].copy_from_slice(&inclusion_distance.to_le_bytes());
     entry
 }
@@ -37,12 +47,6 @@ fn build_entry(id: &TransactionId, inclusion_distance: u32) -> ReplayEntry {
 fn split_entry(entry: &ReplayEntry) -> (TransactionId, u32) {
     let [id @ .., byte_0, byte_1, byte_2, byte_3] = *entry;
     (TransactionId(id), u32::from_le_bytes([byte_0, byte_1, byte_2, byte_3]))
-}
-
-/// Returns a key with the order of the entry's ID, whose comparison needs no `memcmp` call.
-fn get_sort_key(entry: &ReplayEntry) -> (u128, u128) {
-    let (halves, _) = entry.as_chunks();
-    (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
 }
 
 /// Entries in ascending order.
@@ -78,8 +82,8 @@ impl Run {
         if self.filter[word_index] & mask != mask {
             return None;
         }
-        let key = get_sort_key(&build_entry(id, 0));
-        let index = self.entries.binary_search_by_key(&key, get_sort_key).ok()?;
+        let key = get_id_key(&id.0);
+        let index = self.entries.binary_search_by_key(&key, get_id_key).ok()?;
         Some(split_entry(&self.entries[index]).1)
     }
 }
@@ -101,7 +105,7 @@ impl Bucket {
     }
 
     fn append_entries(&mut self, mut entries: Vec<ReplayEntry>) {
-        entries.sort_unstable_by_key(get_sort_key);
+        entries.sort_unstable_by_key(get_id_key);
         while self.runs.len() >= UNMERGED_RUN_COUNT
             && let Some(run) = self.runs.pop_if(|run| run.entries.len() < 2 * entries.len())
         {
@@ -114,7 +118,7 @@ impl Bucket {
 fn merge_runs(runs: &[&[ReplayEntry]]) -> Vec<ReplayEntry> {
     let mut entries = runs.concat();
     // The stable sort detects the ascending runs and merges them.
-    entries.sort_by_key(get_sort_key);
+    entries.sort_by_key(get_id_key);
     entries
 }
 
@@ -124,7 +128,7 @@ pub(crate) struct ReplaySet {
     buckets: Tree<[Bucket; FANOUT]>,
     id_count: u64,
     /// IDs of the block that is executing.
-    pending_ids: BTreeMap<Height, StackMap<TransactionId, ()>>,
+    pending_ids: BTreeMap<Height, StackMap<IdKey, ()>>,
 }
 
 impl Default for ReplaySet {
@@ -137,7 +141,7 @@ impl Default for ReplaySet {
 /// The committed and the pending IDs with one expiry.
 pub(crate) struct BucketView<'a> {
     runs: &'a [Arc<Run>],
-    pending_ids: Option<&'a StackMap<TransactionId, ()>>,
+    pending_ids: Option<&'a StackMap<IdKey, ()>>,
 }
 
 impl BucketView<'_> {
@@ -148,14 +152,14 @@ impl BucketView<'_> {
 
     /// Prefetches the memory that [`Self::contains_id`] reads for a new `id`.
     pub fn prefetch_id(&self, id: &TransactionId) {
-        self.pending_ids.inspect(|ids| ids.prefetch_key(id));
+        self.pending_ids.inspect(|ids| ids.prefetch_key(&get_id_key(&id.0)));
         for run in self.runs {
             prefetch_value(&run.filter[locate_filter_bits(id, run.filter.len()).0]);
         }
     }
 
     pub fn contains_id(&self, id: &TransactionId) -> bool {
-        self.pending_ids.is_some_and(|ids| ids.find_entry(id).is_some())
+        self.pending_ids.is_some_and(|ids| ids.find_entry(&get_id_key(&id.0)).is_some())
             || self.find_inclusion_distance(id).is_some()
     }
 
@@ -182,7 +186,7 @@ impl ReplaySet {
 
     /// Inserts an `id` that is not in the set.
     pub fn insert_id(&mut self, id: TransactionId, expiry: Height) {
-        self.pending_ids.entry(expiry).or_default().push_entry(id, ());
+        self.pending_ids.entry(expiry).or_default().push_entry(get_id_key(&id.0), ());
     }
 
     /// Commits the inserted IDs as included at `height`, or at their expiry if that is unknown.
@@ -193,7 +197,8 @@ impl ReplaySet {
             let (expiry, ids) = pending_ids.pop_first().expect("each expiry has IDs");
             let distance = (expiry.0 - height.unwrap_or(expiry).0) as u32;
             let ids = ids.into_entries();
-            bucket.append_entries(ids.iter().map(|(id, ())| build_entry(id, distance)).collect());
+            bucket
+                .append_entries(ids.iter().map(|&(key, ())| build_entry(key, distance)).collect());
         });
     }
 

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use dervanta_crypto::Hash;
-use dervanta_crypto::merkle::{hash_children, hash_leaf, hash_pairs};
+use dervanta_crypto::merkle::{hash_children, hash_leaf, hash_parents};
 
 use super::span::{Changes, FANOUT, MAX_LEVEL, Span, split_changes};
 
@@ -71,7 +71,8 @@ pub(super) fn hash_level(
     child_hashes: Vec<Hash>,
     mut nodes: Vec<(&mut ChildHashes, Changes)>,
 ) -> Vec<Hash> {
-    let (mut child_hashes, mut groups) = (child_hashes.into_iter(), Vec::new());
+    let (mut child_hashes, mut groups) =
+        (child_hashes.iter().copied(), Vec::with_capacity(child_hashes.len()));
     for (node_index, (hashes, changes)) in nodes.iter_mut().enumerate() {
         for ((child, _), hash) in split_changes(*changes).zip(&mut child_hashes) {
             hashes.children[child] = hash;
@@ -89,16 +90,10 @@ pub(super) fn hash_level(
     combine_groups(nodes.iter().map(|(hashes, (span, _))| hashes.get_group_hashes(*span)))
 }
 
-/// Returns [`combine_hashes`] of each of `groups`, which have at most [`GROUP_LENGTH`] hashes.
-fn combine_groups<'a>(groups: impl Iterator<Item = &'a [Hash]> + Clone) -> Vec<Hash> {
-    let halves = combine_pairs(groups.clone().flat_map(|group| group.chunks(2)));
-    combine_pairs(
-        groups.scan(halves.as_slice(), |halves, group| halves.split_off(..group.len().div_ceil(2))),
-    )
-}
-
-/// Returns [`combine_hashes`] of each of `lists`, which have one or two hashes.
-fn combine_pairs<'a>(lists: impl Iterator<Item = &'a [Hash]> + Clone) -> Vec<Hash> {
-    let mut parents = hash_pairs(lists.clone().filter_map(<[Hash]>::as_array)).into_iter();
-    lists.filter_map(|list| if let [hash] = list { Some(*hash) } else { parents.next() }).collect()
+/// Returns [`combine_hashes`] of each of `groups`. Only the last group of a level of the tree can have
+/// fewer than [`GROUP_LENGTH`] hashes.
+fn combine_groups<'a>(groups: impl ExactSizeIterator<Item = &'a [Hash]>) -> Vec<Hash> {
+    let mut hashes = Vec::with_capacity(groups.len() * GROUP_LENGTH);
+    groups.for_each(|group| hashes.extend_from_slice(group));
+    hash_parents(&hash_parents(&hashes))
 }
