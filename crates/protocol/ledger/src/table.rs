@@ -193,26 +193,35 @@ impl<L: Layout> Table<L> {
         });
     }
 
-    /// Fills empty leaves, each given by its index, its hash and all of its records, ascending.
-    pub fn load_leaves(&mut self, leaves: Vec<(u64, Hash, Vec<L::Record>)>) {
+    /// Fills empty leaves, each given by its index, its hash and its encoding, ascending. After an
+    /// error, the caller discards the table.
+    ///
+    /// `decode_records` gets an encoding and its number of records. It runs for one leaf at a time,
+    /// since the names of a whole frame would overflow the allocator's caches.
+    pub fn load_leaves<E>(
+        &mut self,
+        leaves: &[(u64, Hash, &[u8])],
+        decode_records: impl Fn(&[u8], usize) -> Result<Vec<L::Record>, E>,
+    ) -> Result<(), E> {
         let leaf_indices: Vec<_> = leaves.iter().map(|&(leaf_index, ..)| leaf_index).collect();
-        let (mut tree, mut leaves) = (std::mem::take(&mut self.tree), leaves.into_iter());
+        let (mut tree, mut leaves, mut first_error) =
+            (std::mem::take(&mut self.tree), leaves.iter(), None);
         tree.edit_leaves(&leaf_indices, &mut TreePool::default(), |batch, cursor| {
-            Vec::from_iter(leaves.by_ref().take(batch.len()).map(|(leaf_index, hash, records)| {
+            Vec::from_iter(leaves.by_ref().take(batch.len()).map(|&(leaf_index, hash, bytes)| {
                 let (leaves, child) = cursor.seek_leaf(leaf_index);
-                for (offset, record) in records.into_iter().enumerate() {
-                    let index = leaf_index * Self::ROWS_PER_LEAF + offset as u64;
+                let indices = Self::get_row_indices(&self.extent, leaf_index);
+                let records = decode_records(bytes, indices.clone().count());
+                let records = records.map_err(|error| first_error.get_or_insert(error));
+                for (offset, (index, record)) in
+                    indices.zip(records.unwrap_or_default()).enumerate()
+                {
                     L::write_row(leaves, child, offset, self.add_record(index, record));
                 }
                 hash
             }))
         });
         self.tree = tree;
-    }
-
-    /// Returns the number of assigned IDs in the existing leaf at `leaf_index`.
-    pub fn count_leaf_rows(&self, leaf_index: u64) -> usize {
-        Self::get_row_indices(&self.extent, leaf_index).count()
+        first_error.map_or(Ok(()), Err)
     }
 
     /// Appends the encoding of `leaf`, which is at `leaf_index`.

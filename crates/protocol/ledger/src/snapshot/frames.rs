@@ -9,8 +9,7 @@ use std::io::{self, Read, Write};
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree, hash_leaves};
-use dervanta_types::encoding::{DecodeError, append_encoding, decode};
-use serde::de::DeserializeOwned;
+use dervanta_types::encoding::{DecodeError, append_encoding};
 
 use super::{SnapshotError, require_match};
 use crate::tree::{EMPTY_LEAF, LeafArray, Span, Tree, combine_hashes, get_empty_hash};
@@ -22,8 +21,8 @@ pub(super) const DRAW_FRAME_LEVEL: usize = 1;
 /// Any other leaf has less than 8 KiB.
 pub(super) const MAX_FRAME_BYTES: usize = 2 << 20;
 
-/// The index, hash and value of each leaf of a frame that is not empty.
-pub(super) type Leaves<T> = Vec<(u64, Hash, T)>;
+/// The index, hash and encoding of each leaf of a frame that is not empty.
+pub(super) type Leaves<'a> = Vec<(u64, Hash, &'a [u8])>;
 
 /// The nodes of a tree that are not empty and have not been visited, the next one last.
 struct Traversal(Vec<(Span, Hash)>);
@@ -76,11 +75,11 @@ pub(super) fn write_tree<A: LeafArray>(
 }
 
 /// Passes the leaves of the tree with `root` to `add_leaves`, one verified frame at a time.
-pub(super) fn read_tree<T: DeserializeOwned>(
+pub(super) fn read_tree(
     reader: &mut dyn Read,
     root: &MerkleRoot,
     frame_level: usize,
-    add_leaves: &mut dyn FnMut(Leaves<T>) -> Result<(), SnapshotError>,
+    add_leaves: &mut dyn FnMut(Leaves) -> Result<(), SnapshotError>,
 ) -> Result<(), SnapshotError> {
     let (mut traversal, mut frame) = (Traversal::new(root), Vec::new());
     while let Some((span, hash)) = traversal.pop_node() {
@@ -96,16 +95,16 @@ pub(super) fn read_tree<T: DeserializeOwned>(
             size_bytes => return Err(SnapshotError::FrameTooLarge(size_bytes)),
         }
         reader.read_exact(&mut frame)?;
-        add_leaves(decode_frame(&frame, span, hash)?)?;
+        add_leaves(split_frame(&frame, span, hash)?)?;
     }
     Ok(())
 }
 
-fn decode_frame<T: DeserializeOwned>(
+fn split_frame(
     mut frame: &[u8],
     span: Span,
     expected_hash: Hash,
-) -> Result<Leaves<T>, SnapshotError> {
+) -> Result<Leaves<'_>, SnapshotError> {
     let mut encodings = Vec::new();
     for _ in span.start..span.end {
         let bytes: &[u8];
@@ -115,10 +114,9 @@ fn decode_frame<T: DeserializeOwned>(
     let hashes = hash_leaves(&encodings, |bytes, buffer| buffer.extend_from_slice(bytes));
     let root = MerkleTree::from_leaves(hashes.clone()).get_root();
     require_match(frame.is_empty() && root.hash == expected_hash)?;
-    ((span.start..).zip(hashes).zip(encodings))
-        .filter(|&(_, bytes)| bytes != EMPTY_LEAF)
-        .map(|((index, hash), bytes)| Ok((index, hash, decode(bytes)?)))
-        .collect()
+    let leaves =
+        (span.start..).zip(hashes).zip(encodings).filter(|&(_, bytes)| bytes != EMPTY_LEAF);
+    Ok(leaves.map(|((index, hash), bytes)| (index, hash, bytes)).collect())
 }
 
 pub(super) fn read_array<const LENGTH: usize>(reader: &mut dyn Read) -> io::Result<[u8; LENGTH]> {

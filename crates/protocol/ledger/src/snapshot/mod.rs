@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleRoot;
-use dervanta_types::encoding::{DecodeError, append_encoding};
-use dervanta_types::{ACCOUNT_STATE_BYTES, Draw, DrawId, LedgerSummary, Record, TicketLeaf};
+use dervanta_types::encoding::{DecodeError, append_encoding, decode};
+use dervanta_types::{ACCOUNT_STATE_BYTES, Draw, DrawId, LedgerSummary, Record};
 
 use self::frames::{
-    DRAW_FRAME_LEVEL, FRAME_LEVEL, Leaves, MAX_FRAME_BYTES, read_array, read_tree, write_tree,
+    DRAW_FRAME_LEVEL, FRAME_LEVEL, MAX_FRAME_BYTES, read_array, read_tree, write_tree,
 };
 use crate::draws::{DrawLayout, Draws, edit_draw};
 use crate::invariants::CheckedRecord;
@@ -134,13 +134,13 @@ fn read_table<L: Layout<Record: CheckedRecord>>(
     let mut table = Table::<L>::with_row_count(row_count);
     let root = L::Record::get_table_root(summary);
     require_match(table.get_root().leaf_count == root.leaf_count)?;
-    read_tree(reader, root, frame_level, &mut |leaves: Leaves<Vec<L::Record>>| {
-        for (leaf_index, _, records) in &leaves {
-            require_match(records.len() == table.count_leaf_rows(*leaf_index))?;
+    read_tree(reader, root, frame_level, &mut |leaves| {
+        table.load_leaves(&leaves, |bytes, row_count| {
+            let records: Vec<L::Record> = decode(bytes)?;
+            require_match(records.len() == row_count)?;
             records.iter().try_for_each(CheckedRecord::check_fields)?;
-        }
-        table.load_leaves(leaves);
-        Ok(())
+            Ok(records)
+        })
     })?;
     Ok(table)
 }
@@ -156,10 +156,11 @@ fn read_draws(reader: &mut dyn Read, summary: &LedgerSummary) -> Result<Draws, S
         .collect();
     for (id, root) in roots {
         let mut tickets = TicketList::default();
-        read_tree(reader, &root, FRAME_LEVEL, &mut |leaves: Leaves<TicketLeaf>| {
-            tickets.set_leaves(leaves.into_iter().map(|(index, hash, leaf)| {
-                (index, LeafUpdate { value: Some(Arc::new(leaf)), hash })
-            }));
+        read_tree(reader, &root, FRAME_LEVEL, &mut |leaves| {
+            let updates = leaves.into_iter().map(|(index, hash, bytes)| {
+                decode(bytes).map(|leaf| (index, LeafUpdate { value: Some(Arc::new(leaf)), hash }))
+            });
+            tickets.set_leaves(updates.collect::<Result<Vec<_>, _>>()?);
             Ok(())
         })?;
         edit_draw(&mut table, id, |draw| draw.tickets = tickets);
@@ -169,18 +170,20 @@ fn read_draws(reader: &mut dyn Read, summary: &LedgerSummary) -> Result<Draws, S
 }
 
 fn read_replay_set(reader: &mut dyn Read, hash: Hash) -> Result<ReplaySet, SnapshotError> {
-    let mut buckets: Leaves<Vec<(usize, Hash)>> = Vec::new();
+    let mut buckets: Vec<(u64, Vec<(usize, Hash)>)> = Vec::new();
     read_tree(
         reader,
         &MerkleRoot { leaf_count: MAX_LEAF_COUNT, hash },
         FRAME_LEVEL,
         &mut |leaves| {
-            buckets.extend(leaves);
+            for (expiry, _, bytes) in leaves {
+                buckets.push((expiry, decode(bytes)?));
+            }
             Ok(())
         },
     )?;
     let mut replay_set = ReplaySet::default();
-    for (expiry, _, runs) in buckets {
+    for (expiry, runs) in buckets {
         for (length, hash) in runs {
             require_match(length <= MAX_BUCKET_LENGTH)?;
             let mut entries = vec![[0; _]; length];
