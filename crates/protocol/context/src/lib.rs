@@ -1,6 +1,7 @@
 //! Derives the inputs of the replica and of the data path from the state and a node's identity,
 //! with real keys. Nothing here does I/O.
 
+mod admission;
 mod height_context;
 mod keys;
 mod member_keys;
@@ -8,6 +9,7 @@ mod overlay;
 mod tip;
 mod validator_sets;
 
+pub use admission::find_admission;
 pub use height_context::ContextBuilder;
 pub use keys::IdentitySigner;
 pub use member_keys::{MemberKeyCache, MemberKeys};

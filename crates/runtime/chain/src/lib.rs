@@ -23,7 +23,6 @@ mod history_repair;
 mod history_store;
 mod index_source;
 mod key_paths;
-mod lane_admission;
 mod leases;
 mod overload;
 mod pending;

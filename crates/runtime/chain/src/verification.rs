@@ -2,17 +2,19 @@
 //!
 //! They run on the caller's thread pool, so that work for votes never queues behind clients.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
+use dervanta_context::find_admission;
 use dervanta_crypto::ed25519::{self, SignedMessage};
-use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature};
+use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature, Hash};
 use dervanta_lanes::EntryVerdict;
 use dervanta_membership::Rejection;
 use dervanta_types::*;
 use rayon::prelude::*;
 
-use super::lane_admission::find_admission;
 use super::{Chain, ChainState};
+
+static ORDER_SECRET: LazyLock<Hash> = LazyLock::new(|| Hash(rand::random()));
 
 /// Number of signatures from which a verification takes a further thread.
 const VERIFICATION_CHUNK_LENGTH: usize = 512;
@@ -119,7 +121,7 @@ impl Chain {
         let (admissions, signed_entries): (Vec<_>, Vec<_>) = {
             let (state, now_ms) = (self.read_state(), self.get_clock().get_unix_time_ms());
             let results = entries.iter().map(|&(id, ref entry)| {
-                let admission = find_admission(&state, &id, entry, now_ms)?;
+                let admission = find_admission(&state, &id, entry, now_ms, &ORDER_SECRET)?;
                 // The peer may have verified the entry with an earlier key.
                 let is_excusable = has_stale_signer(&state, entry, Height(0));
                 Some(((admission, is_excusable), SignedEntry::resolve_keys(&state, id, entry)?))

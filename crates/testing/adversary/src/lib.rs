@@ -10,10 +10,14 @@ mod control;
 mod data_path;
 mod delay_queue;
 mod forgery;
+mod key_setup;
 mod replica;
+mod sync;
 
 pub use behaviour::{Behaviour, Settings};
 pub use control::{Control, Partition};
 pub use data_path::DataPathAdversary;
 pub use forgery::create_invalid_batch;
+pub use key_setup::FaultyMember;
 pub use replica::ReplicaAdversary;
+pub use sync::{falsify_catch_up_message, falsify_sync_message};

@@ -4,7 +4,10 @@ use std::borrow::Cow;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use dervanta_adversary::{Control, DataPathAdversary, ReplicaAdversary};
+use dervanta_adversary::{
+    Control, DataPathAdversary, FaultyMember, ReplicaAdversary, falsify_catch_up_message,
+    falsify_sync_message,
+};
 use dervanta_api::Backend;
 use dervanta_consensus::{Action, HeightContext, Input, Now, Replica, ReplicaConfig};
 use dervanta_context::IdentitySigner;
@@ -15,8 +18,6 @@ use dervanta_types::{ChainId, ValidatorTransaction};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::api::FaultyBackend;
-use crate::dkg::FaultyMember;
-use crate::sync;
 
 /// `None` until the data path starts.
 pub type SharedDataPath = Arc<Mutex<Option<DataPathAdversary>>>;
@@ -48,14 +49,7 @@ impl Extension for FaultyExtension {
     }
 
     fn filter_input(&self, now: Now, input: Input) -> Option<Input> {
-        match &input {
-            Input::Message(peer, message)
-                if sync::intercept_message(&self.control, *peer, message) =>
-            {
-                None
-            }
-            _ => lock_adversary(&self.replica).filter_input(now, input),
-        }
+        lock_adversary(&self.replica).filter_input(now, input)
     }
 
     fn filter_actions(&self, replica: &Replica, now: Now, actions: Vec<Action>) -> Vec<Action> {
@@ -85,10 +79,16 @@ impl Extension for FaultyExtension {
     }
 
     fn filter_message<'a>(&self, message: &'a PeerMessage) -> Option<Cow<'a, PeerMessage>> {
-        Some(
-            sync::falsify_message(&self.control, message)
-                .map_or(Cow::Borrowed(message), Cow::Owned),
-        )
+        let false_message = match message {
+            PeerMessage::Consensus(message) => {
+                falsify_catch_up_message(&self.control, message).map(PeerMessage::Consensus)
+            }
+            PeerMessage::Sync(message) => {
+                falsify_sync_message(&self.control, message).map(PeerMessage::Sync)
+            }
+            _ => None,
+        };
+        Some(false_message.map_or(Cow::Borrowed(message), Cow::Owned))
     }
 
     fn filter_key_setup(

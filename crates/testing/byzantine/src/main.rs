@@ -5,9 +5,7 @@
 
 mod api;
 mod control_files;
-mod dkg;
 mod extension;
-mod sync;
 mod sync_peer;
 
 use std::sync::Arc;

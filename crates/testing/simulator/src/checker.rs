@@ -5,17 +5,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use dervanta_consensus::{Action, Artifact, Message, Proposal, Replica, SafetyRecord, Subject};
+use dervanta_consensus::{
+    Action, Artifact, Group, HeightContext, Message, Proposal, Replica, SafetyRecord, Subject,
+};
+use dervanta_crypto::BlsSignature;
 use dervanta_lanes::{self as lanes, LaneEvent, LaneRequest};
+use dervanta_membership::Event;
+use dervanta_overlay::BanCause;
 use dervanta_types::{
     BlockId, Certificate, Entry, FinalBlock, Height, LaneBatchId, StateStatement, TermId,
-    TransactionId, ValidatorId, View, Vote, VoteKind,
+    TransactionId, ValidatorId, View, Vote, VoteKind, compute_beacon_message,
+    compute_notarization_message, compute_randomness, select_group_index,
 };
 
+use crate::Violation;
 use crate::block_store::BlockStore;
+use crate::keys::{InputBuilder, Keys};
 use crate::node::Node;
 use crate::workload::Workload;
-use crate::{Membership, Violation};
 
 type Slot = (ValidatorId, Height, View);
 
@@ -30,7 +37,13 @@ pub(crate) struct Checker {
     pub faulty_ids: BTreeSet<ValidatorId>,
     /// Validators whose log has ever lacked a record without being marked incomplete.
     pub stale_log_ids: BTreeSet<ValidatorId>,
-    statements: Vec<StateStatement>,
+    pub activated_group_count: u64,
+    pub slashing_count: u64,
+    keys: Keys,
+    input_builder: InputBuilder,
+    /// The context after each block of `chain`, by the height of that block.
+    contexts: Vec<HeightContext>,
+    beacons: BTreeMap<Height, BlsSignature>,
     committed_ids: BTreeMap<Height, BlockId>,
     certified_votes: BTreeSet<Vote>,
     votes: BTreeMap<Slot, Vec<Vote>>,
@@ -39,9 +52,15 @@ pub(crate) struct Checker {
 }
 
 impl Checker {
-    pub fn new(genesis: BlockStore) -> Self {
+    pub fn new(keys: &Keys, genesis: BlockStore) -> Self {
+        let mut input_builder = keys.create_input_builder(ValidatorId(0));
         Self {
-            statements: vec![genesis.state.get_statement()],
+            activated_group_count: 0,
+            slashing_count: 0,
+            keys: keys.clone(),
+            contexts: vec![input_builder.build_inputs(&genesis).context],
+            input_builder,
+            beacons: BTreeMap::new(),
             chain: genesis,
             receipt_heights: BTreeMap::new(),
             settled_draw_count: 0,
@@ -59,7 +78,6 @@ impl Checker {
     /// Checks an action that `node` is about to take.
     pub fn check_action(
         &mut self,
-        membership: &Membership,
         workload: &Workload,
         node: &Node,
         action: &Action,
@@ -79,9 +97,9 @@ impl Checker {
                     ),
                 ..
             } => self.record_certificate(certificate),
-            Action::Execute(block) => self.check_final_block(membership, workload, block),
+            Action::Execute(block) => self.check_final_block(workload, block),
             Action::PublishBeacon(height, beacon) => {
-                if membership.get_beacon(*height) != Some(*beacon) {
+                if !self.record_beacon(*height, beacon) {
                     return Err(Violation::ConflictingBeacon { validator, height: *height });
                 }
                 self.beacon_height = self.beacon_height.max(*height);
@@ -97,15 +115,11 @@ impl Checker {
                 ensure(is_faulty, || Violation::CorrectPeerAccused { validator, offender })
             }
             _ if self.faulty_ids.contains(&validator) => Ok(()),
-            Action::Send { recipients, message } => {
-                self.check_message(membership, node, recipients, message)
-            }
+            Action::Send { recipients, message } => self.check_message(node, recipients, message),
             Action::Lane(LaneRequest::Submit(entries)) => {
                 entries.iter().try_for_each(|(_, entry)| check_heartbeat(node, entry))
             }
-            &Action::BanPeer { peer, ref cause } if !self.faulty_ids.contains(&peer) => {
-                Err(Violation::CorrectPeerBanned { validator, peer, cause: cause.clone() })
-            }
+            Action::BanPeer { peer, cause, .. } => self.check_ban(validator, *peer, cause),
             Action::AppendSafetyRecord(SafetyRecord::MarkedIncomplete)
                 if !self.stale_log_ids.contains(&validator) =>
             {
@@ -137,13 +151,20 @@ impl Checker {
             lanes::Action::ReportEvidence(ref evidence) if !is_faulty(evidence.offender) => {
                 Err(Violation::CorrectPeerAccused { validator, offender: evidence.offender })
             }
-            lanes::Action::BanPeer { peer, ref cause }
-                if !is_faulty(peer) && !is_faulty(validator) =>
-            {
-                Err(Violation::CorrectPeerBanned { validator, peer, cause: cause.clone() })
-            }
+            lanes::Action::BanPeer { peer, ref cause } => self.check_ban(validator, peer, cause),
             _ => Ok(()),
         }
+    }
+
+    /// Checks that `validator` may ban `peer`.
+    pub fn check_ban(
+        &self,
+        validator: ValidatorId,
+        peer: ValidatorId,
+        cause: &BanCause,
+    ) -> Result<(), Violation> {
+        let is_faulty = self.faulty_ids.contains(&validator) || self.faulty_ids.contains(&peer);
+        ensure(is_faulty, || Violation::CorrectPeerBanned { validator, peer, cause: cause.clone() })
     }
 
     /// Checks a state that `validator` has computed.
@@ -153,9 +174,11 @@ impl Checker {
         statement: &StateStatement,
     ) -> Result<(), Violation> {
         let height = statement.height;
-        ensure(self.statements.get(height.to_index()) == Some(statement), || {
-            Violation::StateMismatch { validator, height }
-        })
+        ensure(
+            self.contexts.get(height.to_index()).map(|held| &held.parent.statement)
+                == Some(statement),
+            || Violation::StateMismatch { validator, height },
+        )
     }
 
     /// Returns whether `node` falls back on a stale log, which the protocol cannot prevent.
@@ -165,29 +188,21 @@ impl Checker {
 
     fn check_message(
         &mut self,
-        membership: &Membership,
         node: &Node,
         recipients: &[ValidatorId],
         message: &Message,
     ) -> Result<(), Violation> {
         match message {
-            Message::Vote(vote, _) => self.check_vote(membership, node, *vote),
+            Message::Vote(vote, _) => self.check_vote(node, *vote),
             Message::Artifact(_, Artifact::Proposal(proposal)) if proposal.signer == node.id => {
                 self.check_proposal(node, proposal)
             }
-            Message::Share(subject, _) => {
-                self.check_share(membership, node.id, recipients, *subject)
-            }
+            Message::Share(subject, _) => self.check_share(node.id, recipients, *subject),
             _ => Ok(()),
         }
     }
 
-    fn check_vote(
-        &mut self,
-        membership: &Membership,
-        node: &Node,
-        vote: Vote,
-    ) -> Result<(), Violation> {
+    fn check_vote(&mut self, node: &Node, vote: Vote) -> Result<(), Violation> {
         let (validator, Vote { height, view, kind }) = (node.id, vote);
         let may_equivocate = self.may_equivocate(node);
         let earlier_votes = self.votes.entry((validator, height, view)).or_default();
@@ -214,6 +229,12 @@ impl Checker {
                 })
             }
             VoteKind::Commit(block_id) => {
+                let message = compute_notarization_message(
+                    &self.chain.state.chain_id,
+                    height,
+                    view,
+                    &block_id,
+                );
                 let prepare = Vote { kind: VoteKind::Prepare(block_id), ..vote };
                 check_synced(node, height, "the prepare certificate", |record| match record {
                     SafetyRecord::Certificate(certificate) => {
@@ -221,7 +242,7 @@ impl Checker {
                     }
                     SafetyRecord::NotarizedCertificate(certificate, signature) => {
                         certificate.vote == prepare
-                            && membership.is_notarization(height, view, &block_id, signature)
+                            && self.get_group(height).keys.verify_signature(&message, signature)
                     }
                     _ => false,
                 })
@@ -263,7 +284,6 @@ impl Checker {
 
     fn check_share(
         &self,
-        membership: &Membership,
         validator: ValidatorId,
         recipients: &[ValidatorId],
         subject: Subject,
@@ -275,11 +295,50 @@ impl Checker {
             }
             Subject::State(height) | Subject::Notarization(height, ..) => height,
         };
-        let members = membership.get_group_members(group_height);
+        let members = &self.get_group(group_height).members;
         match recipients.iter().find(|recipient| !members.contains(recipient)) {
             Some(&recipient) => Err(Violation::ShareLeftGroup { validator, subject, recipient }),
             None => Ok(()),
         }
+    }
+
+    /// Returns whether `beacon` is valid, and equals every earlier one of `height`.
+    fn record_beacon(&mut self, height: Height, beacon: &BlsSignature) -> bool {
+        if let Some(first_beacon) = self.beacons.insert(height, *beacon) {
+            return first_beacon == *beacon;
+        }
+        let HeightContext { parent, parent_group, .. } = self.get_context(height);
+        let message =
+            compute_beacon_message(&self.chain.state.chain_id, height, parent.beacon.as_ref());
+        parent_group.keys.verify_signature(&message, beacon)
+    }
+
+    /// The parent of `height` must be final.
+    fn get_context(&self, height: Height) -> &HeightContext {
+        &self.contexts[height.to_index() - 1]
+    }
+
+    /// Returns the group of a height that is final, or whose beacon is published.
+    fn get_group(&self, height: Height) -> &Group {
+        if let Some(context) = self.contexts.get(height.to_index()) {
+            return &context.parent_group;
+        }
+        let groups = &self.get_context(height).active_groups;
+        let randomness =
+            compute_randomness(&self.chain.state.chain_id, Some(&self.beacons[&height]));
+        &groups[select_group_index(&randomness, groups.len())]
+    }
+
+    fn check_membership_event(&mut self, event: &Event) -> Result<(), Violation> {
+        match *event {
+            Event::Activated { .. } => self.activated_group_count += 1,
+            Event::Slashed { validator, .. } if !self.faulty_ids.contains(&validator) => {
+                return Err(Violation::CorrectValidatorSlashed(validator));
+            }
+            Event::Slashed { .. } => self.slashing_count += 1,
+            _ => {}
+        }
+        Ok(())
     }
 
     fn check_beacon_release(
@@ -304,20 +363,21 @@ impl Checker {
 
     fn check_final_block(
         &mut self,
-        membership: &Membership,
         workload: &Workload,
         final_block: &FinalBlock,
     ) -> Result<(), Violation> {
         let FinalBlock { block, certificate } = final_block;
-        let (header, parameters) = (&block.header, &membership.parameters);
+        let (header, parameters) = (&block.header, self.chain.state.get_parameters().clone());
         let height = header.height;
         let check_field =
             |field, is_valid| ensure(is_valid, || Violation::InvalidFinalBlock { height, field });
+        check_field("height", height <= self.chain.get_height().get_next())?;
         let is_certified = certificate.vote.height == height
             && certificate.vote.kind == VoteKind::Commit(header.compute_id())
-            && membership
-                .get_validators(height)
-                .verify_certificate(&membership.chain_id, certificate);
+            && self
+                .get_context(height)
+                .validators
+                .verify_certificate(&self.chain.state.chain_id, certificate);
         check_field("certificate", is_certified)?;
         check_field("body", block.is_body_consistent())?;
         self.record_certificate(certificate)?;
@@ -326,10 +386,9 @@ impl Checker {
         }
         let parent = self.chain.describe_newest_block();
         let min_timestamp_ms = parent.statement.timestamp_ms + parameters.round_interval_ms;
-        check_field("height", height == parent.statement.height.get_next())?;
         check_field("parent_id", header.parent_id == parent.statement.block_id)?;
         check_field("timestamp_ms", header.timestamp_ms >= min_timestamp_ms)?;
-        check_field("beacon", Some(header.beacon) == membership.get_beacon(height))?;
+        check_field("beacon", self.record_beacon(height, &header.beacon))?;
         check_field("parent_state_root", header.parent_state_root == parent.statement.state_root)?;
         check_field("parent_receipt_root", header.parent_receipt_root == parent.receipt_root)?;
         check_field("size", header.sum_body_bytes() <= parameters.max_block_bytes.into())?;
@@ -340,13 +399,15 @@ impl Checker {
             })
         });
         check_field("lanes", is_continuous)?;
-        let is_signed = |entry| workload.verify_entry(membership, &entry).is_some();
+        let is_signed = |entry| workload.verify_entry(&self.keys, &entry).is_some();
         check_field("entry signature", block.iter_entries().all(is_signed))?;
 
         let total_coins = self.chain.state.ledger.compute_total_coins();
-        let results = self.chain.append_block(final_block.clone())?;
+        let output = self.chain.append_block(final_block.clone())?;
+        output.events.iter().try_for_each(|event| self.check_membership_event(event))?;
+        let results = output.executed_block.results;
         check_field("coin total", self.chain.state.ledger.compute_total_coins() == total_coins)?;
-        self.statements.push(self.chain.state.get_statement());
+        self.contexts.push(self.input_builder.build_inputs(&self.chain).context);
         self.settled_draw_count += results.settled_draws.len() as u64;
         results.receipts.iter().map(|receipt| receipt.transaction_id).try_for_each(|id| {
             let is_first = self.receipt_heights.insert(id, height).is_none();

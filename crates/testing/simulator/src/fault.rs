@@ -98,7 +98,11 @@ impl Simulation {
             }
             Fault::RestoreDataDirectory(index, height) => {
                 self.crash_node(index);
-                self.nodes[index].block_store.restore_backup(&self.genesis, height);
+                let node = &mut self.nodes[index];
+                if height < node.block_store.get_height() {
+                    node.block_store = self.checker.chain.replay_blocks(&self.genesis, height);
+                    node.group_store = Default::default();
+                }
             }
             Fault::DeleteSafetyLog(index) => {
                 self.crash_node(index);

@@ -1,7 +1,9 @@
 //! The state at height 0.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use dervanta_crypto::BlsPublicKey;
 use dervanta_ledger::Ledger;
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::local_ceremony::run_local_ceremony;
@@ -14,22 +16,23 @@ use dervanta_types::{
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 
+use crate::keys::RealKeys;
 use crate::workload::ACCOUNT_COUNT;
 use crate::{Random, SimulationConfig};
 
 /// The wall clock of a correct node at virtual time zero.
 pub(crate) const GENESIS_TIMESTAMP_MS: u64 = 1_800_000_000_000;
 
-/// The state's groups and epochs are unused, since [`crate::Membership`] replaces them.
-pub(crate) fn create_genesis_state(config: &SimulationConfig, ledger: Ledger) -> State {
-    let parameters = Parameters {
-        group_size: 2,
-        group_count: 1,
-        epoch_length: Parameters::default().epoch_length,
-        bond: Amount(0),
-        ..config.parameters.clone()
-    };
-    let membership = load_membership(&parameters, config.validator_count as u32);
+/// Returns the state with its keys. Without real keys, [`crate::Membership`] replaces the state's
+/// groups and epochs, so they are as cheap as possible.
+pub(crate) fn create_genesis(config: &SimulationConfig, ledger: Ledger) -> (State, RealKeys) {
+    let mut parameters = Parameters { bond: Amount(0), ..config.parameters.clone() };
+    if !config.has_real_keys {
+        (parameters.group_size, parameters.group_count) = (2, 1);
+        parameters.epoch_length = Parameters::default().epoch_length;
+    }
+    let CeremonyResult { identities, membership, polynomials } =
+        load_ceremony(&parameters, config.validator_count as u32);
     let header = GenesisHeader {
         version: PROTOCOL_VERSION,
         parameters,
@@ -38,18 +41,28 @@ pub(crate) fn create_genesis_state(config: &SimulationConfig, ledger: Ledger) ->
         group_keys: membership.get_group_keys(),
         state: GenesisState::Version2(compute_summary(&ledger, &membership, &Default::default())),
     };
-    State::from_genesis(&header, ledger, membership)
+    let state = State::from_genesis(&header, ledger, membership);
+    let keys =
+        RealKeys { chain_id: state.chain_id, genesis_header: header, identities, polynomials };
+    (state, keys)
+}
+
+#[derive(Clone)]
+struct CeremonyResult {
+    identities: Arc<[Identity]>,
+    membership: Membership,
+    polynomials: Vec<Vec<BlsPublicKey>>,
 }
 
 /// A ceremony needs real pairings, so all schedules with the same inputs share its result.
-fn load_membership(parameters: &Parameters, validator_count: u32) -> Membership {
-    static CACHE: Mutex<BTreeMap<Vec<u8>, Membership>> = Mutex::new(BTreeMap::new());
+fn load_ceremony(parameters: &Parameters, validator_count: u32) -> CeremonyResult {
+    static CACHE: Mutex<BTreeMap<Vec<u8>, CeremonyResult>> = Mutex::new(BTreeMap::new());
     let key = encode(&(parameters, validator_count));
-    if let Some(membership) = CACHE.lock().get(&key) {
-        return membership.clone();
+    if let Some(result) = CACHE.lock().get(&key) {
+        return result.clone();
     }
     let mut random = Random::seed_from_u64(0);
-    let identities: Vec<_> =
+    let identities: Arc<[_]> =
         (0..validator_count).map(|_| Identity::from_seed(&random.random())).collect();
     let registrations = identities.iter().zip(0..).map(|(identity, index)| {
         identity
@@ -58,5 +71,10 @@ fn load_membership(parameters: &Parameters, validator_count: u32) -> Membership 
     let output = Ceremony::new(parameters.clone(), registrations.collect(), 1)
         .and_then(|ceremony| run_local_ceremony(ceremony, &identities, drop))
         .expect("the parameters are valid");
-    CACHE.lock().entry(key).or_insert(output.membership).clone()
+    let result = CeremonyResult {
+        identities,
+        membership: output.membership,
+        polynomials: output.polynomials,
+    };
+    CACHE.lock().entry(key).or_insert(result).clone()
 }

@@ -1,4 +1,5 @@
-//! A deterministic simulator that hosts the production `Replica`, `DataPath` and `State`.
+//! A deterministic simulator that hosts the production state machines: consensus, the data path,
+//! execution and, with real keys, key setup and synchronization.
 //!
 //! One seed determines every delay, fault and key, so a failure repeats exactly. [`run_schedule`]
 //! draws a whole schedule from a seed; [`Simulation`] runs a directed one. `docs/simulator.md`
@@ -9,6 +10,7 @@ mod checker;
 mod fault;
 mod genesis;
 mod host;
+mod keys;
 mod link_model;
 mod membership;
 mod network;
@@ -26,7 +28,7 @@ pub use fault::{Corruption, Fault};
 pub use membership::Membership;
 pub use network::{Envelope, LinkQuality, MessageClass, Payload};
 pub use node::NodeIndex;
-pub use schedule::{ScheduleFailure, run_schedule, run_schedules};
+pub use schedule::{FIRST_REAL_KEY_SEED, ScheduleFailure, run_schedule, run_schedules};
 pub use simulation::{Simulation, SimulationConfig, Statistics};
 pub use violation::Violation;
 

@@ -38,7 +38,7 @@ impl LinkModel {
             let duration =
                 LinkConditions::compute_transmission_time(envelope.payload.get_size_bytes());
             let priority = match envelope.payload {
-                Payload::Consensus(Message::BlockResponse(_)) => Priority::Bulk,
+                Payload::Consensus(Message::BlockResponse(_)) | Payload::Sync(_) => Priority::Bulk,
                 Payload::Consensus(Message::Batch(_)) | Payload::Lane(_) => Priority::Normal,
                 Payload::Consensus(_) => Priority::Control,
             };

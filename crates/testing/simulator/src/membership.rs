@@ -8,10 +8,10 @@ use dervanta_crypto::{BlsSignature, Hash, Sampler};
 use dervanta_lanes::{ChainTip, Topology};
 use dervanta_overlay::sort_rows_by_region;
 use dervanta_state::State;
-use dervanta_test_keys::{GroupSecret, IdentityKeys, MemberKeys, Secret, SetKeys};
+use dervanta_test_keys::{GroupSecret, IdentityKeys, MemberKeys, SetKeys};
 use dervanta_types::{
-    BlockId, ChainId, GroupId, Height, Parameters, Region, ValidatorId, View,
-    compute_beacon_message, compute_notarization_message, compute_randomness, select_group_index,
+    ChainId, GroupId, Height, Parameters, Region, ValidatorId, View, compute_beacon_message,
+    compute_randomness, select_group_index,
 };
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -100,18 +100,6 @@ impl Membership {
         rank_proposers(&self.get_randomness(height), view, self.get_validators(height).get_ids())
     }
 
-    /// Returns whether `signature` notarizes `block_id` in a view.
-    pub(crate) fn is_notarization(
-        &self,
-        height: Height,
-        view: View,
-        block_id: &BlockId,
-        signature: &BlsSignature,
-    ) -> bool {
-        let message = compute_notarization_message(&self.chain_id, height, view, block_id);
-        self.groups[self.get_group_index(height)].1.compute_signature(&message) == *signature
-    }
-
     pub(crate) fn get_group_index(&self, height: Height) -> usize {
         select_group_index(&self.get_randomness(height), self.groups.len())
     }
@@ -122,10 +110,6 @@ impl Membership {
 
     fn get_set_index(&self, height: Height) -> usize {
         (height.0 / self.parameters.epoch_length % 2) as usize
-    }
-
-    pub(crate) fn get_secret(&self, id: ValidatorId) -> Secret {
-        Secret::from_validator(id)
     }
 
     /// Returns the groups with the shares of the validator `id`.

@@ -5,19 +5,22 @@ use std::time::Duration;
 
 use dervanta_consensus::{Artifact, Message, Subject};
 use dervanta_lanes::{self as lanes, Content};
+use dervanta_sync::SyncMessage;
 use dervanta_types::VoteKind;
 use dervanta_types::encoding::get_encoded_size;
 use rand::RngExt;
 
 use crate::{NodeIndex, Random};
 
-/// A message for one of a node's two state machines.
+/// A message for one of a node's state machines.
 #[derive(Debug, Clone)]
 pub enum Payload {
     /// For the replica.
     Consensus(Message),
     /// For the data path.
     Lane(lanes::Message),
+    /// For synchronization or key setup.
+    Sync(SyncMessage),
 }
 
 impl Payload {
@@ -25,7 +28,7 @@ impl Payload {
     pub fn get_message(&self) -> Option<&Message> {
         match self {
             Self::Consensus(message) => Some(message),
-            Self::Lane(_) => None,
+            Self::Lane(_) | Self::Sync(_) => None,
         }
     }
 
@@ -37,12 +40,14 @@ impl Payload {
                 MessageClass::Forward
             }
             Self::Lane(_) => MessageClass::Lane,
+            Self::Sync(_) => MessageClass::Repair,
         }
     }
 
     pub(crate) fn get_size_bytes(&self) -> usize {
         match self {
             Self::Consensus(message) => get_encoded_size(message),
+            Self::Sync(message) => get_encoded_size(message),
             Self::Lane(message) => get_encoded_size(message),
         }
     }

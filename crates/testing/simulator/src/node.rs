@@ -4,24 +4,29 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_adversary::{DataPathAdversary, ReplicaAdversary};
-use dervanta_consensus::{Group, Now, Replica};
+use dervanta_adversary::{Control, DataPathAdversary, ReplicaAdversary};
+use dervanta_consensus::{Now, Overlay, Replica};
 use dervanta_lanes::DataPath;
+use dervanta_membership::participant::MemoryStore;
 use dervanta_types::{TransactionId, ValidatorId};
 
+use crate::Corruption;
 use crate::block_store::BlockStore;
 use crate::genesis::GENESIS_TIMESTAMP_MS;
+use crate::host::Services;
+use crate::keys::InputBuilder;
 use crate::safety_log::SafetyLog;
-use crate::{Corruption, Membership};
 
 /// Index of a node. Node `i` runs validator `i`, and the second instances of twins follow.
 pub type NodeIndex = usize;
 
-/// One of a node's two state machines.
+/// A part of a node that the host polls on its own.
 #[derive(Clone, Copy)]
 pub(crate) enum Machine {
     Replica,
     DataPath,
+    /// Key setup and synchronization.
+    Services,
 }
 
 /// What the host keeps for each [`Machine`].
@@ -39,11 +44,17 @@ pub(crate) struct Process {
     pub replica: Replica,
     pub data_path: DataPath,
     pub adversaries: Option<(ReplicaAdversary, DataPathAdversary)>,
+    pub control: Option<Arc<Control>>,
+    /// Present with real keys.
+    pub services: Option<Services>,
+    pub input_builder: InputBuilder,
+    /// The overlay that the replica knows.
+    pub overlay: Option<Overlay>,
     /// The origin of the monotonic clock.
     pub start_time: Duration,
     pub resume_time: Duration,
     /// Indexed by [`Machine`].
-    pub machines: [MachineState; 2],
+    pub machines: [MachineState; 3],
     pub connected_peers: BTreeSet<ValidatorId>,
     pub has_link_event: bool,
     /// If set, the process crashes among the actions of a later poll that writes to a store.
@@ -53,11 +64,21 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    pub fn new(replica: Replica, data_path: DataPath, start_time: Duration) -> Self {
+    pub fn new(
+        replica: Replica,
+        data_path: DataPath,
+        services: Option<Services>,
+        input_builder: InputBuilder,
+        start_time: Duration,
+    ) -> Self {
         Self {
             replica,
             data_path,
             adversaries: None,
+            control: None,
+            services,
+            input_builder,
+            overlay: None,
             start_time,
             resume_time: start_time,
             machines: Default::default(),
@@ -75,11 +96,13 @@ impl Process {
 
 pub(crate) struct Node {
     pub id: ValidatorId,
-    pub groups: Arc<[Arc<Group>]>,
     pub corruption: Option<Corruption>,
     pub safety_log: SafetyLog,
     pub safety_log_backup: SafetyLog,
     pub block_store: BlockStore,
+    /// Dealings and polynomials, which are in the data directory too.
+    pub group_store: MemoryStore,
+    pub installed_snapshot_count: u64,
     pub clock_offset_ms: i64,
     /// Number of starts. An event for an earlier process is discarded.
     pub start_count: u32,
@@ -87,14 +110,15 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn new(id: ValidatorId, membership: &Membership, genesis: &BlockStore) -> Self {
+    pub fn new(id: ValidatorId, genesis: &BlockStore) -> Self {
         Self {
             id,
-            groups: membership.create_groups(id),
             corruption: None,
             safety_log: SafetyLog::default(),
             safety_log_backup: SafetyLog::default(),
             block_store: genesis.clone(),
+            group_store: MemoryStore::default(),
+            installed_snapshot_count: 0,
             clock_offset_ms: 0,
             start_count: 0,
             process: None,

@@ -12,6 +12,7 @@ use rand::seq::{IndexedRandom, index};
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 
+use crate::keys::Keys;
 use crate::network::sample_delay;
 use crate::node::Node;
 use crate::{
@@ -21,11 +22,17 @@ use crate::{
 
 /// A short round spends events on faults and not on idle time.
 const ROUND_INTERVAL_MS: u64 = 2000;
+/// With real keys, a DKG is then in progress at most heights.
+const GROUP_LIFETIME: u64 = 24;
 const MAX_CLOCK_OFFSET_MS: i64 = 10_000;
 /// Four of the longest views. Faulty validators stay active, and can make a view fail.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(140);
 /// Faulty proposers can delay a transaction or a heartbeat for several consecutive heights.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Schedules from this seed on have [real keys](SimulationConfig::has_real_keys), and cost
+/// seconds each.
+pub const FIRST_REAL_KEY_SEED: u64 = 1_000_000_000;
 
 /// The schedule of `seed` broke a property.
 #[derive(Debug, thiserror::Error)]
@@ -78,28 +85,34 @@ struct Schedule {
 impl Schedule {
     fn generate(seed: u64, is_tracing: bool) -> Self {
         let mut random = Random::seed_from_u64(seed);
+        let has_real_keys = seed >= FIRST_REAL_KEY_SEED;
         let validator_count = match random.random_range(0..100) {
-            0 => random.random_range(16..=40),
+            0 if !has_real_keys => random.random_range(16..=40),
             1..40 => 4,
             _ => random.random_range(5..=10),
         };
         let mut config = SimulationConfig::new(random.random(), validator_count);
-        config.is_tracing = is_tracing;
+        (config.is_tracing, config.has_real_keys) = (is_tracing, has_real_keys);
         config.parameters.round_interval_ms = ROUND_INTERVAL_MS;
         // A padding producer fills its share of every block.
         config.parameters.max_block_bytes = random.random_range(1..=4) * MAX_BATCH_BYTES as u32;
         config.parameters.epoch_length = random.random_range(2..12);
-        if random.random() {
+        if has_real_keys {
+            // A sampled group of a few members could have a faulty majority, so each has all.
+            let parameters = &mut config.parameters;
+            (parameters.group_count, parameters.group_lifetime) = (2, GROUP_LIFETIME);
+            (parameters.dkg_phase_length, parameters.activation_delay) = (4, 3);
+        } else if random.random() {
             config.parameters.group_size =
                 random.random_range(3..=3.max(validator_count / 2)) as u16;
         }
         let max_faulty_count = validator_count * 3 / 10;
         let faulty_count = random.random_range(0..=2 * max_faulty_count).min(max_faulty_count);
         // Validators with the same behaviour reinforce each other.
-        let mut corruption = sample_corruption(validator_count, &mut random);
+        let mut corruption = sample_corruption(&config, &mut random);
         for index in index::sample(&mut random, validator_count, faulty_count) {
             if random.random_bool(0.3) {
-                corruption = sample_corruption(validator_count, &mut random);
+                corruption = sample_corruption(&config, &mut random);
             }
             config.corruptions.insert(index, corruption.clone());
         }
@@ -109,6 +122,12 @@ impl Schedule {
     }
 
     fn run_faults_and_recovery(mut self) -> Result<Statistics, Violation> {
+        let has_real_keys = matches!(self.simulation.keys, Keys::Real(_));
+        if has_real_keys {
+            // The faults then start in any phase of a DKG.
+            let height_count = self.random.random_range(0..GROUP_LIFETIME);
+            self.run_heights(height_count)?;
+        }
         for _ in 0..self.random.random_range(4..20) {
             // Intervals range from a part of one step of the protocol to a whole view timeout.
             let delay_count = *[1, 1, 4, 4, 4, 12, 40].choose(&mut self.random).expect("not empty");
@@ -130,10 +149,39 @@ impl Schedule {
                 state.get_final_height() > old_height
             })?;
         let recovery_time = resumption_time + simulation.run_until_recovered(RECOVERY_TIMEOUT)?;
+        if has_real_keys {
+            self.run_rotation_and_sync()?;
+        }
         Ok(Statistics {
             max_resumption_time: resumption_time,
             max_recovery_time: recovery_time,
-            ..simulation.get_statistics()
+            ..self.simulation.get_statistics()
+        })
+    }
+
+    /// Requires a new group, and then the recovery of a node whose blocks every peer has pruned.
+    fn run_rotation_and_sync(&mut self) -> Result<(), Violation> {
+        let simulation = &mut self.simulation;
+        let group_count = simulation.checker.activated_group_count;
+        let mut correct_nodes: Vec<_> = (0..simulation.nodes.len()).collect();
+        correct_nodes
+            .retain(|&index| !simulation.checker.faulty_ids.contains(&simulation.nodes[index].id));
+        simulation.run_until(2 * RECOVERY_TIMEOUT, "a new group and pruning", |state| {
+            let has_pruned =
+                |&index: &NodeIndex| state.nodes[index].block_store.get_oldest_height() > Height(1);
+            state.checker.activated_group_count > group_count
+                && correct_nodes.iter().all(has_pruned)
+        })?;
+        let index = *correct_nodes.choose(&mut self.random).expect("most nodes are correct");
+        simulation.apply_fault(Fault::RestoreDataDirectory(index, Height(0)));
+        simulation.apply_fault(Fault::Start(index));
+        simulation.run_until_recovered(RECOVERY_TIMEOUT).map(drop)
+    }
+
+    fn run_heights(&mut self, height_count: u64) -> Result<(), Violation> {
+        (1..=height_count).try_for_each(|height| {
+            let is_final = |state: &Simulation| state.get_final_height() >= Height(height);
+            self.simulation.run_until(RESUMPTION_TIMEOUT, "a final block", is_final).map(drop)
         })
     }
 
@@ -240,19 +288,25 @@ fn sample_classes(random: &mut Random) -> Vec<MessageClass> {
     MessageClass::ALL.sample(random, count).copied().collect()
 }
 
-fn sample_corruption(validator_count: usize, random: &mut Random) -> Corruption {
-    match random.random_range(0..16) {
+fn sample_corruption(config: &SimulationConfig, random: &mut Random) -> Corruption {
+    match random.random_range(0..if config.has_real_keys { 32 } else { 16 }) {
         0..4 => Corruption::Twin,
         4..7 => [Behaviour::SignEverything, Behaviour::Equivocate].into(),
         7 => Corruption::Withhold(MessageClass::ALL.to_vec()),
         8 => Corruption::Withhold(sample_classes(random)),
-        9 => Corruption::SendOnlyTo(sample_subset(validator_count, random).collect()),
+        9 => Corruption::SendOnlyTo(sample_subset(config.validator_count, random).collect()),
         _ => {
-            // The later ones need an API, snapshots or a DKG, and a flood would only add events.
-            let mut behaviours = Behaviour::value_variants().to_vec();
-            behaviours.retain(|&held| held < Behaviour::FalseApi && held != Behaviour::ShareFlood);
+            // Those after `FalseApi` need snapshots or a DKG, and a flood would only add events.
+            let (mut behaviours, mut later_behaviours): (Vec<_>, Vec<_>) =
+                Behaviour::value_variants().iter().partition(|&&held| held < Behaviour::FalseApi);
+            behaviours.retain(|&held| held != Behaviour::ShareFlood);
+            later_behaviours.retain(|held| {
+                config.has_real_keys && ![Behaviour::FalseApi, Behaviour::Random].contains(held)
+            });
             let count = random.random_range(1..=4);
-            Corruption::Adversary(behaviours.sample(random, count).copied().collect())
+            let behaviours =
+                behaviours.sample(random, count).chain(later_behaviours.sample(random, 2));
+            Corruption::Adversary(behaviours.copied().collect())
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
+use std::rc::Rc;
 use std::time::Duration;
 
 use dervanta_consensus::{Replica, SafetyRecord};
@@ -13,8 +14,9 @@ use rand::SeedableRng;
 
 use crate::block_store::BlockStore;
 use crate::checker::Checker;
-use crate::genesis::create_genesis_state;
+use crate::genesis::create_genesis;
 use crate::host::Event;
+use crate::keys::Keys;
 use crate::link_model::LinkModel;
 use crate::network::Network;
 use crate::node::Node;
@@ -34,6 +36,9 @@ pub struct SimulationConfig {
     pub observer_count: usize,
     /// Protocol constants. Positions in the grid change every `epoch_length` heights.
     pub parameters: Parameters,
+    /// Whether nodes sign with real keys, and run key setup, snapshots, pruning and synchronization.
+    /// `observer_count` and `false_region_nodes` then have no effect.
+    pub has_real_keys: bool,
     /// The faulty validators.
     pub corruptions: BTreeMap<NodeIndex, Corruption>,
     /// Validators that declare region 0, wherever they are.
@@ -51,6 +56,7 @@ impl SimulationConfig {
             validator_count,
             observer_count: 0,
             parameters,
+            has_real_keys: false,
             corruptions: BTreeMap::new(),
             false_region_nodes: BTreeSet::new(),
             is_tracing: false,
@@ -73,6 +79,12 @@ pub struct Statistics {
     pub draw_count: u64,
     /// Starts of a node after its first.
     pub restart_count: u64,
+    /// Groups that a DKG on the chain has activated.
+    pub group_count: u64,
+    /// Validators that were slashed.
+    pub slashing_count: u64,
+    /// Snapshots that nodes downloaded and installed.
+    pub snapshot_count: u64,
     /// Longest time from the end of the faults to the next final block.
     pub max_resumption_time: Duration,
     /// Longest time from the end of the faults to full recovery.
@@ -90,6 +102,9 @@ impl Statistics {
             transaction_count: self.transaction_count + other.transaction_count,
             draw_count: self.draw_count + other.draw_count,
             restart_count: self.restart_count + other.restart_count,
+            group_count: self.group_count + other.group_count,
+            slashing_count: self.slashing_count + other.slashing_count,
+            snapshot_count: self.snapshot_count + other.snapshot_count,
             max_resumption_time: self.max_resumption_time.max(other.max_resumption_time),
             max_recovery_time: self.max_recovery_time.max(other.max_recovery_time),
         }
@@ -98,7 +113,7 @@ impl Statistics {
 
 /// A network of nodes in virtual time. Safety is checked at every action of every node.
 pub struct Simulation {
-    pub(crate) membership: Membership,
+    pub(crate) keys: Keys,
     pub(crate) workload: Workload,
     pub(crate) genesis: BlockStore,
     pub(crate) nodes: Vec<Node>,
@@ -124,13 +139,17 @@ impl Simulation {
     pub fn new(config: &SimulationConfig) -> Self {
         let mut random = Random::seed_from_u64(config.seed);
         let workload = Workload::generate(&mut random);
-        let genesis =
-            BlockStore::new(create_genesis_state(config, workload.create_genesis_ledger()));
-        let membership = Membership::generate(config, genesis.state.chain_id, &mut random);
+        let (state, real_keys) = create_genesis(config, workload.create_genesis_ledger());
+        let keys = if config.has_real_keys {
+            Keys::Real(Rc::new(real_keys))
+        } else {
+            Keys::Synthetic(Rc::new(Membership::generate(config, state.chain_id, &mut random)))
+        };
+        let genesis = BlockStore::new(state);
         let ids = (0..config.validator_count as u32).map(ValidatorId);
         let network_delay = Duration::from_millis(config.parameters.network_delay_ms);
         let mut simulation = Self {
-            nodes: ids.map(|id| Node::new(id, &membership, &genesis)).collect(),
+            nodes: ids.map(|id| Node::new(id, &genesis)).collect(),
             twins: BTreeMap::new(),
             network: Network::new(network_delay),
             network_delay,
@@ -139,10 +158,10 @@ impl Simulation {
             link_model: LinkModel::default(),
             recorder: None,
             queue: EventQueue::new(),
-            checker: Checker::new(genesis.clone()),
+            checker: Checker::new(&keys, genesis.clone()),
             event_count: 0,
             is_tracing: config.is_tracing,
-            membership,
+            keys,
             workload,
             genesis,
             random,
@@ -162,7 +181,7 @@ impl Simulation {
         self.checker.faulty_ids.insert(id);
         if corruption == Corruption::Twin {
             self.twins.insert(id, self.nodes.len());
-            self.nodes.push(Node::new(id, &self.membership, &self.genesis));
+            self.nodes.push(Node::new(id, &self.genesis));
             self.start_node(self.nodes.len() - 1);
         } else {
             self.nodes[index].corruption = Some(corruption);
@@ -182,9 +201,8 @@ impl Simulation {
         let node = &mut self.nodes[index];
         let process = node.process.as_mut().filter(|process| process.resume_time <= time)?;
         let chain = &self.checker.chain;
-        let transaction =
-            self.workload.create_transaction(&self.membership, chain, &mut self.random);
-        let id = transaction.body.compute_id(&self.membership.chain_id);
+        let transaction = self.workload.create_transaction(chain, &mut self.random);
+        let id = transaction.body.compute_id(&chain.state.chain_id);
         process.submitted_ids.push(id);
         if !node.block_store.state.ledger.is_included(&id, transaction.body.expiry) {
             let request = LaneRequest::Submit(vec![(id, Entry::Account(transaction))]);
@@ -251,9 +269,14 @@ impl Simulation {
         self.queue.get_time()
     }
 
-    /// Returns the validators and groups.
+    /// Returns the synthetic validators and groups.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the simulation has real keys, with which nobody knows a future height's roles.
     pub fn get_membership(&self) -> &Membership {
-        &self.membership
+        let Keys::Synthetic(membership) = &self.keys else { panic!("has_real_keys is true") };
+        membership
     }
 
     /// Returns the replica of a node, or `None` if the node is down.
@@ -302,6 +325,9 @@ impl Simulation {
             transaction_count: self.checker.receipt_heights.len() as u64,
             draw_count: self.checker.settled_draw_count,
             restart_count: self.nodes.iter().map(|node| u64::from(node.start_count) - 1).sum(),
+            group_count: self.checker.activated_group_count,
+            slashing_count: self.checker.slashing_count,
+            snapshot_count: self.nodes.iter().map(|node| node.installed_snapshot_count).sum(),
             ..Statistics::default()
         }
     }

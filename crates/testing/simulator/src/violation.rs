@@ -37,6 +37,8 @@ pub enum Violation {
     CorrectPeerBanned { validator: ValidatorId, peer: ValidatorId, cause: BanCause },
     #[error("validator {validator} reported evidence against correct validator {offender}")]
     CorrectPeerAccused { validator: ValidatorId, offender: ValidatorId },
+    #[error("correct validator {0} was slashed")]
+    CorrectValidatorSlashed(ValidatorId),
     #[error("validator {validator} marked its safety log incomplete, but it was not rolled back")]
     FalseRollbackEvidence { validator: ValidatorId },
     #[error("validator {validator} has a different state at height {height}")]

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use dervanta_consensus::Signer;
 use dervanta_crypto::Ed25519Signature;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_ledger::{Ledger, LedgerBuilder};
@@ -14,8 +13,9 @@ use dervanta_types::{
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use crate::Random;
 use crate::block_store::BlockStore;
-use crate::{Membership, Random};
+use crate::keys::Keys;
 
 pub(crate) const ACCOUNT_COUNT: u32 = 128;
 /// Only these accounts trade, so that their operations conflict. Padded transactions use all.
@@ -49,12 +49,7 @@ impl Workload {
     }
 
     /// Returns an earlier transaction, or a new one for the state in `chain`. It may fail.
-    pub fn create_transaction(
-        &mut self,
-        membership: &Membership,
-        chain: &BlockStore,
-        random: &mut Random,
-    ) -> Transaction {
+    pub fn create_transaction(&mut self, chain: &BlockStore, random: &mut Random) -> Transaction {
         let height = chain.get_height();
         if self.item_name_bytes.is_none()
             && random.random_bool(RESUBMISSION_PROBABILITY)
@@ -73,28 +68,29 @@ impl Workload {
             extensions: Vec::new(),
             operation: match self.item_name_bytes {
                 Some(name_bytes) => Operation::MintItem { name: "x".repeat(name_bytes) },
-                None => create_operation(membership, chain, random),
+                None => create_operation(chain, random),
             },
         };
-        let (id, key) = (body.compute_id(&membership.chain_id), &self.keys[body.sender.to_index()]);
-        let transaction = body.sign(&membership.chain_id, key);
+        let (id, key) =
+            (body.compute_id(&chain.state.chain_id), &self.keys[body.sender.to_index()]);
+        let transaction = body.sign(&chain.state.chain_id, key);
         self.signatures.insert((id, transaction.signature));
         self.transactions.push(transaction.clone());
         transaction
     }
 
     /// Returns whether every signature is valid.
-    pub fn verify_batch(&self, membership: &Membership, batch: &Batch) -> bool {
-        batch.iter_entries().all(|entry| self.verify_entry(membership, &entry).is_some())
+    pub fn verify_batch(&self, keys: &Keys, batch: &Batch) -> bool {
+        batch.iter_entries().all(|entry| self.verify_entry(keys, &entry).is_some())
     }
 
     /// Returns the ID of `entry` if its signature is valid.
-    pub fn verify_entry(&self, membership: &Membership, entry: &Entry) -> Option<TransactionId> {
-        let id = entry.compute_id(&membership.chain_id);
+    pub fn verify_entry(&self, keys: &Keys, entry: &Entry) -> Option<TransactionId> {
+        let id = entry.compute_id(&keys.get_chain_id());
         let is_valid = match entry {
             Entry::Account(transaction) => self.signatures.contains(&(id, transaction.signature)),
             Entry::Validator(transaction) => {
-                let signer = membership.get_secret(transaction.body.validator);
+                let signer = keys.create_signer(transaction.body.validator);
                 signer.sign_identity(VALIDATOR_TRANSACTION_NAMESPACE, &id.0)
                     == transaction.signature
             }
@@ -103,7 +99,7 @@ impl Workload {
     }
 }
 
-fn create_operation(membership: &Membership, chain: &BlockStore, random: &mut Random) -> Operation {
+fn create_operation(chain: &BlockStore, random: &mut Random) -> Operation {
     let summary = chain.state.ledger.get_summary();
     let recipient = AccountId(random.random_range(0..TRADER_COUNT));
     match random.random_range(0..8) {
@@ -123,7 +119,7 @@ fn create_operation(membership: &Membership, chain: &BlockStore, random: &mut Ra
             ticket_price: Amount(2),
             ticket_cap: random.random_range(2..=4),
             close_time_ms: chain.state.tip.timestamp_ms
-                + random.random_range(2..20) * membership.parameters.round_interval_ms,
+                + random.random_range(2..20) * chain.state.get_parameters().round_interval_ms,
             prizes: vec![Prize::Coins(Amount(10)); random.random_range(1..=2)],
         })),
     }

@@ -19,7 +19,7 @@ use self::proposals::Proposer;
 use self::sign_everything::UnconditionalSigner;
 use self::signatures::ShareFlood;
 use self::splits::ViewSplitter;
-use crate::Control;
+use crate::{Control, sync};
 
 /// Passes the inputs and actions of one [`Replica`] through each behaviour.
 pub struct ReplicaAdversary {
@@ -53,6 +53,11 @@ impl ReplicaAdversary {
             }
             // The sum of both sides' votes would be a certificate that neither side can form.
             Input::Message(_, Message::Vote(..)) if env.is_spanning_partition() => return None,
+            Input::Message(peer, message)
+                if sync::intercept_message(&env.control, *peer, message) =>
+            {
+                return None;
+            }
             Input::Message(peer, message) => {
                 signer.observe_incoming_message(env, *peer, message);
                 splitter.observe_message(env, *peer, message);

@@ -1,9 +1,12 @@
 //! The host of a data path: polls it, and carries out its actions.
 
+use dervanta_context::find_admission;
+use dervanta_crypto::Hash;
 use dervanta_lanes::{Action, Admission, EntryVerdict, Input, Payer};
 use dervanta_types::{Entry, is_within_validity_window};
 
 use super::EventKind;
+use crate::keys::Keys;
 use crate::node::{Machine, Process};
 use crate::{NodeIndex, Payload, Simulation, Violation};
 
@@ -42,14 +45,18 @@ impl Simulation {
             Action::VerifyBatches(batches) => {
                 let verdicts = batches
                     .iter()
-                    .map(|batch| self.workload.verify_batch(&self.membership, &batch.payload));
+                    .map(|batch| self.workload.verify_batch(&self.keys, &batch.payload));
                 self.push_lane_answer(index, Input::BatchesVerified(verdicts.collect()));
             }
             Action::CheckEntries(entries) => {
                 let verdicts = entries.iter().map(|(_, entry)| self.check_entry(index, entry));
                 self.push_lane_answer(index, Input::EntriesChecked(verdicts.collect()));
             }
-            Action::VerifyCandidate(_) => unreachable!("no admission has needs_verification"),
+            Action::VerifyCandidate(entry) => {
+                let state = &self.nodes[index].block_store.state;
+                let is_valid = state.membership.verify_entry(&state.chain_id, &entry).is_ok();
+                self.push_lane_answer(index, Input::CandidateVerified { is_valid });
+            }
             Action::Notify(event) => {
                 self.deliver_input(index, dervanta_consensus::Input::Lane(event))
             }
@@ -58,12 +65,18 @@ impl Simulation {
         }
     }
 
-    /// Accounts have no allowance, so that the ledger also gets transactions that cannot pay.
+    /// Without real keys, accounts have no allowance, so that the ledger also gets transactions that
+    /// cannot pay.
     fn check_entry(&self, index: NodeIndex, entry: &Entry) -> EntryVerdict {
-        let Some(id) = self.workload.verify_entry(&self.membership, entry) else {
+        let Some(id) = self.workload.verify_entry(&self.keys, entry) else {
             return EntryVerdict::Forged;
         };
         let (state, expiry) = (&self.nodes[index].block_store.state, entry.get_expiry());
+        if matches!(self.keys, Keys::Real(_)) {
+            let now_ms = self.nodes[index].read_clocks(self.get_time()).unix_ms;
+            let admission = find_admission(state, &id, entry, now_ms, &Hash([index as u8; 32]));
+            return admission.map_or(EntryVerdict::Unusable, EntryVerdict::Valid);
+        }
         if !is_within_validity_window(expiry, state.tip.height.get_next())
             || state.ledger.is_included(&id, expiry)
         {

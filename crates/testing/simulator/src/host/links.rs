@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use dervanta_adversary::{falsify_catch_up_message, falsify_sync_message};
 use dervanta_consensus::Input;
 use dervanta_lanes as lanes;
 use dervanta_types::ValidatorId;
@@ -39,7 +40,15 @@ impl Simulation {
         recipients: &[ValidatorId],
         payload: Payload,
     ) {
-        let payload = Rc::new(payload);
+        let control = self.get_process(sender).control.as_ref();
+        let false_payload = control.and_then(|control| match &payload {
+            Payload::Consensus(message) => {
+                falsify_catch_up_message(control, message).map(Payload::Consensus)
+            }
+            Payload::Sync(message) => falsify_sync_message(control, message).map(Payload::Sync),
+            Payload::Lane(_) => None,
+        });
+        let payload = Rc::new(false_payload.unwrap_or(payload));
         for &id in recipients {
             for recipient in self.iter_instances(id) {
                 match &self.nodes[sender].corruption {

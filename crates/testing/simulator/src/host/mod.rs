@@ -2,7 +2,9 @@
 
 mod data_path;
 mod links;
+mod local_chain;
 mod replica;
+mod services;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,11 +13,13 @@ use dervanta_adversary::{Control, DataPathAdversary, ReplicaAdversary};
 use dervanta_consensus::{Input, Replica, ReplicaConfig};
 use dervanta_crypto::Hash;
 use dervanta_lanes::{self as lanes, DataPath};
-use dervanta_types::{FinalBlock, ValidatorId};
+use dervanta_types::{FinalBlock, TransactionId, ValidatorId};
 use rand::RngExt;
 
+pub(crate) use self::services::Services;
+use crate::keys::StateInputs;
 use crate::network::sample_delay;
-use crate::node::{Machine, Process};
+use crate::node::{Machine, Node, Process};
 use crate::{Corruption, NodeIndex, Payload, Simulation, Violation};
 
 pub(crate) struct Event {
@@ -41,37 +45,61 @@ impl Simulation {
             return;
         }
         let (time, config) = (self.get_time(), self.create_config(index));
-        let (node, membership) = (&mut self.nodes[index], &self.membership);
+        let (node, chain_id) = (&mut self.nodes[index], config.chain_id);
         node.block_store.reload_state();
-        let context = membership.create_context(&node.block_store, &node.groups);
+        let mut input_builder = self.keys.create_input_builder(node.id);
+        let StateInputs { context, tip, .. } = input_builder.build_inputs(&node.block_store);
         let replica =
             Replica::new(config, node.safety_log.load_state(), context, node.read_clocks(time));
-        let tip = membership.create_tip(node.id, &node.block_store.state);
-        let data_path = DataPath::new(membership.chain_id, tip, Hash(self.random.random()));
-        node.process = Some(Box::new(Process::new(replica, data_path, time)));
+        let data_path = DataPath::new(chain_id, tip, Hash(self.random.random()));
+        let services = Services::start(node, &input_builder, &mut self.random);
+        node.process =
+            Some(Box::new(Process::new(replica, data_path, services, input_builder, time)));
         node.start_count += 1;
         self.start_adversaries(index);
         self.schedule_poll(index, Machine::DataPath);
+        self.schedule_poll(index, Machine::Services);
         self.schedule_link_detection();
     }
 
     /// Attaches the node's behaviours, if it has any, and then reports the overlay.
     pub(crate) fn start_adversaries(&mut self, index: NodeIndex) {
         let config = self.create_config(index);
-        let (node, membership) = (&mut self.nodes[index], &self.membership);
+        let (node, chain_id) = (&mut self.nodes[index], config.chain_id);
         let Some(process) = &mut node.process else { return };
+        let StateInputs { context, tip, overlay } =
+            process.input_builder.build_inputs(&node.block_store);
         if let Some(Corruption::Adversary(settings)) = &node.corruption {
-            let control = Control::new(self.random.random());
+            let control = process.control.insert(Control::new(self.random.random()));
             control.set_settings(settings.clone());
-            let context = membership.create_context(&node.block_store, &node.groups);
-            let tip = process.data_path.get_tip().clone();
             process.adversaries = Some((
                 ReplicaAdversary::new(control.clone(), config, &context),
-                DataPathAdversary::new(control, membership.chain_id, tip),
+                DataPathAdversary::new(control.clone(), chain_id, tip),
             ));
         }
-        let overlay = membership.create_overlay(node.id, node.block_store.get_height());
+        process.overlay = Some(overlay.clone());
         self.deliver_input(index, Input::OverlayChanged(overlay));
+    }
+
+    /// Checks the node's new state, which is from a block or a snapshot, and passes it on.
+    fn report_progress(
+        &mut self,
+        index: NodeIndex,
+        included_ids: Vec<TransactionId>,
+    ) -> Result<(), Violation> {
+        let now = self.nodes[index].read_clocks(self.get_time());
+        let Node { id, block_store, process: Some(process), .. } = &mut self.nodes[index] else {
+            unreachable!("only a running node advances");
+        };
+        self.checker.check_state(*id, &block_store.state.get_statement())?;
+        process.services.iter_mut().for_each(|services| services.set_store(now, block_store));
+        let StateInputs { context, tip, overlay } = process.input_builder.build_inputs(block_store);
+        if process.overlay.replace(overlay.clone()).as_ref() != Some(&overlay) {
+            self.deliver_input(index, Input::OverlayChanged(overlay));
+        }
+        self.deliver_lane_input(index, lanes::Input::Executed { tip: Box::new(tip), included_ids });
+        self.push_answer(index, Input::Executed(Box::new(context)));
+        Ok(())
     }
 
     pub(crate) fn crash_node(&mut self, index: NodeIndex) {
@@ -100,13 +128,14 @@ impl Simulation {
                 if process.machines[machine as usize].poll_time.is_none_or(|due| due > time) => {}
             EventKind::Poll(Machine::Replica) => self.poll_replica(index)?,
             EventKind::Poll(Machine::DataPath) => self.poll_data_path(index)?,
+            EventKind::Poll(Machine::Services) => self.poll_services(index)?,
         }
         Ok(())
     }
 
     fn create_config(&mut self, index: NodeIndex) -> ReplicaConfig {
-        let (chain_id, local_id) = (self.membership.chain_id, self.nodes[index].id);
-        let signer = Box::new(self.membership.get_secret(local_id));
+        let (chain_id, local_id) = (self.keys.get_chain_id(), self.nodes[index].id);
+        let signer = self.keys.create_signer(local_id);
         ReplicaConfig { chain_id, local_id, signer, seed: Hash(self.random.random()) }
     }
 
@@ -116,7 +145,11 @@ impl Simulation {
             recorder.record_payload(index, &payload);
         }
         match Rc::unwrap_or_clone(payload) {
-            Payload::Consensus(message) => self.deliver_input(index, Input::Message(peer, message)),
+            Payload::Consensus(message) => {
+                self.observe_claim(index, &message);
+                self.deliver_input(index, Input::Message(peer, message))
+            }
+            Payload::Sync(message) => self.receive_sync_message(index, peer, message),
             Payload::Lane(message) => {
                 self.deliver_lane_input(index, lanes::Input::Message(peer, message))
             }

@@ -7,6 +7,7 @@ use dervanta_types::{Entry, FinalBlock};
 use rand::RngExt;
 
 use super::EventKind;
+use crate::keys::Keys;
 use crate::node::Machine;
 use crate::safety_log::SafetyLog;
 use crate::{NodeIndex, Payload, Simulation, Violation};
@@ -50,12 +51,7 @@ impl Simulation {
             actions.truncate(self.random.random_range(0..=actions.len()));
         }
         for action in actions {
-            self.checker.check_action(
-                &self.membership,
-                &self.workload,
-                &self.nodes[index],
-                &action,
-            )?;
+            self.checker.check_action(&self.workload, &self.nodes[index], &action)?;
             if let Some(recorder) = &mut self.recorder {
                 recorder.record_action(time, index, &action);
             }
@@ -91,7 +87,7 @@ impl Simulation {
             }
             Action::SyncSafetyLog => self.nodes[index].safety_log.sync_records(),
             Action::VerifyBatch { height, reference, batch } => {
-                let is_valid = self.workload.verify_batch(&self.membership, &batch);
+                let is_valid = self.workload.verify_batch(&self.keys, &batch);
                 self.push_answer(index, Input::BatchVerified { height, reference, is_valid });
             }
             Action::Lane(request) => self.deliver_lane_input(index, lanes::Input::Request(request)),
@@ -101,13 +97,15 @@ impl Simulation {
             Action::Execute(block) => {
                 self.push_host_event(index, EventKind::Execute(Box::new(block)))
             }
+            Action::PublishStateCertificate(certificate) => {
+                self.store_certificate(index, &certificate)
+            }
             // Sends dial on demand, and the replica itself ignores a banned peer.
             Action::PrepareLinks(_)
             | Action::PrepareShareChecks(_)
             | Action::PrepareExecution(_)
             | Action::BanPeer { .. }
             | Action::PublishBeacon(..)
-            | Action::PublishStateCertificate(_)
             | Action::ReportEvidence(_) => {}
         }
     }
@@ -118,29 +116,27 @@ impl Simulation {
         block: FinalBlock,
     ) -> Result<(), Violation> {
         let height = block.get_height();
+        // A snapshot may have overtaken the block.
+        if height <= self.nodes[index].block_store.get_height() {
+            return Ok(());
+        }
         self.trace_event(format_args!("node {index} stores block {height}"));
         let mut included_ids: Vec<_> = (block.block.iter_entries())
             .filter(|entry| {
                 matches!(entry, Entry::Validator(_)) || self.workload.item_name_bytes.is_some()
             })
-            .map(|entry| entry.compute_id(&self.membership.chain_id))
+            .map(|entry| entry.compute_id(&self.keys.get_chain_id()))
             .collect();
-        let node = &mut self.nodes[index];
-        let results = node.block_store.append_block(block)?;
+        let store = &mut self.nodes[index].block_store;
+        let results = store.append_block(block)?.executed_block.results;
         included_ids.extend(results.receipts.iter().map(|receipt| receipt.transaction_id));
-        self.checker.check_state(node.id, &node.block_store.state.get_statement())?;
-        let context = Box::new(self.membership.create_context(&node.block_store, &node.groups));
-        let tip = Box::new(self.membership.create_tip(node.id, &node.block_store.state));
-        if height.0.is_multiple_of(self.membership.parameters.epoch_length) {
-            let overlay = self.membership.create_overlay(node.id, height);
-            self.deliver_input(index, Input::OverlayChanged(overlay));
+        if matches!(self.keys, Keys::Real(_)) {
+            store.run_maintenance();
         }
-        self.deliver_lane_input(index, lanes::Input::Executed { tip, included_ids });
-        self.push_answer(index, Input::Executed(context));
-        Ok(())
+        self.report_progress(index, included_ids)
     }
 
-    fn push_answer(&mut self, index: NodeIndex, input: Input) {
+    pub(super) fn push_answer(&mut self, index: NodeIndex, input: Input) {
         self.push_host_event(index, EventKind::Answer(Box::new(input)));
     }
 }

@@ -154,7 +154,7 @@ impl Testbed {
         for height in FIRST_HEIGHT..=last_height {
             self.run_to_height(height)?;
             let (block, chain_id) =
-                (self.get_block(height).block, &self.simulation.membership.chain_id);
+                (self.get_block(height).block, &self.simulation.get_membership().chain_id);
             let included = block
                 .iter_entries()
                 .filter_map(|entry| submissions.remove(&entry.compute_id(chain_id)));
@@ -183,7 +183,7 @@ impl Testbed {
 
     /// Returns the earliest timestamp that `height` may have, in virtual time.
     fn get_round_end(&self, height: u64) -> Duration {
-        let interval_ms = self.simulation.membership.parameters.round_interval_ms;
+        let interval_ms = self.simulation.get_membership().parameters.round_interval_ms;
         self.get_block_time(height - 1) + Duration::from_millis(interval_ms)
     }
 
@@ -192,6 +192,6 @@ impl Testbed {
     }
 
     fn get_first_proposer(&self, height: u64) -> NodeIndex {
-        self.simulation.membership.get_ranking(Height(height), View(0))[0].to_index()
+        self.simulation.get_membership().get_ranking(Height(height), View(0))[0].to_index()
     }
 }

@@ -44,8 +44,8 @@ pub fn measure_shares(
     let mut testbed = Testbed::new(seed, validator_count);
     let heights = FIRST_HEIGHT..FIRST_HEIGHT + height_count;
     for height in heights.clone().map(Height).filter(|_| are_collectors_down) {
-        let (membership, groups) =
-            (&testbed.simulation.membership, &testbed.simulation.nodes[0].groups);
+        let membership = testbed.simulation.get_membership();
+        let groups = membership.create_groups(testbed.simulation.nodes[0].id);
         let group = groups[membership.get_group_index(height)].clone();
         let epoch = EpochSeed::new(&membership.chain_id, &membership.parameters, height);
         let roles =
@@ -58,7 +58,7 @@ pub fn measure_shares(
     (1..=heights.end).try_for_each(|height| testbed.run_to_height(height))?;
 
     let recorder = std::mem::take(testbed.get_recorder());
-    let membership = &testbed.simulation.membership;
+    let membership = testbed.simulation.get_membership();
     let (mut totals, mut nodes, mut links) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
     let mut outside_bytes = 0;
     for (&(height, sender, recipient), &size_bytes) in &recorder.share_bytes {

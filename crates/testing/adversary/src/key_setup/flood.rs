@@ -4,7 +4,7 @@ use dervanta_crypto::Ed25519Signature;
 use dervanta_types::*;
 
 use super::{FaultyMember, PADDING_COMPLAINT};
-use dervanta_adversary::Behaviour;
+use crate::Behaviour;
 
 impl FaultyMember<'_> {
     pub(super) fn list_flood_transactions(

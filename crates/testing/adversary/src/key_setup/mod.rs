@@ -14,7 +14,7 @@ use dervanta_types::{
     ChainId, ValidatorId, ValidatorOperation, ValidatorOperationKind as Kind, ValidatorTransaction,
 };
 
-use dervanta_adversary::Behaviour;
+use crate::Behaviour;
 
 /// The behaviours that change a member's own transactions about a pending group, with the kinds
 /// that each applies to. The first one that applies acts.
@@ -46,8 +46,11 @@ const PADDING_COMPLAINT: Complaint = Complaint {
 
 /// A faulty member, at the state `membership`.
 pub struct FaultyMember<'a> {
+    /// The chain.
     pub chain_id: ChainId,
+    /// The member's keys.
     pub identity: &'a Identity,
+    /// The newest final state.
     pub membership: &'a Membership,
 }
 

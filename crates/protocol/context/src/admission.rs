@@ -1,7 +1,5 @@
 //! The class, cost and priority with which a producer queues an entry.
 
-use std::sync::LazyLock;
-
 use dervanta_crypto::Hash;
 use dervanta_lanes::{Admission, Payer};
 use dervanta_ledger::Charge;
@@ -13,33 +11,40 @@ const BOND_CLASS: u8 = 1;
 const ACCOUNT_EVIDENCE_CLASS: u8 = 2;
 const FIRST_VALIDATOR_CLASS: u8 = 3;
 
-/// Makes the order of senders differ between producers, and unpredictable for senders.
-static ORDER_SECRET: LazyLock<Hash> = LazyLock::new(|| Hash(rand::random()));
-
 /// Returns the terms on which a producer takes `entry`, if it is inside its validity window, not
-/// yet included, and paid for.
-pub(crate) fn find_admission(
+/// yet included, and paid for. `order_secret` makes the order of senders differ between
+/// producers, and unpredictable for senders.
+pub fn find_admission(
     state: &State,
     id: &TransactionId,
     entry: &Entry,
     now_ms: u64,
+    order_secret: &Hash,
 ) -> Option<Admission> {
     match entry {
         Entry::Account(transaction) => {
             let charge =
                 state.ledger.check_transaction(state.get_parameters(), id, transaction, now_ms);
-            Some(create_account_admission(state, transaction, charge.ok()?))
+            Some(create_account_admission(state, transaction, charge.ok()?, order_secret))
         }
         Entry::Validator(transaction) => (state.membership.is_useful(transaction))
-            .then(|| create_validator_admission(state, &transaction.body)),
+            .then(|| create_validator_admission(state, &transaction.body, order_secret)),
     }
 }
 
-fn create_account_admission(state: &State, transaction: &Transaction, charge: Charge) -> Admission {
+fn create_account_admission(
+    state: &State,
+    transaction: &Transaction,
+    charge: Charge,
+    order_secret: &Hash,
+) -> Admission {
     let Charge { payer, fee: Amount(fee), balance: Amount(balance) } = charge;
     let bond_cost = fee.saturating_add(state.get_parameters().bond.0);
     let compute_priority = |urgency| {
-        pack_priority(urgency, &hash_value("dervanta/sender-rank", &(compute_seed(state), payer)))
+        pack_priority(
+            urgency,
+            &hash_value("dervanta/sender-rank", &(compute_seed(state, order_secret), payer)),
+        )
     };
     // An entry that fails its verification pays no fee, so its cost limits the number queued: one
     // request for each bond that the payer's balance covers, or else one entry.
@@ -57,11 +62,15 @@ fn create_account_admission(state: &State, transaction: &Transaction, charge: Ch
     Admission { payer, cost, allowance: balance, priority, needs_verification }
 }
 
-fn create_validator_admission(state: &State, body: &ValidatorTransactionBody) -> Admission {
+fn create_validator_admission(
+    state: &State,
+    body: &ValidatorTransactionBody,
+    order_secret: &Hash,
+) -> Admission {
     use ValidatorOperationKind::{Evidence, LateComplaint};
 
     let ValidatorPriority { kind, due_height, sender_rank } =
-        state.membership.get_priority(body, &compute_seed(state));
+        state.membership.get_priority(body, &compute_seed(state, order_secret));
     let (class, group_id) = (FIRST_VALIDATOR_CLASS + kind as u8, body.operation.get_group_id());
     Admission {
         payer: Payer { class, index: body.validator.0, group_id },
@@ -72,8 +81,8 @@ fn create_validator_admission(state: &State, body: &ValidatorTransactionBody) ->
     }
 }
 
-fn compute_seed(state: &State) -> Hash {
-    hash_value("dervanta/producer-order", &(*ORDER_SECRET, state.tip.height))
+fn compute_seed(state: &State, order_secret: &Hash) -> Hash {
+    hash_value("dervanta/producer-order", &(order_secret, state.tip.height))
 }
 
 /// Returns a value that is ordered by `urgency`, and then by the first 16 bits of `rank`.

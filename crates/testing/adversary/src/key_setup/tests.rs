@@ -5,7 +5,7 @@ use dervanta_membership::{Event, Offence, Phase, RemovalCause};
 use dervanta_types::{GroupId, ValidatorId};
 
 use super::simulation::{FAULTY_IDS, GENESIS_GROUP_COUNT, Simulation};
-use dervanta_adversary::Behaviour;
+use crate::Behaviour;
 
 const FIRST_GROUP_ID: GroupId = GroupId(GENESIS_GROUP_COUNT);
 /// A correct validator, which `dkg-bad-shares` also chooses while it is online.

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use dervanta_adversary::{Behaviour, Control};
+use crate::{Behaviour, Control};
 use dervanta_consensus::{Message, Status};
-use dervanta_node::PeerMessage;
 use dervanta_sync::SyncMessage;
 use dervanta_transfer::BlockPiece;
 use dervanta_types::{Height, ValidatorId, VoteKind};
+use serde::Serialize;
 
 /// The claimed leads over the true height. A lead of 0 lets the node itself get repairs.
 const CLAIMED_LEADS: [u64; 4] = [0, 2, 1000, u64::MAX];
@@ -18,28 +18,38 @@ pub fn intercept_message(control: &Control, peer: ValidatorId, message: &Message
         && control.trigger_action(Behaviour::FalseSync)
 }
 
-/// Returns the false replacement of `message`, if it has one.
-pub fn falsify_message(control: &Control, message: &PeerMessage) -> Option<PeerMessage> {
-    if !control.is_enabled(Behaviour::FalseSync) {
-        return None;
-    }
-    let sample_below = |bound| control.create_sampler(message).sample_below(bound) as usize;
-    let false_message = match message {
-        PeerMessage::Consensus(Message::Status(status)) => {
-            let lead = CLAIMED_LEADS[sample_below(CLAIMED_LEADS.len() as u64)];
+/// Returns the false replacement of a status or of a piece of a final block.
+pub fn falsify_catch_up_message(control: &Control, message: &Message) -> Option<Message> {
+    falsify_with(control, message, |sample_below| match message {
+        Message::Status(status) => {
+            let lead = CLAIMED_LEADS[sample_below(CLAIMED_LEADS.len())];
             let height = Height(status.height.0.saturating_add(lead));
-            let status = Status { height, oldest_height: Height(0), ..status.clone() };
-            PeerMessage::Consensus(Message::Status(status))
+            Some(Message::Status(Status { height, oldest_height: Height(0), ..status.clone() }))
         }
-        PeerMessage::Consensus(Message::BlockResponse(response)) => {
-            let response = falsify_block(response.clone(), sample_below(3))?;
-            PeerMessage::Consensus(Message::BlockResponse(response))
+        Message::BlockResponse(response) => {
+            falsify_block(response.clone(), sample_below(3)).map(Message::BlockResponse)
         }
-        PeerMessage::Sync(response) => {
-            PeerMessage::Sync(falsify_response(response.clone(), sample_below(3))?)
-        }
-        _ => return None,
-    };
+        _ => None,
+    })
+}
+
+/// Returns the false replacement of `message`, if it has one.
+pub fn falsify_sync_message(control: &Control, message: &SyncMessage) -> Option<SyncMessage> {
+    falsify_with(control, message, |sample_below| {
+        falsify_response(message.clone(), sample_below(3))
+    })
+}
+
+/// Calls `falsify` if [`Behaviour::FalseSync`] is enabled, with a sampler that `message` seeds.
+fn falsify_with<T: Serialize>(
+    control: &Control,
+    message: &T,
+    falsify: impl FnOnce(&dyn Fn(usize) -> usize) -> Option<T>,
+) -> Option<T> {
+    let sample_below =
+        |bound: usize| control.create_sampler(message).sample_below(bound as u64) as usize;
+    let false_message =
+        control.is_enabled(Behaviour::FalseSync).then(|| falsify(&sample_below))??;
     control.record_action(Behaviour::FalseSync);
     Some(false_message)
 }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use dervanta_adversary::Behaviour;
+use crate::Behaviour;
 use dervanta_crypto::threshold::recover_signature;
 use dervanta_crypto::{Sampler, bls};
 use dervanta_membership::ceremony::Ceremony;
