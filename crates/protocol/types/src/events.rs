@@ -4,7 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
+use utoipa::{PartialSchema, ToSchema};
 
 use crate::api::{BeaconResponse, BlockResponse};
 use crate::marketplace::{DrawStage, TransactionEntry};
@@ -183,3 +184,15 @@ pub struct DrawEventPage {
     /// Whether the height has no further event.
     pub is_last: bool,
 }
+
+impl PartialSchema for EventId {
+    fn schema() -> RefOr<Schema> {
+        ObjectBuilder::new()
+            .schema_type(Type::String)
+            .description(Some("A height and an index, which is below 2^32, as `HEIGHT-INDEX`."))
+            .pattern(Some("^[0-9]{1,20}-[0-9]{1,10}$"))
+            .into()
+    }
+}
+
+impl ToSchema for EventId {}

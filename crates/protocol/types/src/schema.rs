@@ -1,10 +1,8 @@
 //! The JSON schemas that utoipa cannot derive.
 
 use dervanta_crypto::merkle::MerklePath;
-use utoipa::openapi::{Array, ArrayBuilder, Object, ObjectBuilder, Ref, RefOr, Schema, Type};
-use utoipa::{PartialSchema, ToSchema};
-
-use crate::EventId;
+use utoipa::ToSchema;
+use utoipa::openapi::{Array, ArrayBuilder, Object, ObjectBuilder, Ref};
 
 /// Returns the schema of [`RecordProof<R>`](crate::RecordProof).
 pub(crate) fn build_record_proof_schema<R: ToSchema>() -> Object {
@@ -21,15 +19,3 @@ pub(crate) fn build_record_proof_schema<R: ToSchema>() -> Object {
 pub(crate) fn build_record_proofs_schema<R: ToSchema>() -> Array {
     ArrayBuilder::new().items(build_record_proof_schema::<R>()).build()
 }
-
-impl PartialSchema for EventId {
-    fn schema() -> RefOr<Schema> {
-        ObjectBuilder::new()
-            .schema_type(Type::String)
-            .description(Some("A height and an index, which is below 2^32, as `HEIGHT-INDEX`."))
-            .pattern(Some("^[0-9]{1,20}-[0-9]{1,10}$"))
-            .into()
-    }
-}
-
-impl ToSchema for EventId {}

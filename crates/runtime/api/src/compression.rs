@@ -13,9 +13,8 @@ use tower_http::CompressionLevel;
 use tower_http::compression::CompressionLayer;
 use tower_http::compression::predicate::SizeAbove;
 
-use crate::context::Context;
+use crate::context::{ApiRouter, Context, ContextState};
 use crate::error::HttpResult;
-use crate::routes::{ApiRouter, ContextState};
 
 /// A smaller response fits the first window of 10 packets with a wide margin.
 const MIN_COMPRESSED_BYTES: u64 = 8 << 10;

@@ -3,11 +3,13 @@
 use std::sync::{Arc, OnceLock};
 
 use axum::body::Bytes;
+use axum::extract::State;
 use dervanta_types::api::{ApiError, EncodedTransaction, ErrorCode, SubmitResponse};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::error::{HttpError, HttpResult};
-use crate::events::EventSource;
+use crate::event_source::EventSource;
 use crate::quota::{Connection, POOL_COUNT, Permit, Pool, QuotaError, Resource, acquire_permit};
 use crate::{Access, ApiLimits, Backend, IndexBackend, ReadError, ReadResult};
 
@@ -182,3 +184,7 @@ impl Context {
         })
     }
 }
+
+pub(crate) type ApiRouter = OpenApiRouter<Arc<Context>>;
+
+pub(crate) type ContextState = State<Arc<Context>>;

@@ -7,10 +7,10 @@ use axum::response::Response;
 use dervanta_types::api::ErrorCode;
 use futures::StreamExt;
 
+use crate::context::ContextState;
 use crate::error::HttpResult;
 use crate::limits::UNCHARGED_BYTES;
 use crate::quota::{Connection, Permit, QuotaError, Resource};
-use crate::routes::ContextState;
 
 /// Marks the response to a request that has had an effect, which a 429 would deny.
 #[derive(Clone)]

@@ -1,42 +1,24 @@
 //! The shared state of the index, and the threads that advance it.
 
-use std::io;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::Duration;
+use std::{io, thread};
 
 use dervanta_types::Height;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use crate::ChainSource;
-use crate::history::{HistoryError, HistoryFollower, HistoryStore, PastAccounts};
-use crate::records::{RecordIndex, advance_records};
+use crate::Index;
+use crate::history::HistoryFollower;
+use crate::records::advance_records;
 
 /// An idle thread checks the chain this often even if no block arrives, and so finds repairs.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The indexes of one chain. Queries go through [`dervanta_api::IndexBackend`].
-///
-/// Locks are taken in the order `history`, `past_accounts`.
-pub struct Index {
-    pub(crate) chain: Arc<dyn ChainSource>,
-    /// `None` until the first scan of the ledger ends.
-    pub(crate) records: RwLock<Option<RecordIndex>>,
-    /// `None` while the store is being opened or replaced.
-    pub(crate) history: RwLock<Option<HistoryStore>>,
-    /// The height of `history`, for readers that must not wait for its lock.
-    pub(crate) history_height: Mutex<Option<Height>>,
-    /// Damage that a query has found, until the history thread takes it.
-    pub(crate) history_damage: Mutex<Option<HistoryError>>,
-    /// The table of the last proof of past balances.
-    pub(crate) past_accounts: Mutex<Option<PastAccounts>>,
-    pub(crate) advances: watch::Sender<()>,
-    is_stopped: AtomicBool,
-}
 
 /// The threads of an [`Index`]. Dropping it stops them.
 pub struct Indexer {

@@ -15,5 +15,33 @@ mod queries;
 mod records;
 mod source;
 
-pub use indexer::{Index, Indexer};
-pub use source::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use dervanta_types::Height;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use self::history::{HistoryError, HistoryStore, PastAccounts};
+pub use self::indexer::Indexer;
+use self::records::RecordIndex;
+pub use self::source::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
+
+/// The indexes of one chain. Queries go through [`dervanta_api::IndexBackend`].
+///
+/// Locks are taken in the order `history`, `past_accounts`.
+pub struct Index {
+    chain: Arc<dyn ChainSource>,
+    /// `None` until the first scan of the ledger ends.
+    records: RwLock<Option<RecordIndex>>,
+    /// `None` while the store is being opened or replaced.
+    history: RwLock<Option<HistoryStore>>,
+    /// The height of `history`, for readers that must not wait for its lock.
+    history_height: Mutex<Option<Height>>,
+    /// Damage that a query has found, until the history thread takes it.
+    history_damage: Mutex<Option<HistoryError>>,
+    /// The table of the last proof of past balances.
+    past_accounts: Mutex<Option<PastAccounts>>,
+    advances: watch::Sender<()>,
+    is_stopped: AtomicBool,
+}

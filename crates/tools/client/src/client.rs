@@ -10,10 +10,10 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::endpoints::Endpoints;
-use crate::send::Pacing;
+use crate::pacing::Pacing;
 use crate::{
-    CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, SendOptions,
-    SendOutcome, Signer, VerificationError, VerifiedState, Verifier,
+    CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, Signer,
+    VerificationError, VerifiedState, Verifier,
 };
 
 /// Allowance for the difference between the local clock and the proposers' clocks.
@@ -26,17 +26,6 @@ pub struct Verified<T> {
     pub height: Height,
     /// The value in that state.
     pub value: T,
-}
-
-/// The result of [`Client::execute_operation`].
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Execution {
-    /// ID of the transaction.
-    pub id: TransactionId,
-    /// The signed transaction. After [`SendOutcome::Unknown`], send this again.
-    pub transaction: Transaction,
-    /// Its outcome.
-    pub outcome: SendOutcome,
 }
 
 /// Verified access to one chain through untrusted nodes.
@@ -158,20 +147,6 @@ impl Client {
         let quote = self.get_quote().await?;
         let body = quote.create_body(signer.get_account(), quote.get_default_expiry(), operation);
         Ok(signer.sign_body(&self.config.chain_id, body))
-    }
-
-    /// Signs `operation` once, sends it and waits for its outcome. An error means that nothing
-    /// was sent.
-    pub async fn execute_operation(
-        &self,
-        signer: &Signer,
-        operation: Operation,
-    ) -> Result<Execution, ClientError> {
-        let transaction = self.sign_operation(signer, operation).await?;
-        let options = SendOptions { timeout: self.config.send_timeout, first_endpoint_index: None };
-        let outcome = self.send_transaction(&transaction, options).await;
-        let id = transaction.body.compute_id(&self.config.chain_id);
-        Ok(Execution { id, transaction, outcome })
     }
 
     /// Returns a clone that accepts state of any age.

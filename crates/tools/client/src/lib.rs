@@ -29,10 +29,12 @@ mod endpoint_url;
 mod endpoints;
 mod error;
 mod events;
+mod execution;
 mod history;
 mod keys;
 mod marketplace;
 mod node;
+mod pacing;
 mod past_accounts;
 mod read;
 mod send;
@@ -50,7 +52,7 @@ pub use checkpoint::{
     CheckpointStore, MAX_CHECKPOINT_BYTES, fetch_checkpoint, get_default_checkpoint_directory,
     parse_checkpoint,
 };
-pub use client::{Client, Execution, Verified};
+pub use client::{Client, Verified};
 pub use config::ClientConfig;
 pub use draw::{
     DrawAnchor, DrawProgress, DrawProof, DrawStage, PlayerProof, PlayerResult, ProgressObserver,
@@ -59,6 +61,7 @@ pub use draw::{
 pub use endpoint_url::{EndpointError, EndpointUrl};
 pub use error::{ClientError, NodeError, VerificationError};
 pub use events::{Event, EventFilter, EventSubscription};
+pub use execution::Execution;
 pub use marketplace::List;
 pub use node::{Exchange, NodeClient, Observer};
 pub use send::{SendEvent, SendOptions, SendOutcome};

@@ -6,11 +6,10 @@ use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::ReadOptions;
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::node::format_query;
+use crate::node::{format_filter, format_query};
 use crate::{Client, ClientError, NodeClient, NodeError};
 
 /// The largest entry, a group of draws with 2,000 prizes in all, takes about 30 KiB.
@@ -106,16 +105,6 @@ impl List<TransactionEntry> {
     pub fn for_block(height: Height) -> Self {
         Self::new(format!("/v1/blocks/{height}/transactions?"))
     }
-}
-
-/// Returns `name=value&` for each field of `filter` that is set. No value needs escapes.
-pub(crate) fn format_filter(filter: &impl Serialize) -> String {
-    let format_field = |(name, value): (_, &Value)| match value {
-        Value::Null => String::new(),
-        Value::String(text) => format!("{name}={text}&"),
-        _ => format!("{name}={value}&"),
-    };
-    json!(filter).as_object().into_iter().flatten().map(format_field).collect()
 }
 
 impl NodeClient {

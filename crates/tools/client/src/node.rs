@@ -5,16 +5,16 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use dervanta_http_client::{RequestError, read_body_within};
-use dervanta_types::api::*;
+use dervanta_types::api::{ReadOptions, *};
 use dervanta_types::*;
 use parking_lot::Mutex;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Method, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use crate::marketplace::format_filter;
 use crate::{EndpointError, EndpointUrl, NodeError, create_http_client_builder};
 
 pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -513,4 +513,14 @@ pub(crate) fn format_query(ReadOptions { min_height, allow_stale, proof }: ReadO
 
 fn format_root_query(root_height: Option<Height>) -> String {
     root_height.map(|height| format!("?root_height={height}")).unwrap_or_default()
+}
+
+/// Returns `name=value&` for each field of `filter` that is set. No value needs escapes.
+pub(crate) fn format_filter(filter: &impl Serialize) -> String {
+    let format_field = |(name, value): (_, &Value)| match value {
+        Value::Null => String::new(),
+        Value::String(text) => format!("{name}={text}&"),
+        _ => format!("{name}={value}&"),
+    };
+    json!(filter).as_object().into_iter().flatten().map(format_field).collect()
 }

@@ -5,7 +5,7 @@ use dervanta_types::marketplace::{ListOptions, MAX_LIST_LIMIT};
 use dervanta_types::*;
 use serde::Serialize;
 
-use crate::marketplace::format_filter;
+use crate::node::format_filter;
 use crate::read::check_entry_count;
 use crate::{Client, ClientError, NodeClient, NodeError, VerificationError, Verified};
 

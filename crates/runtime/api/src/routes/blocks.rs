@@ -7,10 +7,10 @@ use dervanta_types::api::{BeaconResponse, BlockResponse};
 use dervanta_types::{GenesisHeader, Height};
 use utoipa_axum::routes;
 
+use super::openapi::errors::{CapacityErrors, HeightErrors};
 use super::{ApiRouter, ContextState, JsonResult};
 use crate::error::HttpResult;
 use crate::extract::PathValue;
-use crate::openapi::errors::{CapacityErrors, HeightErrors};
 
 pub(super) fn build_block_router() -> ApiRouter {
     ApiRouter::new()

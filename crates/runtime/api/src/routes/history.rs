@@ -10,10 +10,10 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::openapi::errors::HeightErrors;
 use super::{ApiRouter, ContextState, JsonResult, check_count};
 use crate::context::Context;
 use crate::extract::{PathValue, QueryValue};
-use crate::openapi::errors::HeightErrors;
 use crate::{Access, Backend, ReadResult, TicketProofQuery};
 
 /// The options of a read that waits for the certificate of the newest block.

@@ -8,9 +8,9 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::openapi::errors::{KeyPathErrors, StateErrors};
 use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult};
 use crate::extract::QueryValue;
-use crate::openapi::errors::{KeyPathErrors, StateErrors};
 
 pub(super) fn build_key_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_key_path)).routes(routes!(get_checkpoint))

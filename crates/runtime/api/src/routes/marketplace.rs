@@ -10,10 +10,10 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::index_request::IndexRequest;
+use super::openapi::errors::{HistoryErrors, ListErrors, RecordListErrors, TransactionErrors};
 use super::{ApiRouter, FreshnessOptions};
 use crate::error::{HttpError, HttpResult};
 use crate::extract::{PathValue, QueryValue};
-use crate::openapi::errors::{HistoryErrors, ListErrors, RecordListErrors, TransactionErrors};
 use crate::{IndexBackend, PageRequest};
 
 type PageResult<T> = HttpResult<Json<ListPage<T>>>;

@@ -5,10 +5,12 @@
 
 mod blocks;
 mod diagnosis;
+mod events;
 mod history;
 mod index_request;
 mod keys;
 mod marketplace;
+mod openapi;
 mod parameters;
 mod state;
 mod statements;
@@ -20,26 +22,22 @@ use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Method, Uri, header};
-use axum::middleware::{self, Next};
+use axum::middleware::Next;
 use axum::response::Response;
-use axum::{Json, Router};
+use axum::{Json, Router, middleware};
 use dervanta_types::Height;
 use dervanta_types::api::{ErrorCode, ReadOptions};
 use serde::Deserialize;
 use tower_http::cors::CorsLayer;
 use utoipa::IntoParams;
-use utoipa_axum::router::OpenApiRouter;
 
 use self::parameters::{KnownParameters, reject_unknown_parameters};
 use crate::compression::compress_responses;
-use crate::context::Context;
+use crate::context::{ApiRouter, Context, ContextState};
 use crate::error::{HttpError, HttpResult};
 use crate::quota::Resource;
 use crate::response_budget::charge_response;
-use crate::{events, openapi};
 
-pub(crate) type ApiRouter = OpenApiRouter<Arc<Context>>;
-pub(crate) type ContextState = State<Arc<Context>>;
 pub(crate) type JsonResult<T> = HttpResult<Json<T>>;
 
 pub(crate) fn build_router(context: Arc<Context>) -> Router {

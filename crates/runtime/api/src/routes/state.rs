@@ -8,10 +8,10 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::openapi::errors::{DrawErrors, RecordErrors, StateErrors, WinnerErrors};
 use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult, check_count};
 use crate::Backend;
 use crate::extract::{PathValue, QueryValue};
-use crate::openapi::errors::{DrawErrors, RecordErrors, StateErrors, WinnerErrors};
 
 pub(super) fn build_state_router() -> ApiRouter {
     ApiRouter::new()

@@ -8,9 +8,9 @@ use dervanta_types::*;
 use utoipa_axum::routes;
 
 use super::index_request::IndexRequest;
+use super::openapi::errors::{BalanceErrors, TransactionErrors};
 use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult, check_count};
 use crate::extract::{JsonBody, PathValue, QueryValue};
-use crate::openapi::errors::{BalanceErrors, TransactionErrors};
 
 pub(super) fn build_statement_router() -> ApiRouter {
     ApiRouter::new().routes(routes!(get_statement)).routes(routes!(prove_balances))

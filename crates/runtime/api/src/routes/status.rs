@@ -6,10 +6,10 @@ use axum::http::{Method, header};
 use dervanta_types::api::StatusResponse;
 use utoipa_axum::routes;
 
+use super::openapi::errors::ReadinessErrors;
 use super::{ApiRouter, ContextState, JsonResult, diagnosis};
 use crate::context::Context;
 use crate::error::HttpResult;
-use crate::openapi::errors::ReadinessErrors;
 
 pub(super) fn build_status_router() -> ApiRouter {
     ApiRouter::new()

@@ -10,10 +10,10 @@ use utoipa::openapi::{ObjectBuilder, Ref, RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 use utoipa_axum::routes;
 
+use super::openapi::errors::{BodyErrors, QueryErrors, SubmitErrors};
 use super::{ApiRouter, ContextState, JsonResult, check_count};
 use crate::error::{HttpError, HttpResult};
 use crate::extract::{JsonBody, PathValue, QueryValue};
-use crate::openapi::errors::{BodyErrors, QueryErrors, SubmitErrors};
 use crate::response_budget::HasEffect;
 
 pub(super) fn build_transaction_router() -> ApiRouter {

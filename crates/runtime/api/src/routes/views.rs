@@ -8,11 +8,11 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::openapi::errors::{RecordErrors, StateErrors};
 use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult, check_count};
 use crate::context::Context;
 use crate::error::HttpResult;
 use crate::extract::{PathValue, QueryValue};
-use crate::openapi::errors::{RecordErrors, StateErrors};
 use crate::{Backend, ReadResult};
 
 /// Reads a page, given its cursor and its limit.

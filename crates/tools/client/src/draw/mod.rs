@@ -4,7 +4,6 @@
 
 mod anchor;
 mod fetch;
-mod file;
 mod player_proof;
 mod proof;
 mod tickets;
@@ -12,8 +11,8 @@ mod tickets;
 use dervanta_types::*;
 use serde::Serialize;
 
-pub use self::file::Version1Draw;
 pub use self::player_proof::{PlayerProof, PlayerResult};
+pub use self::proof::Version1Draw;
 pub use self::proof::{DrawAnchor, DrawProof, RootOfTrust};
 pub use self::tickets::{VerifiedTickets, WonPrize};
 use crate::{VerificationError as Error, VerifiedBeacon, Verifier};

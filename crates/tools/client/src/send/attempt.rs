@@ -8,8 +8,8 @@ use futures::future::BoxFuture;
 use tokio::time::Instant;
 
 use super::admission::{Submission, submit_batch};
-use super::pacing::Permit;
 use crate::endpoints::wait_until;
+use crate::pacing::Permit;
 use crate::read::check_entry_count;
 use crate::{Client, NodeError, VerifiedState};
 

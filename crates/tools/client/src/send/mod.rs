@@ -7,7 +7,6 @@ mod admission;
 mod attempt;
 mod chunk;
 mod entry;
-mod pacing;
 
 use std::time::Duration;
 
@@ -18,7 +17,6 @@ use parking_lot::Mutex;
 
 use self::chunk::Chunk;
 use self::entry::Entry;
-pub(crate) use self::pacing::Pacing;
 use crate::Client;
 
 /// Maximum number of transactions in one request. At [`MAX_TRANSACTION_BYTES`] each, their hex

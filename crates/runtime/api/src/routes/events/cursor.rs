@@ -9,8 +9,10 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use super::accounts::AccountSource;
+use crate::Backend;
 use crate::context::Context;
 use crate::error::HttpResult;
+use crate::event_source::{Page, read_page};
 use crate::quota::{Permit, Resource};
 
 /// Time for which a browser waits before it reconnects.
@@ -119,7 +121,7 @@ impl Cursor {
         let next_id = self.find_next_id();
         let page = match self.get_account_source(next_id) {
             Some(source) => source.load_page(&self.context, &self.topics, next_id).await?,
-            None => self.context.events.load_page(&self.context, next_id).await?,
+            None => load_page(&self.context, next_id).await?,
         };
         self.last_id = page.last_id;
         Ok((!page.bytes.is_empty()).then(|| {
@@ -144,4 +146,10 @@ impl Cursor {
         self.last_sent_id = self.last_id;
         self.keep_alive_deadline = Instant::now() + self.context.limits.keep_alive_interval;
     }
+}
+
+async fn load_page(context: &Context, first_id: EventId) -> HttpResult<Page> {
+    let read = move |backend: &dyn Backend, access| read_page(backend, first_id, access);
+    let cell = context.events.get_page_cell(first_id);
+    cell.get_or_try_init(|| context.run_event_read(read)).await.cloned()
 }

@@ -10,8 +10,6 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{OnceCell, watch};
 
-use crate::context::Context;
-use crate::error::HttpResult;
 use crate::{Access, Backend, ReadResult};
 
 /// A page ends with the draw event that brings its events and winners to this total. It is then at
@@ -22,7 +20,7 @@ const MAX_CACHED_PAGE_COUNT: usize = 64;
 
 /// Consecutive events of a stream.
 #[derive(Clone)]
-pub(super) struct Page {
+pub(crate) struct Page {
     /// The events in the `text/event-stream` format; empty if there are none.
     pub bytes: Bytes,
     /// The last position that the page covers.
@@ -49,26 +47,26 @@ impl EventSource {
         }
     }
 
-    pub(super) fn subscribe_newest_event(&self) -> watch::Receiver<EventId> {
+    pub(crate) fn subscribe_newest_event(&self) -> watch::Receiver<EventId> {
         self.newest_id.subscribe()
     }
 
-    /// Returns the page that starts at `first_id`. Concurrent calls for a new page read it once.
-    pub(super) async fn load_page(&self, context: &Context, first_id: EventId) -> HttpResult<Page> {
-        let cell = {
-            let mut pages = self.pages.lock();
-            let cell = pages.entry(first_id).or_default().clone();
-            if pages.len() > MAX_CACHED_PAGE_COUNT {
-                pages.pop_first();
-            }
-            cell
-        };
-        let read = move |backend: &dyn Backend, access| read_page(backend, first_id, access);
-        cell.get_or_try_init(|| context.run_event_read(read)).await.cloned()
+    /// Returns the cell of the page that starts at `first_id`, so that concurrent streams read it once.
+    pub fn get_page_cell(&self, first_id: EventId) -> Arc<OnceCell<Page>> {
+        let mut pages = self.pages.lock();
+        let cell = pages.entry(first_id).or_default().clone();
+        if pages.len() > MAX_CACHED_PAGE_COUNT {
+            pages.pop_first();
+        }
+        cell
     }
 }
 
-fn read_page(backend: &dyn Backend, first_id: EventId, access: Access) -> ReadResult<Page> {
+pub(crate) fn read_page(
+    backend: &dyn Backend,
+    first_id: EventId,
+    access: Access,
+) -> ReadResult<Page> {
     let (height, mut last_id, mut text) = (first_id.height, first_id, String::new());
     match first_id.get_topic() {
         EventTopic::Beacon => {
@@ -94,7 +92,7 @@ fn read_page(backend: &dyn Backend, first_id: EventId, access: Access) -> ReadRe
 }
 
 /// Compact JSON has no line break, so `data` is one line.
-pub(super) fn append_event(text: &mut String, id: EventId, data: &impl Serialize) {
+pub(crate) fn append_event(text: &mut String, id: EventId, data: &impl Serialize) {
     let (topic, data) = (id.get_topic().get_name(), serde_json::to_string(data));
     let data = data.expect("every event has a JSON form");
     _ = write!(text, "id: {id}\nevent: {topic}\ndata: {data}\n\n");

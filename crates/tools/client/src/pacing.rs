@@ -33,7 +33,7 @@ pub(crate) struct Pacing {
     retry_permits: Semaphore,
 }
 
-pub(super) type Permit<'a> = tokio::sync::SemaphorePermit<'a>;
+pub(crate) type Permit<'a> = tokio::sync::SemaphorePermit<'a>;
 
 impl Pacing {
     pub fn new(parameters: &Parameters) -> Self {
@@ -46,17 +46,17 @@ impl Pacing {
     }
 
     /// Returns the time between two steps of [`Self::get_width`].
-    pub(super) fn get_hedge_delay(&self) -> Duration {
+    pub(crate) fn get_hedge_delay(&self) -> Duration {
         (self.network_delay / 2).max(MIN_HEDGE_DELAY)
     }
 
     /// Returns the time in which a transaction or a final block normally reaches every node.
-    pub(super) fn get_spread_delay(&self) -> Duration {
+    pub(crate) fn get_spread_delay(&self) -> Duration {
         self.get_hedge_delay() * SPREAD_STEP_COUNT
     }
 
     /// Returns the number of nodes that should have a transaction, `age` after its send started.
-    pub(super) fn get_width(&self, age: Duration, is_accepted: bool) -> usize {
+    pub(crate) fn get_width(&self, age: Duration, is_accepted: bool) -> usize {
         match (age.div_duration_f64(self.get_hedge_delay()) as u32, is_accepted) {
             (0, _) | (..SPREAD_STEP_COUNT, true) => 1,
             (1, false) => HEDGED_WIDTH,
@@ -66,13 +66,13 @@ impl Pacing {
 
     /// Returns the time after which a chunk replaces one of its nodes, after `timeout_count` such
     /// timeouts.
-    pub(super) fn get_pending_timeout(&self, timeout_count: u32) -> Duration {
+    pub(crate) fn get_pending_timeout(&self, timeout_count: u32) -> Duration {
         (self.round_interval + self.network_delay * RECEIPT_DELAY_COUNT)
             * (1 << timeout_count.min(MAX_DOUBLING_COUNT))
     }
 
     /// Returns the permit of a redundant attempt, unless the budget is exhausted.
-    pub(super) fn take_redundancy_permit(&self, is_accepted: bool) -> Option<Permit<'_>> {
+    pub(crate) fn take_redundancy_permit(&self, is_accepted: bool) -> Option<Permit<'_>> {
         let reserved_count = if is_accepted { HEDGE_RESERVE_COUNT } else { 0 };
         let permit = self.redundancy_permits.try_acquire().ok();
         permit.filter(|_| self.redundancy_permits.available_permits() >= reserved_count)
@@ -80,13 +80,13 @@ impl Pacing {
 
     /// Returns whether a redundant attempt may keep its permit for a long poll. If polls held every
     /// permit, a new transaction would stay with its first node, which may censor it.
-    pub(super) fn allows_standby_poll(&self) -> bool {
+    pub(crate) fn allows_standby_poll(&self) -> bool {
         self.redundancy_permits.available_permits() >= SUBMISSION_RESERVE_COUNT
     }
 
     /// Waits for the permit to start over after every attempt has failed. In an overload, thousands
     /// of retries at once would all time out, and so keep the overload going.
-    pub(super) async fn acquire_retry_permit(&self) -> Permit<'_> {
+    pub(crate) async fn acquire_retry_permit(&self) -> Permit<'_> {
         self.retry_permits.acquire().await.expect("the semaphore is never closed")
     }
 }

@@ -6,7 +6,6 @@
 
 mod accounts;
 mod cursor;
-mod source;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -23,11 +22,10 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use self::cursor::open_stream;
-pub(crate) use self::source::EventSource;
+use crate::context::{ApiRouter, ContextState};
 use crate::error::HttpResult;
 use crate::extract::QueryValue;
-use crate::openapi::errors::EventErrors;
-use crate::routes::{ApiRouter, ContextState};
+use crate::routes::openapi::errors::EventErrors;
 
 /// Each account costs three seeks in the index for each page of a stream.
 const MAX_ACCOUNT_COUNT: usize = 256;

@@ -1,12 +1,15 @@
 //! The proof file of a draw's winners. `docs/draw-proofs.md` specifies it.
 
+mod file;
+
 use dervanta_crypto::merkle::MerkleRoot;
 use dervanta_types::api::BeaconResponse;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use serde::{Deserialize, Serialize};
 
-use super::file::{DrawProofFile, Version1Draw, serialize_pairs};
+pub use self::file::Version1Draw;
+use self::file::{DrawProofFile, serialize_pairs};
 use super::{ProgressObserver, VerifiedDraw, get_beacon_height, recompute_winners};
 use crate::verifier::verify_finished_draw;
 use crate::{VerificationError as Error, VerifiedBeacon, Verifier};

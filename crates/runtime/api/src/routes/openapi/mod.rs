@@ -18,8 +18,8 @@ use utoipa_axum::routes;
 
 use self::errors::CapacityErrors;
 use crate::ApiLimits;
-use crate::context::Context;
-use crate::routes::{ApiRouter, ContextState, build_described_router};
+use crate::context::{ApiRouter, Context, ContextState};
+use crate::routes::build_described_router;
 
 /// `components` has the schemas that utoipa does not collect from the routes: those of parameters,
 /// errors, events and type arguments.

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use dervanta_types::{AccountId, EventId, EventTopic, Height};
 
-use super::source::{Page, append_event};
 use crate::context::Context;
 use crate::error::HttpResult;
+use crate::event_source::{Page, append_event};
 use crate::{AccountEventRequest, IndexBackend};
 
 pub(super) struct AccountSource {
