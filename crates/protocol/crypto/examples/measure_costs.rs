@@ -83,7 +83,7 @@ fn measure_dkg() {
     });
     let complaint = group.create_complaint(&dealings[0], member_index);
     measure_cost("DKG: judge a complaint", || {
-        let verdict = group.judge_complaint(&complaint, &dealings[0], member_index);
+        let verdict = group.evaluate_complaint(&complaint, &dealings[0], member_index);
         assert_eq!(verdict, ComplaintVerdict::FalseComplaint);
     });
     let decoded = measure_cost("DKG: decode 128 dealings", || group.decode_dealings(&dealings));

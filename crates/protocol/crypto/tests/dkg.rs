@@ -158,7 +158,7 @@ fn upholds_only_the_complaint_of_the_member_with_a_bad_share() {
         } else {
             ComplaintVerdict::FalseComplaint
         };
-        assert_eq!(group.judge_complaint(&complaint, &dealing, member_index), expected);
+        assert_eq!(group.evaluate_complaint(&complaint, &dealing, member_index), expected);
     }
 }
 
@@ -172,7 +172,7 @@ fn rejects_complaint_with_incorrect_secret() {
     malformed.shared_secret.0 = [0xff; 32];
     for complaint in [other, Complaint { shared_secret: other.shared_secret, ..own }, malformed] {
         assert_eq!(
-            group.judge_complaint(&complaint, &dealing, 1),
+            group.evaluate_complaint(&complaint, &dealing, 1),
             ComplaintVerdict::FalseComplaint
         );
     }
@@ -198,7 +198,7 @@ fn upholds_complaint_against_a_bad_commitment() {
         dealing.commitments[2] = commitment;
         assert_eq!(dealing.verify_public(&group.parameters, 0), Ok(()));
         let complaint = group.create_complaint(&dealing, 3);
-        assert_eq!(group.judge_complaint(&complaint, &dealing, 3), ComplaintVerdict::BadDealing);
+        assert_eq!(group.evaluate_complaint(&complaint, &dealing, 3), ComplaintVerdict::BadDealing);
     }
 }
 
@@ -227,7 +227,7 @@ fn torsion_in_commitments_changes_no_result() {
         assert_eq!(group.combine_dealings(&dealings).polynomial, expected);
         let complaint = group.create_complaint(&dealings[0], 1);
         assert_eq!(
-            group.judge_complaint(&complaint, &dealings[0], 1),
+            group.evaluate_complaint(&complaint, &dealings[0], 1),
             ComplaintVerdict::FalseComplaint
         );
     }

@@ -9,7 +9,7 @@ use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{ChainId, LANE_BATCH_NAMESPACE, LaneBatchId, ValidatorId};
 
 use crate::limits::Limits;
-use crate::{Action, ChainTip, Content, Message, Tip};
+use crate::{Action, ChainTip, Content, Message, TermTip};
 
 /// The most that the data path sends: 84 Mbit/s, which leaves room for packet headers and votes.
 const UPLOAD_BYTES_PER_SECOND: u32 = 10_500_000;
@@ -127,7 +127,12 @@ impl Environment {
     }
 
     /// Sends to the connected ones among `recipients`, so no message waits for a dial.
-    pub fn send_message(&mut self, recipients: &[ValidatorId], tips: Vec<Tip>, content: Content) {
+    pub fn send_message(
+        &mut self,
+        recipients: &[ValidatorId],
+        tips: Vec<TermTip>,
+        content: Content,
+    ) {
         let recipients = recipients.iter().filter(|peer| self.connected_peers.contains(peer));
         let recipients: Vec<_> = recipients.copied().collect();
         if !recipients.is_empty() {

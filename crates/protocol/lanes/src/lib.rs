@@ -19,5 +19,5 @@ pub use consensus_interface::{LaneEvent, LaneRequest};
 pub use data_path::DataPath;
 pub use interface::{Action, Admission, ChainTip, EntryVerdict, Input, LaneKeys, Payer};
 pub use mempool::AdmissionLimit;
-pub use message::{Content, Message, Stripe, Tip};
+pub use message::{Content, Message, Stripe, TermTip};
 pub use topology::Topology;

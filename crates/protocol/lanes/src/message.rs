@@ -15,7 +15,7 @@ const DATA_LIFETIME: Duration = Duration::from_secs(2);
 
 /// How much of a term a node holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tip {
+pub struct TermTip {
     /// The term.
     pub term: TermId,
     /// Sequence number of the last batch that the node holds without a gap.
@@ -124,7 +124,7 @@ impl Content {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
     /// What the sender holds beyond the final blocks. Stripes and forwarded entries carry none.
-    pub tips: Vec<Tip>,
+    pub tips: Vec<TermTip>,
     /// The rest.
     pub content: Content,
 }

@@ -61,7 +61,7 @@ impl State {
             ValidatorOperation::LateComplaint { group_id, dealing, complaint } => {
                 let member = body.validator;
                 let (_, offence) =
-                    self.judge_late_complaint(arithmetic, member, *group_id, dealing, complaint);
+                    self.evaluate_late_complaint(arithmetic, member, *group_id, dealing, complaint);
                 require(offence == Offence::BadDealing, Failure::InvalidEvidence)?;
             }
             _ => {}
@@ -105,8 +105,8 @@ impl State {
 
     /// Performs every check of `evidence` for the next block, except that of its signatures.
     pub(crate) fn check_evidence(&self, evidence: &Evidence) -> Result<(), Failure> {
-        let tenure = self.registry.find_tenure(evidence.offender);
-        tenure.ok_or(Failure::UnknownValidator)?.check_bonded()?;
+        let lifecycle = self.registry.find_lifecycle(evidence.offender);
+        lifecycle.ok_or(Failure::UnknownValidator)?.check_bonded()?;
         let age = self.height.get_next().0.saturating_sub(evidence.height.0);
         require(age <= self.parameters.evidence_period, Failure::EvidenceExpired)
     }
@@ -128,7 +128,7 @@ impl State {
     }
 
     /// Returns the validator that a useful late complaint of `member` convicts.
-    pub(crate) fn judge_late_complaint(
+    pub(crate) fn evaluate_late_complaint(
         &self,
         arithmetic: &dyn DealingArithmetic,
         member: ValidatorId,
@@ -141,7 +141,7 @@ impl State {
         let (parameters, key) =
             (group.get_dkg_parameters(), &self.registry.get_record(member).encryption_key);
         let verdict =
-            arithmetic.judge_complaint(complaint, &parameters, dealing, member_index, key);
+            arithmetic.evaluate_complaint(complaint, &parameters, dealing, member_index, key);
         find_offender(&group.members, member_index, complaint, verdict)
     }
 
@@ -162,7 +162,7 @@ impl State {
         match body.operation {
             // Senders are served in round-robin order.
             ValidatorOperation::Heartbeat { .. } => {
-                Some(self.registry.find_tenure(body.validator)?.heartbeat_execution_height)
+                Some(self.registry.find_lifecycle(body.validator)?.heartbeat_execution_height)
             }
             ValidatorOperation::Deal { group_id, .. } => {
                 Some(self.find_key_setup(group_id)?.deal_deadline)
@@ -185,12 +185,12 @@ impl State {
     /// Performs every check of `body` for the next block that needs no curve operation.
     pub(crate) fn is_useful(&self, body: &ValidatorTransactionBody) -> bool {
         let (sender, height) = (body.validator, self.height.get_next());
-        let Some(tenure) = self.registry.find_tenure(sender) else { return false };
-        if !is_within_validity_window(body.get_expiry(), height) || !tenure.has_duties(height) {
+        let Some(lifecycle) = self.registry.find_lifecycle(sender) else { return false };
+        if !is_within_validity_window(body.get_expiry(), height) || !lifecycle.has_duties(height) {
             return false;
         }
         // A slashed validator has no bond left to forfeit for a bad dealing or a false complaint.
-        if tenure.is_slashed() && body.operation.is_key_setup() {
+        if lifecycle.is_slashed() && body.operation.is_key_setup() {
             return false;
         }
         // The condition on `signed_height` stops a replay from restoring an old value.
@@ -204,10 +204,10 @@ impl State {
             // A replay must not take the sender's slot at a producer. A restart fence is signed
             // again at each height, so it does not stay behind the heartbeat of an earlier run.
             ValidatorOperation::Heartbeat { .. } => {
-                Some(body.signed_height) > tenure.last_heartbeat
+                Some(body.signed_height) > lifecycle.last_heartbeat
             }
             ValidatorOperation::SetAddress { address } => {
-                is_change_permitted(tenure.address_change_height)
+                is_change_permitted(lifecycle.address_change_height)
                     && is_valid_address(address)
                     && *address != self.registry.get_record(sender).address
             }
@@ -215,13 +215,13 @@ impl State {
                 self.upgrade.accepts_signal(sender, *version)
             }
             ValidatorOperation::SetRegion(region) => {
-                is_change_permitted(tenure.region_change_height)
+                is_change_permitted(lifecycle.region_change_height)
                     && usize::from(region.0) < REGION_COUNT
-                    && *region != tenure.region
+                    && *region != lifecycle.region
             }
             ValidatorOperation::SubmitEvidence(evidence) => {
-                !tenure.is_slashed()
-                    && !tenure.has_sent_invalid_evidence
+                !lifecycle.is_slashed()
+                    && !lifecycle.has_sent_invalid_evidence
                     && self.check_evidence(evidence).is_ok()
             }
             ValidatorOperation::Deal { group_id, .. } => {
@@ -268,7 +268,7 @@ impl State {
         let Some(entry) = self.groups.find_entry(group_id) else { return false };
         let (group, dealer_index) = (entry.get_group(), complaint.dealer_index);
         let Some(dealing_hash) = group.find_dealing_hash(dealer_index) else { return false };
-        let dealer = self.registry.get_tenure(group.members[usize::from(dealer_index)]);
+        let dealer = self.registry.get_lifecycle(group.members[usize::from(dealer_index)]);
         group.find_member_index(sender).is_some_and(|index| !entry.has_reported(index))
             && (!dealer.is_slashed() || self.groups.find_qualified_index(group_id).is_some())
             && dealing.compute_hash() == dealing_hash

@@ -15,7 +15,7 @@ pub trait DealingArithmetic {
     ) -> bool;
 
     /// Performs [`Complaint::judge`].
-    fn judge_complaint(
+    fn evaluate_complaint(
         &self,
         complaint: &Complaint,
         parameters: &DkgParameters,
@@ -46,7 +46,7 @@ impl DealingArithmetic for CurveArithmetic {
         dealing.verify_public(parameters, dealer_index).is_ok()
     }
 
-    fn judge_complaint(
+    fn evaluate_complaint(
         &self,
         complaint: &Complaint,
         parameters: &DkgParameters,

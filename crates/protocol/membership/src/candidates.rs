@@ -19,9 +19,10 @@ impl State {
             return Vec::new();
         }
         let current_set = &self.validator_sets[1];
-        let tenures = current_set.iter().map(|&id| self.registry.get_tenure(id));
-        let fixed_exit_count =
-            tenures.filter(|tenure| tenure.is_departed() && !tenure.is_slashed()).count();
+        let lifecycles = current_set.iter().map(|&id| self.registry.get_lifecycle(id));
+        let fixed_exit_count = lifecycles
+            .filter(|lifecycle| lifecycle.is_departed() && !lifecycle.is_slashed())
+            .count();
         let max_omitted_count = (current_set.len() * MAX_OMITTED_PERCENT / 100).max(1);
         let mut ids = self.list_exiting_validators();
         ids.truncate(max_omitted_count.saturating_sub(fixed_exit_count));
@@ -45,14 +46,14 @@ impl State {
     /// Returns the validators of the current epoch that have not departed, in position order.
     pub(crate) fn iter_remaining_validators(&self) -> impl Iterator<Item = ValidatorId> {
         let current_set = self.validator_sets[1].iter().copied();
-        current_set.filter(|&id| !self.registry.get_tenure(id).is_departed())
+        current_set.filter(|&id| !self.registry.get_lifecycle(id).is_departed())
     }
 
     /// Returns the validators of `height` that still have a bond, or all of them if none has.
     pub(crate) fn list_producer_candidates(&self, height: Height) -> Vec<ValidatorId> {
         let validator_set = self.get_validator_set(height);
         let mut ids = validator_set.to_vec();
-        ids.retain(|&id| !self.registry.get_tenure(id).is_slashed());
+        ids.retain(|&id| !self.registry.get_lifecycle(id).is_slashed());
         if ids.is_empty() { validator_set.to_vec() } else { ids }
     }
 }

@@ -14,7 +14,7 @@ use crate::group_plan::GroupPlan;
 use crate::hashed::Hashed;
 use crate::{DealingArithmetic, Group, Offence};
 
-/// The dealings, reports and unjudged complaints of one DKG. Every method takes its [`GroupPlan`].
+/// The dealings, reports and pending complaints of one DKG. Every method takes its [`GroupPlan`].
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DkgTally {
     /// By `dealer_index`: the dealings that passed the public check and are not excluded.
@@ -39,7 +39,7 @@ impl DkgTally {
         &self.reporters
     }
 
-    pub fn has_unjudged_complaints(&self) -> bool {
+    pub fn has_pending_complaints(&self) -> bool {
         let mut complaints = self.complaint_queue.iter().flat_map(|(_, list)| list.iter());
         complaints.any(|complaint| self.dealings.contains_key(&complaint.dealer_index))
     }
@@ -76,7 +76,7 @@ impl DkgTally {
     ///
     /// A verdict excludes a dealing or drops the rest of a report, so a DKG needs at most one for
     /// each dealer and two for each member.
-    pub fn judge_next_complaint(
+    pub fn evaluate_next_complaint(
         &mut self,
         plan: &GroupPlan,
         arithmetic: &dyn DealingArithmetic,
@@ -93,7 +93,7 @@ impl DkgTally {
             let (parameters, key) =
                 (&plan.dkg_parameters, &plan.member_keys[usize::from(*member_index)]);
             let verdict =
-                arithmetic.judge_complaint(complaint, parameters, dealing, *member_index, key);
+                arithmetic.evaluate_complaint(complaint, parameters, dealing, *member_index, key);
             let conviction = find_offender(&plan.members, *member_index, complaint, verdict);
             match verdict {
                 ComplaintVerdict::BadDealing => drop(self.dealings.remove(&complaint.dealer_index)),

@@ -18,7 +18,7 @@ impl State {
     }
 
     pub(crate) fn list_exit_wait_reasons(&self) -> BTreeMap<ValidatorId, ExitWaitReason> {
-        let get_default_reason = |id| match self.registry.get_tenure(id).join_height {
+        let get_default_reason = |id| match self.registry.get_lifecycle(id).join_height {
             Some(height) if height <= self.height.get_next() => ExitWaitReason::TooFewValidators,
             _ => ExitWaitReason::PendingJoin,
         };

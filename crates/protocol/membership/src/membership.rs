@@ -115,15 +115,15 @@ impl Membership {
     /// Returns the state of `validator`, if it is registered.
     pub fn get_validator_status(&self, validator: ValidatorId) -> Option<ValidatorStatus> {
         let State { registry, bond_lock, height, .. } = &self.state;
-        let tenure = registry.find_tenure(validator)?;
+        let lifecycle = registry.find_lifecycle(validator)?;
         Some(ValidatorStatus {
-            stage: tenure.stage,
-            bond: tenure.bond,
-            join_height: tenure.join_height,
-            exit_height: tenure.exit_height,
-            unlock_height: tenure.get_unlock_height(bond_lock),
-            unlock_timestamp_ms: tenure.get_unlock_timestamp_ms(bond_lock, height.get_next()),
-            group_count: tenure.group_count,
+            stage: lifecycle.stage,
+            bond: lifecycle.bond,
+            join_height: lifecycle.join_height,
+            exit_height: lifecycle.exit_height,
+            unlock_height: lifecycle.get_unlock_height(bond_lock),
+            unlock_timestamp_ms: lifecycle.get_unlock_timestamp_ms(bond_lock, height.get_next()),
+            group_count: lifecycle.group_count,
             last_seen_height: registry.get_last_seen_height(validator),
         })
     }
@@ -135,7 +135,7 @@ impl Membership {
 
     /// Returns the sum of all bonds, which equals the ledger's bonded coins.
     pub fn compute_bonded_coins(&self) -> Amount {
-        let bonds = self.state.registry.iter_tenures().map(|(_, tenure)| tenure.bond.0);
+        let bonds = self.state.registry.iter_lifecycles().map(|(_, lifecycle)| lifecycle.bond.0);
         Amount(bonds.fold(0, u64::saturating_add))
     }
 
@@ -160,17 +160,17 @@ impl Membership {
 
     /// Returns the highest `signed_height` among the executed heartbeats of `validator`.
     pub fn get_last_heartbeat(&self, validator: ValidatorId) -> Option<Height> {
-        self.state.registry.find_tenure(validator)?.last_heartbeat
+        self.state.registry.find_lifecycle(validator)?.last_heartbeat
     }
 
     /// Returns the highest height at which the chain shows a vote or heartbeat of `validator`.
     pub fn get_last_signed_height(&self, validator: ValidatorId) -> Option<Height> {
         let registry = &self.state.registry;
-        let tenure = registry.find_tenure(validator)?;
+        let lifecycle = registry.find_lifecycle(validator)?;
         let last_seen_height = Some(registry.get_last_seen_height(validator));
         // Joining counts as activity, but involves no signature.
-        if last_seen_height == tenure.join_height {
-            tenure.last_heartbeat
+        if last_seen_height == lifecycle.join_height {
+            lifecycle.last_heartbeat
         } else {
             last_seen_height
         }
@@ -180,11 +180,11 @@ impl Membership {
     /// ejection timeout.
     pub fn needs_heartbeat(&self, validator: ValidatorId) -> bool {
         let State { registry, parameters, height, .. } = &self.state;
-        let Some(tenure) = registry.find_tenure(validator) else { return false };
+        let Some(lifecycle) = registry.find_lifecycle(validator) else { return false };
         let unseen_time = height.0.saturating_sub(registry.get_last_seen_height(validator).0);
-        tenure.has_joined(*height)
-            && tenure.has_duties(height.get_next())
-            && !matches!(tenure.stage, ValidatorStage::Ejected | ValidatorStage::Slashed)
+        lifecycle.has_joined(*height)
+            && lifecycle.has_duties(height.get_next())
+            && !matches!(lifecycle.stage, ValidatorStage::Ejected | ValidatorStage::Slashed)
             && unseen_time >= parameters.ejection_timeout / 2
     }
 

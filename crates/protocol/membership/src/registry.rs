@@ -7,7 +7,7 @@ use dervanta_types::encoding::hash_value;
 use dervanta_types::{Amount, Height, ValidatorId};
 use serde::{Deserialize, Serialize};
 
-use crate::status::{BlockTime, Tenure};
+use crate::status::{BlockTime, Lifecycle};
 use crate::table::Table;
 use crate::validator::KeyIndex;
 use crate::{RegistrationError, Validator, ValidatorStage};
@@ -21,7 +21,7 @@ pub(crate) struct Registry {
     /// Ascending. An ID is never reused, so it always names the same keys.
     ids: Table<ValidatorId>,
     validators: Table<Validator>,
-    tenures: Table<Tenure>,
+    lifecycles: Table<Lifecycle>,
     last_seen_heights: Table<Height>,
     next_id: ValidatorId,
     /// Derived by [`Self::rebuild_key_index`].
@@ -33,14 +33,14 @@ impl Registry {
     /// Returns a registry whose rows have the IDs from 0.
     pub fn new(
         validators: Vec<Validator>,
-        tenures: Vec<Tenure>,
+        lifecycles: Vec<Lifecycle>,
         last_seen_heights: Vec<Height>,
     ) -> Self {
         let next_id = ValidatorId(validators.len() as u32);
         Self {
             ids: Table::new((0..next_id.0).map(ValidatorId).collect()),
             validators: Table::new(validators),
-            tenures: Table::new(tenures),
+            lifecycles: Table::new(lifecycles),
             last_seen_heights: Table::new(last_seen_heights),
             next_id,
             key_index: Arc::default(),
@@ -50,14 +50,15 @@ impl Registry {
     /// Returns the registry of genesis, in which every validator is active and has `bond`.
     pub fn create_initial(validators: Vec<Validator>, bond: Amount) -> Self {
         let (stage, join_height) = (ValidatorStage::Active, Some(Height(0)));
-        let tenure = Tenure { stage, join_height, ..Tenure::new(bond) };
+        let lifecycle = Lifecycle { stage, join_height, ..Lifecycle::new(bond) };
         let row_count = validators.len();
-        Self::new(validators, vec![tenure; row_count], vec![Height(0); row_count])
+        Self::new(validators, vec![lifecycle; row_count], vec![Height(0); row_count])
     }
 
     /// Returns whether the tables agree in length, and the IDs ascend below `next_id`.
     pub fn is_consistent(&self) -> bool {
-        let row_counts = [self.validators.len(), self.tenures.len(), self.last_seen_heights.len()];
+        let row_counts =
+            [self.validators.len(), self.lifecycles.len(), self.last_seen_heights.len()];
         row_counts == [self.ids.len(); 3]
             && self.ids.iter().chain([&self.next_id]).is_sorted_by(|left, right| left < right)
     }
@@ -86,7 +87,7 @@ impl Registry {
         Arc::make_mut(&mut self.key_index).insert_keys(id, &validator);
         self.ids.push_record(id);
         self.validators.push_record(validator);
-        self.tenures.push_record(Tenure::new(bond));
+        self.lifecycles.push_record(Lifecycle::new(bond));
         self.last_seen_heights.push_record(Height(0));
         id
     }
@@ -99,7 +100,7 @@ impl Registry {
         }
         self.ids.remove_records(&row_indices);
         self.validators.remove_records(&row_indices);
-        self.tenures.remove_records(&row_indices);
+        self.lifecycles.remove_records(&row_indices);
         self.last_seen_heights.remove_records(&row_indices);
     }
 
@@ -131,25 +132,28 @@ impl Registry {
         self.validators.edit_record(self.get_row_index(id))
     }
 
-    pub fn iter_tenures(&self) -> impl Iterator<Item = (ValidatorId, &Tenure)> {
-        self.ids.iter().copied().zip(self.tenures.iter())
+    pub fn iter_lifecycles(&self) -> impl Iterator<Item = (ValidatorId, &Lifecycle)> {
+        self.ids.iter().copied().zip(self.lifecycles.iter())
     }
 
-    /// Returns, ascending, the validators whose tenure satisfies `predicate`.
-    pub fn list_ids(&self, predicate: impl Fn(&Tenure) -> bool) -> Vec<ValidatorId> {
-        self.iter_tenures().filter(|(_, tenure)| predicate(tenure)).map(|(id, _)| id).collect()
+    /// Returns, ascending, the validators whose lifecycle satisfies `predicate`.
+    pub fn list_ids(&self, predicate: impl Fn(&Lifecycle) -> bool) -> Vec<ValidatorId> {
+        self.iter_lifecycles()
+            .filter(|(_, lifecycle)| predicate(lifecycle))
+            .map(|(id, _)| id)
+            .collect()
     }
 
-    pub fn find_tenure(&self, id: ValidatorId) -> Option<&Tenure> {
-        Some(&self.tenures[self.find_row_index(id)?])
+    pub fn find_lifecycle(&self, id: ValidatorId) -> Option<&Lifecycle> {
+        Some(&self.lifecycles[self.find_row_index(id)?])
     }
 
-    pub fn get_tenure(&self, id: ValidatorId) -> &Tenure {
-        &self.tenures[self.get_row_index(id)]
+    pub fn get_lifecycle(&self, id: ValidatorId) -> &Lifecycle {
+        &self.lifecycles[self.get_row_index(id)]
     }
 
-    pub fn edit_tenure(&mut self, id: ValidatorId) -> &mut Tenure {
-        self.tenures.edit_record(self.get_row_index(id))
+    pub fn edit_lifecycle(&mut self, id: ValidatorId) -> &mut Lifecycle {
+        self.lifecycles.edit_record(self.get_row_index(id))
     }
 
     pub fn get_last_seen_height(&self, id: ValidatorId) -> Height {
@@ -164,23 +168,23 @@ impl Registry {
     /// Locks the bonds of the `members` of a new group.
     pub fn lock_bonds(&mut self, members: &[ValidatorId]) {
         for &id in members {
-            self.edit_tenure(id).group_count += 1;
+            self.edit_lifecycle(id).group_count += 1;
         }
     }
 
     /// Undoes [`Self::lock_bonds`] for a group that ends at `time`.
     pub fn release_bonds(&mut self, members: &[ValidatorId], time: BlockTime) {
         for &id in members {
-            let tenure = self.edit_tenure(id);
-            tenure.group_count -= 1;
-            tenure.last_duty_time = time;
+            let lifecycle = self.edit_lifecycle(id);
+            lifecycle.group_count -= 1;
+            lifecycle.last_duty_time = time;
         }
     }
 
     pub fn commit_changes(&mut self) {
         self.ids.commit_changes();
         self.validators.commit_changes();
-        self.tenures.commit_changes();
+        self.lifecycles.commit_changes();
         self.last_seen_heights.commit_changes();
     }
 
@@ -190,11 +194,11 @@ impl Registry {
     }
 
     pub fn compute_hash(&self) -> Hash {
-        let Self { ids, validators, tenures, last_seen_heights, next_id, key_index: _ } = self;
+        let Self { ids, validators, lifecycles, last_seen_heights, next_id, key_index: _ } = self;
         let roots = [
             ids.get_root(),
             validators.get_root(),
-            tenures.get_root(),
+            lifecycles.get_root(),
             last_seen_heights.get_root(),
         ];
         hash_value("dervanta/registry", &(roots, next_id))

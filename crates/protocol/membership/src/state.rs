@@ -79,7 +79,7 @@ impl State {
         let mut registry = Registry::create_initial(validators, parameters.bond);
         groups.iter().for_each(|group| registry.lock_bonds(&group.members));
         for (&id, &region) in validator_set.iter().zip(&regions) {
-            registry.edit_tenure(id).region = region;
+            registry.edit_lifecycle(id).region = region;
         }
         registry.commit_changes();
 
@@ -211,7 +211,7 @@ impl State {
         }
         let producers = lanes.get_terms().iter().map(|term| &term.producer);
         let mut ids = churn.join_queue.iter().chain(&churn.exit_queue).chain(producers);
-        match ids.find(|&&id| registry.find_tenure(id).is_none()) {
+        match ids.find(|&&id| registry.find_lifecycle(id).is_none()) {
             Some(&validator) => Err(StateError::UnknownValidator { validator }),
             None => Ok(()),
         }

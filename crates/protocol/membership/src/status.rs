@@ -31,7 +31,7 @@ impl BondLock {
 
 /// The stored part of a [`ValidatorStatus`](crate::ValidatorStatus) that changes rarely.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Tenure {
+pub(crate) struct Lifecycle {
     pub stage: ValidatorStage,
     pub bond: Amount,
     pub join_height: Option<Height>,
@@ -50,7 +50,7 @@ pub(crate) struct Tenure {
     pub has_sent_invalid_evidence: bool,
 }
 
-impl Tenure {
+impl Lifecycle {
     pub fn new(bond: Amount) -> Self {
         Self {
             stage: ValidatorStage::Pending,

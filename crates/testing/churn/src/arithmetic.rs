@@ -37,7 +37,7 @@ impl DealingArithmetic for NullArithmetic {
         Ok(sum)
     }
 
-    fn judge_complaint(
+    fn evaluate_complaint(
         &self,
         _: &Complaint,
         _: &DkgParameters,

@@ -69,10 +69,10 @@ impl Complaint {
         else {
             return ComplaintVerdict::BadDealing;
         };
-        let is_upheld = member_index < parameters.member_count
+        let is_justified = member_index < parameters.member_count
             && self.verify_secret(parameters, &dealing.ephemeral_key, member_index, member_key)
             && !decoded_dealing.verify_share_with_secret(member_index, &self.shared_secret);
-        if is_upheld { ComplaintVerdict::BadDealing } else { ComplaintVerdict::FalseComplaint }
+        if is_justified { ComplaintVerdict::BadDealing } else { ComplaintVerdict::FalseComplaint }
     }
 
     fn verify_secret(

@@ -121,7 +121,7 @@ impl TestGroup {
         Complaint::create(&self.parameters, 0, dealing, member_index, key).unwrap()
     }
 
-    pub fn judge_complaint(
+    pub fn evaluate_complaint(
         &self,
         complaint: &Complaint,
         dealing: &Dealing,

@@ -28,7 +28,7 @@ use self::upload_budget::UploadBudget;
 use self::verifier::Verifier;
 use crate::environment::Environment;
 use crate::limits::INCLUSION_DELAY_COUNT;
-use crate::{Content, Message, Tip};
+use crate::{Content, Message, TermTip};
 
 /// A node requests or decodes at most this many batches beyond those that it has announced.
 const MAX_LOOKAHEAD_COUNT: u32 = 16;
@@ -185,20 +185,20 @@ impl Dissemination {
         std::mem::take(&mut self.reports)
     }
 
-    fn handle_tip(&mut self, env: &mut Environment, peer: ValidatorId, tip: Tip) {
+    fn handle_tip(&mut self, env: &mut Environment, peer: ValidatorId, tip: TermTip) {
         let Some(log) = self.logs.get(&tip.term).filter(|log| !log.has_evidence) else { return };
         let last_sequence = tip.sequence.min(log.get_announced_count() + MAX_LOOKAHEAD_COUNT - 1);
         let is_other_branch =
             log.get_main_id(tip.sequence).is_some_and(|id| !id.0.starts_with(&tip.id_prefix));
-        // If two consecutive batches are not linked, a peer beyond them has a rival of one.
+        // If two consecutive batches are not linked, a peer beyond them has a batch that conflicts with one.
         let next_sequence = log.get_announced_count();
-        let rival_sequences = if is_other_branch {
+        let conflicting_sequences = if is_other_branch {
             Some(tip.sequence..=tip.sequence)
         } else {
             (tip.sequence >= next_sequence && log.find_conflicting_predecessor().is_some())
                 .then(|| next_sequence.saturating_sub(1)..=next_sequence)
         };
-        for sequence in rival_sequences.into_iter().flatten() {
+        for sequence in conflicting_sequences.into_iter().flatten() {
             if self.budget.charge_peer(env, peer, 0) {
                 self.send_message(env, &[peer], Content::BatchRequest(tip.term, sequence));
             }
@@ -271,10 +271,11 @@ impl Dissemination {
         if log.get_batch(&id).is_some() {
             return false;
         }
-        let rival = log.get_main_batch(header.sequence).filter(|_| !log.has_evidence).cloned();
+        let conflicting_batch =
+            log.get_main_batch(header.sequence).filter(|_| !log.has_evidence).cloned();
         let is_needed =
             log.needs_sequence(env, header.sequence) || self.is_fetching(env, id, &header);
-        if !is_needed && rival.is_none() {
+        if !is_needed && conflicting_batch.is_none() {
             return false;
         }
         if !env.verify_batch_signature(log.term.producer, id, &batch.signature)
@@ -286,10 +287,13 @@ impl Dissemination {
             );
             return false;
         }
-        if let Some(rival) = rival {
+        if let Some(conflicting_batch) = conflicting_batch {
             self.report_equivocation(
                 env,
-                [(rival.header, rival.signature), (header, batch.signature)],
+                [
+                    (conflicting_batch.header, conflicting_batch.signature),
+                    (header, batch.signature),
+                ],
             );
         }
         if is_needed {

@@ -11,7 +11,7 @@ use dervanta_types::{LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, Term}
 use foldhash::HashMap;
 
 use super::{MAX_LOOKAHEAD_COUNT, Report};
-use crate::Tip;
+use crate::TermTip;
 use crate::environment::Environment;
 use crate::limits::{ACCEPTED_WINDOW_COUNT, WINDOW_BATCH_COUNT};
 
@@ -96,9 +96,9 @@ impl TermLog {
         self.announced.0
     }
 
-    pub fn get_tip(&self) -> Option<Tip> {
+    pub fn get_tip(&self) -> Option<TermTip> {
         let (batch_count, id) = self.announced;
-        (batch_count > self.term.final_batch_count).then(|| Tip {
+        (batch_count > self.term.final_batch_count).then(|| TermTip {
             term: self.term.id,
             sequence: batch_count - 1,
             id_prefix: *id.0.first_chunk().expect("an ID has 32 bytes"),

@@ -22,16 +22,16 @@ const SERVED_HEIGHT_COUNT: u64 = 3;
 pub(super) struct UploadBudget {
     peer_budget: RequestBudget,
     guest_budget: RequestBudget,
-    outsider_budget: RequestBudget,
+    non_neighbour_budget: RequestBudget,
     /// The height of the last response to each mesh peer with each batch.
     response_heights: HashMap<(ValidatorId, Position), Height>,
 }
 
 impl UploadBudget {
     pub fn new(env: &Environment) -> Self {
-        let [peer_budget, guest_budget, outsider_budget] =
+        let [peer_budget, guest_budget, non_neighbour_budget] =
             [env.limits.delay; 3].map(RequestBudget::new);
-        Self { peer_budget, guest_budget, outsider_budget, response_heights: HashMap::new() }
+        Self { peer_budget, guest_budget, non_neighbour_budget, response_heights: HashMap::new() }
     }
 
     /// Charges `peer` for `size_bytes`, and returns whether it is within its own budget.
@@ -60,7 +60,7 @@ impl UploadBudget {
             return true;
         }
         let budget =
-            if is_guest(peer) { &mut self.guest_budget } else { &mut self.outsider_budget };
+            if is_guest(peer) { &mut self.guest_budget } else { &mut self.non_neighbour_budget };
         let cost = env.limits.compute_lane_time(size_bytes) / CLASS_LANE_COUNT;
         budget.charge_peer(UNREGISTERED_ID, cost, env.get_time())
     }

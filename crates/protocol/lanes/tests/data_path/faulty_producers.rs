@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_lanes::{Content, LaneRequest, Tip};
+use dervanta_lanes::{Content, LaneRequest, TermTip};
 use dervanta_types::*;
 
 use crate::network::{Network, ROUND_INTERVAL, SECOND};
@@ -114,7 +114,8 @@ fn duplicates_from_faulty_neighbours_do_not_delay_pulls_from_correct_holders() {
         );
     }
     for (index, batch) in sign_chain(&other_term, 1, 40, 80).into_iter().enumerate() {
-        let tip = Tip { term: other_term.id, sequence: batch.header.sequence, id_prefix: [0; 8] };
+        let tip =
+            TermTip { term: other_term.id, sequence: batch.header.sequence, id_prefix: [0; 8] };
         links.iter().for_each(|&(faulty_id, id)| network.inject_tips(faulty_id, id, vec![tip]));
         network.run_for(SECOND * 9 / 2);
         (0..100).for_each(|id| push_batches(&mut network, &other_term, ValidatorId(id), [&batch]));

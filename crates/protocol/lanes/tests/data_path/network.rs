@@ -175,7 +175,7 @@ impl Network {
     }
 
     /// Delivers a status with `tips` to `recipient` as if `sender` had sent it.
-    pub fn inject_tips(&mut self, sender: ValidatorId, recipient: ValidatorId, tips: Vec<Tip>) {
+    pub fn inject_tips(&mut self, sender: ValidatorId, recipient: ValidatorId, tips: Vec<TermTip>) {
         let input = Input::Message(sender, Message { tips, content: Content::Status });
         self.schedule_event(self.time, Event::Input(recipient, input));
     }

@@ -77,7 +77,7 @@ impl<'a> Transcript<'a> {
             tally.add_report(self.plan, *member_index, complaints);
         }
         let convictions =
-            std::iter::from_fn(|| tally.judge_next_complaint(self.plan, &CurveArithmetic));
+            std::iter::from_fn(|| tally.evaluate_next_complaint(self.plan, &CurveArithmetic));
         let offenders = convictions.map(|(offender, _)| offender).collect();
         let mut group = tally.qualify_group(self.plan, &CurveArithmetic)?;
         let dealings = tally.iter_dealings().map(|(index, _)| &self.dealings[&index]);

@@ -10,7 +10,7 @@ use dervanta_types::{
 use super::BlockExecution;
 use crate::admission::require;
 use crate::state::State;
-use crate::status::Tenure;
+use crate::status::Lifecycle;
 use crate::validator::verify_bond_request;
 use crate::{Offence, ValidatorStage};
 
@@ -36,20 +36,20 @@ impl ValidatorRegistry for BlockExecution<'_> {
     }
 
     fn request_exit(&mut self, sender: AccountId, validator: ValidatorId) -> Result<(), Failure> {
-        let stage = self.state.get_owned_tenure(sender, validator)?.stage;
+        let stage = self.state.get_owned_lifecycle(sender, validator)?.stage;
         let can_exit = matches!(stage, ValidatorStage::Pending | ValidatorStage::Active);
         require(can_exit, Failure::AlreadyLeaving)?;
 
         let time = self.get_time();
         let State { registry, churn, .. } = &mut *self.state;
-        let tenure = registry.edit_tenure(validator);
-        if tenure.join_height.is_some() {
-            tenure.stage = ValidatorStage::Exiting;
+        let lifecycle = registry.edit_lifecycle(validator);
+        if lifecycle.join_height.is_some() {
+            lifecycle.stage = ValidatorStage::Exiting;
             churn.exit_queue.push(validator);
             self.is_recount_due = true;
         } else {
-            tenure.stage = ValidatorStage::Exited;
-            (tenure.exit_height, tenure.last_duty_time) = (Some(self.height), time);
+            lifecycle.stage = ValidatorStage::Exited;
+            (lifecycle.exit_height, lifecycle.last_duty_time) = (Some(self.height), time);
             churn.join_queue.retain(|&id| id != validator);
         }
         Ok(())
@@ -60,13 +60,16 @@ impl ValidatorRegistry for BlockExecution<'_> {
         sender: AccountId,
         validator: ValidatorId,
     ) -> Result<Amount, Failure> {
-        let tenure = self.state.get_owned_tenure(sender, validator)?;
-        tenure.check_bonded()?;
-        require(tenure.is_unlocked(&self.state.bond_lock, self.get_time()), Failure::BondLocked)?;
+        let lifecycle = self.state.get_owned_lifecycle(sender, validator)?;
+        lifecycle.check_bonded()?;
+        require(
+            lifecycle.is_unlocked(&self.state.bond_lock, self.get_time()),
+            Failure::BondLocked,
+        )?;
 
-        let tenure = self.state.registry.edit_tenure(validator);
-        tenure.stage = ValidatorStage::Withdrawn;
-        Ok(std::mem::take(&mut tenure.bond))
+        let lifecycle = self.state.registry.edit_lifecycle(validator);
+        lifecycle.stage = ValidatorStage::Withdrawn;
+        Ok(std::mem::take(&mut lifecycle.bond))
     }
 
     fn submit_evidence(&mut self, evidence: &Evidence) -> Result<(), Failure> {
@@ -80,9 +83,13 @@ impl ValidatorRegistry for BlockExecution<'_> {
 }
 
 impl State {
-    fn get_owned_tenure(&self, sender: AccountId, id: ValidatorId) -> Result<&Tenure, Failure> {
+    fn get_owned_lifecycle(
+        &self,
+        sender: AccountId,
+        id: ValidatorId,
+    ) -> Result<&Lifecycle, Failure> {
         let validator = self.registry.find_record(id).ok_or(Failure::UnknownValidator)?;
         require(validator.owner == sender, Failure::NotValidatorOwner)?;
-        Ok(self.registry.get_tenure(id))
+        Ok(self.registry.get_lifecycle(id))
     }
 }

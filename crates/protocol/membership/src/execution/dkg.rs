@@ -68,15 +68,20 @@ impl BlockExecution<'_> {
             }
             return;
         }
-        let (offender, offence) =
-            self.state.judge_late_complaint(self.arithmetic, member, group_id, dealing, complaint);
+        let (offender, offence) = self.state.evaluate_late_complaint(
+            self.arithmetic,
+            member,
+            group_id,
+            dealing,
+            complaint,
+        );
         self.slash_validator(offender, offence);
         if let Some(index) = qualified_index.filter(|_| offence == Offence::BadDealing) {
             self.discard_qualified_group(index, RemovalCause::BadDealing);
         }
     }
 
-    /// Gives the sender of an unjudged complaint one phase length to send it again.
+    /// Gives the sender of a pending complaint one phase length to send it again.
     fn postpone_activation(&mut self, qualified_index: usize) {
         let State { groups, parameters, .. } = &mut *self.state;
         let status = &mut groups.qualified[qualified_index].status;
@@ -86,12 +91,12 @@ impl BlockExecution<'_> {
     }
 
     /// Judges queued complaints, those of the oldest DKG first, until the quota is used up.
-    pub(super) fn judge_complaints(&mut self) {
+    pub(super) fn evaluate_complaints(&mut self) {
         let mut index = 0;
         while self.quotas.verdicts.0 > 0
             && let Some(KeySetup { plan, tally, .. }) = self.state.key_setups.get_mut(index)
         {
-            match tally.judge_next_complaint(plan, self.arithmetic) {
+            match tally.evaluate_next_complaint(plan, self.arithmetic) {
                 Some((offender, offence)) => {
                     self.quotas.verdicts.0 -= 1;
                     self.slash_validator(offender, offence);
@@ -111,7 +116,7 @@ impl BlockExecution<'_> {
             }
             // Discarding a DKG before its last verdict would let the remaining offenders keep their
             // bonds, and make the next one fail.
-            if setup.phase == Phase::Deal || setup.tally.has_unjudged_complaints() {
+            if setup.phase == Phase::Deal || setup.tally.has_pending_complaints() {
                 self.state.key_setups.push(setup);
             } else if setup.tally.check_dealing_count(&setup.plan).is_err() {
                 self.discard_key_setup(&setup, RemovalCause::InsufficientDealings);

@@ -46,12 +46,12 @@ impl BlockExecution<'_> {
         if self.may_sample() {
             self.admit_joins(&mut draft, churn_limit);
             let mut sampler = Sampler::new(hash_value("dervanta/regional-rows", &self.randomness));
-            let get_region = |id| self.state.registry.get_tenure(id).region;
+            let get_region = |id| self.state.registry.get_lifecycle(id).region;
             sort_rows_by_region(&mut draft.validator_set, get_region, &mut sampler);
         }
 
         let regions =
-            draft.validator_set.iter().map(|&id| self.state.registry.get_tenure(id).region);
+            draft.validator_set.iter().map(|&id| self.state.registry.get_lifecycle(id).region);
         self.state.set_regions[2] = Hashed::new(Vec::from_iter(regions));
         let [_, current_set, next_set] = &mut self.state.validator_sets;
         *next_set = if draft.validator_set[..] == current_set[..] {
@@ -73,21 +73,21 @@ impl BlockExecution<'_> {
             &mut *self.state;
         let next_height = Some(self.height.get_next());
         for &validator in previous_set.iter() {
-            if registry.get_tenure(validator).exit_height == next_height {
+            if registry.get_lifecycle(validator).exit_height == next_height {
                 self.events.push(Event::Exited { validator });
-                let tenure = registry.edit_tenure(validator);
-                tenure.last_duty_time = time;
-                if tenure.stage == ValidatorStage::Exiting {
-                    tenure.stage = ValidatorStage::Exited;
+                let lifecycle = registry.edit_lifecycle(validator);
+                lifecycle.last_duty_time = time;
+                if lifecycle.stage == ValidatorStage::Exiting {
+                    lifecycle.stage = ValidatorStage::Exited;
                 }
             }
         }
         for &validator in current_set.iter() {
-            let tenure = registry.get_tenure(validator);
-            if tenure.join_height == next_height {
+            let lifecycle = registry.get_lifecycle(validator);
+            if lifecycle.join_height == next_height {
                 self.events.push(Event::Joined { validator });
-                if tenure.stage == ValidatorStage::Pending {
-                    registry.edit_tenure(validator).stage = ValidatorStage::Active;
+                if lifecycle.stage == ValidatorStage::Pending {
+                    registry.edit_lifecycle(validator).stage = ValidatorStage::Active;
                 }
             }
         }
@@ -95,7 +95,7 @@ impl BlockExecution<'_> {
 
     fn remove_slashed_validators(&mut self, draft: &mut Draft) {
         let slashed_ids: Vec<_> = (draft.validator_set.iter().copied())
-            .filter(|&id| self.state.registry.get_tenure(id).is_slashed())
+            .filter(|&id| self.state.registry.get_lifecycle(id).is_slashed())
             .take(draft.removal_allowance)
             .collect();
         slashed_ids.into_iter().for_each(|id| self.remove_validator(draft, id));
@@ -130,10 +130,10 @@ impl BlockExecution<'_> {
 
     pub(super) fn take_ejection_penalty(&mut self, validator: ValidatorId) {
         let State { parameters, registry, .. } = &mut *self.state;
-        let tenure = registry.edit_tenure(validator);
-        let penalty = parameters.ejection_penalty.min(tenure.bond);
-        tenure.bond.0 -= penalty.0;
-        tenure.stage = ValidatorStage::Ejected;
+        let lifecycle = registry.edit_lifecycle(validator);
+        let penalty = parameters.ejection_penalty.min(lifecycle.bond);
+        lifecycle.bond.0 -= penalty.0;
+        lifecycle.stage = ValidatorStage::Ejected;
         self.events.push(Event::Ejected { validator, penalty });
     }
 
@@ -156,7 +156,7 @@ impl BlockExecution<'_> {
         let State { registry, churn, .. } = &mut *self.state;
         let mut sampler = Sampler::new(hash_value("dervanta/positions", &self.randomness));
         for id in churn.join_queue.drain(..churn_limit.min(churn.join_queue.len())) {
-            registry.edit_tenure(id).join_height = Some(draft.first_height);
+            registry.edit_lifecycle(id).join_height = Some(draft.first_height);
             registry.record_activity(id, draft.first_height);
             let last_position = draft.validator_set.len();
             draft.validator_set.push(id);
@@ -171,8 +171,8 @@ impl BlockExecution<'_> {
         let position = draft.validator_set.iter().position(|&id| id == validator);
         draft.validator_set.swap_remove(position.expect("the validator is in the set"));
         draft.removal_allowance -= 1;
-        let tenure = registry.edit_tenure(validator);
-        if !tenure.is_departed() {
+        let lifecycle = registry.edit_lifecycle(validator);
+        if !lifecycle.is_departed() {
             churn.exit_queue.retain(|&id| id != validator);
             churn.departure_heights.push_back(self.height);
             for entry in &mut groups.active {
@@ -180,6 +180,6 @@ impl BlockExecution<'_> {
                 entry.status.departed_count += usize::from(is_member);
             }
         }
-        tenure.exit_height = Some(draft.first_height);
+        lifecycle.exit_height = Some(draft.first_height);
     }
 }

@@ -3,15 +3,16 @@
 use super::BlockExecution;
 use crate::ValidatorStage;
 use crate::state::State;
-use crate::status::Tenure;
+use crate::status::Lifecycle;
 
 impl BlockExecution<'_> {
     /// Takes the ejection penalty from each exited member of a group whose heartbeats have stopped.
     /// That does not change the set, so the daily limit does not apply.
     pub(super) fn penalize_absent_members(&mut self) {
         let State { registry, parameters, version_height, .. } = &*self.state;
-        let mut absent_ids = registry
-            .list_ids(|tenure| tenure.stage == ValidatorStage::Exited && tenure.group_count > 0);
+        let mut absent_ids = registry.list_ids(|lifecycle| {
+            lifecycle.stage == ValidatorStage::Exited && lifecycle.group_count > 0
+        });
         // The previous version may not have accepted the heartbeats of an exited validator.
         absent_ids.retain(|&id| {
             let last_seen_height = registry.get_last_seen_height(id).max(*version_height);
@@ -24,9 +25,9 @@ impl BlockExecution<'_> {
     /// second period lets the owner read the result of a withdrawal or a slashing.
     pub(super) fn prune_registry(&mut self) {
         let State { registry, validator_sets, groups, lanes, bond_lock, .. } = &mut *self.state;
-        let is_expired = |tenure: &Tenure| {
-            tenure.check_bonded().is_err()
-                && (tenure.get_unlock_height(bond_lock))
+        let is_expired = |lifecycle: &Lifecycle| {
+            lifecycle.check_bonded().is_err()
+                && (lifecycle.get_unlock_height(bond_lock))
                     .is_some_and(|height| height.0 + bond_lock.height_count <= self.height.0)
         };
         let mut ids = registry.list_ids(is_expired);

@@ -173,7 +173,7 @@ impl<'a> BlockExecution<'a> {
         transactions: impl Iterator<Item = &'b ValidatorTransaction>,
     ) -> Vec<Event> {
         self.execute_transactions(transactions);
-        self.judge_complaints();
+        self.evaluate_complaints();
         self.advance_key_setups();
         self.recount_departures();
         let parent_keys = self.state.groups.list_active_keys();
@@ -192,19 +192,19 @@ impl<'a> BlockExecution<'a> {
     /// Takes the whole bond of `validator`, unless it is slashed or withdrawn already.
     fn slash_validator(&mut self, validator: ValidatorId, offence: Offence) {
         let State { registry, churn, .. } = &mut *self.state;
-        let tenure = registry.edit_tenure(validator);
-        if tenure.check_bonded().is_err() {
+        let lifecycle = registry.edit_lifecycle(validator);
+        if lifecycle.check_bonded().is_err() {
             return;
         }
-        if tenure.join_height.is_none() {
-            tenure.exit_height.get_or_insert(self.height);
+        if lifecycle.join_height.is_none() {
+            lifecycle.exit_height.get_or_insert(self.height);
             churn.join_queue.retain(|&id| id != validator);
-        } else if !tenure.is_departed() {
+        } else if !lifecycle.is_departed() {
             churn.departure_heights.push_back(self.height);
             churn.exit_queue.retain(|&id| id != validator);
         }
-        tenure.stage = ValidatorStage::Slashed;
-        let penalty = std::mem::take(&mut tenure.bond);
+        lifecycle.stage = ValidatorStage::Slashed;
+        let penalty = std::mem::take(&mut lifecycle.bond);
         self.events.push(Event::Slashed { validator, offence, penalty });
         self.is_recount_due = true;
     }

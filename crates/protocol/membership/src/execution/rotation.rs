@@ -29,8 +29,10 @@ impl BlockExecution<'_> {
             return;
         }
         let exiting_ids = self.state.list_omitted_exits();
-        let departed_ids =
-            self.state.registry.list_ids(|tenure| tenure.is_departed() && tenure.group_count > 0);
+        let departed_ids = self
+            .state
+            .registry
+            .list_ids(|lifecycle| lifecycle.is_departed() && lifecycle.group_count > 0);
         let count_members = |members: &[ValidatorId], ids: &[ValidatorId]| {
             members.iter().filter(|id| ids.binary_search(id).is_ok()).count()
         };
@@ -45,7 +47,7 @@ impl BlockExecution<'_> {
         let is_unfit = |setup: &mut KeySetup| {
             let members = setup.plan.get_members();
             count_members(members, &departed_ids) >= compute_departure_limit(members.len())
-                && !setup.tally.has_unjudged_complaints()
+                && !setup.tally.has_pending_complaints()
         };
         for setup in self.state.key_setups.extract_if(.., is_unfit).collect::<Vec<_>>() {
             self.discard_key_setup(&setup, RemovalCause::Departures);
@@ -188,7 +190,7 @@ impl BlockExecution<'_> {
             &mut *self.state;
         let find_candidate = |&id: &ValidatorId| {
             let is_omitted =
-                registry.get_tenure(id).is_departed() || exiting_ids.binary_search(&id).is_ok();
+                registry.get_lifecycle(id).is_departed() || exiting_ids.binary_search(&id).is_ok();
             (!is_omitted).then(|| (id, registry.get_record(id)))
         };
         let candidates: Vec<_> = validator_sets[1].iter().map(find_candidate).collect();

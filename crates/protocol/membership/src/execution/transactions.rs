@@ -35,11 +35,11 @@ impl BlockExecution<'_> {
             }
             ValidatorOperation::SetAddress { address } => {
                 registry.edit_record(validator).address.clone_from(address);
-                registry.edit_tenure(validator).address_change_height = Some(self.height);
+                registry.edit_lifecycle(validator).address_change_height = Some(self.height);
             }
             ValidatorOperation::SetRegion(region) => {
-                let tenure = registry.edit_tenure(validator);
-                (tenure.region, tenure.region_change_height) = (*region, Some(self.height));
+                let lifecycle = registry.edit_lifecycle(validator);
+                (lifecycle.region, lifecycle.region_change_height) = (*region, Some(self.height));
             }
             ValidatorOperation::SignalReadiness { .. } => {
                 self.state.upgrade.record_signal(validator)
@@ -64,9 +64,9 @@ impl BlockExecution<'_> {
 
     fn execute_heartbeat(&mut self, sender: ValidatorId, signed_height: Height) {
         let registry = &mut self.state.registry;
-        let tenure = registry.edit_tenure(sender);
-        tenure.last_heartbeat = Some(signed_height);
-        tenure.heartbeat_execution_height = self.height;
+        let lifecycle = registry.edit_lifecycle(sender);
+        lifecycle.last_heartbeat = Some(signed_height);
+        lifecycle.heartbeat_execution_height = self.height;
         registry.record_activity(sender, signed_height);
     }
 
@@ -77,7 +77,7 @@ impl BlockExecution<'_> {
         }
         match self.state.verify_evidence(&self.chain_id, evidence) {
             Ok(()) => self.slash_validator(evidence.offender, Offence::Equivocation),
-            Err(_) => self.state.registry.edit_tenure(sender).has_sent_invalid_evidence = true,
+            Err(_) => self.state.registry.edit_lifecycle(sender).has_sent_invalid_evidence = true,
         }
     }
 }

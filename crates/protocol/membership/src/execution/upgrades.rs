@@ -14,7 +14,7 @@ impl State {
     pub(crate) fn count_signals(&self) -> usize {
         (self.get_validator_set(self.height.get_next()).iter())
             .filter(|id| self.upgrade.ready_validators.contains(id))
-            .filter(|&&id| !self.registry.get_tenure(id).is_departed())
+            .filter(|&&id| !self.registry.get_lifecycle(id).is_departed())
             .count()
     }
 
@@ -30,7 +30,7 @@ impl State {
     pub(crate) fn schedule_upgrade(&mut self) -> Option<Event> {
         if self.height.0.is_multiple_of(self.parameters.epoch_length) {
             let ready_validators = Arc::make_mut(&mut self.upgrade.ready_validators);
-            ready_validators.retain(|&id| self.registry.find_tenure(id).is_some());
+            ready_validators.retain(|&id| self.registry.find_lifecycle(id).is_some());
         }
         let quorum = compute_quorum(self.get_validator_set(self.height.get_next()).len());
         if self.upgrade.activation_height.is_some() || self.count_signals() < quorum {

@@ -278,7 +278,7 @@ fn late_complaint_discards_pending_group_and_only_slashes_in_active_one() {
 
 /// Nine false complaints exceed the quota in the block that would activate the group.
 #[test]
-fn unjudged_late_complaint_postpones_activation() {
+fn pending_late_complaint_postpones_activation() {
     let accuser_count = MAX_LATE_VERDICTS_PER_BLOCK as u16 + 1;
     let (mut chain, setup) = start_dkg(101, 0..37);
     let valid_dealing = create_dealing(&setup, 50, &[]);

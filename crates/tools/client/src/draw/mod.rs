@@ -12,8 +12,7 @@ use dervanta_types::*;
 use serde::Serialize;
 
 pub use self::player_proof::{PlayerProof, PlayerResult};
-pub use self::proof::Version1Draw;
-pub use self::proof::{DrawAnchor, DrawProof, RootOfTrust};
+pub use self::proof::{DrawAnchor, DrawProof, RootOfTrust, Version1Draw};
 pub use self::tickets::{VerifiedTickets, WonPrize};
 use crate::{VerificationError as Error, VerifiedBeacon, Verifier};
 
