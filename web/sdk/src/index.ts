@@ -118,7 +118,7 @@ export type { ListingFilter, NodeOptions, UnverifiedReader } from './unverified.
 export type { VerifiedTickets } from './verify/account-tickets.js';
 export type { GroupSelection, VerifiedBeacon } from './verify/beacon.js';
 export type { DrawOptions, DrawProgress, VerifiedDraw, VerifiedWinner } from './verify/draw.js';
-export { type DrawProofOptions, verifyDrawProof } from './verify/draw-proof.js';
+export { type DrawProofOptions, verifyDrawProof, verifyPlayerProof } from './verify/draw-proof.js';
 export type { VerifiedHeader } from './verify/header.js';
 export type { Verified, VerifiedReceipt } from './verify/proofs.js';
 export type { NumberedPurchase, TicketList } from './verify/ticket-list.js';

@@ -1,7 +1,7 @@
 /** Collections, draw rules, statements and the events of accounts, on a devnet. */
 
 import { assert, describe, expect, test } from 'vitest';
-import { type Client, computeOddsAtCap, type Operation } from '../src/index.js';
+import { type Client, computeOddsAtCap, type Operation, verifyPlayerProof } from '../src/index.js';
 import {
   collectElements,
   describeCollection,
@@ -21,11 +21,13 @@ const {
   connectClient,
   createAccount,
   createRecord,
+  runCli,
 } = await startFixture();
 const { unverified } = client;
 
 const TIERED_DRAW = {
   ...describeDraw(130),
+  closeTimeMs: 2n ** 50n,
   rules: [
     { type: 'prize_tier', winnerCount: 3, amount: 7n, revenueSharePpm: 500_000 },
     { type: 'prize_tier', winnerCount: 70, amount: 1n, revenueSharePpm: 0 },
@@ -117,6 +119,24 @@ describe.concurrent('with correct nodes', () => {
     const entries = await collectElements(unverified.listAccountTickets(player.id));
     expect(entries.reduce((sum, entry) => sum + entry.wonCoins, 0n)).toBe(wonCoins);
     expect((await client.verifyTickets(tieredDraw, 7)).result).toBe('no_tickets');
+  });
+
+  test("verifies a player's proof offline, unless it is changed or not anchored", async () => {
+    const file = JSON.parse(await runCli('draw', 'export', String(tieredDraw))) as {
+      anchor: object;
+    };
+    const response = await fetch(
+      `${nodeUrl}/v1/draws/${tieredDraw}/ticket-proof?account=${player.id}`,
+    );
+    const { leaves } = ((await response.json()) as { proof: { leaves: object[] } }).proof;
+    const proof = { ...file, winners: undefined, purchases: undefined, account: player.id, leaves };
+    const verifyProof = (changes: object) =>
+      verifyPlayerProof(JSON.stringify({ ...proof, ...changes }), { chainId: client.chainId });
+    expect(await verifyProof({})).toEqual(await client.verifyTickets(tieredDraw, player.id));
+    await expect(verifyProof({ leaves: [] })).rejects.toThrow('omits a winning ticket');
+    await expect(
+      verifyProof({ anchor: { ...file.anchor, certification: null } }),
+    ).rejects.toMatchObject({ code: 'not_anchored' });
   });
 
   test('proves a loss', async () => {

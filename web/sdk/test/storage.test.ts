@@ -12,8 +12,9 @@ import {
   parseTransaction,
 } from '../src/index.js';
 import { startFixture, TRANSFER } from './support/fixture.js';
+import { changeField, startProxy } from './support/proxy.js';
 
-const { client, seller, buyer, connectClient } = await startFixture();
+const { nodeUrl, client, seller, buyer, connectClient } = await startFixture();
 const { chainId } = client;
 
 test('executes a stored transaction once, however often it is loaded and sent', async () => {
@@ -42,6 +43,13 @@ test('signs a prepared transaction offline, with a memo and a validity of a day'
 test('offers the fee of a long validity when it signs without a client', async () => {
   const transaction = seller.signOperation(chainId, 100_000, TRANSFER);
   expect((await client.sendTransaction(transaction)).status).toBe('applied');
+});
+
+test('does not take its prices from a false state that arrives with the genesis header', async () => {
+  const raisePrice = changeField('/state/summary/ledger/prices/space_unit', () => '999');
+  const endpoints = [await startProxy(nodeUrl, /state\?allow_stale=true/, raisePrice)];
+  const { body } = await (await connectClient({ endpoints })).signOperation(seller, TRANSFER);
+  expect(body.maxFee).toBe(4n * client.genesis.parameters.transactionFee);
 });
 
 test('rejects a file of another chain, and bytes that are truncated, extended or not canonical', () => {

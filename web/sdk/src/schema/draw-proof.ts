@@ -17,7 +17,15 @@ import {
 import { GENESIS } from './genesis.js';
 import { BEACON_PROOF, FINISHED_DRAW_PROOF } from './history.js';
 import { KEY_PATH } from './key-path.js';
-import { DRAW_TERMS, type Purchase, WINNERS } from './draw.js';
+import {
+  DRAW_TERMS,
+  MAX_PURCHASE_COUNT,
+  type Purchase,
+  PURCHASES_PER_LEAF,
+  TICKET_LEAF,
+  WINNERS,
+} from './draw.js';
+import { defineLeafProof } from './proofs.js';
 
 const DRAW_PROOF_VERSION = 2;
 /** Maximum number of characters in a proof. */
@@ -53,6 +61,17 @@ const DRAW_PROOF = defineRecord({
 /** The same text with one placeholder instead of the removed elements. */
 const PLACEHOLDER_PROOF = defineRecord({ purchases: defineList(U32, 1, 1) });
 
+/** A proof with only those leaves of the ticket list that hold one account's tickets. */
+const PLAYER_PROOF = defineRecord({
+  chainId: HASH,
+  drawId: U53,
+  account: U32,
+  genesis: GENESIS,
+  anchor: DRAW_ANCHOR,
+  beacon: BEACON,
+  leaves: defineList(defineLeafProof(TICKET_LEAF), MAX_PURCHASE_COUNT / PURCHASES_PER_LEAF),
+});
+
 export type DrawAnchor = ReturnType<typeof DRAW_ANCHOR.parse>;
 export type DrawProof = ReturnType<typeof parseDrawProof>;
 
@@ -62,14 +81,23 @@ export function parseDrawProof(text: string) {
   return { ...parseJson(DRAW_PROOF, fieldsText), purchasePages: parsePurchasePages(pairsText) };
 }
 
+export function parsePlayerProof(text: string) {
+  checkLength(text);
+  return parseJson(PLAYER_PROOF, text);
+}
+
+function checkLength(text: string): void {
+  if (text.length > MAX_PROOF_LENGTH) {
+    throw new FormatError(`expected at most ${MAX_PROOF_LENGTH} characters`);
+  }
+}
+
 /**
  * Separates the elements of `purchases` from the other fields. Parsed at once, a long list would
  * block the event loop and take an array for each purchase. The certified hash checks the result.
  */
 function splitProof(text: string): { fieldsText: string; pairsText: string } {
-  if (text.length > MAX_PROOF_LENGTH) {
-    throw new FormatError(`expected at most ${MAX_PROOF_LENGTH} characters`);
-  }
+  checkLength(text);
   const key = /"purchases"\s*:\s*\[/.exec(text);
   const startIndex = key ? key.index + key[0].length : text.length;
   // The list ends at once, or where its bracket follows that of a pair.

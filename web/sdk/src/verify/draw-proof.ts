@@ -8,6 +8,7 @@ import {
   type DrawAnchor,
   type DrawProof,
   parseDrawProof,
+  parsePlayerProof,
   VERSION_1_DRAW,
 } from '../schema/draw-proof.js';
 import { DRAW } from '../schema/draw.js';
@@ -19,6 +20,11 @@ import {
   isExpired,
 } from '../trust/checkpoint.js';
 import { startsAtCheckpoint, verifyKeyPath } from '../trust/key-path.js';
+import {
+  type VerifiedTickets,
+  verifyAccountPurchases,
+  verifyAccountResult,
+} from './account-tickets.js';
 import { verifyBeaconProof } from './beacon.js';
 import {
   areWinnersEqual,
@@ -55,15 +61,42 @@ export async function verifyDrawProof(
   const checkpoint = convertCheckpointOption(options.checkpoint);
   options.onProgress?.({ stage: 'record' });
   const proof = openDrawProof(checkArgument('chainId', HASH, options.chainId), text);
-  const { anchor, drawId } = proof;
+  const { anchor } = proof;
   if (!anchor) throw new NotAnchoredError();
-  const draw = verifyFinishedDraw(anchor.historyRoot, drawId, anchor.draw);
-  checkHeight(getBeaconHeight(drawId, draw), proof.beacon.height);
-  options.onProgress?.({ stage: 'beacon' });
-  const beacon = verifyBeaconProof(proof.chainId, anchor.historyRoot, anchor.beacon, proof.beacon);
+  const { draw, beacon } = openAnchor(proof, anchor, options);
   const facts = { height: anchor.historyRoot.leafCount, state: null, draw, beacon };
   const result = await checkClaims(proof, facts, options);
   return { ...result, state: await confirmAnchor(proof, anchor, checkpoint, options.signal) };
+}
+
+/** Verifies the JSON `text` of one player's proof without a node, like {@link verifyDrawProof}. */
+export async function verifyPlayerProof(
+  text: string,
+  options: DrawProofOptions,
+): Promise<VerifiedTickets> {
+  const checkpoint = convertCheckpointOption(options.checkpoint);
+  const proof = parsePlayerProof(text);
+  for (const id of [checkArgument('chainId', HASH, options.chainId), proof.chainId]) {
+    checkGenesis(id, proof.genesis);
+  }
+  const { drawId, account, anchor } = proof;
+  const { draw, beacon } = openAnchor(proof, anchor, options);
+  const purchases = verifyAccountPurchases(draw, account, proof.leaves);
+  // An unconfirmed record could claim more prizes than any draw has.
+  await confirmAnchor(proof, anchor, checkpoint, options.signal);
+  return verifyAccountResult({ drawId, account, draw, beacon, purchases });
+}
+
+/** Returns the record and the beacon that the history root of `anchor` commits to. */
+function openAnchor(
+  { chainId, drawId, beacon }: Pick<DrawProof, 'chainId' | 'drawId' | 'beacon'>,
+  anchor: DrawAnchor,
+  { onProgress }: DrawOptions,
+) {
+  const draw = verifyFinishedDraw(anchor.historyRoot, drawId, anchor.draw);
+  checkHeight(getBeaconHeight(drawId, draw), beacon.height);
+  onProgress?.({ stage: 'beacon' });
+  return { draw, beacon: verifyBeaconProof(chainId, anchor.historyRoot, anchor.beacon, beacon) };
 }
 
 /** Parses the proof `text`, and checks that it belongs to the chain `chainId`. */
@@ -110,7 +143,7 @@ export async function checkClaims(
  * Returns the certified state, unless `checkpoint` commits to that root itself.
  */
 async function confirmAnchor(
-  { chainId, genesis }: DrawProof,
+  { chainId, genesis }: Pick<DrawProof, 'chainId' | 'genesis'>,
   { historyRoot, certification }: DrawAnchor,
   checkpoint: Checkpoint | undefined,
   signal: AbortSignal | undefined,
