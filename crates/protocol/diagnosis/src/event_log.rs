@@ -51,9 +51,9 @@ fn write_event(diagnosis: &DiagnosisResponse, previous_state: Option<NodeState>)
     let shortfall = diagnosis.shortfalls.first();
     match diagnosis.state {
         NodeState::Running if previous_state == Some(NodeState::Paused) => {
-            info!(height, "the chain has resumed");
+            info!(event = "chain_resumed", height, "the chain has resumed");
         }
-        NodeState::Running => info!(height, "the node follows the chain"),
+        NodeState::Running => info!(event = "chain_followed", height, "the node follows the chain"),
         NodeState::Syncing => info!(
             height,
             stage = get_label(sync.stage),
@@ -65,6 +65,7 @@ fn write_event(diagnosis: &DiagnosisResponse, previous_state: Option<NodeState>)
             "the node is syncing"
         ),
         NodeState::Paused => warn!(
+            event = "chain_paused",
             height,
             view = diagnosis.view.0,
             reason = get_label(diagnosis.reason),
@@ -76,7 +77,12 @@ fn write_event(diagnosis: &DiagnosisResponse, previous_state: Option<NodeState>)
             "the chain is paused"
         ),
         NodeState::Disconnected => {
-            warn!(height, neighbour_count = diagnosis.neighbour_count, "the node is disconnected");
+            warn!(
+                event = "disconnected",
+                height,
+                neighbour_count = diagnosis.neighbour_count,
+                "the node is disconnected"
+            );
         }
     }
 }

@@ -145,7 +145,11 @@ impl<S: GroupStore> KeySetupDriver<S> {
         let Some(keys) = self.member_keys.load_keys(membership, &group, local_id) else { return };
         keys.set_polynomial(polynomial, is_share_valid);
         if is_share_valid {
-            info!(group = group.id.0, "the local share matches the group's polynomial");
+            info!(
+                event = "share_verified",
+                group = group.id.0,
+                "the local share matches the group's polynomial"
+            );
         } else {
             warn!(group = group.id.0, "the local share is invalid; the node does not sign with it");
         }

@@ -33,7 +33,11 @@ impl Chain {
             && store.lock_damaged_heights().remove(&height);
         if is_repair {
             store.log.repair(height.0, &encode_versioned(record))?;
-            tracing::info!(height = height.0, "repaired a damaged history record");
+            tracing::info!(
+                event = "history_record_repaired",
+                height = height.0,
+                "repaired a damaged history record"
+            );
         }
         Ok(is_repair)
     }

@@ -24,6 +24,7 @@ mod history_store;
 mod index_source;
 mod key_paths;
 mod leases;
+mod membership_log;
 mod overload;
 mod pending;
 pub mod priority;

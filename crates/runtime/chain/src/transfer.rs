@@ -107,7 +107,7 @@ impl Chain {
         result: Result<T, StorageError>,
     ) -> Option<T> {
         if let Err(error @ StorageError::Corrupt { .. }) = &result {
-            tracing::warn!(height = height.0, %error, "removing a damaged snapshot");
+            tracing::warn!(event = "damaged_snapshot_removed", height = height.0, %error, "removing a damaged snapshot");
             // A failure disables the store, so the next snapshot reports it and stops the node.
             _ = self.store.snapshots.remove_snapshot(height.0);
         }

@@ -32,7 +32,11 @@ impl Chain {
             let remaining_heights = error.height.0 - state.tip.height.0;
             let elapsed_heights = state.get_parameters().upgrade_notice_period - remaining_heights;
             if elapsed_heights.is_multiple_of(WARNING_INTERVAL_HEIGHTS) {
-                tracing::warn!(remaining_heights, "the node will stop: {error}");
+                tracing::warn!(
+                    event = "version_unsupported",
+                    remaining_heights,
+                    "the node will stop: {error}"
+                );
             }
         }
         Ok(())

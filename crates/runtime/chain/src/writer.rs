@@ -11,6 +11,7 @@ use dervanta_types::{Block, FinalBlock, Height};
 
 use super::execution_thread::{Execution, ExecutionThread};
 use super::{AppliedBlock, Chain, ChainError, ChainState, VerifiedSnapshot};
+use crate::membership_log::log_membership_event;
 use crate::priority::{SNAPSHOT_NICE_INCREMENT, lower_thread_priority};
 
 /// The older snapshot is the fallback if the newer one is damaged.
@@ -78,7 +79,7 @@ impl ChainWriter {
             Some(chain.publish_state(Arc::new(state), |pending| pending.remove_decided(results)));
 
         for event in &applied_block.events {
-            tracing::info!(height = header.height.0, "{event}");
+            log_membership_event(header.height, event);
         }
         self.unwritten_results = Some(applied_block.clone());
         Ok(applied_block)
@@ -143,7 +144,7 @@ impl ChainWriter {
             _ => {}
         }
         chain.store.mark_repaired(height);
-        tracing::info!(height = height.0, "repaired a damaged block");
+        tracing::info!(event = "block_repaired", height = height.0, "repaired a damaged block");
         Ok(())
     }
 

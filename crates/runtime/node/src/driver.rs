@@ -66,7 +66,10 @@ impl Driver {
             }
             let is_incomplete = self.replica.get_safety_state().is_incomplete();
             if is_incomplete && !was_incomplete {
-                warn!("the safety log is incomplete; the node waits for its restart fence");
+                warn!(
+                    event = "safety_log_incomplete",
+                    "the safety log is incomplete; the node waits for its restart fence"
+                );
             }
             (was_voting, was_incomplete) = (self.replica.is_voting(), is_incomplete);
 
@@ -157,7 +160,7 @@ impl Driver {
     /// run may sign another.
     fn perform_actions(&mut self, actions: Vec<Action>) -> Result<()> {
         let log_vote = |Vote { height, view, kind }| {
-            info!(height = height.0, view = view.0, ?kind, "signed a vote");
+            info!(event = "vote_signed", height = height.0, view = view.0, ?kind, "signed a vote");
         };
         let mut unsynced_votes = Vec::new();
         for action in actions {

@@ -57,7 +57,11 @@ impl Executor {
     pub fn install_snapshot(&mut self, snapshot: VerifiedSnapshot) -> Result<()> {
         if self.writer.install_snapshot(snapshot)? {
             self.report_progress(Vec::new())?;
-            info!(height = self.chain.get_height().0, "installed a snapshot");
+            info!(
+                event = "snapshot_installed",
+                height = self.chain.get_height().0,
+                "installed a snapshot"
+            );
         }
         Ok(())
     }
@@ -80,6 +84,7 @@ impl Executor {
         let now_ms = self.chain.get_clock().get_unix_time_ms();
         if now_ms.saturating_sub(block.block.header.timestamp_ms) <= MAX_LOGGED_AGE_MS {
             info!(
+                event = "block_executed",
                 height = block.get_height().0,
                 view = block.certificate.vote.view.0,
                 proposer = block.block.header.proposer.0,

@@ -99,7 +99,7 @@ impl LaneDriver {
             && let Some(term) = state.membership.get_lane_schedule().get_term(batch.header.term)
         {
             let (producer, end_height) = (term.producer.0, term.end_height.0);
-            info!(term = %term.id, producer, end_height, batch = %id, "a lane term started");
+            info!(event = "term_started", term = %term.id, producer, end_height, batch = %id, "a lane term started");
         }
     }
 

@@ -32,7 +32,7 @@ pub use dervanta_network::parse_address;
 pub use checkpoint_option::{CheckpointOption, read_checkpoint_file};
 pub use configuration::{ConfigurationError, NodeArguments};
 pub use extension::{BlockExecutor, Extension};
-pub use logging::{LogFormat, LogQueue, start_logging, start_node_logging};
+pub use logging::{LogFormat, LogQueue, log_node_failure, start_logging, start_node_logging};
 pub use options::NodeOptions;
 pub use registry::{describe_peer, list_peers};
 pub use run::{run_node, run_node_with};

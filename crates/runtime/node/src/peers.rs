@@ -134,7 +134,11 @@ impl Peers {
             match result.or_else(|error| if path.exists() { Err(error) } else { Ok(Vec::new()) }) {
                 Ok(peers) if peers == blocked_peers => {}
                 Ok(peers) => {
-                    info!(unreachable_count = peers.len(), "the emulated partition changed");
+                    info!(
+                        event = "partition_changed",
+                        unreachable_count = peers.len(),
+                        "the emulated partition changed"
+                    );
                     self.network.set_blocked_peers(to_peer_ids(&peers));
                     blocked_peers = peers;
                 }

@@ -173,6 +173,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     })?;
 
     info!(
+        event = "started",
         version = env!("CARGO_PKG_VERSION"),
         chain_id = %genesis.chain_id,
         validator = (local_id != UNREGISTERED_ID).then_some(local_id.0),

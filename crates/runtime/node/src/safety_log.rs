@@ -45,7 +45,7 @@ impl SafetyJournal {
         let path = KeyDirectory::open(key_directory)?.get_safety_log_path();
         let lock = DirectoryLock::acquire(key_directory)?;
         let replace_log = |cause: &str| {
-            warn!(path = %path.display(), cause, "the safety log is lost");
+            warn!(event = "safety_log_lost", path = %path.display(), cause, "the safety log is lost");
             let records = vec![encode_versioned(&SafetyRecord::MarkedIncomplete)];
             SafetyLog::create(&path, &records).map(|log| (log, records))
         };

@@ -55,7 +55,7 @@ impl Control {
     pub fn set_settings(&self, settings: Settings) {
         let mut state = self.state.lock();
         if state.settings != settings {
-            info!(behaviours = ?settings.behaviours, "the behaviours changed");
+            info!(event = "behaviours_changed", behaviours = ?settings.behaviours, "the behaviours changed");
             state.settings = settings;
         }
     }
@@ -95,7 +95,7 @@ impl Control {
             let count = counts.entry(behaviour).or_default();
             *count += 1;
             if count.is_power_of_two() {
-                info!(behaviour = %behaviour.get_name(), count, "a faulty behaviour acted");
+                info!(event = "behaviour_acted", behaviour = %behaviour.get_name(), count, "a faulty behaviour acted");
             }
         }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Parser;
 use dervanta_devnet::ChainFlags;
+use dervanta_devnet::log::find_events;
 
 use crate::support::FaultyDevnet;
 
@@ -58,14 +59,13 @@ async fn main() -> Result<()> {
     let (faulty_bans, honest_bans): (Vec<_>, Vec<_>) = (network.list_banned_indices()?.into_iter())
         .partition(|index| network.faulty_indices.contains(index));
     let log_path = network.devnet.get_log_path(*network.faulty_indices.first().unwrap_or(&0));
-    let log = std::fs::read_to_string(log_path)?;
     let result = serde_json::json!({
         "behaviours": behaviours,
         "action_counts": network.read_action_counts()?,
         "faulty_ban_count": faulty_bans.len(),
         "honest_ban_count": honest_bans.len(),
         "exited_node_count": network.devnet.reap_nodes().len(),
-        "split_notarization_count": log.matches("two sides notarized").count(),
+        "split_notarization_count": find_events(&log_path, "notarization_split")?.len(),
         "report": report,
     });
     println!("{result}");

@@ -14,7 +14,7 @@ use anyhow::Result;
 use clap::Parser;
 use dervanta_adversary::{Control, Settings};
 use dervanta_node::keys::KeyDirectory;
-use dervanta_node::{NodeOptions, run_node_with, start_logging};
+use dervanta_node::{NodeOptions, log_node_failure, run_node_with, start_logging};
 
 use crate::control_files::follow_control_files;
 use crate::extension::FaultyExtension;
@@ -62,4 +62,5 @@ fn run_faulty_node(options: NodeOptions, behaviours: &str, behaviour_seed: u64) 
     let control = Control::new(behaviour_seed);
     follow_control_files(control.clone(), options.clone(), default_settings)?;
     run_node_with(options, Arc::new(FaultyExtension::new(control, identity)))
+        .inspect_err(log_node_failure)
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use dervanta_chain::genesis::Genesis;
 use dervanta_client::NodeClient;
-use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
+use dervanta_devnet::testing::create_test_options;
+use dervanta_devnet::{ChainFlags, Devnet};
 use dervanta_types::api::ReadOptions;
 use dervanta_types::*;
 use tempfile::TempDir;
@@ -33,24 +34,17 @@ impl TestNetwork {
     /// Starts correct validators, and then gives one of them `behaviours`.
     async fn start(behaviours: &str, flags: ChainFlags) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let options = DevnetOptions {
-            directory: directory.path().join("devnet"),
-            chain: ChainFlags {
-                nodes: Some(NODE_COUNT.into()),
-                base_port: Some(find_free_base_port(NODE_COUNT).unwrap()),
-                accounts: Some(8),
-                items: Some(8),
-                round_interval: Some(Duration::from_millis(400)),
-                group_count: Some(2),
-                epoch_length: Some(EPOCH_LENGTH),
-                ejection_timeout: Some(EJECTION_TIMEOUT),
-                dkg_phase_length: flags.dkg_phase_length.or(Some(30)),
-                bond: Some(BOND),
-                ..flags
-            },
-            node_executable: Some(env!("CARGO_BIN_EXE_dervanta-byzantine").into()),
-            ..DevnetOptions::default()
+        let flags = ChainFlags {
+            nodes: Some(NODE_COUNT.into()),
+            group_count: Some(2),
+            epoch_length: Some(EPOCH_LENGTH),
+            ejection_timeout: Some(EJECTION_TIMEOUT),
+            dkg_phase_length: flags.dkg_phase_length.or(Some(30)),
+            bond: Some(BOND),
+            ..flags
         };
+        let executable = env!("CARGO_BIN_EXE_dervanta-byzantine");
+        let options = create_test_options(directory.path(), executable, flags);
         let devnet = Devnet::start(&options).await.unwrap();
         let node = NodeClient::new(&devnet.get_manifest().nodes[0].api_url);
         let height = node.get_status().await.unwrap().height;
@@ -60,8 +54,7 @@ impl TestNetwork {
     }
 
     fn set_behaviours(&self, behaviours: &str) {
-        let node = &self.devnet.get_manifest().nodes[FAULTY_VALIDATOR.to_index()];
-        std::fs::write(node.key_directory.join("behaviours"), behaviours).unwrap();
+        self.devnet.set_behaviours(FAULTY_VALIDATOR.to_index(), behaviours).unwrap();
     }
 
     async fn read_next_block(&mut self) -> FinalBlock {

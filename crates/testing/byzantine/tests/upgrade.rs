@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dervanta_client::{Client, NodeClient, SendOutcome, Wallet};
-use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
+use dervanta_devnet::testing::{WAIT_TIMEOUT, create_test_options, find_events, poll_until_some};
+use dervanta_devnet::{ChainFlags, Devnet};
 use dervanta_types::api::StatusResponse;
 use dervanta_types::*;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 /// Without a behaviour, it is the production node.
 const OLD_EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta-byzantine");
@@ -19,19 +20,6 @@ const NODE_COUNT: u16 = 4;
 /// The node that is replaced only after the activation.
 const LATE_INDEX: usize = 3;
 const SEND_INTERVAL: Duration = Duration::from_millis(50);
-const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
-
-async fn wait_until<T>(description: &str, mut poll: impl AsyncFnMut() -> Option<T>) -> T {
-    let polling = async {
-        loop {
-            match poll().await {
-                Some(value) => return value,
-                None => sleep(Duration::from_millis(100)).await,
-            }
-        }
-    };
-    timeout(WAIT_TIMEOUT, polling).await.expect(description)
-}
 
 async fn get_status(devnet: &Devnet, index: usize) -> StatusResponse {
     NodeClient::new(&devnet.get_manifest().nodes[index].api_url).get_status().await.unwrap()
@@ -67,22 +55,14 @@ async fn send_load(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn activates_version_3_while_nodes_are_replaced_one_by_one() {
     let directory = tempfile::tempdir().unwrap();
-    let options = DevnetOptions {
-        directory: directory.path().join("devnet"),
-        chain: ChainFlags {
-            nodes: Some(NODE_COUNT.into()),
-            base_port: Some(find_free_base_port(NODE_COUNT).unwrap()),
-            accounts: Some(8),
-            items: Some(8),
-            round_interval: Some(Duration::from_millis(500)),
-            epoch_length: Some(60),
-            ejection_timeout: Some(720),
-            upgrade_notice_period: Some(12),
-            ..ChainFlags::default()
-        },
-        node_executable: Some(OLD_EXECUTABLE.into()),
-        ..DevnetOptions::default()
+    let flags = ChainFlags {
+        round_interval: Some(Duration::from_millis(500)),
+        epoch_length: Some(60),
+        ejection_timeout: Some(720),
+        upgrade_notice_period: Some(12),
+        ..ChainFlags::default()
     };
+    let options = create_test_options(directory.path(), OLD_EXECUTABLE, flags);
     let mut devnet = Devnet::start(&options).await.unwrap();
     let client = Client::connect(devnet.get_manifest().create_client_config()).await.unwrap();
     let get_balance = async || client.get_account(AccountId(1)).await.unwrap().value.balance.0;
@@ -95,7 +75,7 @@ async fn activates_version_3_while_nodes_are_replaced_one_by_one() {
     replace_node(&mut devnet, 0, false).await;
     replace_node(&mut devnet, 1, true).await;
     replace_node(&mut devnet, 2, true).await;
-    let protocol = wait_until("two signals", async || {
+    let protocol = poll_until_some("two signals", async || {
         Some(get_status(&devnet, LATE_INDEX).await.protocol)
             .filter(|status| status.signal_count >= 2)
     })
@@ -104,27 +84,31 @@ async fn activates_version_3_while_nodes_are_replaced_one_by_one() {
     assert_eq!((protocol.supported_version, protocol.activation_height), (2, None));
 
     replace_node(&mut devnet, 0, true).await;
-    let activation_height = wait_until("the schedule", async || {
+    let activation_height = poll_until_some("the schedule", async || {
         get_status(&devnet, 0).await.protocol.activation_height
     })
     .await;
     let (index, exit_status) =
-        wait_until("the old node's exit", async || devnet.reap_nodes().pop()).await;
+        poll_until_some("the old node's exit", async || devnet.reap_nodes().pop()).await;
     assert_eq!((index, exit_status.code()), (LATE_INDEX, Some(1)));
-    let log = std::fs::read_to_string(devnet.get_log_path(LATE_INDEX)).unwrap();
     let message = format!("protocol version 3 applies at height {activation_height}, but");
-    for prefix in ["the node will stop: ", "Error: "] {
-        assert!(log.contains(&format!("{prefix}{message}")), "{log}");
-    }
+    let warnings = find_events(&devnet, LATE_INDEX, "version_unsupported");
+    assert!(warnings[0].message.contains(&message), "{warnings:?}");
+    let count_exits = |devnet: &Devnet| {
+        let events = find_events(devnet, LATE_INDEX, "stopped").into_iter();
+        events
+            .filter(|event| event.get_field::<String>("error").unwrap().starts_with(&message))
+            .count()
+    };
+    assert_eq!(count_exits(&devnet), 1);
 
-    wait_until("blocks of version 3", async || {
+    poll_until_some("blocks of version 3", async || {
         (get_status(&devnet, 0).await.height.0 > activation_height.0 + 4).then_some(())
     })
     .await;
     devnet.restart_node(LATE_INDEX).unwrap();
     let error = devnet.wait_until_ready([LATE_INDEX], WAIT_TIMEOUT).await.unwrap_err();
-    let log = std::fs::read_to_string(devnet.get_log_path(LATE_INDEX)).unwrap();
-    assert_eq!(log.matches(&format!("Error: {message}")).count(), 2, "{error}");
+    assert_eq!(count_exits(&devnet), 2, "{error}");
     replace_node(&mut devnet, LATE_INDEX, false).await;
     assert_eq!(get_status(&devnet, LATE_INDEX).await.protocol.version, 3);
 
@@ -143,7 +127,6 @@ async fn activates_version_3_while_nodes_are_replaced_one_by_one() {
     assert!(!counts_by_version.contains(&0), "{counts_by_version:?}");
     assert_eq!(get_balance().await, initial_balance + outcomes.len() as u64);
     for index in 0..NODE_COUNT.into() {
-        let log = std::fs::read_to_string(devnet.get_log_path(index)).unwrap();
-        assert!(!log.contains("banning a peer"), "{log}");
+        assert_eq!(find_events(&devnet, index, "peer_banned"), []);
     }
 }

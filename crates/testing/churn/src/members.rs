@@ -9,7 +9,6 @@ use dervanta_membership::{Event, GroupEntry, KeySetup, Membership, Phase};
 use dervanta_types::*;
 
 use super::arithmetic::{create_complaint, create_dealing, is_bad_dealing, is_bad_share};
-use super::attacks::Adversary;
 use super::{Condition, Population};
 
 /// Heights from the block that makes a dealing or report due to the first that can include it.
@@ -75,7 +74,7 @@ impl Members {
         &mut self,
         membership: &Membership,
         population: &Population,
-        adversary: &Adversary<'_>,
+        isolates_victims: impl Fn(GroupId) -> bool,
     ) -> Vec<ValidatorTransaction> {
         if membership.get_height().0.is_multiple_of(HEARTBEAT_POLL_INTERVAL) {
             self.heartbeat_senders = membership.iter_validators().map(|(id, _)| id).collect();
@@ -85,7 +84,7 @@ impl Members {
             .map(|&id| (id, ValidatorOperation::Heartbeat { nonce: [0; 16] }))
             .collect();
         for setup in membership.get_key_setups() {
-            let are_victims_isolated = adversary.isolates_victims(setup.get_group_id());
+            let are_victims_isolated = isolates_victims(setup.get_group_id());
             operations.extend(list_setup_operations(membership, setup, are_victims_isolated));
         }
         for entry in membership.get_qualified_groups() {

@@ -88,7 +88,9 @@ impl Simulation<'_> {
         let Self { config, membership, population, members, lanes, random, report, .. } = self;
         let adversary = Adversary { attacks: &config.attacks, membership, population };
         let correct_transactions =
-            members.list_correct_transactions(membership, population, &adversary);
+            members.list_correct_transactions(membership, population, |group_id| {
+                adversary.isolates_victims(group_id)
+            });
         let faulty_transactions = adversary.list_transactions(members);
         let submissions = [&correct_transactions[..], &faulty_transactions];
         let transactions = lanes.fill_block(membership, population, submissions, random);

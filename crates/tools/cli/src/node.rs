@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::Result;
 use dervanta_chain::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
-use dervanta_node::{LogFormat, NodeArguments, NodeOptions, run_node, start_node_logging};
+use dervanta_node::{
+    LogFormat, NodeArguments, NodeOptions, log_node_failure, run_node, start_node_logging,
+};
 use serde_json::json;
 
 use crate::exit::LoggedError;
@@ -34,7 +36,7 @@ impl NodeCommand {
         let result = run_node(node_options).map_err(|error| match log_format {
             LogFormat::Text => error,
             LogFormat::Json => {
-                tracing::error!(error = format!("{error:#}"), "the node has stopped");
+                log_node_failure(&error);
                 LoggedError.into()
             }
         });

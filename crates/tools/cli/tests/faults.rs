@@ -71,6 +71,12 @@ define_schedule_tests! {
     outlives_every_genesis_validator_and_group: "turnover", 4, 0;
 }
 
+/// The same file is valid for a testnet.
+#[test]
+fn runs_a_plan_file_with_timed_phases() {
+    check_schedule("tests/fixtures/empty-disk.toml", 4, 0);
+}
+
 /// No chain reaches a p99 of 1 ms, since a receipt waits for the end of a round.
 #[test]
 fn fails_and_keeps_directory_after_missed_limit() {
@@ -94,6 +100,7 @@ fn rejects_invalid_arguments_before_it_creates_devnet() {
     for (arguments, expected_text) in [
         ("--schedule healthy,unknown-name", "unknown-name"),
         ("--schedule liars:unknown-name", "unknown-name"),
+        ("--schedule ../../../plans/reference.toml", "sets churn_per_hour"),
         ("--schedule healthy --nodes 3", "--nodes"),
         ("--schedule liars --byzantine-executable missing-file", "missing-file"),
     ] {

@@ -1,9 +1,11 @@
 //! The command line of a node.
 
 use std::path::{self, Path, PathBuf};
+use std::process::Command;
 use std::{env, thread};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use dervanta_node::LogFormat;
 
 use super::configuration::Configuration;
 use super::layout::Layout;
@@ -33,6 +35,8 @@ pub struct CommandBuilder<'a> {
     pub snapshot_interval: Option<u64>,
     /// Value of `--retained-blocks`.
     pub retained_blocks: Option<u64>,
+    /// Value of `--log-format`.
+    pub log_format: LogFormat,
     /// Whether each node gets `--partition-file`.
     pub has_partition_files: bool,
 }
@@ -56,6 +60,7 @@ impl CommandBuilder<'_> {
             ("--region", configuration.get_region(index).map(|region| region.to_string())),
             ("--snapshot-interval", self.snapshot_interval.map(|value| value.to_string())),
             ("--retained-blocks", self.retained_blocks.map(|value| value.to_string())),
+            ("--log-format", (self.log_format == LogFormat::Json).then(|| "json".to_owned())),
             ("--partition-file", self.has_partition_files.then_some(partition_path)),
         ];
         let mut command = vec![format_path(&executable)?, "node".to_owned()];
@@ -88,4 +93,19 @@ pub fn resolve_byzantine_executable(path: Option<&Path>) -> Result<PathBuf> {
         Some(path) => Ok(path::absolute(path)?),
         None => Ok(env::current_exe()?.with_file_name(BYZANTINE_FILE_NAME)),
     }
+}
+
+/// Fails unless `executable` knows each of `behaviours`.
+///
+/// A running node only logs a warning about an unknown behaviour, and stays honest.
+pub fn check_behaviours(executable: &Path, behaviours: &str) -> Result<()> {
+    let output = (Command::new(executable).args(["check", "--", behaviours]).output())
+        .with_context(|| format!("cannot run --byzantine-executable {}", executable.display()))?;
+    ensure!(
+        output.status.success(),
+        "{} rejects the behaviours: {}",
+        executable.display(),
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
+    Ok(())
 }

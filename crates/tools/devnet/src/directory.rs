@@ -5,7 +5,10 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use dervanta_storage::DirectoryLock;
 
-use super::command::{CommandBuilder, MAX_DEVNET_THREAD_COUNT, compute_thread_count};
+use super::command::{
+    CommandBuilder, MAX_DEVNET_THREAD_COUNT, check_behaviours, compute_thread_count,
+    resolve_byzantine_executable,
+};
 use super::configuration::Configuration;
 use super::creation::create_devnet;
 use super::layout::Layout;
@@ -25,6 +28,10 @@ impl DevnetDirectory {
     /// Locks the directory, removes what described the previous run, and creates the chain unless
     /// it exists.
     pub fn open(options: &DevnetOptions) -> Result<Self> {
+        if !options.byzantine_nodes.is_empty() {
+            let executable = resolve_byzantine_executable(options.byzantine_executable.as_deref())?;
+            check_behaviours(&executable, options.behaviours.as_deref().unwrap_or_default())?;
+        }
         let lock = DirectoryLock::acquire(&options.directory)
             .context("cannot get exclusive use of the devnet directory")?;
         let layout = Layout(fs::canonicalize(&options.directory)?);
@@ -49,8 +56,9 @@ impl DevnetDirectory {
         let total_count = configuration.get_node_count() + options.spare_node_count;
         check_ports_available(configuration.base_port, total_count)?;
         for index in 0..configuration.get_node_count() {
-            let partition_path = layout.get_partition_path(index);
-            ignore_missing(&partition_path, fs::remove_file(&partition_path))?;
+            for path in [layout.get_partition_path(index), layout.get_behaviours_path(index)] {
+                ignore_missing(&path, fs::remove_file(&path))?;
+            }
         }
         if is_resumed {
             eprintln!("Resuming the devnet in {}", layout.0.display());
@@ -64,7 +72,9 @@ impl DevnetDirectory {
     pub fn build_manifest(&self, options: &DevnetOptions) -> Result<DevnetManifest> {
         let Self { layout, configuration, .. } = self;
         let node_count = configuration.get_node_count();
-        if let Some(&index) = options.node_executable_overrides.keys().next_back() {
+        let byzantine_executable =
+            resolve_byzantine_executable(options.byzantine_executable.as_deref())?;
+        for &index in options.node_executable_overrides.keys().chain(&options.byzantine_nodes) {
             ensure!(
                 index < node_count,
                 "node index {index} is out of range for {node_count} nodes"
@@ -81,10 +91,12 @@ impl DevnetDirectory {
             thread_count: compute_thread_count(total_count)?.min(MAX_DEVNET_THREAD_COUNT),
             snapshot_interval: options.snapshot_interval,
             retained_blocks: options.retained_blocks,
+            log_format: options.log_format,
             has_partition_files: options.has_partition_files,
         };
         for node in &mut manifest.nodes {
             let executable = (options.node_executable_overrides.get(&node.index))
+                .or(options.byzantine_nodes.contains(&node.index).then_some(&byzantine_executable))
                 .or(options.node_executable.as_ref());
             node.data_directory = layout.get_data_directory(node.index);
             node.key_directory = layout.get_key_directory(node.index);

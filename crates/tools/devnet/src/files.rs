@@ -6,12 +6,13 @@ use std::path::{self, Path};
 
 use anyhow::{Context, Result, ensure};
 use dervanta_node::json_file::read_json_file_within;
+pub use dervanta_node::json_file::read_text_file;
 use dervanta_storage::write_file_atomically;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// A manifest grows with the number of nodes.
-const MAX_JSON_FILE_BYTES: u64 = 1 << 30;
+/// A devnet's manifest takes under 4 KiB for each node, and a testnet's under 1 KiB.
+const MAX_JSON_FILE_BYTES: u64 = 64 << 20;
 const MAX_LOG_TAIL_BYTES: u64 = 2000;
 
 /// Fails unless `version`, which the file at `path` states, is `expected_version`.

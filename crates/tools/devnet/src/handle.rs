@@ -9,15 +9,16 @@ use anyhow::{Context, Result, bail, ensure};
 use dervanta_client::NodeClient;
 use dervanta_types::AccountId;
 use futures::{StreamExt, stream};
-use nix::sys::signal::Signal;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
+use super::configuration::Configuration;
 use super::directory::DevnetDirectory;
+use super::layout::Layout;
 use super::ports::Service;
 use super::process::{Process, ProcessSet, raise_open_file_limit};
 use super::{DevnetManifest, DevnetOptions};
-use crate::files::{format_path, read_log_tail, write_json_file};
+use crate::files::{format_path, read_log_tail, replace_file, write_json_file};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -91,6 +92,21 @@ impl Devnet {
         &self.manifest
     }
 
+    /// Returns the settings of the chain.
+    pub fn get_configuration(&self) -> &Configuration {
+        &self.directory.configuration
+    }
+
+    /// Returns the paths within the directory.
+    pub fn get_layout(&self) -> &Layout {
+        &self.directory.layout
+    }
+
+    /// Returns the running processes.
+    pub fn get_processes(&mut self) -> &mut ProcessSet {
+        &mut self.processes
+    }
+
     /// Returns the first port of node 0.
     pub fn get_base_port(&self) -> u16 {
         self.directory.configuration.base_port
@@ -155,12 +171,12 @@ impl Devnet {
 
     /// Freezes node `index` with SIGSTOP. Its connections stay open.
     pub fn pause_node(&self, index: usize) -> Result<()> {
-        self.get_process(index)?.send_signal(Signal::SIGSTOP)
+        self.processes.pause_process(index)
     }
 
     /// Continues node `index` after [`Self::pause_node`].
     pub fn resume_node(&self, index: usize) -> Result<()> {
-        self.get_process(index)?.send_signal(Signal::SIGCONT)
+        self.processes.resume_process(index)
     }
 
     /// Makes nodes on different `sides` unreachable for each other, and replaces the previous
@@ -175,6 +191,11 @@ impl Devnet {
             write_json_file(&self.directory.layout.get_partition_path(index), &unreachable_nodes)?;
         }
         Ok(())
+    }
+
+    /// Gives the Byzantine node `index` the comma-separated `behaviours`.
+    pub fn set_behaviours(&self, index: usize, behaviours: &str) -> Result<()> {
+        replace_file(&self.directory.layout.get_behaviours_path(index), behaviours.as_bytes())
     }
 
     /// Returns the index and status of each node that has exited since the last call.
@@ -231,10 +252,6 @@ impl Devnet {
         self.processes.kill_processes();
     }
 
-    fn get_process(&self, index: usize) -> Result<&Process> {
-        self.processes.get_process(index).with_context(|| format!("node {index} is not running"))
-    }
-
     fn check_running(&mut self, index: usize) -> Result<()> {
         if let Some(status) = self.processes.reap_process(index) {
             let log_path = self.get_log_path(index);
@@ -244,7 +261,7 @@ impl Devnet {
                 log_path.display()
             );
         }
-        self.get_process(index).map(drop)
+        self.processes.require_process(index).map(drop)
     }
 
     async fn find_unready_nodes(&self, indices: Vec<usize>) -> Vec<usize> {

@@ -4,8 +4,6 @@ use std::path::PathBuf;
 
 use dervanta_types::AccountId;
 
-/// The file in its key directory that controls `dervanta-byzantine`.
-pub const BEHAVIOURS_FILE_NAME: &str = "behaviours";
 /// The file in its key directory in which `dervanta-byzantine` counts its actions.
 pub const BEHAVIOUR_COUNTS_FILE_NAME: &str = "behaviour-counts.json";
 
@@ -67,6 +65,11 @@ impl Layout {
     /// Returns the path of the partition file of node `index`.
     pub fn get_partition_path(&self, index: usize) -> PathBuf {
         self.get_node_directory(index).join("partition.json")
+    }
+
+    /// Returns the path of the file that selects the behaviours of the Byzantine node `index`.
+    pub fn get_behaviours_path(&self, index: usize) -> PathBuf {
+        self.get_key_directory(index).join("behaviours")
     }
 
     /// Returns the directory that holds all files of node `index`.

@@ -14,12 +14,14 @@ mod faucet;
 pub mod files;
 mod handle;
 pub mod layout;
+pub mod log;
 pub mod manifest;
 mod options;
 pub mod ports;
 pub mod process;
 mod site;
 mod supervisor;
+pub mod testing;
 pub mod views;
 
 pub use self::account_keys::derive_account_seed;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use clap::Args;
 use clap::builder::RangedU64ValueParser;
+use dervanta_node::LogFormat;
 use dervanta_types::Amount;
 use humantime::parse_duration;
 
@@ -46,6 +47,26 @@ pub struct DevnetOptions {
     #[arg(long, value_name = "PORT")]
     pub explorer_port: Option<u16>,
 
+    /// Format of the nodes' logs
+    #[arg(long, value_name = "FORMAT", value_enum, default_value_t)]
+    pub log_format: LogFormat,
+
+    /// Makes node i drop the traffic of the validators listed in `D/nodes/i/partition.json`
+    #[arg(long = "partition-files")]
+    pub has_partition_files: bool,
+
+    /// Indices of the nodes that run the Byzantine executable
+    #[arg(long, value_name = "LIST", value_delimiter = ',')]
+    pub byzantine_nodes: Vec<usize>,
+
+    /// Their behaviours, separated by commas, from the time when the devnet is ready
+    #[arg(long, value_name = "NAMES", requires = "byzantine_nodes")]
+    pub behaviours: Option<String>,
+
+    /// The Byzantine node [default: dervanta-byzantine beside this program]
+    #[arg(long, value_name = "FILE", requires = "byzantine_nodes")]
+    pub byzantine_executable: Option<PathBuf>,
+
     /// The program that takes the `node` command. `None` is the current executable.
     #[arg(skip)]
     pub node_executable: Option<PathBuf>,
@@ -54,18 +75,13 @@ pub struct DevnetOptions {
     #[arg(skip)]
     pub node_executable_overrides: BTreeMap<usize, PathBuf>,
 
-    /// Gives each node a partition file, which [`Devnet::set_partition`] requires.
-    ///
-    /// [`Devnet::set_partition`]: super::Devnet::set_partition
-    #[arg(skip)]
-    pub has_partition_files: bool,
-
     /// Number of manifest entries after the genesis validators, for nodes that join later. Each has
     /// ports, paths and a command, but no keys and no seed string.
     #[arg(skip)]
     pub spare_node_count: usize,
 }
 
+/// The defaults of the flags, except that logs are JSON, because a program reads them.
 impl Default for DevnetOptions {
     fn default() -> Self {
         Self {
@@ -79,7 +95,11 @@ impl Default for DevnetOptions {
             explorer_port: None,
             node_executable: None,
             node_executable_overrides: BTreeMap::new(),
+            log_format: LogFormat::Json,
             has_partition_files: false,
+            byzantine_nodes: Vec::new(),
+            behaviours: None,
+            byzantine_executable: None,
             spare_node_count: 0,
         }
     }

@@ -105,6 +105,26 @@ impl ProcessSet {
         self.0.remove(&index);
     }
 
+    /// Sends SIGKILL to the processes of `indices` at once, and waits for their exit.
+    pub fn kill_selected(&mut self, indices: &[usize]) {
+        let processes: Vec<_> = indices.iter().filter_map(|index| self.0.remove(index)).collect();
+        processes.iter().for_each(|process| _ = process.send_signal(Signal::SIGKILL));
+    }
+
+    /// Freezes the process of `index` with SIGSTOP. Its connections stay open.
+    pub fn pause_process(&self, index: usize) -> Result<()> {
+        self.require_process(index)?.send_signal(Signal::SIGSTOP)
+    }
+
+    /// Continues the process of `index` after [`Self::pause_process`].
+    pub fn resume_process(&self, index: usize) -> Result<()> {
+        self.require_process(index)?.send_signal(Signal::SIGCONT)
+    }
+
+    pub(crate) fn require_process(&self, index: usize) -> Result<&Process> {
+        self.get_process(index).with_context(|| format!("node {index} is not running"))
+    }
+
     /// Sends SIGKILL to every process at once, and waits for their exit.
     pub fn kill_processes(&mut self) {
         self.broadcast_signal(Signal::SIGKILL);

@@ -40,7 +40,7 @@ impl Audit {
                         self.failures.push(format!("node {producer} started term {term} twice"));
                     }
                 }
-                Event::Started(_) | Event::Voted(..) | Event::TermStarted(_) => {}
+                Event::Started(_) | Event::Lied(_) | Event::Voted(..) | Event::TermStarted(_) => {}
             }
         }
     }
@@ -81,26 +81,29 @@ impl Audit {
 
 #[cfg(test)]
 mod tests {
+    use dervanta_devnet::log::parse_events;
+
     use super::*;
-    use crate::node_log::parse_events;
+
+    const PREPARE_LINE: &str =
+        r#"{"event":"vote_signed","height":3,"view":0,"kind":"Prepare(aa)"}"#;
+    const SKIP_LINE: &str = r#"{"event":"vote_signed","height":3,"view":0,"kind":"Skip"}"#;
+    const TERM_LINE: &str =
+        r#"{"event":"term_started","term":"2@9","producer":6,"end_height":21,"batch":"aa"}"#;
 
     fn audit_lines(lines: &[&str]) -> Audit {
-        let log: String = lines.iter().map(|line| format!("INFO node: {line}\n")).collect();
-        let (mut audit, events) = (Audit::default(), parse_events(&log));
+        let events = Event::select_events(&parse_events(&lines.join("\n"))).unwrap();
+        let mut audit = Audit::default();
         audit.check_log(0, &events, &[7]);
         audit.check_votes(0, &events);
         audit.check_slashings(&[7]);
         audit
     }
 
-    const PREPARE_LINE: &str = "signed a vote height=3 view=0 kind=Prepare(aa)";
-    const SKIP_LINE: &str = "signed a vote height=3 view=0 kind=Skip";
-    const TERM_LINE: &str = "a lane term started term=2@9 producer=6 end_height=21 batch=aa";
-
     #[test]
     fn reports_two_first_batches_of_a_correct_producer() {
         assert_eq!(audit_lines(&[SKIP_LINE, TERM_LINE, TERM_LINE]).failures.len(), 0);
-        let conflicting_line = TERM_LINE.replace("=aa", "=bb");
+        let conflicting_line = TERM_LINE.replace("aa", "bb");
         assert_eq!(audit_lines(&[SKIP_LINE, TERM_LINE, &conflicting_line]).failures.len(), 1);
     }
 
@@ -110,10 +113,10 @@ mod tests {
             PREPARE_LINE,
             SKIP_LINE,
             PREPARE_LINE,
-            "signed a vote height=3 view=1 kind=Commit(bb)",
-            "banning a peer peer=7 cause=\"invalid share\"",
-            "validator 7 slashed by 1000: Equivocation height=3",
-            "executed a final block height=3 view=1 proposer=2",
+            r#"{"event":"vote_signed","height":3,"view":1,"kind":"Commit(bb)"}"#,
+            r#"{"event":"peer_banned","peer":7,"cause":"invalid_share"}"#,
+            r#"{"event":"validator_slashed","validator":7,"height":3}"#,
+            r#"{"event":"block_executed","height":3,"view":1,"proposer":2}"#,
         ]);
         assert_eq!((audit.failures.len(), audit.liar_ban_count), (0, 1));
         assert_eq!(audit.count_views(), BTreeMap::from([(1, 1)]));
@@ -122,14 +125,22 @@ mod tests {
     #[test]
     fn reports_conflicting_votes_bans_slashings_panics_and_missing_votes() {
         for lines in [
-            [PREPARE_LINE, "signed a vote height=3 view=0 kind=Prepare(bb)"],
-            [SKIP_LINE, "signed a vote height=3 view=0 kind=Commit(aa)"],
-            [SKIP_LINE, "banning a peer peer=6 cause=\"invalid share\""],
-            [SKIP_LINE, "validator 6 slashed by 1000: BadDealing height=3"],
+            [PREPARE_LINE, r#"{"event":"vote_signed","height":3,"view":0,"kind":"Prepare(bb)"}"#],
+            [SKIP_LINE, r#"{"event":"vote_signed","height":3,"view":0,"kind":"Commit(aa)"}"#],
+            [SKIP_LINE, r#"{"event":"peer_banned","peer":6,"cause":"invalid_share"}"#],
+            [SKIP_LINE, r#"{"event":"validator_slashed","validator":6,"height":3}"#],
             [SKIP_LINE, "thread 'executor' panicked at src/lib.rs:1:1:"],
-            ["started height=1", "executed a final block height=1 view=0"],
+            [
+                r#"{"event":"started","height":1}"#,
+                r#"{"event":"block_executed","height":1,"view":0}"#,
+            ],
         ] {
             assert_eq!(audit_lines(&lines).failures.len(), 1, "{lines:?}");
         }
+    }
+
+    #[test]
+    fn fails_on_an_event_without_its_fields() {
+        assert!(Event::select_events(&parse_events(r#"{"event":"peer_banned"}"#)).is_err());
     }
 }

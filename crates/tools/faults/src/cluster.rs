@@ -1,19 +1,22 @@
 //! A devnet, together with what the schedule has done to each node.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use dervanta_client::NodeClient;
-use dervanta_devnet::files::read_log;
+use dervanta_devnet::log::{LogEvent, read_events};
 use dervanta_devnet::{Devnet, NodeManifest};
+use dervanta_plan::{Executor, NodeSets, Nodes, Selector, Step};
 use dervanta_types::Height;
 use dervanta_types::api::StatusResponse;
 use futures::{StreamExt, stream};
+use procfs_core::FromRead;
+use procfs_core::process::Status;
 use tokio::time::{Instant, sleep};
 
-use super::node_log::{Event, parse_events};
-use super::step::Nodes;
+use super::node_log::Event;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A poll may query every node, so the interval grows to keep the request rate bounded.
@@ -22,37 +25,31 @@ const MAX_CONCURRENT_REQUEST_COUNT: usize = 256;
 /// A node that does not answer within this time after a signal counts as stopped.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum ProcessState {
-    /// Not started yet, or stopped permanently. The final checks ignore it.
-    Absent,
-    Down,
-    Running,
-    Paused,
-}
-
 pub(super) struct Cluster {
     pub devnet: Devnet,
     pub liars: Nodes,
     /// Correct nodes that never bond, and therefore never vote.
     pub observers: Nodes,
     clients: Vec<NodeClient>,
-    states: Vec<ProcessState>,
+    pub executor: Executor,
+    /// Nodes that have started and are not stopped permanently. The final checks ignore the others.
+    present_nodes: BTreeSet<usize>,
     /// Length of each node's log at its last start.
     start_offsets: Vec<u64>,
-    peak_memory_kib: Option<u64>,
+    peak_memory_bytes: Option<u64>,
 }
 
 impl Cluster {
     /// No node of `devnet` is running yet.
-    pub fn new(devnet: Devnet, liars: Nodes) -> Self {
+    pub fn new(devnet: Devnet, sets: NodeSets, liars: Nodes) -> Self {
         let urls = devnet.get_manifest().list_api_urls();
 
         Self {
             clients: NodeClient::create_clients(&urls),
-            states: vec![ProcessState::Absent; urls.len()],
+            executor: Executor::new(sets),
+            present_nodes: BTreeSet::new(),
             start_offsets: vec![0; urls.len()],
-            peak_memory_kib: None,
+            peak_memory_bytes: None,
             devnet,
             liars,
             observers: Nodes::new(),
@@ -68,66 +65,73 @@ impl Cluster {
     }
 
     pub fn list_correct_nodes(&self) -> Nodes {
-        (0..self.states.len()).filter(|index| !self.liars.contains(index)).collect()
+        (0..self.clients.len()).filter(|index| !self.liars.contains(index)).collect()
     }
 
     /// Returns the correct nodes that have started and are not stopped permanently.
     pub fn list_present_nodes(&self) -> Nodes {
         let mut nodes = self.list_correct_nodes();
-        nodes.retain(|&index| self.states[index] != ProcessState::Absent);
+        nodes.retain(|index| self.present_nodes.contains(index));
         nodes
     }
 
     /// Returns the nodes that are correct, running and not paused.
     pub fn list_serving_nodes(&self) -> Nodes {
-        let mut nodes = self.list_correct_nodes();
-        nodes.retain(|&index| self.states[index] == ProcessState::Running);
+        let (mut nodes, conditions) = (self.list_present_nodes(), self.executor.get_conditions());
+        nodes.retain(|index| {
+            !conditions.stopped.contains(index) && !conditions.paused.contains(index)
+        });
         nodes
     }
 
+    /// Returns the serving nodes on each side of the partition, if there is one.
+    pub fn list_serving_sides(&self) -> (Nodes, Nodes) {
+        let conditions = self.executor.get_conditions();
+        (self.list_serving_nodes().into_iter())
+            .filter(|index| !conditions.isolated.is_empty() && !conditions.bridging.contains(index))
+            .partition(|index| conditions.isolated.contains(index))
+    }
+
+    /// Starts `nodes` for the first time.
     pub fn start_nodes(&mut self, nodes: &[usize]) -> Result<()> {
-        for &index in nodes {
-            let is_down = matches!(self.states[index], ProcessState::Absent | ProcessState::Down);
-            ensure!(is_down, "node {index} is not down");
-            self.start_offsets[index] = self.get_log_length(index);
-            self.devnet.restart_node(index)?;
-            self.states[index] = ProcessState::Running;
+        self.present_nodes.extend(nodes);
+        nodes.iter().try_for_each(|&index| self.executor.start_node(&mut self.devnet, index))
+    }
+
+    /// Executes the fault `step`. A node that it kills or pauses must no longer answer.
+    pub async fn execute_fault(&mut self, step: &Step) -> Result<()> {
+        self.check_processes()?;
+        if let Step::Kill(_) = step {
+            self.sample_peak_memory();
+        }
+        let log_lengths: Vec<_> =
+            (0..self.clients.len()).map(|index| self.get_log_length(index)).collect();
+        if let Some(error) = self.executor.execute_step(&mut self.devnet, step).pop() {
+            return Err(error);
+        }
+        for &index in &self.executor.get_conditions().restarted {
+            self.start_offsets[index] = log_lengths[index];
+            self.present_nodes.insert(index);
+        }
+        if let Step::Kill(nodes) | Step::Pause(nodes) = step {
+            self.wait_until_unresponsive(&self.executor.sets.select_nodes(nodes)).await?;
         }
         Ok(())
     }
 
-    pub async fn kill_nodes(&mut self, nodes: &[usize]) -> Result<()> {
-        self.check_processes()?;
-        self.sample_peak_memory();
-        // Each kill waits for the exit. Stopping all nodes first makes the crash simultaneous.
-        nodes.iter().try_for_each(|&index| self.devnet.pause_node(index))?;
-        for &index in nodes {
-            self.devnet.kill_node(index);
-            self.states[index] = ProcessState::Down;
-        }
-        self.wait_until_unresponsive(nodes).await
+    /// Performs [`Self::execute_fault`] with a step for exactly `nodes`.
+    pub async fn apply_to_nodes(
+        &mut self,
+        create_step: fn(Selector) -> Step,
+        nodes: &[usize],
+    ) -> Result<()> {
+        self.execute_fault(&create_step(Selector::Indices(nodes.to_vec()))).await
     }
 
     /// Kills `nodes` permanently.
     pub async fn remove_nodes(&mut self, nodes: &[usize]) -> Result<()> {
-        self.kill_nodes(nodes).await?;
-        nodes.iter().for_each(|&index| self.states[index] = ProcessState::Absent);
-        Ok(())
-    }
-
-    pub async fn pause_nodes(&mut self, nodes: &[usize]) -> Result<()> {
-        for &index in nodes {
-            self.devnet.pause_node(index)?;
-            self.states[index] = ProcessState::Paused;
-        }
-        self.wait_until_unresponsive(nodes).await
-    }
-
-    pub fn continue_nodes(&mut self, nodes: &[usize]) -> Result<()> {
-        for &index in nodes {
-            self.devnet.resume_node(index)?;
-            self.states[index] = ProcessState::Running;
-        }
+        self.apply_to_nodes(Step::Kill, nodes).await?;
+        self.present_nodes.retain(|index| !nodes.contains(index));
         Ok(())
     }
 
@@ -151,7 +155,7 @@ impl Cluster {
     ) -> Result<T> {
         let deadline = Instant::now() + timeout;
         let poll_interval =
-            MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_NODE * self.states.len() as u32);
+            MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_NODE * self.clients.len() as u32);
         loop {
             self.check_processes()?;
             match check(self).await {
@@ -202,24 +206,24 @@ impl Cluster {
         self.start_offsets[index]
     }
 
-    pub fn read_log(&self, index: usize, offset: u64) -> Result<String> {
-        read_log(&self.devnet.get_log_path(index), offset)
+    pub fn read_log(&self, index: usize, offset: u64) -> Result<Vec<LogEvent>> {
+        read_events(&self.devnet.get_log_path(index), offset)
     }
 
     pub fn read_events(&self, index: usize, offset: u64) -> Result<Vec<Event>> {
-        Ok(parse_events(&self.read_log(index, offset)?))
+        Event::select_events(&self.read_log(index, offset)?)
     }
 
-    /// Returns the highest resident memory, in KiB, that a correct node has had. It is `None`
+    /// Returns the highest resident memory, in bytes, that a correct node has had. It is `None`
     /// without `/proc`.
     pub fn sample_peak_memory(&mut self) -> Option<u64> {
         let read_peak = |index: usize| {
-            let status = fs::read_to_string(format!("/proc/{}/status", self.get_node(index).pid));
-            status.ok()?.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
+            let status = Status::from_file(format!("/proc/{}/status", self.get_node(index).pid));
+            Some(status.ok()?.vmhwm? * 1024)
         };
         let peak = self.list_serving_nodes().into_iter().filter_map(read_peak).max();
-        self.peak_memory_kib = self.peak_memory_kib.max(peak);
-        self.peak_memory_kib
+        self.peak_memory_bytes = self.peak_memory_bytes.max(peak);
+        self.peak_memory_bytes
     }
 
     /// Waits until no node of `nodes` answers, since the delivery of a signal is asynchronous.

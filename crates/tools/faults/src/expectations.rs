@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use dervanta_devnet::ARCHIVE_NODE_COUNT;
+use dervanta_plan::ResumeLimit;
 use dervanta_types::{Height, Operation, Outcome, Transaction};
 use rand::seq::IndexedRandom;
 use tokio::time::{Duration, sleep};
 
 use super::cluster::Cluster;
-use super::node_log::{Event, LIE_MESSAGE, Round};
+use super::node_log::{Event, Round};
 use super::runner::Runner;
-use super::step::ResumeLimit;
 
 /// More than a node with the default options retains.
 const MAX_PRUNING_BLOCK_COUNT: u64 = 300;
@@ -123,26 +123,27 @@ impl Runner {
         self.cluster.wait_until(self.timing.max_tip_age, check).await
     }
 
-    /// Waits until the log of each node has `message` after the node's offset.
-    pub async fn expect_message(&mut self, offsets: &[(usize, u64)], message: &str) -> Result<()> {
+    /// Waits until the log of each node has the event `name` after the node's offset.
+    pub async fn expect_event(&mut self, offsets: &[(usize, u64)], name: &str) -> Result<()> {
         let check = async |cluster: &Cluster| {
             for &(index, offset) in offsets {
-                let is_logged = cluster.read_log(index, offset)?.contains(message);
-                ensure!(is_logged, "node {index} has not logged {message:?}");
+                let is_logged =
+                    cluster.read_log(index, offset)?.iter().any(|event| event.name == name);
+                ensure!(is_logged, "node {index} has not logged {name}");
             }
             Ok(())
         };
         self.cluster.wait_until(self.timing.get_ready_timeout(), check).await
     }
 
-    pub async fn expect_lies(&mut self, behaviours: &str) -> Result<()> {
+    pub async fn expect_lies(&mut self) -> Result<()> {
         let check = async |cluster: &Cluster| {
-            let logs = cluster.liars.iter().map(|&index| cluster.read_log(index, 0));
+            let logs = cluster.liars.iter().map(|&index| cluster.read_events(index, 0));
             let logs = logs.collect::<Result<Vec<_>>>()?;
             let mut evidence = Vec::new();
-            for behaviour in behaviours.split(',') {
-                let message = format!("{LIE_MESSAGE} behaviour={behaviour} ");
-                let actor_count = logs.iter().filter(|log| log.contains(&message)).count();
+            for behaviour in cluster.executor.get_conditions().behaviours.split(',') {
+                let event = Event::Lied(behaviour.to_owned());
+                let actor_count = logs.iter().filter(|log| log.contains(&event)).count();
                 ensure!(actor_count > 0, "no Byzantine node has acted on {behaviour}");
                 evidence
                     .push(format!("{actor_count} of {} liars acted on {behaviour}", logs.len()));

@@ -1,18 +1,18 @@
 //! Holds the selected group one member below its threshold while a network quorum runs.
 
 use anyhow::{Result, bail, ensure};
+use dervanta_plan::{Nodes, ResumeLimit, Step};
 use dervanta_types::{GroupId, Height, compute_quorum};
 use tokio::time::{Instant, sleep};
 
 use super::cluster::Cluster;
 use super::runner::Runner;
-use super::step::{Nodes, ResumeLimit};
 
 /// An attempt is discarded if the group signs the next beacon before the signals arrive.
 const MAX_ATTEMPT_COUNT: usize = 10;
 
 /// A group that cannot sign, and the height for which the beacon selected it.
-struct StarvedGroup {
+struct PausedGroup {
     id: GroupId,
     height: Height,
     paused_nodes: Nodes,
@@ -20,8 +20,8 @@ struct StarvedGroup {
 }
 
 impl Runner {
-    pub async fn starve_group(&mut self) -> Result<()> {
-        let StarvedGroup { id, height, paused_nodes, description } =
+    pub async fn pause_group_below_threshold(&mut self) -> Result<()> {
+        let PausedGroup { id, height, paused_nodes, description } =
             self.pause_selected_group().await?;
         let beacon_height = height.get_next();
         sleep(self.timing.pause_duration).await;
@@ -33,7 +33,7 @@ impl Runner {
         ensure!(final_height <= height, "block {final_height} is final, but {description}");
 
         self.repair_time = Instant::now();
-        self.cluster.continue_nodes(&paused_nodes[..1])?;
+        self.cluster.apply_to_nodes(Step::Continue, &paused_nodes[..1]).await?;
         self.expect_resume(ResumeLimit::Repair).await?;
         self.expect_progress(2).await?;
         let beacon = self.probe.client.get_beacon(beacon_height).await?;
@@ -41,10 +41,10 @@ impl Runner {
         ensure!(signer_id == id, "group {signer_id} signed beacon {beacon_height}; expected {id}");
         let evidence = format!("no beacon {beacon_height} while {description}");
         self.measurements.evidence.push(evidence);
-        self.cluster.continue_nodes(&paused_nodes[1..])
+        self.cluster.apply_to_nodes(Step::Continue, &paused_nodes[1..]).await
     }
 
-    async fn pause_selected_group(&mut self) -> Result<StarvedGroup> {
+    async fn pause_selected_group(&mut self) -> Result<PausedGroup> {
         let nodes = self.cluster.list_serving_nodes();
         let membership = self.genesis.load_membership()?;
         for _ in 0..MAX_ATTEMPT_COUNT {
@@ -72,17 +72,17 @@ impl Runner {
                 "{description}, which is no quorum; lower --group-size"
             );
 
-            self.cluster.pause_nodes(&paused_nodes).await?;
+            self.cluster.apply_to_nodes(Step::Pause, &paused_nodes).await?;
             // Members release their beacon shares once the block is final. If it already is, only
             // the beacon shows whether the signals came too late.
-            let is_starved = self.read_height().await? < height || {
+            let is_beacon_missing = self.read_height().await? < height || {
                 sleep(self.timing.pause_duration).await;
                 self.find_beacon_holder(height.get_next()).await.is_none()
             };
-            if is_starved {
-                return Ok(StarvedGroup { id, height, paused_nodes, description });
+            if is_beacon_missing {
+                return Ok(PausedGroup { id, height, paused_nodes, description });
             }
-            self.cluster.continue_nodes(&paused_nodes)?;
+            self.cluster.apply_to_nodes(Step::Continue, &paused_nodes).await?;
         }
         bail!("the group signed before its pause in each of {MAX_ATTEMPT_COUNT} attempts")
     }

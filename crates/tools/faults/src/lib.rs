@@ -1,6 +1,6 @@
 //! `dervanta faults`: fault schedules on a devnet of real processes, under load.
 //!
-//! A schedule is a list of steps: faults, evidence that they happened, and expectations.
+//! A schedule is a plan whose steps are faults, evidence that they happened, and expectations.
 //! `docs/fault-testing.md` describes each schedule and the checks that all of them share.
 
 mod audit;
@@ -8,9 +8,8 @@ mod cluster;
 mod expectations;
 mod group_threshold;
 mod late_purchases;
-pub(crate) mod node_log;
+mod node_log;
 mod options;
-mod plan;
 mod probe;
 mod producers;
 mod report;
@@ -18,8 +17,7 @@ mod resubmission;
 mod run;
 mod runner;
 mod schedules;
-mod step;
-mod stores;
+mod steps;
 mod turnover;
 
 use anyhow::{Result, bail};

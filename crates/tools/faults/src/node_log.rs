@@ -1,11 +1,7 @@
 //! The events in a node's log, which show what no API does: votes, bans, starts and penalties.
 
-pub(super) const LOST_LOG_MESSAGE: &str = "the safety log is lost";
-pub(super) const INCOMPLETE_LOG_MESSAGE: &str = "the safety log is incomplete";
-pub(super) const SNAPSHOT_MESSAGE: &str = "installed a snapshot";
-pub(super) const PARTITION_MESSAGE: &str = "the emulated partition changed";
-pub(super) const BEHAVIOURS_MESSAGE: &str = "the behaviours changed";
-pub(super) const LIE_MESSAGE: &str = "a faulty behaviour acted";
+use anyhow::Result;
+use dervanta_devnet::log::LogEvent;
 
 /// A height and a view.
 pub(super) type Round = (u64, u64);
@@ -31,43 +27,39 @@ pub(super) enum Event {
     Voted(Round, String),
     /// The node verified the first batch of a term.
     TermStarted(TermStart),
-    /// The node banned this peer; the string is the whole line.
+    /// The node banned this peer; the string has every field.
     Banned(usize, String),
     /// A final block slashed this validator.
     Slashed(usize),
+    /// A Byzantine node acted on this behaviour.
+    Lied(String),
     /// A thread panicked; the string is the whole line.
     Panicked(String),
 }
 
-pub(super) fn parse_events(log: &str) -> Vec<Event> {
-    log.lines().filter_map(parse_event).collect()
-}
+impl Event {
+    /// Returns the events of `log` that the checks use. Fails if one lacks a field.
+    pub fn select_events(log: &[LogEvent]) -> Result<Vec<Self>> {
+        log.iter().filter_map(|event| Self::convert_event(event).transpose()).collect()
+    }
 
-fn parse_event(line: &str) -> Option<Event> {
-    let find_field =
-        |name: &str| line.split(' ').find_map(|word| word.strip_prefix(name)?.strip_prefix('='));
-    let parse_field = |name| find_field(name)?.parse::<u64>().ok();
-    let parse_round = || Some((parse_field("height")?, parse_field("view")?));
-    Some(if line.contains(": started ") {
-        Event::Started(parse_field("height")?)
-    } else if line.contains(": executed a final block ") {
-        Event::Executed(parse_round()?)
-    } else if line.contains(": signed a vote ") {
-        Event::Voted(parse_round()?, find_field("kind")?.to_owned())
-    } else if line.contains(": a lane term started ") {
-        Event::TermStarted(TermStart {
-            term: find_field("term")?.to_owned(),
-            producer: parse_field("producer")? as usize,
-            end_height: parse_field("end_height")?,
-            batch_id: find_field("batch")?.to_owned(),
-        })
-    } else if line.contains(": banning a peer ") {
-        Event::Banned(parse_field("peer")? as usize, line.to_owned())
-    } else if let Some((prefix, _)) = line.split_once(" slashed by ") {
-        Event::Slashed(prefix.rsplit_once(": validator ")?.1.parse().ok()?)
-    } else if line.contains(" panicked at ") {
-        Event::Panicked(line.to_owned())
-    } else {
-        return None;
-    })
+    fn convert_event(event: &LogEvent) -> Result<Option<Self>> {
+        let get_round = || anyhow::Ok((event.get_field("height")?, event.get_field("view")?));
+        Ok(Some(match event.name.as_str() {
+            "started" => Self::Started(event.get_field("height")?),
+            "block_executed" => Self::Executed(get_round()?),
+            "vote_signed" => Self::Voted(get_round()?, event.get_field("kind")?),
+            "term_started" => Self::TermStarted(TermStart {
+                term: event.get_field("term")?,
+                producer: event.get_field("producer")?,
+                end_height: event.get_field("end_height")?,
+                batch_id: event.get_field("batch")?,
+            }),
+            "peer_banned" => Self::Banned(event.get_field("peer")?, event.to_string()),
+            "validator_slashed" => Self::Slashed(event.get_field("validator")?),
+            "behaviour_acted" => Self::Lied(event.get_field("behaviour")?),
+            LogEvent::PANIC => Self::Panicked(event.to_string()),
+            _ => return Ok(None),
+        }))
+    }
 }

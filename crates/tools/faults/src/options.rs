@@ -7,27 +7,34 @@ use anyhow::{Result, ensure};
 use clap::value_parser;
 use dervanta_devnet::command::resolve_byzantine_executable;
 use dervanta_devnet::{ChainFlags, DevnetOptions, find_free_base_port};
+use dervanta_plan::{GroupSize, count_tolerated_nodes};
+use dervanta_types::Parameters;
 
-use super::schedules::{Schedule, Setup, format_schedule_help, select_schedules};
+use super::schedules::{Schedule, format_schedule_help, select_schedules};
 use super::turnover::{apply_turnover_defaults, count_spare_nodes};
 
 /// The smallest network that tolerates a fault.
 const MIN_NODE_COUNT: u32 = 4;
 const MAX_RATE: i64 = 20_000;
+const DEFAULT_RATE: u32 = 300;
+/// Snapshot interval and number of retained blocks of a setup with `short_retention`.
+const SHORT_RETENTION: u64 = 2;
+/// Nodes prune whole segments of 32 blocks, which would take minutes at the default interval.
+const SHORT_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The settings of a run of fault schedules.
 #[derive(Debug, Clone, clap::Args)]
 #[command(after_help = format_schedule_help())]
 pub struct FaultOptions {
-    /// Schedules to run in turn, separated by commas, or `all`
+    /// Schedules or plan files to run in turn, separated by commas, or `all`
     #[arg(long, required = true, value_name = "NAME", value_delimiter = ',')]
     pub schedule: Vec<String>,
     /// Only print the names of the selected schedules, one on each line
     #[arg(long)]
     pub list: bool,
-    /// Transactions to offer each second
-    #[arg(long, default_value_t = 300, value_parser = value_parser!(u32).range(1..=MAX_RATE))]
-    pub rate: u32,
+    /// Transactions to offer each second [default: the plan's rate, or 300]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=MAX_RATE))]
+    pub rate: Option<u32>,
     /// The settings of each devnet. Without `base_port`, free ports are reserved.
     #[command(flatten)]
     pub chain: ChainFlags,
@@ -65,12 +72,13 @@ impl FaultOptions {
 
     /// Finds errors before the first schedule takes any time.
     pub(super) fn check_values(&self, schedules: &[Schedule]) -> Result<()> {
-        let node_count = self.chain.nodes.unwrap_or(MIN_NODE_COUNT);
+        let node_counts = schedules.iter().map(|schedule| self.get_node_count(schedule));
+        let node_count = node_counts.min().unwrap_or(MIN_NODE_COUNT);
         ensure!(
             node_count >= MIN_NODE_COUNT,
             "--nodes is {node_count}; expected at least {MIN_NODE_COUNT}"
         );
-        if schedules.iter().any(|schedule| schedule.setup == Setup::Liars) {
+        if schedules.iter().any(Schedule::has_liars) {
             let path = self.resolve_byzantine_executable()?;
             ensure!(
                 path.is_file(),
@@ -87,7 +95,7 @@ impl FaultOptions {
         if options.chain.base_port.is_none() {
             let count_nodes = |schedule: &Schedule| {
                 let node_count = self.get_node_count(schedule) as usize;
-                let is_turnover = schedule.setup == Setup::Turnover;
+                let is_turnover = schedule.has_turnover();
                 node_count + if is_turnover { count_spare_nodes(node_count) } else { 0 }
             };
             let node_count = schedules.iter().map(count_nodes).max().unwrap_or_default();
@@ -96,8 +104,12 @@ impl FaultOptions {
         Ok(options)
     }
 
+    pub(super) fn get_rate(&self, schedule: &Schedule) -> u32 {
+        self.rate.or(Some(schedule.plan.rate).filter(|&rate| rate > 0)).unwrap_or(DEFAULT_RATE)
+    }
+
     pub(super) fn get_node_count(&self, schedule: &Schedule) -> u32 {
-        self.chain.nodes.or(schedule.select_node_count()).unwrap_or(MIN_NODE_COUNT)
+        self.chain.nodes.or(schedule.plan.setup.node_count).unwrap_or(MIN_NODE_COUNT)
     }
 
     pub(super) fn resolve_byzantine_executable(&self) -> Result<PathBuf> {
@@ -111,19 +123,25 @@ impl FaultOptions {
         directory: &Path,
     ) -> DevnetOptions {
         let node_count = self.get_node_count(schedule);
-        let default_group_size = schedule.setup.select_group_size(node_count as usize);
-        let is_turnover = schedule.setup == Setup::Turnover;
+        let setup = &schedule.plan.setup;
+        let retention = setup.short_retention.then_some(SHORT_RETENTION);
+        let default_group_size =
+            setup.group_size.map(|size| resolve_group_size(size, node_count as usize));
+        let is_turnover = schedule.has_turnover();
         let spare_node_count = if is_turnover { count_spare_nodes(node_count as usize) } else { 0 };
         let mut options = DevnetOptions {
             directory: directory.to_owned(),
             chain: ChainFlags {
                 nodes: Some(node_count),
                 group_size: self.chain.group_size.or(default_group_size),
-                round_interval: self.chain.round_interval.or(schedule.select_round_interval()),
+                round_interval: self
+                    .chain
+                    .round_interval
+                    .or(retention.and(Some(SHORT_ROUND_INTERVAL))),
                 ..self.chain.clone()
             },
-            snapshot_interval: self.snapshot_interval.or(schedule.select_retention()),
-            retained_blocks: self.retained_blocks.or(schedule.select_retention()),
+            snapshot_interval: self.snapshot_interval.or(retention),
+            retained_blocks: self.retained_blocks.or(retention),
             has_partition_files: true,
             spare_node_count,
             ..DevnetOptions::default()
@@ -133,4 +151,13 @@ impl FaultOptions {
         }
         options
     }
+}
+
+fn resolve_group_size(size: GroupSize, node_count: usize) -> u16 {
+    let member_count = match size {
+        // A group of fewer than three tolerates no fault.
+        GroupSize::Third => (node_count / 3).max(3),
+        GroupSize::TwiceTolerance => 2 * count_tolerated_nodes(node_count),
+    };
+    member_count.min(Parameters::default().group_size.into()) as u16
 }

@@ -2,11 +2,11 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use dervanta_devnet::ARCHIVE_NODE_COUNT;
+use dervanta_plan::{Selector, Step, Store};
 
 use super::cluster::Cluster;
 use super::node_log::{Event, TermStart};
 use super::runner::Runner;
-use super::stores::Store;
 
 /// Heights that must remain of a term, so that a fault falls inside it.
 const MIN_REMAINING_HEIGHT_COUNT: u64 = 5;
@@ -39,15 +39,17 @@ impl Runner {
         let mut nodes = self.cluster.list_serving_nodes();
         nodes.retain(|&index| index >= ARCHIVE_NODE_COUNT || lost_stores.is_empty());
         let TermStart { term, producer, end_height, .. } = self.wait_for_term(&nodes).await?;
-        self.cluster.kill_nodes(&[producer]).await?;
+        self.cluster.apply_to_nodes(Step::Kill, &[producer]).await?;
         let height = self.read_height().await?;
         ensure!(height.0 < end_height, "term {term} has ended before the kill at height {height}");
-        let node = self.cluster.get_node(producer);
-        lost_stores.iter().try_for_each(|store| store.delete_files(node))?;
+        for &store in lost_stores {
+            let nodes = Selector::Indices(vec![producer]);
+            self.cluster.execute_fault(&Step::Delete { nodes, store }).await?;
+        }
         self.measurements.evidence.push(format!(
             "node {producer} restarted at height {height} in its term {term}, and lost \
              {lost_stores:?}"
         ));
-        self.cluster.start_nodes(&[producer])
+        self.cluster.apply_to_nodes(Step::Start, &[producer]).await
     }
 }

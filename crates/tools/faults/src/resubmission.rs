@@ -4,22 +4,15 @@ use anyhow::{Context, Result, bail, ensure};
 use dervanta_client::Signer;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_types::api::{SubmitRequest, TransactionStatus};
-use dervanta_types::{Amount, Created, Failure, Height, Operation, Outcome, Transaction};
+use dervanta_types::{Amount, Created, Failure, Operation, Outcome};
 
 use super::cluster::Cluster;
-use super::runner::Runner;
+use super::runner::{FailedTransaction, Runner};
 
 /// Initial balance of the sender, and later its second funding. One is too little for the transfer.
 const FUNDING: u64 = 1000;
 const TRANSFER_AMOUNT: Amount = Amount(FUNDING + 1);
 const EXPECTED_OUTCOME: Outcome = Outcome::Failed(Failure::InsufficientBalance);
-
-#[derive(Clone)]
-pub(super) struct FailedTransaction {
-    transaction: Transaction,
-    /// Height of its receipt.
-    height: Height,
-}
 
 impl Runner {
     /// The sender is a new account, whose key the workload does not have.

@@ -8,21 +8,19 @@ use anyhow::{Context, Result, bail, ensure};
 use dervanta_chain::genesis::Genesis;
 use dervanta_devnet::Devnet;
 use dervanta_load::{BenchControl, BenchOptions, BenchReport, run_controlled_bench};
+use dervanta_plan::{GroupSize, NodeSets, ResumeLimit, Selector, Step};
 use dervanta_types::Height;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::audit::Audit;
 use super::cluster::Cluster;
-use super::plan::Plan;
 use super::probe::Probe;
-use super::runner::{Runner, Timing};
-use super::schedules::{Schedule, Setup};
-use super::step::{ResumeLimit, Step};
-use super::turnover::Turnover;
+use super::runner::{Runner, Timing, Turnover};
+use super::schedules::Schedule;
 use super::{FaultOptions, Measurements, ScheduleReport};
 
-/// The steps end the load long before this.
+/// The steps end the load long before this time after the phases' durations.
 const MAX_LOAD_DURATION: Duration = Duration::from_secs(3600);
 const MAX_REPORTED_FAILURE_COUNT: usize = 20;
 
@@ -32,7 +30,8 @@ pub(super) async fn run_schedule(
     seed: u64,
 ) -> ScheduleReport {
     let start_time = Instant::now();
-    let directory = options.directory.join(format!("{}-{seed}-{}", schedule.name, process::id()));
+    let name = Path::new(&schedule.name).file_stem().unwrap_or_default().display();
+    let directory = options.directory.join(format!("{name}-{seed}-{}", process::id()));
     let mut run = Run { options, schedule, seed, directory: &directory, failures: Vec::new() };
     let result = run.execute_phases().await;
     let measurements = run.record_failure(result).unwrap_or_default();
@@ -66,7 +65,7 @@ impl Run<'_> {
     }
 
     async fn execute_phases(&mut self) -> Result<Measurements> {
-        let (mut runner, plan) = self.start_devnet().await?;
+        let mut runner = self.start_devnet().await?;
         let control = runner.bench_control.clone();
         let mut load = JoinSet::new();
         load.spawn(run_controlled_bench(self.build_bench_options(&runner), control.clone()));
@@ -75,7 +74,7 @@ impl Run<'_> {
             bail!("the load ended before it started");
         }
 
-        let result = self.execute_steps(&mut runner, &self.schedule.build_steps(&plan)).await;
+        let result = self.execute_plan(&mut runner).await;
         let are_steps_complete = self.record_failure(result).is_some();
         control.stop_load.cancel();
         let result = load.join_next().await.context("the load has no task")??;
@@ -88,15 +87,15 @@ impl Run<'_> {
             self.record_failure(compare_states(&mut runner).await);
         }
         runner.measurements.peak_memory_mib =
-            runner.cluster.sample_peak_memory().map(|kib| kib / 1024);
+            runner.cluster.sample_peak_memory().map(|size_bytes| size_bytes >> 20);
         runner.cluster.devnet.kill_nodes();
         let result = self.audit_logs(&mut runner);
         self.record_failure(result);
         Ok(runner.measurements)
     }
 
-    async fn start_devnet(&self) -> Result<(Runner, Plan)> {
-        let (setup, directory) = (self.schedule.setup, self.directory);
+    async fn start_devnet(&self) -> Result<Runner> {
+        let (setup, directory) = (&self.schedule.plan.setup, self.directory);
         eprintln!("Schedule {} with seed {}", self.schedule.name, self.seed);
         ensure!(!directory.exists(), "{} already exists", directory.display());
         let mut devnet =
@@ -107,29 +106,34 @@ impl Run<'_> {
                 (group.members.iter().map(|id| id.to_index()).collect(), group.get_threshold())
             })
             .collect();
-        let plan =
-            Plan::new(self.options.get_node_count(self.schedule) as usize, &groups, self.seed);
+        let node_count = devnet.get_configuration().get_node_count();
+        let sets =
+            NodeSets::new(node_count, &groups, self.seed).with_regions(devnet.get_configuration());
+        self.schedule.plan.check_nodes(&sets)?;
         ensure!(
-            setup == Setup::StarvableGroups || !plan.list_minority().is_empty(),
+            setup.group_size == Some(GroupSize::TwiceTolerance)
+                || !sets.select_nodes(&Selector::Minority).is_empty(),
             "the groups tolerate no faulty node; raise --group-size"
         );
 
-        let liars = if setup == Setup::Liars { plan.list_minority() } else { Vec::new() };
+        eprintln!("Faults take the nodes in the order {:?}", sets.select_nodes(&Selector::All));
+        let liars = Vec::from_iter(self.schedule.plan.list_liars(&sets));
         for &index in &liars {
             devnet.set_node_executable(index, &self.options.resolve_byzantine_executable()?)?;
         }
-        let mut cluster = Cluster::new(devnet, liars);
-        let nodes =
-            if setup == Setup::AbsentMinority { plan.list_majority() } else { plan.list_all() };
+        let absent_nodes =
+            setup.absent.as_ref().map(|nodes| sets.select_nodes(nodes)).unwrap_or_default();
+        let nodes: Vec<_> = (0..node_count).filter(|index| !absent_nodes.contains(index)).collect();
+        let mut cluster = Cluster::new(devnet, sets, liars);
         let timing = Timing::new(&genesis, self.options.timeout_factor);
         let timeout = timing.get_ready_timeout() + Duration::from_secs(nodes.len() as u64);
         cluster.start_nodes(&nodes)?;
         cluster.devnet.wait_until_ready(nodes, timeout).await?;
         cluster.devnet.write_manifest()?;
-        let runner = Runner {
+        Ok(Runner {
             probe: Probe::connect_devnet(cluster.devnet.get_manifest()).await?,
             bench_control: BenchControl::default(),
-            turnover: Turnover::new(plan.list_all().len()),
+            turnover: Turnover::new(node_count),
             cluster,
             genesis,
             timing,
@@ -140,15 +144,14 @@ impl Run<'_> {
             paused_height: None,
             repair_time: Instant::now(),
             failed_transaction: None,
-        };
-        Ok((runner, plan))
+        })
     }
 
     fn build_bench_options(&self, runner: &Runner) -> BenchOptions {
         BenchOptions {
             devnet: runner.cluster.devnet.get_manifest_path(),
-            rate: self.options.rate,
-            duration: MAX_LOAD_DURATION,
+            rate: self.options.get_rate(self.schedule),
+            duration: self.schedule.plan.get_duration() + MAX_LOAD_DURATION,
             drain_timeout: runner.timing.get_resume_limit(ResumeLimit::MassRestart),
             seed: Some(self.seed),
             history: self.options.keep.then(|| self.directory.join("history.jsonl")),
@@ -160,13 +163,30 @@ impl Run<'_> {
         }
     }
 
-    async fn execute_steps(&self, runner: &mut Runner, steps: &[Step]) -> Result<()> {
-        for (number, step) in (1..).zip(steps) {
-            let description = format!("step {number} of {}, {step:?}", steps.len());
+    /// Executes the phases between the checks with which every schedule starts and ends.
+    async fn execute_plan(&self, runner: &mut Runner) -> Result<()> {
+        let mut step_count = 0;
+        let mut execute_step = async |runner: &mut Runner, step: &Step| {
+            step_count += 1;
+            let description = format!("step {step_count}, {step:?}");
             eprintln!("{}: {description}", self.schedule.name);
-            runner.execute_step(step).await.context(description)?;
+            runner.execute_step(step).await.context(description)
+        };
+        execute_step(runner, &Step::ExpectProgress(1)).await?;
+        for phase in &self.schedule.plan.phases {
+            let end_timer = sleep(phase.get_duration());
+            let slice_count =
+                if phase.rolling { runner.cluster.executor.sets.count_slices() } else { 1 };
+            for slice_index in 0..slice_count {
+                runner.cluster.executor.sets.select_slice(slice_index);
+                for step in phase.iter_steps() {
+                    execute_step(runner, step).await?;
+                }
+            }
+            end_timer.await;
         }
-        Ok(())
+        execute_step(runner, &Step::ExpectReady).await?;
+        execute_step(runner, &Step::ExpectProgress(1)).await
     }
 
     fn check_load(&mut self, report: &BenchReport) {

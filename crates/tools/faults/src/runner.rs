@@ -1,25 +1,17 @@
-//! Carries out the steps of a schedule.
+//! The state that the steps of a schedule share.
 
-use std::process::Command;
+use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
 use dervanta_chain::genesis::Genesis;
-use dervanta_devnet::NodeManifest;
-use dervanta_devnet::layout::BEHAVIOURS_FILE_NAME;
 use dervanta_load::BenchControl;
-use dervanta_storage::write_file_atomically;
-use dervanta_types::Height;
+use dervanta_plan::{Nodes, ResumeLimit};
+use dervanta_types::{Height, Transaction, ValidatorId};
 use tokio::time::Instant;
 
 use super::cluster::Cluster;
-use super::node_log::{BEHAVIOURS_MESSAGE, PARTITION_MESSAGE};
 use super::probe::Probe;
 use super::report::Measurements;
-use super::resubmission::FailedTransaction;
-use super::step::{Nodes, ResumeLimit, Step};
-use super::stores::Store;
-use super::turnover::Turnover;
 
 /// The limit on the resume time after a heal, for rounds of up to [`REFERENCE_ROUND_INTERVAL`].
 const REPAIR_LIMIT: Duration = Duration::from_secs(30);
@@ -87,101 +79,34 @@ pub(super) struct Runner {
     pub turnover: Turnover,
 }
 
-impl Runner {
-    pub async fn execute_step(&mut self, step: &Step) -> Result<()> {
-        if matches!(step, Step::Start(_) | Step::Continue(_) | Step::Heal) {
-            self.repair_time = Instant::now();
-        }
-        if let Step::Restore(nodes, Store::SafetyLog) | Step::Delete(nodes, Store::SafetyLog) = step
-        {
-            self.lost_log_nodes.extend(nodes);
-        }
-        match step {
-            Step::Kill(nodes) => self.cluster.kill_nodes(nodes).await,
-            Step::Start(nodes) => self.cluster.start_nodes(nodes),
-            Step::Pause(nodes) => self.cluster.pause_nodes(nodes).await,
-            Step::Continue(nodes) => self.cluster.continue_nodes(nodes),
-            Step::Partition(left, right) => self.partition_nodes(left, right).await,
-            Step::Heal => self.cluster.devnet.set_partition(&[]),
-            Step::Save(nodes, store) => self.change_stores(nodes, *store, Store::save_copy),
-            Step::Restore(nodes, store) => self.change_stores(nodes, *store, Store::restore_copy),
-            Step::Delete(nodes, store) => self.change_stores(nodes, *store, Store::delete_files),
-            Step::Recover(index) => self.recover_node(*index),
-            Step::Lie(behaviours) => self.set_behaviours(behaviours).await,
-            Step::StarveGroup => self.starve_group().await,
-            Step::FailTransaction => self.fail_transaction().await,
-            Step::Resubmit => self.resubmit_transaction().await,
-            Step::RestartProducer(lost_stores) => self.restart_producer(lost_stores).await,
-            Step::BuyAfterClose => self.buy_after_close().await,
-            Step::Turnover(step) => self.execute_turnover_step(*step).await,
-            Step::ExpectProgress(block_count) => self.expect_progress(*block_count).await,
-            Step::ExpectPruning => self.expect_pruning().await,
-            Step::ExpectPause => self.expect_pause().await,
-            Step::ExpectResume(limit) => self.expect_resume(*limit).await,
-            Step::ExpectReady => self.expect_ready().await,
-            Step::ExpectLag(nodes) => self.expect_lag(nodes).await,
-            Step::ExpectLog(nodes, message) => {
-                let offsets = self.list_offsets(nodes, Cluster::get_start_offset);
-                self.expect_message(&offsets, message).await
-            }
-            Step::ExpectLies(behaviours) => self.expect_lies(behaviours).await,
-            Step::ExpectTerm(nodes) => self.wait_for_term(nodes).await.map(drop),
-            Step::ExpectSlashing => self.expect_slashing().await,
-            Step::ExpectRollback(nodes) => self.expect_rollback(nodes).await,
-            Step::ExpectNoVotes(nodes) => self.expect_no_votes(nodes),
-            Step::ExpectSplitNotarization(left, right) => {
-                self.expect_split_notarization(left, right).await
-            }
-        }
+#[derive(Clone)]
+pub(super) struct FailedTransaction {
+    pub transaction: Transaction,
+    /// Height of its receipt.
+    pub height: Height,
+}
+
+/// The state that the steps of a turnover share.
+pub(super) struct Turnover {
+    pub genesis_node_count: usize,
+    /// Seed string of each new node.
+    pub new_seeds: Vec<String>,
+    pub new_validators: Vec<ValidatorId>,
+    /// The final height before the first step.
+    pub start_height: Height,
+}
+
+impl Turnover {
+    pub fn new(genesis_node_count: usize) -> Self {
+        let (new_seeds, new_validators) = Default::default();
+        Self { genesis_node_count, new_seeds, new_validators, start_height: Height(0) }
     }
 
-    /// Pairs each of `nodes` with an offset in its log.
-    fn list_offsets(
-        &self,
-        nodes: &[usize],
-        get_offset: fn(&Cluster, usize) -> u64,
-    ) -> Vec<(usize, u64)> {
-        nodes.iter().map(|&index| (index, get_offset(&self.cluster, index))).collect()
+    pub fn get_genesis_nodes(&self) -> Range<usize> {
+        0..self.genesis_node_count
     }
 
-    async fn partition_nodes(&mut self, left: &[usize], right: &[usize]) -> Result<()> {
-        let mut nodes = self.cluster.list_serving_nodes();
-        nodes.retain(|index| left.contains(index) || right.contains(index));
-        let offsets = self.list_offsets(&nodes, Cluster::get_log_length);
-        self.cluster.devnet.set_partition(&[left, right])?;
-        self.expect_message(&offsets, PARTITION_MESSAGE).await
-    }
-
-    async fn set_behaviours(&mut self, behaviours: &str) -> Result<()> {
-        let offsets = self.list_offsets(&self.cluster.liars, Cluster::get_log_length);
-        for &index in &self.cluster.liars {
-            let path = self.cluster.get_node(index).key_directory.join(BEHAVIOURS_FILE_NAME);
-            write_file_atomically(path, behaviours.as_bytes(), 0o600)?;
-        }
-        self.expect_message(&offsets, BEHAVIOURS_MESSAGE).await
-    }
-
-    fn change_stores(
-        &self,
-        nodes: &[usize],
-        store: Store,
-        change: fn(Store, &NodeManifest) -> Result<()>,
-    ) -> Result<()> {
-        nodes.iter().try_for_each(|&index| change(store, self.cluster.get_node(index)))
-    }
-
-    fn recover_node(&mut self, index: usize) -> Result<()> {
-        let node = self.cluster.get_node(index);
-        let output = Command::new(&node.command[0])
-            .args(["recover", "--json", "--accept-double-vote-risk", "--key-directory"])
-            .arg(&node.key_directory)
-            .output()
-            .context("cannot run the recover command")?;
-        let error_text = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "recover exited with {}: {error_text}", output.status);
-        let result: serde_json::Value = serde_json::from_slice(&output.stdout)?;
-        ensure!(result["was_incomplete"] == true, "recover found a complete log: {result}");
-        self.recovered_nodes.push(index);
-        Ok(())
+    pub fn get_new_nodes(&self) -> Range<usize> {
+        self.genesis_node_count..2 * self.genesis_node_count
     }
 }

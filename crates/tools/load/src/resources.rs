@@ -7,6 +7,7 @@ use dervanta_devnet::exposition::{Histogram, MetricsPage};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 
+use super::NodeStatistic;
 use super::stages::{CriticalPath, StageSample};
 use super::traffic::{Traffic, TrafficSample};
 
@@ -14,33 +15,6 @@ const METRICS_TIMEOUT: Duration = Duration::from_secs(3);
 /// High enough that unreachable nodes, each of which costs a timeout, delay a scrape little.
 const MAX_CONCURRENT_SCRAPE_COUNT: usize = 512;
 const BYTES_PER_MIB: f64 = (1 << 20) as f64;
-
-/// The distribution of one figure over nodes.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
-pub struct NodeStatistic {
-    /// Nearest-rank median over the measured nodes.
-    pub median: f64,
-    /// Mean over the measured nodes.
-    pub mean: f64,
-    /// Maximum over the measured nodes.
-    pub max: f64,
-    /// Index of the node that has the maximum.
-    pub max_node: usize,
-    /// Number of measured nodes.
-    pub node_count: usize,
-}
-
-impl NodeStatistic {
-    /// Takes pairs of node index and value. Returns `None` if no value is finite.
-    pub fn summarize_values(values: impl Iterator<Item = (usize, f64)>) -> Option<Self> {
-        let mut values: Vec<_> = values.filter(|(_, value)| value.is_finite()).collect();
-        values.sort_by(|left, right| left.1.total_cmp(&right.1));
-        let &(max_node, max) = values.last()?;
-        let node_count = values.len();
-        let mean = values.iter().map(|(_, value)| value).sum::<f64>() / node_count as f64;
-        Some(Self { median: values[(node_count - 1) / 2].1, mean, max, max_node, node_count })
-    }
-}
 
 /// Resource use during the load and the drain. A figure that no node provides is `None`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize)]
@@ -93,6 +67,8 @@ pub struct NodeSample {
     pub ban_count: Option<f64>,
     /// Number of snapshots written.
     pub snapshot_count: Option<f64>,
+    /// Number of transactions refused as `overloaded`.
+    pub overload_refusal_count: Option<f64>,
     upload_rates: Histogram,
     /// Histograms of the stages.
     pub stages: StageSample,
@@ -119,6 +95,7 @@ impl NodeSample {
             connection_count: page.sum_values("dervanta_network_connections"),
             ban_count: page.sum_values("dervanta_peer_bans_total"),
             snapshot_count: page.sum_values("dervanta_snapshots_written_total"),
+            overload_refusal_count: page.sum_values("dervanta_overload_refusals_total"),
             upload_rates: page.get_histogram("dervanta_network_upload_bytes_per_second", None),
             stages: StageSample::parse_page(page),
             traffic: TrafficSample::parse_page(page),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use dervanta_client::Client;
+use dervanta_devnet::files::read_text_file;
 use dervanta_history::{ExchangeLog, History, Timeline};
 use dervanta_types::clock::get_unix_time_ms;
 use tokio::task::JoinSet;
@@ -16,6 +17,8 @@ use super::resources::ResourceSnapshot;
 use super::*;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+/// About three million entries.
+const MAX_TRACE_BYTES: u64 = 256 << 20;
 /// Maximum number of transactions in a run. The history keeps a record of each in memory.
 pub const MAX_OFFERED_COUNT: u64 = 100_000_000;
 
@@ -62,7 +65,7 @@ fn create_schedule(options: &BenchOptions) -> Result<Schedule> {
 }
 
 fn read_trace(path: &Path, rate: u32) -> Result<Vec<TraceEntry>> {
-    Ok(parse_trace(&std::fs::read(path)?, rate)?)
+    Ok(parse_trace(read_text_file(path, MAX_TRACE_BYTES)?.as_bytes(), rate)?)
 }
 
 /// Prints a line to stderr at each [`PROGRESS_INTERVAL`], until it is dropped.

@@ -1,4 +1,4 @@
-//! The figures of transactions and blocks that the bench and the testnet report share.
+//! The figures of transactions, blocks and nodes that the bench and the testnet report share.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -122,5 +122,32 @@ impl BlockSummary {
             max_key_setup_bytes: key_setup_sizes.max().unwrap_or(0),
             on_chain_signer_count: signers.len() as u64,
         }
+    }
+}
+
+/// The distribution of one figure over nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+pub struct NodeStatistic {
+    /// Nearest-rank median over the measured nodes.
+    pub median: f64,
+    /// Mean over the measured nodes.
+    pub mean: f64,
+    /// Maximum over the measured nodes.
+    pub max: f64,
+    /// Index of the node that has the maximum.
+    pub max_node: usize,
+    /// Number of measured nodes.
+    pub node_count: usize,
+}
+
+impl NodeStatistic {
+    /// Takes pairs of node index and value. Returns `None` if no value is finite.
+    pub fn summarize_values(values: impl Iterator<Item = (usize, f64)>) -> Option<Self> {
+        let mut values: Vec<_> = values.filter(|(_, value)| value.is_finite()).collect();
+        values.sort_by(|left, right| left.1.total_cmp(&right.1));
+        let &(max_node, max) = values.last()?;
+        let node_count = values.len();
+        let mean = values.iter().map(|(_, value)| value).sum::<f64>() / node_count as f64;
+        Some(Self { median: values[(node_count - 1) / 2].1, mean, max, max_node, node_count })
     }
 }

@@ -12,11 +12,12 @@ mod emulation;
 mod host;
 mod load;
 mod network_record;
-mod plan;
 mod prepare;
 mod report;
 mod status;
 mod timeline;
+
+pub use dervanta_plan::{ChurnKind, Flood, LinkSettings, Phase, Plan, PlannedRequest};
 
 pub use self::churn::{
     ChurnOptions, ChurnOutcome, ChurnRecord, ChurnRequest, MembershipSample, run_churn,
@@ -30,8 +31,7 @@ pub use self::host::{
 pub use self::load::{
     FloodCounts, GeneratorSample, LoadOptions, LoadRecord, LoadStep, LoadSummary, run_load,
 };
-pub use self::network_record::{LinkSettings, NetworkPhase, NetworkRecord, PacketCounts};
-pub use self::plan::{Action, ChurnKind, Conditions, Flood, Phase, Plan, PlannedRequest};
+pub use self::network_record::{NetworkPhase, NetworkRecord, PacketCounts};
 pub use self::prepare::{PrepareOptions, prepare_testnet};
 pub use self::report::{ReportOptions, TestnetReport, write_report};
 pub use self::status::{StatusOptions, TestnetStatus, check_status};

@@ -1,15 +1,11 @@
 //! What `testnet emulate` records about the packets that it carries.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
 use dervanta_crypto::Hash;
+use dervanta_plan::LinkSettings;
 use dervanta_types::ChainId;
 use serde::{Deserialize, Serialize};
-
-const LOSS_PERCENT_RANGE: RangeInclusive<f64> = 0.0..=100.0;
-const UPLINK_MBIT_RANGE: RangeInclusive<f64> = 0.1..=100_000.0;
 
 /// The content of the emulator's output file.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -40,33 +36,6 @@ pub struct NetworkPhase {
     /// The packets of all machines.
     #[serde(flatten)]
     pub packets: PacketCounts,
-}
-
-/// The properties of the emulated links that a plan can change.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, clap::Args)]
-pub struct LinkSettings {
-    /// Percentage of packets that are lost, in each direction
-    #[arg(long, value_name = "PERCENT", default_value_t = Self::DEFAULT.loss_percent)]
-    pub loss_percent: f64,
-    /// Rate at which each node can send
-    #[arg(long, value_name = "RATE", default_value_t = Self::DEFAULT.uplink_mbit_per_second)]
-    pub uplink_mbit_per_second: f64,
-}
-
-impl LinkSettings {
-    /// Values that are typical of links between cloud regions.
-    pub const DEFAULT: Self = Self { loss_percent: 0.1, uplink_mbit_per_second: 100.0 };
-
-    pub(super) fn check_values(&self) -> Result<()> {
-        for (name, value, range) in [
-            ("loss_percent", self.loss_percent, LOSS_PERCENT_RANGE),
-            ("uplink_mbit_per_second", self.uplink_mbit_per_second, UPLINK_MBIT_RANGE),
-        ] {
-            let (minimum, maximum) = (range.start(), range.end());
-            ensure!(range.contains(&value), "{name} is {value}; expected {minimum} to {maximum}");
-        }
-        Ok(())
-    }
 }
 
 /// Numbers of packets.

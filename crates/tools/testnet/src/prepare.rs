@@ -1,7 +1,7 @@
 //! The shared directory of a testnet, and what its seed determines.
 
 use std::collections::BTreeSet;
-use std::fs::{self};
+use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -9,7 +9,7 @@ use dervanta_chain::genesis::Genesis;
 use dervanta_crypto::hash_parts;
 use dervanta_devnet::configuration::Configuration;
 use dervanta_devnet::creation::{create_chain, open_genesis};
-use dervanta_devnet::files::{ignore_missing, write_json_file};
+use dervanta_devnet::files::{ignore_missing, read_text_file, write_json_file};
 use dervanta_devnet::layout::Layout;
 use dervanta_devnet::{ChainFlags, DevnetManifest};
 use dervanta_membership::{Identity, MAX_VALIDATOR_COUNT};
@@ -17,6 +17,7 @@ use dervanta_storage::DirectoryLock;
 
 /// 2025-01-01T00:00:00Z. A constant keeps the chain ID a function of the flags.
 const GENESIS_TIMESTAMP_MS: u64 = 1_735_689_600_000;
+const MAX_HOSTS_FILE_BYTES: u64 = 4 << 20;
 
 /// Options of `dervanta testnet prepare`.
 #[derive(Debug, Clone, clap::Args)]
@@ -51,8 +52,9 @@ pub struct PrepareOptions {
 impl PrepareOptions {
     fn read_hosts(&self) -> Result<Vec<String>> {
         let text = match &self.hosts_file {
-            Some(path) => fs::read_to_string(path)
-                .with_context(|| format!("cannot read --hosts-file {}", path.display()))?,
+            Some(path) => {
+                read_text_file(path, MAX_HOSTS_FILE_BYTES).context("cannot use --hosts-file")?
+            }
             None => self.hosts.join("\n"),
         };
         let (mut hosts, mut seen_hosts) = (Vec::new(), BTreeSet::new());

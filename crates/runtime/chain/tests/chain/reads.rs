@@ -38,12 +38,16 @@ async fn becomes_stale_by_either_clock() {
     let mut delayed_node = fixtures[0].start_node().await;
     let mut stalled_node = fixtures[1].start_node().await;
     let delayed_block = delayed_node.build_block(&[], get_unix_time_ms());
-    stalled_node.apply_block(&stalled_node.build_block(&[], get_unix_time_ms() + 900));
-    let expiry = tokio::time::sleep(Duration::from_millis(15_050));
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert!(stalled_node.api.is_synced().await, "10 short rounds are below the limit of 15 s");
-
-    expiry.await;
+    let (stalled_block, arrival_ms) =
+        (stalled_node.build_block(&[], get_unix_time_ms() + 900), get_unix_time_ms());
+    stalled_node.apply_block(&stalled_block);
+    let stale_ms = get_unix_time_ms() + 15_050;
+    while get_unix_time_ms() < stale_ms {
+        let is_synced = stalled_node.api.is_synced().await;
+        let age_ms = get_unix_time_ms() - arrival_ms;
+        assert!(is_synced || age_ms >= 15_000, "the limit is 15 s, and not 10 short rounds");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
     assert!(!stalled_node.api.is_synced().await, "the arrival is too old");
     delayed_node.apply_block(&delayed_block);
     assert!(!delayed_node.api.is_synced().await, "the timestamp is too old");

@@ -90,10 +90,15 @@ async fn idle_close_loses_no_message() {
 
 #[tokio::test]
 async fn keeps_link_that_is_persistent_at_one_end() {
-    let cluster = Cluster::new(2);
+    let cluster = Cluster::new(3);
     let (node, peer) = cluster.start_pair(SHORT_TIMEOUTS).await;
     node.network.set_persistent_peers(vec![peer.id]);
-    sleep(SHORT_TIMEOUTS.ping + SHORT_TIMEOUTS.idle).await;
+    // Meanwhile a later link that is not persistent reaches its idle timeout twice.
+    let other = Node::start(cluster.create_config(2), SHORT_TIMEOUTS).await;
+    for close_count in 1..=2 {
+        other.network.prepare_links(&[node.id]);
+        other.wait_for_link_changes(&[true, false].repeat(close_count)).await;
+    }
     assert_eq!(*peer.recorder.link_changes.lock(), [true]);
     node.network.set_persistent_peers(Vec::new());
     peer.wait_for_link_changes(&[true, false]).await;

@@ -7,6 +7,7 @@ pub(crate) fn log_ban(peer: ValidatorId, cause: &BanCause) {
     let BanFields { height, view, block_id, kind, term, index, transaction_id, error } =
         cause.to_fields();
     tracing::warn!(
+        event = "peer_banned",
         peer = peer.0,
         cause = cause.get_label(),
         height = height.map(|height| height.0),
@@ -33,7 +34,8 @@ mod tests {
     fn logs_the_values_of_a_cause_as_fields() {
         let vote = Vote { height: Height(9), view: View(2), kind: VoteKind::Skip };
         let expected = json!({
-            "message": "banning a peer", "peer": 7, "cause": "invalid_vote",
+            "event": "peer_banned", "message": "banning a peer",
+            "peer": 7, "cause": "invalid_vote",
             "height": 9, "view": 2, "kind": "Skip",
         });
         assert_eq!(
@@ -43,7 +45,8 @@ mod tests {
 
         let cause = BanCause::InvalidSnapshotChunk { height: Height(120), index: 3 };
         let expected = json!({
-            "message": "banning a peer", "peer": 7, "cause": "invalid_snapshot_chunk",
+            "event": "peer_banned", "message": "banning a peer",
+            "peer": 7, "cause": "invalid_snapshot_chunk",
             "height": 120, "index": 3,
         });
         assert_eq!(capture_events(|| log_ban(ValidatorId(7), &cause)), [expected]);

@@ -49,6 +49,11 @@ pub fn start_node_logging(format: LogFormat) -> std::io::Result<Arc<LogQueue>> {
     Ok(queue)
 }
 
+/// Logs the `error` with which a node has stopped.
+pub fn log_node_failure(error: &anyhow::Error) {
+    tracing::error!(event = "stopped", error = format!("{error:#}"), "the node has stopped");
+}
+
 fn install_logger(format: LogFormat, writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into());
     let output = fmt::layer().with_writer(writer);

@@ -106,7 +106,7 @@ impl CheckpointUrls {
             && self.is_checkpoint_expected
             && self.retry_interval >= WARNING_RETRY_INTERVAL
         {
-            tracing::warn!(%error, "cannot use --checkpoint-url");
+            tracing::warn!(event = "checkpoint_url_failed", %error, "cannot use --checkpoint-url");
         }
         result.ok()
     }

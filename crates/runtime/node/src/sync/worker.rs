@@ -195,7 +195,7 @@ impl Worker {
         match result {
             Ok(snapshot) => self.executor.lock().install_snapshot(snapshot),
             Err(error @ ChainError::InvalidSnapshot { .. }) => {
-                warn!(%error, "rejecting a downloaded snapshot");
+                warn!(event = "snapshot_rejected", %error, "rejecting a downloaded snapshot");
                 self.fetcher.reject_snapshot(offer.height, supporters);
                 Ok(())
             }

@@ -121,7 +121,7 @@ impl UnconditionalSigner {
             && !observed.notarized_blocks.contains_key(&index)
         {
             if observed.notarized_blocks.values().any(|&other_id| other_id != block_id) {
-                info!(%height, %view, "two sides notarized different blocks");
+                info!(event = "notarization_split", %height, %view, "two sides notarized different blocks");
             }
             observed.notarized_blocks.insert(index, block_id);
         }

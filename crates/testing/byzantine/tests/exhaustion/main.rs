@@ -9,10 +9,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use dervanta_client::{Client, ClientConfig, NodeClient, SendOptions, SendOutcome};
+use dervanta_devnet::testing::{WAIT_TIMEOUT, find_events, wait_until};
 use dervanta_devnet::{ChainFlags, Devnet, DevnetManifest, DevnetOptions, find_free_base_port};
 use dervanta_node::keys::KeyDirectory;
 use dervanta_types::*;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 const CORRECT_INDICES: [usize; 5] = [0, 1, 2, 3, 4];
 const TARGET_INDEX: usize = 2;
@@ -22,7 +23,6 @@ const OBSERVER_INDEX: usize = 7;
 const GUEST_SLOT_COUNT: u8 = 64;
 /// `ulimit -d` counts KiB of heap and stacks.
 const LIMIT_SCRIPT: &str = r#"ulimit -d 1048576 && ulimit -n 1024 && exec "$@""#;
-const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 
 async fn start_devnet(directory: &Path) -> Devnet {
     let mut devnet = Devnet::open(&DevnetOptions {
@@ -52,15 +52,6 @@ async fn start_devnet(directory: &Path) -> Devnet {
     (0..OBSERVER_INDEX).for_each(|index| devnet.restart_node(index).unwrap());
     devnet.wait_until_ready(CORRECT_INDICES, WAIT_TIMEOUT).await.unwrap();
     devnet
-}
-
-async fn wait_until(description: &str, is_satisfied: impl AsyncFn() -> bool) {
-    let polling = async {
-        while !is_satisfied().await {
-            sleep(Duration::from_millis(100)).await;
-        }
-    };
-    timeout(WAIT_TIMEOUT, polling).await.unwrap_or_else(|_| panic!("timeout before {description}"));
 }
 
 /// Sends 4 MiB of draws that fail, and returns the height that includes the most.
@@ -140,9 +131,9 @@ async fn observer_syncs_despite_banned_guests_request_floods_and_a_false_snapsho
     let unreachable_indices = [&CORRECT_INDICES[..], &[STALLING_INDEX]].concat();
     devnet.set_partition(&[&unreachable_indices, &[OBSERVER_INDEX]]).unwrap();
     devnet.restart_node(OBSERVER_INDEX).unwrap();
-    let read_log = || std::fs::read_to_string(devnet.get_log_path(OBSERVER_INDEX)).unwrap();
-    wait_until("the rejection", async || read_log().contains("rejecting a downloaded snapshot"))
-        .await;
+    let is_rejected =
+        async || !find_events(&devnet, OBSERVER_INDEX, "snapshot_rejected").is_empty();
+    wait_until("the rejection", is_rejected).await;
 
     devnet.set_partition(&[]).unwrap();
     let client = NodeClient::new(&observer.api_url);

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use dervanta_devnet::testing::find_events;
 use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions};
 use dervanta_load::{BenchOptions, BenchReport, run_bench};
 use tempfile::TempDir;
@@ -45,8 +46,9 @@ impl FaultyDevnet {
     }
 
     pub fn set_behaviours(&self, behaviours: &str) -> Result<()> {
-        let mut paths = self.list_faulty_paths("behaviours");
-        Ok(paths.try_for_each(|path| std::fs::write(path, behaviours))?)
+        self.faulty_indices
+            .iter()
+            .try_for_each(|&index| self.devnet.set_behaviours(index, behaviours))
     }
 
     /// Offers load with a fixed seed, and checks every answer of the SDK and of honest nodes.
@@ -79,14 +81,11 @@ impl FaultyDevnet {
 
     /// Returns the index of the banned peer for each ban by an honest node.
     pub fn list_banned_indices(&self) -> Result<Vec<usize>> {
-        let mut banned_indices = Vec::new();
-        for &index in &self.honest_indices {
-            let log = std::fs::read_to_string(self.devnet.get_log_path(index))?;
-            for suffix in log.split("banning a peer peer=").skip(1) {
-                banned_indices.push(suffix.split(' ').next().unwrap_or_default().parse()?);
-            }
-        }
-        Ok(banned_indices)
+        let bans = self
+            .honest_indices
+            .iter()
+            .flat_map(|&index| find_events(&self.devnet, index, "peer_banned"));
+        bans.map(|event| event.get_field("peer")).collect()
     }
 
     pub fn list_faulty_paths(&self, file_name: &str) -> impl Iterator<Item = PathBuf> {

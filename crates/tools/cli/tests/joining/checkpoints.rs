@@ -3,23 +3,21 @@
 use std::fmt::Debug;
 use std::fs;
 use std::ops::Range;
-use std::time::Duration;
 
 use dervanta_client::{
     Client, ClientConfig, ClientError, DrawProof, NodeClient, VerificationError, Verifier,
 };
+use dervanta_devnet::log::find_events;
 use dervanta_node::recover_safety_log;
 use dervanta_types::api::{ErrorCode, ReadOptions, ReceiptQuery, ReceiptsRequest};
 use dervanta_types::*;
 use serde_json::Value;
 
 use crate::forgery::Forgery;
-use crate::rotation::{INSTALLATION_MESSAGE, start_network};
+use crate::rotation::{INSTALLATION_EVENT, start_network};
 use crate::support::*;
 
 const EVIDENCE_PERIOD: u64 = 50;
-/// Exceeds the timeout of one survey, after which a node downloads an accepted snapshot.
-const REFUSAL_DURATION: Duration = Duration::from_secs(4);
 const EXPIRY_MESSAGE: &str = "pass a current --checkpoint";
 
 async fn fetch_checkpoint(node: &NodeClient) -> Checkpoint {
@@ -168,7 +166,7 @@ async fn check_snapshot_sync(network: &mut TestNetwork) {
     });
     for node in &nodes {
         wait_for_status(&node.api, |status| status.synced).await;
-        assert!(node.read_log().contains(INSTALLATION_MESSAGE));
+        assert!(node.has_logged(INSTALLATION_EVENT));
     }
 }
 
@@ -186,15 +184,19 @@ async fn check_forged_snapshots(network: &mut TestNetwork) {
     (0..2).for_each(|index| network.devnet.kill_node(index));
     let (forger, mut node) = (network.get_genesis_node(3), network.create_node());
     node.start_process(&["--seed", &network.get_genesis_seed(3)]);
-    wait_for_status(&forger, |_| node.read_log().contains(EXPIRY_MESSAGE)).await;
+    wait_for_status(&forger, |_| node.has_logged("stopped")).await;
+    let stops = find_events(&node.get_path("log"), "stopped").unwrap();
+    assert!(stops[0].get_field::<String>("error").unwrap().contains(EXPIRY_MESSAGE), "{stops:?}");
     let read_error = async || node.api.get_status().await.err().ok_or("the node has not exited");
     wait_for_value(read_error, |_| true).await;
 
     // A URL lets the node start. This one serves no checkpoint.
     let url = format!("{}/v1/status", forger.get_endpoint());
     node.start_process(&["--seed", &network.get_genesis_seed(3), "--checkpoint-url", &url]);
-    wait_for_status(&forger, |_| node.read_log().contains("cannot use --checkpoint-url")).await;
-    tokio::time::sleep(REFUSAL_DURATION).await;
+    // Two warnings are further apart than a survey, after which a node downloads an accepted snapshot.
+    let count_warnings =
+        || find_events(&node.get_path("log"), "checkpoint_url_failed").unwrap().len();
+    wait_for_status(&forger, |_| count_warnings() >= 2).await;
     assert_eq!(node.api.get_status().await.unwrap().height, Height(0));
 
     // The age of the keys is the only cause of the refusal, so a false confirmation ends it.
@@ -206,7 +208,7 @@ async fn check_forged_snapshots(network: &mut TestNetwork) {
     );
     assert_error(network.run_command(&forger, 0, &arguments), "pass --chain-is-paused");
     network.run_command(&forger, 0, &format!("{arguments} --chain-is-paused")).unwrap();
-    wait_for_status(&forger, |_| node.read_log().contains(INSTALLATION_MESSAGE)).await;
+    wait_for_status(&forger, |_| node.has_logged(INSTALLATION_EVENT)).await;
 }
 
 /// The commands block their thread, so the forger's server needs another.

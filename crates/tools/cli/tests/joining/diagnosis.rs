@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use dervanta_chain::genesis::Genesis;
 use dervanta_client::NodeClient;
+use dervanta_devnet::testing::{find_events, wait_until};
 use dervanta_types::api::{DiagnosisResponse, NodeState, Participation, PauseReason};
 use dervanta_types::{GroupId, ValidatorId};
 
@@ -60,9 +61,12 @@ async fn observer_counts_the_votes_below_the_quorum() {
 
     let killed_indices = [7, 8, 9, 10, 11, 12];
     killed_indices.iter().for_each(|&index| network.devnet.kill_node(index));
-    let log_path = network.devnet.get_log_path(0);
-    let read_log = async || std::fs::read_to_string(&log_path);
-    wait_for_value(read_log, |log| log.contains("It needs skip votes")).await;
+    let needs_skip_votes = async || {
+        find_events(&network.devnet, 0, "chain_paused")
+            .iter()
+            .any(|event| event.fields["reason"] == "skip")
+    };
+    wait_until("the pause", needs_skip_votes).await;
     assert!(!fetch_metrics(&network, 0).await.contains("diagnosis_query"), "an idle node queried");
 
     let diagnosis = wait_for_shortfall(&observer.api, PauseReason::Skip, 2, &killed_indices).await;
@@ -87,7 +91,10 @@ async fn observer_counts_the_votes_below_the_quorum() {
     assert!(diagnosis.advice.unwrap().contains("dervanta recover"));
 
     network.devnet.restart_node(8).unwrap();
-    wait_for_value(read_log, |log| log.contains("the chain has resumed")).await;
+    wait_until("the next block", async || {
+        !find_events(&network.devnet, 0, "chain_resumed").is_empty()
+    })
+    .await;
     network.devnet.kill_nodes();
     wait_for_diagnosis(&observer.api, |diagnosis| diagnosis.state == NodeState::Disconnected).await;
 }

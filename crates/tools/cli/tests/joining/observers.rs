@@ -33,6 +33,6 @@ async fn observer_follows_chain_through_another_observer() {
     let partition_path = partition_file.path().to_str().unwrap();
     observer.start_process(&["--seed", &seed.seed, "--partition-file", partition_path]);
     wait_for_status(&observer.api, |status| status.synced).await;
-    assert!(observer.read_log().contains("installed a snapshot"));
+    assert!(observer.has_logged("snapshot_installed"));
     network.transfer_coin(&observer.api).await;
 }

@@ -12,7 +12,7 @@ const GENESIS_VALIDATOR_COUNT: usize = 4;
 const GENESIS_GROUP_COUNT: usize = 8;
 const EPOCH_LENGTH: u64 = 4;
 const PRUNING_ARGUMENTS: [&str; 4] = ["--snapshot-interval", "8", "--retained-blocks", "4"];
-pub const INSTALLATION_MESSAGE: &str = "installed a snapshot";
+pub const INSTALLATION_EVENT: &str = "snapshot_installed";
 /// Inside the first record of a segment.
 const DAMAGE_OFFSET: u64 = 4096 + 40;
 
@@ -91,9 +91,7 @@ async fn client_and_empty_node_verify_from_genesis_after_complete_replacement() 
     let mut empty_node = network.create_node();
     empty_node.start_process(&["--seed", &nodes[3].seed]);
     let status = wait_for_status(&empty_node.api, |status| status.synced).await;
-    assert!(
-        empty_node.read_log().contains(INSTALLATION_MESSAGE) && status.oldest_height.0 > height
-    );
+    assert!(empty_node.has_logged(INSTALLATION_EVENT) && status.oldest_height.0 > height);
     network.transfer_coin(&empty_node.api).await;
 
     // No state names the validators of block 1 any more.
@@ -104,7 +102,7 @@ async fn client_and_empty_node_verify_from_genesis_after_complete_replacement() 
     let segment = File::options().write(true).open(&paths[0]).unwrap();
     segment.write_all_at(&[0xa5; 8], DAMAGE_OFFSET).unwrap();
     assert!(nodes[1].api.get_block_body(Height(1)).await.is_err());
-    wait_for_status(&node, |_| nodes[1].read_log().contains("repaired a damaged block")).await;
+    wait_for_status(&node, |_| nodes[1].has_logged("block_repaired")).await;
     let repaired_block = nodes[1].api.get_block_body(Height(1)).await.unwrap().block;
     assert_eq!(repaired_block, node.get_block_body(Height(1)).await.unwrap().block);
 }

@@ -5,6 +5,7 @@ use std::os::unix::fs::symlink;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
 
+use dervanta_devnet::testing::wait_until;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
@@ -37,8 +38,7 @@ async fn configured_node_logs_json_and_ends_on_sigterm() {
 
     let log_file = File::create(node.get_path("log")).unwrap();
     let mut process = create_command().stderr(log_file).spawn().unwrap();
-    let read_log = async || fs::read_to_string(node.get_path("log"));
-    wait_for_value(read_log, |log| log.contains("the node follows the chain")).await;
+    wait_until("the sync", async || node.has_logged("chain_followed")).await;
     assert!(create_command().arg("--check").output().await.unwrap().status.success());
     let duplicate = create_command().output().await.unwrap();
     let event: Value = serde_json::from_slice(&duplicate.stderr).unwrap();

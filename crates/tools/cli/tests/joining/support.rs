@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use dervanta_client::{Client, ClientConfig, NodeClient, SendOutcome, Signer, Wallet};
 use dervanta_devnet::files::read_log_tail;
+use dervanta_devnet::log::find_events;
 use dervanta_devnet::{Devnet, DevnetOptions, derive_account_seed, find_free_base_port};
 use dervanta_types::api::StatusResponse;
 use dervanta_types::{AccountId, Amount, BondRequest, Created, Operation, Outcome};
@@ -161,7 +162,7 @@ impl AddedNode {
         self.kill_process();
         let log = File::options().create(true).append(true).open(self.directory.join("log"));
         let mut command = Command::new(EXECUTABLE);
-        command.args(["node", "--threads", "1", "--listen", &self.address]);
+        command.args(["node", "--threads", "1", "--log-format", "json", "--listen", &self.address]);
         command.args(["--api-listen", &self.api_address]).args(arguments);
         command.arg("--genesis").arg(&self.genesis_directory);
         command.arg("--key-directory").arg(self.directory.join("keys"));
@@ -182,6 +183,10 @@ impl AddedNode {
 
     pub fn read_bond_request(&self) -> BondRequest {
         serde_json::from_slice(&fs::read(self.directory.join("request.json")).unwrap()).unwrap()
+    }
+
+    pub fn has_logged(&self, name: &str) -> bool {
+        !find_events(&self.get_path("log"), name).unwrap().is_empty()
     }
 
     pub fn read_log(&self) -> String {

@@ -4,10 +4,11 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 
+use dervanta_devnet::log::find_events;
 use dervanta_devnet::{DevnetManifest, find_free_base_port};
 use serde_json::{Value, json};
 
-use crate::support::{BackgroundCommand, Workspace};
+use crate::support::{BackgroundCommand, Workspace, wait_until};
 
 const DEVNET: &str = "--devnet devnet/devnet.json";
 const INDEX_PAGE: &str = "<!doctype html><title>Explorer</title>";
@@ -117,6 +118,26 @@ fn runs_faucet_without_explorer_on_another_port_if_the_default_is_taken() {
     }
     let body = foreign_request.to_string();
     assert!((0..240).any(|_| site.send_request("POST /faucet", &body).0 == 429));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn gives_nodes_partition_files_and_the_byzantine_executable() {
+    let workspace = Workspace::new();
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/marked-node.sh");
+    std::os::unix::fs::symlink(script, workspace.get_path("marked-node.sh")).unwrap();
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_dervanta"), workspace.get_path("dervanta"))
+        .unwrap();
+    workspace.assert_failure("devnet --byzantine-nodes 1 --byzantine-executable absent", "absent");
+    let flags = "--nodes 2 --log-format json --partition-files --byzantine-nodes 1 \
+                 --behaviours random --byzantine-executable marked-node.sh";
+    let _site = Site::start_devnet(&workspace, find_free_base_port(2).unwrap(), flags);
+    let get_path = |index, name| workspace.get_path(&format!("devnet/nodes/{index}/{name}"));
+    let count_events = |index, name| find_events(&get_path(index, "node.log"), name).unwrap().len();
+    assert_eq!([0, 1].map(|index| count_events(index, "marked_node")), [0, 1]);
+    assert_eq!(fs::read_to_string(get_path(1, "keys/behaviours")).unwrap(), "random");
+    fs::write(get_path(0, "partition.json"), "[1]").unwrap();
+    wait_until("the disconnection", || count_events(0, "disconnected") > 0);
 }
 
 #[test]

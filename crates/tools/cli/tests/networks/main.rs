@@ -5,6 +5,7 @@ mod devnet;
 mod emulation;
 mod genesis;
 mod key_changes;
+mod inputs;
 #[cfg(target_os = "linux")]
 mod load;
 #[cfg(target_os = "linux")]

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use dervanta_devnet::find_free_base_port;
+use dervanta_devnet::log::find_events;
+use dervanta_plan::NodeSets;
 use dervanta_testnet::{ChurnOutcome, ChurnRecord, HostRecord, Plan, StartCause};
 use dervanta_types::clock::get_unix_time_ms;
 use serde::de::DeserializeOwned;
@@ -108,7 +110,7 @@ fn applies_every_action_and_records_one_chain() {
     }
     assert!(heads.len() > 1);
 
-    let conditions = plan.list_conditions(NODE_COUNT);
+    let conditions = plan.list_conditions(&NodeSets::new(NODE_COUNT, &[], plan.seed));
     let list_started_nodes = |cause| -> BTreeSet<usize> {
         let starts = hosts.iter().flat_map(|host| &host.starts);
         starts.filter(|start| start.cause == cause).map(|start| start.node).collect()
@@ -117,15 +119,19 @@ fn applies_every_action_and_records_one_chain() {
     assert_eq!(list_started_nodes(StartCause::Spare), [NODE_COUNT].into());
     assert_eq!(list_started_nodes(StartCause::EmptyDisk), *emptied_nodes);
     assert_eq!(list_started_nodes(StartCause::Restart), faulty_nodes - emptied_nodes);
-    let list_logging_nodes = |text: &str| -> BTreeSet<usize> {
-        let get_path = |node| workspace.get_path(&format!("state/nodes/{node}/node.log"));
-        let has_text = |&node: &usize| fs::read_to_string(get_path(node)).unwrap().contains(text);
-        (0..=NODE_COUNT).filter(has_text).collect()
+    let get_log_path = |node| workspace.get_path(&format!("state/nodes/{node}/node.log"));
+    let find_node_events = |node, name| find_events(&get_log_path(node), name).unwrap();
+    let list_logging_nodes = |name| -> BTreeSet<usize> {
+        (0..=NODE_COUNT).filter(|&node| !find_node_events(node, name).is_empty()).collect()
     };
-    assert_eq!(list_logging_nodes("marked node"), *faulty_nodes);
-    assert_eq!(list_logging_nodes("the safety log is lost"), *emptied_nodes);
-    assert!(list_logging_nodes("unreachable_count=4").is_superset(&[0, 1].into()));
-    assert!(list_logging_nodes("unreachable_count=0").is_superset(&[0, 1].into()));
+    assert_eq!(list_logging_nodes("marked_node"), *faulty_nodes);
+    assert_eq!(list_logging_nodes("safety_log_lost"), *emptied_nodes);
+    for node in [0, 1] {
+        let changes = find_node_events(node, "partition_changed");
+        let counts: Vec<_> =
+            changes.iter().map(|event| event.fields["unreachable_count"].clone()).collect();
+        assert_eq!(counts, [4, 0]);
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::fs;
 
 use dervanta_devnet::find_free_base_port;
+use dervanta_devnet::log::find_events;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -79,9 +80,8 @@ fn runs_on_four_hosts_and_survives_kill_and_state_loss() {
     fs::remove_dir_all(workspace.get_path("host-3")).unwrap();
     hosts.push(start_host(&workspace, 3));
     wait_until_ready();
-    let has_lost_safety_log = |path| {
-        fs::read_to_string(workspace.get_path(path)).unwrap().contains("the safety log is lost")
-    };
+    let has_lost_safety_log =
+        |path| !find_events(&workspace.get_path(path), "safety_log_lost").unwrap().is_empty();
     assert!(has_lost_safety_log("host-3/nodes/7/node.log"));
     assert!(!has_lost_safety_log("host-1/nodes/3/node.log"));
 }

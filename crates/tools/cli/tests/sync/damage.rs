@@ -5,13 +5,13 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use dervanta_devnet::testing::wait_until;
 use dervanta_state::migration::decode_results;
 use dervanta_storage::HeightLog;
 use dervanta_types::Height;
 use dervanta_types::api::{ReceiptQuery, ReceiptsRequest};
 
-use crate::polling::wait_until;
-use crate::support::{Cluster, INSTALLATION_MESSAGE, list_files};
+use crate::support::{Cluster, INSTALLATION_EVENT, list_files};
 
 /// Inside the first record of a segment, and inside the first chunk of a snapshot.
 const DAMAGE_OFFSET: u64 = 4096 + 40;
@@ -38,9 +38,9 @@ async fn running_node_repairs_block_and_history_record_and_removes_damaged_snaps
                 flip_byte(&path);
             }
         }
-        cluster.count_log_messages(1, "repaired a damaged block") > 0
-            && cluster.count_log_messages(1, "repaired a damaged history record") > 0
-            && cluster.count_log_messages(1, "removing a damaged snapshot") > 0
+        cluster.count_log_events(1, "block_repaired") > 0
+            && cluster.count_log_events(1, "history_record_repaired") > 0
+            && cluster.count_log_events(1, "damaged_snapshot_removed") > 0
     })
     .await;
     let expected_block = cluster.get_client(0).get_block_body(Height(1)).await.unwrap().block;
@@ -66,12 +66,12 @@ async fn stopped_node_recovers_from_torn_tail_and_from_damaged_snapshots() {
 
     cluster.wait_until_pruned(&[0, 1, 2, 3], Height(1)).await;
     cluster.devnet.kill_node(3);
-    let installation_count = cluster.count_log_messages(3, INSTALLATION_MESSAGE);
+    let installation_count = cluster.count_log_events(3, INSTALLATION_EVENT);
     list_files(&data_directory.join("snapshots"), "snapshot")
         .iter()
         .for_each(|path| flip_byte(path));
     cluster.restart_and_check(3).await;
-    assert!(cluster.count_log_messages(3, INSTALLATION_MESSAGE) > installation_count);
+    assert!(cluster.count_log_events(3, INSTALLATION_EVENT) > installation_count);
 }
 
 /// The limit is at most 1 MiB, so the write of a snapshot fails, as does its download.
@@ -116,7 +116,7 @@ async fn archive_repairs_block_results_and_serves_their_receipts() {
 
     cluster.restart_and_check(1).await;
     wait_until("the repair", async || {
-        cluster.count_log_messages(1, "repaired damaged block results") == 1
+        cluster.count_log_events(1, "repaired damaged block results") == 1
     })
     .await;
     let block = cluster.get_client(0).get_block_body(results.height).await.unwrap().block;

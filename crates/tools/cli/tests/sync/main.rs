@@ -2,7 +2,5 @@
 
 mod damage;
 mod marketplace;
-#[path = "../polling/mod.rs"]
-mod polling;
 mod snapshots;
 mod support;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use dervanta_client::{Client, ClientConfig, ClientError, List, NodeClient};
+use dervanta_devnet::testing::{WAIT_TIMEOUT, wait_until};
 use dervanta_types::api::{ErrorCode, ReadOptions};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
@@ -11,8 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::process::Command;
 
-use crate::polling::{WAIT_TIMEOUT, wait_until};
-use crate::support::{Cluster, EXECUTABLE, INSTALLATION_MESSAGE};
+use crate::support::{Cluster, EXECUTABLE, INSTALLATION_EVENT};
 
 /// Returns the `first_height` and all entries of `list`, from a node at the height of node 0.
 async fn read_list<T: DeserializeOwned>(
@@ -144,8 +144,7 @@ async fn index_survives_kills_deletion_and_snapshot_sync() {
     cluster.wait_until_pruned(&[2, 3], Height(1)).await;
     cluster.devnet.kill_node(0);
     cluster.devnet.restart_node(1).unwrap();
-    wait_until("a snapshot", async || cluster.count_log_messages(1, INSTALLATION_MESSAGE) > 0)
-        .await;
+    wait_until("a snapshot", async || cluster.count_log_events(1, INSTALLATION_EVENT) > 0).await;
     cluster.devnet.restart_node(0).unwrap();
     cluster.devnet.wait_until_ready([0, 1], WAIT_TIMEOUT).await.unwrap();
     cluster.send_load().await;

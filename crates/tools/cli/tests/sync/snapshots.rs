@@ -4,7 +4,7 @@ use std::fs;
 
 use dervanta_types::{BlockId, Height};
 
-use crate::support::{Cluster, INSTALLATION_MESSAGE};
+use crate::support::{Cluster, INSTALLATION_EVENT};
 
 #[tokio::test]
 async fn empty_and_old_directories_reach_the_state_of_live_nodes_after_pruning() {
@@ -17,13 +17,13 @@ async fn empty_and_old_directories_reach_the_state_of_live_nodes_after_pruning()
     cluster.wait_until_pruned(&[0, 1, 2], Height(old_height.0 + 2)).await;
 
     cluster.restart_and_check(3).await;
-    let installation_count = cluster.count_log_messages(3, INSTALLATION_MESSAGE);
+    let installation_count = cluster.count_log_events(3, INSTALLATION_EVENT);
     assert!(installation_count > 0);
 
     cluster.erase_node(3);
     fs::rename(&old_directory, cluster.get_data_directory(3)).unwrap();
     cluster.restart_and_check(3).await;
-    assert!(cluster.count_log_messages(3, INSTALLATION_MESSAGE) > installation_count);
+    assert!(cluster.count_log_events(3, INSTALLATION_EVENT) > installation_count);
 
     // The chain now needs the votes of the synchronized node, which also survives a restart.
     cluster.devnet.kill_node(2);
@@ -39,7 +39,7 @@ async fn archive_replays_every_block() {
     cluster.wait_until_pruned(&[2, 3], Height(1)).await;
     cluster.erase_node(1);
     cluster.restart_and_check(1).await;
-    assert_eq!(cluster.count_log_messages(1, INSTALLATION_MESSAGE), 0);
+    assert_eq!(cluster.count_log_events(1, INSTALLATION_EVENT), 0);
     assert_eq!(cluster.get_status(1).await.oldest_height, Height(1));
 }
 

@@ -6,6 +6,8 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use dervanta_client::NodeClient;
+use dervanta_devnet::testing::find_events;
+use dervanta_devnet::testing::{WAIT_TIMEOUT, wait_until};
 use dervanta_devnet::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
 use dervanta_types::Height;
 use dervanta_types::api::StatusResponse;
@@ -13,11 +15,9 @@ use tempfile::TempDir;
 use tokio::process::Command;
 use tokio::time::timeout;
 
-use crate::polling::{WAIT_TIMEOUT, wait_until};
-
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta");
 const NODE_COUNT: u16 = 4;
-pub const INSTALLATION_MESSAGE: &str = "installed a snapshot";
+pub const INSTALLATION_EVENT: &str = "snapshot_installed";
 
 pub struct Cluster {
     pub devnet: Devnet,
@@ -63,8 +63,8 @@ impl Cluster {
         self.devnet.get_manifest().nodes[index].data_directory.clone()
     }
 
-    pub fn count_log_messages(&self, index: usize, message: &str) -> usize {
-        fs::read_to_string(self.devnet.get_log_path(index)).unwrap().matches(message).count()
+    pub fn count_log_events(&self, index: usize, name: &str) -> usize {
+        find_events(&self.devnet, index, name).len()
     }
 
     pub async fn get_status(&self, index: usize) -> StatusResponse {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use dervanta_client::*;
 use dervanta_types::api::{EncodedTransaction, ReceiptsRequest, SubmitRequest};
@@ -197,11 +197,14 @@ async fn gets_every_receipt_of_a_large_chunk_from_a_standby_node() {
 
 #[tokio::test]
 async fn uses_five_distinct_nodes_until_the_pending_timeout() {
-    let fixture = Fixture::start_nodes(&[Honest; 12]).await;
-    let send = fixture.start_send(None);
-    sleep(6 * NETWORK_DELAY).await;
-    let endpoint_indices = fixture.complete_send(send, 5).await;
-    assert_eq!([endpoint_indices.len(), BTreeSet::from_iter(endpoint_indices).len()], [5, 5]);
+    let fixture = Fixture::start_with_timing(&[Honest; 12], 2 * NETWORK_DELAY, NETWORK_DELAY).await;
+    let timeout_time = SystemTime::now() + 6 * NETWORK_DELAY;
+    let endpoint_indices = fixture.complete_send(fixture.start_send(None), 6).await;
+    assert_eq!(BTreeSet::from_iter(&endpoint_indices[..5]).len(), 5);
+    let is_early_submission = |exchange: &&Exchange| {
+        exchange.path == "/v1/transactions" && exchange.start_time < timeout_time
+    };
+    assert!(fixture.exchanges.lock().iter().filter(is_early_submission).count() <= 5);
 }
 
 #[tokio::test]
@@ -262,11 +265,19 @@ async fn check_retry_count(is_included: bool, expected_count: usize) {
         while count_retries() < expected_count {
             sleep(Duration::from_millis(5)).await;
         }
-        sleep(2 * NETWORK_DELAY).await;
+        while fixture.exchanges.lock().len() < transactions.len() + expected_count {
+            sleep(Duration::from_millis(5)).await;
+        }
+        // This send fails after all others and has its own budget, so its retry is due last.
+        let (client, transaction) =
+            (client.clone().reset_endpoints(), sign_transfers(client, 1, 50, 1).remove(0));
+        let copy = transaction.clone();
+        let task = tokio::spawn(async move { client.send_transaction(&copy, options).await });
+        fixture.wait_for_submissions(&PendingSend { transaction, task }, 2).await;
     };
     tokio::select! {
         _ = sends => panic!("found {} retries; expected {expected_count}", count_retries()),
-        () = wait_for_retries => assert_eq!(count_retries(), expected_count),
+        () = wait_for_retries => assert_eq!(count_retries(), expected_count + 1),
     }
 }
 

@@ -6,20 +6,18 @@
 mod checks;
 mod operator;
 
-use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use dervanta_devnet::{ARCHIVE_NODE_COUNT, DevnetOptions};
-use dervanta_types::{Amount, Height, ValidatorId, ValidatorStage};
+use dervanta_plan::{Nodes, TurnoverStep};
+use dervanta_types::{Amount, ValidatorStage};
 use futures::future::try_join_all;
 
 use self::operator::Operator;
 use super::cluster::Cluster;
-use super::node_log::SNAPSHOT_MESSAGE;
 use super::probe::Probe;
 use super::runner::Runner;
-use super::step::{Nodes, Step};
 
 /// One archive node, and one that needs a snapshot.
 const OBSERVER_COUNT: usize = 2;
@@ -27,41 +25,6 @@ const OBSERVER_COUNT: usize = 2;
 const MAX_SMALL_NODE_COUNT: u32 = 10;
 /// One validator joins in each epoch, so epochs shrink until all joins fit in this many heights.
 const JOIN_HEIGHT_COUNT: u64 = 150;
-
-#[derive(Debug, Clone, Copy)]
-pub(super) enum TurnoverStep {
-    /// Creates an account and keys for each new node, and syncs it from a genesis validator.
-    StartNewNodes,
-    /// Bonds every new node, and waits until half of them have joined.
-    BondNewNodes,
-    /// Requests the exit of every genesis validator, and waits until none has a duty left.
-    ExitGenesisValidators,
-    /// Every new validator has signed a commit certificate.
-    ExpectNewVotes,
-    /// Kills the genesis validators permanently.
-    StopGenesisNodes,
-    /// Waits out the evidence period, and withdraws each genesis bond in full.
-    WithdrawBonds,
-    /// Starts the observers, each with one new validator as its seed.
-    StartObservers,
-    /// No penalty was charged, and no two blocks are further apart than the limit.
-    ExpectNoPenaltyOrPause,
-}
-
-pub(super) fn list_turnover_steps() -> Vec<Step> {
-    use TurnoverStep::*;
-    vec![
-        Step::Turnover(StartNewNodes),
-        Step::Turnover(BondNewNodes),
-        Step::Turnover(ExitGenesisValidators),
-        Step::Turnover(ExpectNewVotes),
-        Step::Turnover(StopGenesisNodes),
-        Step::Turnover(WithdrawBonds),
-        Step::Turnover(StartObservers),
-        Step::ExpectReady,
-        Step::Turnover(ExpectNoPenaltyOrPause),
-    ]
-}
 
 pub(super) fn count_spare_nodes(node_count: usize) -> usize {
     node_count + OBSERVER_COUNT
@@ -80,31 +43,6 @@ pub(super) fn apply_turnover_defaults(options: &mut DevnetOptions, node_count: u
     chain.ejection_timeout.get_or_insert(40);
     options.snapshot_interval.get_or_insert(32);
     options.retained_blocks.get_or_insert(32);
-}
-
-/// The state that the steps share.
-pub(super) struct Turnover {
-    genesis_node_count: usize,
-    /// Seed string of each new node.
-    new_seeds: Vec<String>,
-    new_validators: Vec<ValidatorId>,
-    /// The final height before the first step.
-    start_height: Height,
-}
-
-impl Turnover {
-    pub fn new(genesis_node_count: usize) -> Self {
-        let (new_seeds, new_validators) = Default::default();
-        Self { genesis_node_count, new_seeds, new_validators, start_height: Height(0) }
-    }
-
-    fn get_genesis_nodes(&self) -> Range<usize> {
-        0..self.genesis_node_count
-    }
-
-    fn get_new_nodes(&self) -> Range<usize> {
-        self.genesis_node_count..2 * self.genesis_node_count
-    }
 }
 
 impl Runner {
@@ -226,7 +164,7 @@ impl Runner {
         self.start_added_node(archive_index, &["--seed", &seeds[0], "--archive"])?;
         let arguments = ["--seed", &seeds[seeds.len() - 1], "--checkpoint-file", &checkpoint_path];
         self.start_added_node(pruned_index, &arguments)?;
-        self.expect_message(&[(pruned_index, 0)], SNAPSHOT_MESSAGE).await?;
+        self.expect_event(&[(pruned_index, 0)], "snapshot_installed").await?;
         self.expect_whole_chain(archive_index).await?;
 
         let checkpoint = self.get_operator(new_nodes.start).renew_checkpoint().await?;

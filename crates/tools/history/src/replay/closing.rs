@@ -2,8 +2,8 @@
 
 use dervanta_types::*;
 
-use super::fees::count_prizes;
 use super::model::Model;
+use super::sizes::count_prizes;
 
 pub(super) fn is_sold_out(draw: &Draw) -> bool {
     draw.ticket_count == draw.terms.ticket_cap || draw.purchase_count == MAX_PURCHASE_COUNT

@@ -4,9 +4,9 @@ use std::collections::HashMap;
 
 use dervanta_types::*;
 
-use super::fees::measure_operation;
 use super::model::Model;
 use super::operations::require;
+use super::sizes::measure_operation;
 
 impl Model {
     /// Returns whether each account that signs `body` exists, with the key it had at `check_height`.

@@ -9,6 +9,7 @@ mod fees;
 mod groups;
 mod model;
 mod operations;
+mod sizes;
 mod table;
 mod winners;
 

@@ -6,7 +6,7 @@ use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_types::*;
 
-use super::fees::{count_prizes, measure_draw, measure_item, measure_reservation};
+use super::sizes::{count_prizes, measure_draw, measure_item, measure_reservation};
 use super::table::Table;
 use super::winners::compute_winners;
 

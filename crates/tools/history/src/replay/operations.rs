@@ -8,8 +8,8 @@ use dervanta_types::Failure::*;
 use dervanta_types::*;
 
 use super::closing::{compute_cost, is_sold_out};
-use super::fees::{measure_draw, measure_item, measure_operation, measure_reservation};
 use super::model::{Model, sum_coin_prizes};
+use super::sizes::{measure_draw, measure_item, measure_operation, measure_reservation};
 
 impl Model {
     pub(super) fn apply_operation(

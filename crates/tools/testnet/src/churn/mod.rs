@@ -8,7 +8,7 @@ mod record;
 use std::path::{self, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use dervanta_chain::genesis::Genesis;
 use dervanta_client::{Client, SendOptions, SendOutcome, Signer};
 use dervanta_crypto::ed25519::SigningKey;
@@ -55,7 +55,7 @@ pub struct ChurnOptions {
 /// Sends each request of the plan at its time, and follows the membership until one sample interval
 /// after the plan's end, or until SIGINT or SIGTERM. A request that fails is a result, not an error.
 pub async fn run_churn(options: ChurnOptions) -> Result<()> {
-    let plan = Plan::read(&options.plan)?;
+    let plan = Plan::read_timed(&options.plan)?;
     let layout = Layout(path::absolute(&options.directory)?);
     let configuration = Configuration::read(&layout.get_configuration_path())?;
     let genesis = Genesis::open(&layout.get_genesis_directory())?;
@@ -64,7 +64,7 @@ pub async fn run_churn(options: ChurnOptions) -> Result<()> {
     let end_ms = convert_to_offset_ms(plan.get_duration() + SAMPLE_INTERVAL);
     timeline.check_remaining_time(end_ms)?;
     let churn = Churn {
-        endpoints: select_endpoints(&plan, &configuration),
+        endpoints: select_endpoints(&plan, &configuration)?,
         record: Mutex::new(ChurnRecord {
             version: ChurnRecord::VERSION,
             chain_id: genesis.chain_id,
@@ -97,12 +97,13 @@ pub async fn run_churn(options: ChurnOptions) -> Result<()> {
 }
 
 /// Returns the APIs of nodes that the plan neither stops nor makes lie, spread over the hosts.
-fn select_endpoints(plan: &Plan, configuration: &Configuration) -> Vec<String> {
+fn select_endpoints(plan: &Plan, configuration: &Configuration) -> Result<Vec<String>> {
     let node_count = configuration.get_node_count();
-    let faulty_nodes = plan.list_faulty_nodes(node_count);
+    let faulty_nodes = plan.list_faulty_nodes(&plan.resolve_nodes(configuration)?);
     let nodes: Vec<_> = (0..node_count).filter(|node| !faulty_nodes.contains(node)).collect();
+    ensure!(!nodes.is_empty(), "the plan makes every node faulty, so none can take the requests");
     let step = nodes.len().div_ceil(MAX_ENDPOINT_COUNT);
-    nodes.into_iter().step_by(step).map(|node| configuration.get_api_url(node)).collect()
+    Ok(nodes.into_iter().step_by(step).map(|node| configuration.get_api_url(node)).collect())
 }
 
 fn describe_request(&PlannedRequest { offset, kind, node }: &PlannedRequest) -> ChurnRequest {

@@ -14,11 +14,13 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use dervanta_devnet::configuration::Configuration;
 use dervanta_devnet::files::{ignore_missing, write_compact_json};
 use dervanta_devnet::layout::Layout;
 use dervanta_devnet::process::raise_open_file_limit;
 use dervanta_devnet::{ChainFlags, DevnetManifest, run_until_signal};
 use dervanta_load::Shard;
+use dervanta_plan::NodeSets;
 use dervanta_types::Parameters;
 use dervanta_types::clock::get_unix_time_ms;
 
@@ -43,7 +45,7 @@ const MAX_START_DELAY: Duration = Duration::from_secs(86_400);
 /// Runs the plan and writes its report. SIGINT or SIGTERM ends the run early, with a partial report.
 pub async fn run_emulation(options: &EmulateOptions) -> Result<TestnetReport> {
     raise_open_file_limit();
-    let plan = Plan::read(&options.plan)?;
+    let plan = Plan::read_timed(&options.plan)?;
     check_options(options, &plan)?;
     let start_delay = resolve_start_delay(options)?;
     let node_count = options.chain.nodes.context("--nodes is required")? as usize;
@@ -52,8 +54,10 @@ pub async fn run_emulation(options: &EmulateOptions) -> Result<TestnetReport> {
         (0..topology.count_machines()).map(Namespace::create_machine).collect::<Result<_>>()?;
     let chain_id = prepare_directory(options, topology)?.chain_id;
 
+    let path = Layout(options.get_network_directory()).get_configuration_path();
+    let sets = plan.resolve_nodes(&Configuration::read(&path)?)?;
     let start_time = (get_unix_time_ms() + start_delay.as_millis() as u64).div_ceil(1000);
-    let periods = list_periods(options, &plan, node_count, Timeline { start_time });
+    let periods = list_periods(options, &plan, &sets, Timeline { start_time });
     let router = Router::start_workers(topology, devices, periods)?;
     eprintln!("Starting {node_count} nodes; the first phase begins in {start_delay:?}");
     let mut machines = Machines::default();
@@ -139,7 +143,7 @@ fn prepare_directory(options: &EmulateOptions, topology: Topology) -> Result<Dev
 fn list_periods(
     options: &EmulateOptions,
     plan: &Plan,
-    node_count: usize,
+    sets: &NodeSets,
     timeline: Timeline,
 ) -> Vec<Period> {
     let now = Instant::now();
@@ -147,14 +151,14 @@ fn list_periods(
         now + Duration::from_millis(timeline.get_offset_ms().min(0).unsigned_abs());
     let mut state = NetworkState::new(options.link);
     let mut periods = vec![Period { start_time: now, state: state.clone() }];
-    for (phase, conditions) in plan.phases.iter().zip(plan.list_conditions(node_count)) {
+    for (phase, conditions) in plan.phases.iter().zip(plan.list_conditions(sets)) {
         state.settings = phase.resolve_link(options.link);
-        state.isolated_nodes = conditions.isolated;
         if options.silent_crashes {
-            state.silent_nodes = conditions.stopped;
+            state.silent_nodes = conditions.stopped.clone();
         }
+        state.conditions = conditions;
         periods.push(Period { start_time, state: state.clone() });
-        start_time += phase.duration;
+        start_time += phase.get_duration();
     }
     // The last transactions drain under the conditions in which they were sent.
     periods.push(Period { start_time, state });

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use dervanta_network::{LinkConditions, PeerId};
+use dervanta_plan::Conditions;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -44,8 +45,8 @@ impl Topology {
 #[derive(Debug, Clone)]
 pub(super) struct NetworkState {
     pub settings: LinkSettings,
-    /// One side of the partition. Load machines reach both sides.
-    pub isolated_nodes: BTreeSet<usize>,
+    /// Holds the partition. Load machines reach both sides.
+    pub conditions: Conditions,
     /// Nodes whose machines neither send nor receive.
     pub silent_nodes: BTreeSet<usize>,
 }
@@ -53,13 +54,12 @@ pub(super) struct NetworkState {
 impl NetworkState {
     /// Returns a state in which all machines reach each other.
     pub fn new(settings: LinkSettings) -> Self {
-        Self { settings, isolated_nodes: BTreeSet::new(), silent_nodes: BTreeSet::new() }
+        Self { settings, conditions: Conditions::default(), silent_nodes: BTreeSet::new() }
     }
 
     fn is_blocked(&self, topology: Topology, ends: [usize; 2]) -> bool {
-        let [first_side, second_side] = ends.map(|index| self.isolated_nodes.contains(&index));
         let is_between_nodes = ends.iter().all(|&index| index < topology.node_count);
-        (is_between_nodes && first_side != second_side)
+        (is_between_nodes && self.conditions.is_link_blocked(ends))
             || ends.iter().any(|index| self.silent_nodes.contains(index))
     }
 }
@@ -159,7 +159,7 @@ mod tests {
     fn blocks_a_partition_between_nodes_and_a_silent_node_for_all() {
         let state = NetworkState {
             settings: SETTINGS,
-            isolated_nodes: [1, 2].into(),
+            conditions: Conditions { isolated: [1, 2].into(), ..Conditions::default() },
             silent_nodes: [3].into(),
         };
         let is_blocked = |ends| send_burst(&state, ends, 1) == [Err(DropCause::Blocked)];

@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use dervanta_devnet::log::{LogEvent, parse_events};
+
 use super::record::LogMessage;
 
 const MAX_COUNTED_MESSAGE_COUNT: usize = 1000;
@@ -16,10 +18,10 @@ pub(super) struct LogCounts(BTreeMap<String, (u64, String)>);
 
 impl LogCounts {
     pub fn count_lines(&mut self, log: &str) {
-        for line in log.lines() {
-            let Some(message) = extract_message(line) else { continue };
+        for event in parse_events(log) {
+            let Some(message) = extract_message(&event) else { continue };
             if self.0.len() < MAX_COUNTED_MESSAGE_COUNT || self.0.contains_key(&message) {
-                let create_entry = || (0, truncate_text(line, MAX_EXAMPLE_LENGTH));
+                let create_entry = || (0, truncate_text(&event.to_string(), MAX_EXAMPLE_LENGTH));
                 self.0.entry(message).or_insert_with(create_entry).0 += 1;
             }
         }
@@ -39,18 +41,18 @@ impl LogCounts {
     }
 }
 
-/// Returns the level, target and message of a warning or an error, with `N` for each word that has
-/// a digit, or the location of a panic.
-fn extract_message(line: &str) -> Option<String> {
-    let mut words = line.split_whitespace().skip(1).peekable();
-    let message = if matches!(words.peek(), Some(&("WARN" | "ERROR"))) {
-        let words = words.take_while(|word| !word.contains('='));
-        let has_digit = |word: &str| word.bytes().any(|byte| byte.is_ascii_digit());
-        words.map(|word| if has_digit(word) { "N" } else { word }).collect::<Vec<_>>().join(" ")
-    } else {
-        line[line.find("panicked at ")?..].to_owned()
-    };
-    Some(truncate_text(&message, MAX_MESSAGE_LENGTH))
+/// Returns the level and message of a warning or an error, with `N` for each word that has a
+/// digit, or the location of a panic.
+fn extract_message(LogEvent { name, level, message, .. }: &LogEvent) -> Option<String> {
+    let has_digit =
+        |word: &str| name != LogEvent::PANIC && word.bytes().any(|byte| byte.is_ascii_digit());
+    let words = message.split_whitespace().map(|word| if has_digit(word) { "N" } else { word });
+    matches!(level.as_str(), "WARN" | "ERROR").then(|| {
+        truncate_text(
+            &format!("{level} {}", words.collect::<Vec<_>>().join(" ")),
+            MAX_MESSAGE_LENGTH,
+        )
+    })
 }
 
 /// Returns the first `max_length` characters of `text`.
@@ -66,18 +68,18 @@ mod tests {
     fn groups_lines_that_differ_in_fields_and_numbers() {
         let mut counts = LogCounts::default();
         counts.count_lines(
-            "T  INFO node::run: started height=1\n\
-             T ERROR node::sync: no source\n\
-             T  WARN node::peers: peer 7 is slow delay=3 cause=\"a b\"\n\
-             T  WARN node::peers: peer 81 is slow delay=4\n\
-             thread 'main' (12) panicked at run.rs:5:9:\n",
+            r#"{"level":"INFO","message":"started","height":1}
+            {"level":"ERROR","message":"no source"}
+            {"level":"WARN","message":"peer 7 is slow","delay":3,"cause":"a b"}
+            {"level":"WARN","message":"peer 81 is slow","delay":4}
+            thread 'main' (12) panicked at run.rs:5:9:"#,
         );
         let messages = counts.list_messages();
         let actual: Vec<_> = messages.iter().map(|entry| (&*entry.message, entry.count)).collect();
         let expected = [
-            ("WARN node::peers: peer N is slow", 2),
-            ("ERROR node::sync: no source", 1),
-            ("panicked at run.rs:5:9:", 1),
+            ("WARN peer N is slow", 2),
+            ("ERROR no source", 1),
+            ("ERROR panicked at run.rs:5:9:", 1),
         ];
         assert_eq!(actual, expected);
         assert!(messages[0].example.contains("peer 7"));

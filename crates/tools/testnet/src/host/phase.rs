@@ -38,6 +38,7 @@ impl HostPhase {
             dkg_cpu_ms: (compute_increase(|node| node.dkg_cpu_seconds) * 1e3) as u64,
             dkg_count: compute_increase(|node| node.dkg_count) as u64,
             snapshot_count: compute_increase(|node| node.snapshot_count) as u64,
+            overload_refusal_count: compute_increase(|node| node.overload_refusal_count) as u64,
             disk_mib: disk_bytes / BYTES_PER_MIB,
         });
         // A node that catches up would add the age of old blocks to the stages.

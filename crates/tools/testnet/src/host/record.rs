@@ -110,6 +110,8 @@ pub struct NodePhase {
     pub disk_mib: u64,
     /// Snapshots that it wrote.
     pub snapshot_count: u64,
+    /// Submitted transactions that it refused as `overloaded`.
+    pub overload_refusal_count: u64,
 }
 
 /// The state of a host at one time.
@@ -117,7 +119,7 @@ pub struct NodePhase {
 pub struct HostSample {
     /// Time of the sample.
     pub offset_ms: i64,
-    /// Node processes, lying ones included.
+    /// Node processes that are not paused, lying ones included.
     pub running_count: usize,
     /// Those that lie. The counts, heights and view below omit them.
     pub lying_count: usize,
@@ -143,7 +145,7 @@ pub struct HostSample {
     pub available_memory_mib: u64,
     /// Free space on the state directory's file system.
     pub free_disk_mib: u64,
-    /// Highest resident memory of one honest node.
+    /// Highest resident memory of one honest node that is not an archive.
     pub max_resident_mib: u64,
     /// Disk space of the running nodes' data and key directories.
     pub node_disk_mib: u64,

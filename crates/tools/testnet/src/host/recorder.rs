@@ -19,9 +19,9 @@ use dervanta_types::api::StatusResponse;
 use dervanta_types::{BlockId, Height};
 use futures::future::join_all;
 
-use super::Host;
 use super::log_counts::{LogCounts, truncate_text};
 use super::machine::{self, BYTES_PER_MIB};
+use super::nodes::Host;
 use super::record::*;
 use crate::Plan;
 use crate::timeline::{Timeline, print_progress};
@@ -42,6 +42,8 @@ struct Node {
     start_index: usize,
     /// The time from which its answers count. `None` while it lies.
     honest_time: Option<Instant>,
+    /// A paused node is not scraped, because the timeout would delay the next phase.
+    is_paused: bool,
     /// Its answer to the last poll, if it is honest.
     status: Option<StatusResponse>,
     /// Its metrics at the start of the phase. A new process has a sample without values.
@@ -105,6 +107,7 @@ impl<'a> Recorder<'a> {
             client: NodeClient::new(format!("http://{address}")).with_timeout(STATUS_TIMEOUT),
             start_index: self.record.starts.len(),
             honest_time: Some(Instant::now()),
+            is_paused: false,
             status: None,
             first_sample: empty_sample.clone(),
             last_sample: empty_sample,
@@ -128,6 +131,10 @@ impl<'a> Recorder<'a> {
             let honest_time = node.honest_time.unwrap_or(Instant::now() + HONESTY_DELAY);
             node.honest_time = (!is_lying).then_some(honest_time);
         }
+    }
+
+    pub fn set_paused(&mut self, index: usize, is_paused: bool) {
+        self.nodes.entry(index).and_modify(|node| node.is_paused = is_paused);
     }
 
     pub fn record_kill(&mut self, index: usize) {
@@ -166,7 +173,7 @@ impl<'a> Recorder<'a> {
     /// Asks each honest node for its status.
     pub async fn poll_statuses(&mut self) {
         let poll_node = async |node: &Node| {
-            node.honest_time.filter(|&time| time <= Instant::now())?;
+            node.honest_time.filter(|&time| time <= Instant::now() && !node.is_paused)?;
             Some((node.client.get_status().await.ok()?, self.timeline.get_offset_ms()))
         };
         let responses = join_all(self.nodes.values().map(poll_node)).await;
@@ -191,12 +198,13 @@ impl<'a> Recorder<'a> {
     /// Reads each node's metrics.
     pub async fn scrape_metrics(&mut self) {
         let configuration = &self.host.configuration;
-        let urls: Vec<_> = (self.nodes.keys())
-            .map(|&index| configuration.get_local_address(index, Service::Metrics))
+        let urls: Vec<_> = (self.nodes.iter().filter(|(_, node)| !node.is_paused))
+            .map(|(&index, _)| configuration.get_local_address(index, Service::Metrics))
             .map(|address| format!("http://{address}/metrics"))
             .collect();
         let mut samples = ResourceSnapshot::scrape_nodes(&urls).await.0;
-        for (url_index, node) in self.nodes.values_mut().enumerate() {
+        for (url_index, node) in self.nodes.values_mut().filter(|node| !node.is_paused).enumerate()
+        {
             if let Some(sample) = samples.remove(&url_index) {
                 self.node_cpu_seconds += sample.cpu_seconds.unwrap_or_default()
                     - node.last_sample.cpu_seconds.unwrap_or_default();
@@ -210,7 +218,7 @@ impl<'a> Recorder<'a> {
         let (time, cpu_ms) = (Instant::now(), machine::read_cpu_ms());
         let (old_time, old_cpu_ms) = std::mem::replace(&mut self.machine_baseline, (time, cpu_ms));
         let elapsed_seconds = (time - old_time).as_secs_f64();
-        let nodes = || self.nodes.values();
+        let nodes = || self.nodes.values().filter(|node| !node.is_paused);
         let honest_nodes = || nodes().filter(|node| node.honest_time.is_some());
         let statuses = || honest_nodes().filter_map(|node| node.status.as_ref());
         let views = honest_nodes().filter_map(|node| node.last_sample.view);
@@ -225,14 +233,15 @@ impl<'a> Recorder<'a> {
                 max_pruned_disk_bytes = max_pruned_disk_bytes.max(size_bytes);
             }
         }
-        let honest_sizes = honest_nodes().filter_map(|node| node.last_sample.resident_bytes);
+        let honest_sizes = (self.nodes.range(ARCHIVE_NODE_COUNT..))
+            .filter_map(|(_, node)| node.honest_time.and(node.last_sample.resident_bytes));
         let sample = HostSample {
             max_resident_mib: honest_sizes.fold(0.0, f64::max) as u64 / BYTES_PER_MIB,
             node_disk_mib: disk_bytes / BYTES_PER_MIB,
             max_pruned_disk_mib: max_pruned_disk_bytes / BYTES_PER_MIB,
             offset_ms: self.timeline.get_offset_ms(),
-            running_count: self.nodes.len(),
-            lying_count: self.nodes.len() - honest_nodes().count(),
+            running_count: nodes().count(),
+            lying_count: nodes().count() - honest_nodes().count(),
             synced_count: statuses().filter(|status| status.synced).count(),
             voting_count: statuses().filter(|status| status.voting).count(),
             min_height: statuses().map(|status| status.height).min(),

@@ -2,33 +2,26 @@
 //!
 //! Once the nodes run, a failure is recorded and the plan continues, since the other hosts do too.
 
-use std::collections::BTreeSet;
-use std::fs;
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use dervanta_devnet::command::resolve_byzantine_executable;
-use dervanta_devnet::files::{ignore_missing, replace_file, write_compact_json};
-use dervanta_devnet::layout::BEHAVIOURS_FILE_NAME;
-use dervanta_devnet::process::ProcessSet;
+use anyhow::{Result, ensure};
+use dervanta_devnet::command::{check_behaviours, resolve_byzantine_executable};
 use dervanta_devnet::run_until_signal;
-use dervanta_node::keys::KeyHistory;
+use dervanta_plan::{ChurnKind, Executor, Plan, Step};
 
-use super::Host;
-use super::record::StartCause;
+use super::nodes::Host;
+use super::planned_nodes::PlannedNodes;
 use super::recorder::Recorder;
 use crate::timeline::{SAMPLE_INTERVAL, Timeline, convert_to_offset_ms, print_progress};
-use crate::{Action, ChurnKind, Conditions, Plan};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// Time that a spare has to catch up before its bond.
 const SPARE_LEAD_TIME: Duration = Duration::from_secs(90);
 
-/// An event of the timeline. Simultaneous steps run in the order of the variants.
+/// An event of the timeline. Simultaneous events run in the order of the variants.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
+enum Event {
     StartSpare { index: usize },
     StartPhase { phase_index: usize },
     FinishLastPhase,
@@ -40,20 +33,15 @@ pub(super) struct Supervisor<'a> {
     plan: Plan,
     timeline: Timeline,
     output_path: &'a Path,
-    byzantine_executable: PathBuf,
-    /// The conditions of each phase.
-    conditions: Vec<Conditions>,
-    /// The steps with their offsets, in order.
-    steps: Vec<(i64, Step)>,
+    /// The events with their offsets, in order.
+    events: Vec<(i64, Event)>,
     /// The newest phase that has started.
     phase_index: Option<usize>,
     /// Whether that phase is still being measured.
     is_in_phase: bool,
     is_complete: bool,
-    /// The nodes that have started at some time.
-    indices: BTreeSet<usize>,
-    processes: ProcessSet,
-    recorder: Recorder<'a>,
+    executor: Executor,
+    nodes: PlannedNodes<'a>,
     next_sample_time: Instant,
 }
 
@@ -76,68 +64,68 @@ impl<'a> Supervisor<'a> {
                  use `testnet emulate`, or another tool with --external-network-faults",
                 phase.name
             );
-            if let Some(Action::Lie { behaviours, .. }) = &phase.action {
+        }
+        for step in plan.iter_steps() {
+            if let Step::Lie { behaviours, .. } = step {
                 check_behaviours(&byzantine_executable, behaviours)?;
             }
         }
+        let sets = plan.resolve_nodes(&host.configuration)?;
         let mut recorder = Recorder::new(host, &plan, timeline)?;
         recorder.write_record(output_path, false)?;
         Ok(Self {
-            conditions: plan.list_conditions(host.configuration.get_node_count()),
-            steps: list_steps(host, &plan)?,
+            events: list_events(host, &plan)?,
+            nodes: PlannedNodes::new(host, &plan, &sets, byzantine_executable, recorder),
+            executor: Executor::new(sets),
             host,
             plan,
             timeline,
             output_path,
-            byzantine_executable,
             phase_index: None,
             is_in_phase: false,
             is_complete: false,
-            indices: BTreeSet::new(),
-            processes: ProcessSet::default(),
-            recorder,
             next_sample_time: Instant::now() + SAMPLE_INTERVAL,
         })
     }
 
     /// Runs until the end of the plan or a signal, writes the record and stops the nodes.
     pub async fn run_plan(mut self) -> Result<()> {
-        let result = run_until_signal(self.execute_steps()).await;
+        let result = run_until_signal(self.execute_events()).await;
         // The signal may have reached the nodes too, so their exits are no longer recorded.
         if self.is_in_phase {
             self.finish_phase().await;
         }
-        let write_result = self.recorder.write_record(self.output_path, self.is_complete);
-        self.processes.stop_processes().await;
+        let write_result = self.nodes.recorder.write_record(self.output_path, self.is_complete);
+        self.nodes.processes.stop_processes().await;
         result.and(write_result)
     }
 
-    async fn execute_steps(&mut self) -> Result<()> {
+    async fn execute_events(&mut self) -> Result<()> {
         self.host.create_missing_keys().await?;
         for index in self.host.indices.clone() {
             ensure!(!self.host.is_running(index)?, "node {index} is already running");
-            self.start_node(index, StartCause::Launch)?;
+            self.executor.start_node(&mut self.nodes, index)?;
         }
         let timeline = self.timeline;
         print_progress(timeline.get_offset_ms(), format!("started nodes {:?}", self.host.indices));
-        for (offset_ms, step) in std::mem::take(&mut self.steps) {
+        for (offset_ms, event) in std::mem::take(&mut self.events) {
             tokio::select! {
                 biased;
                 () = timeline.sleep_until(offset_ms) => {}
                 () = self.monitor_nodes() => {}
             }
             self.reap_nodes();
-            match step {
-                Step::StartSpare { index } => {
-                    let result = self.start_node(index, StartCause::Spare);
-                    self.recorder.record_result(result);
+            match event {
+                Event::StartSpare { index } => {
+                    let result = self.executor.start_node(&mut self.nodes, index);
+                    self.nodes.recorder.record_result(result);
                 }
-                Step::StartPhase { phase_index } => self.start_phase(phase_index).await,
-                Step::FinishLastPhase => {
+                Event::StartPhase { phase_index } => self.start_phase(phase_index).await,
+                Event::FinishLastPhase => {
                     self.finish_phase().await;
                     self.is_complete = true;
                 }
-                Step::Stop => {}
+                Event::Stop => {}
             }
             self.write_record();
         }
@@ -149,16 +137,16 @@ impl<'a> Supervisor<'a> {
         loop {
             let next_poll = tokio::time::sleep(POLL_INTERVAL);
             self.reap_nodes();
-            self.recorder.poll_statuses().await;
+            self.nodes.recorder.poll_statuses().await;
             if Instant::now() >= self.next_sample_time {
-                self.recorder.scrape_metrics().await;
+                self.nodes.recorder.scrape_metrics().await;
                 self.next_sample_time = Instant::now().max(self.next_sample_time + SAMPLE_INTERVAL);
                 let phase_name = match (self.phase_index, self.is_in_phase) {
                     (None, _) => "(start-up)",
                     (Some(phase_index), true) => &self.plan.phases[phase_index].name,
                     (Some(_), false) => "(drain)",
                 };
-                self.recorder.record_sample(phase_name);
+                self.nodes.recorder.record_sample(phase_name);
                 self.write_record();
             }
             next_poll.await;
@@ -166,139 +154,60 @@ impl<'a> Supervisor<'a> {
     }
 
     fn reap_nodes(&mut self) {
-        for (index, status) in self.processes.reap_processes() {
-            self.recorder.record_unexpected_exit(index, status);
+        for (index, status) in self.nodes.processes.reap_processes() {
+            self.nodes.recorder.record_unexpected_exit(index, status);
         }
     }
 
     fn write_record(&mut self) {
-        let result = self.recorder.write_record(self.output_path, self.is_complete);
-        self.recorder.record_result(result);
+        let result = self.nodes.recorder.write_record(self.output_path, self.is_complete);
+        self.nodes.recorder.record_result(result);
     }
 
     /// Before the first phase, it only takes the metrics from which that phase is measured.
     async fn finish_phase(&mut self) {
-        self.recorder.scrape_metrics().await;
+        self.nodes.recorder.scrape_metrics().await;
         let name = self.phase_index.map(|phase_index| &*self.plan.phases[phase_index].name);
-        self.recorder.finish_phase(name);
+        self.nodes.recorder.finish_phase(name);
         self.is_in_phase = false;
     }
 
     async fn start_phase(&mut self, phase_index: usize) {
         self.finish_phase().await;
         (self.phase_index, self.is_in_phase) = (Some(phase_index), true);
-        for index in self.indices.clone() {
-            let result = self.apply_action(index, phase_index);
-            self.recorder.record_result(result.with_context(|| format!("node {index}")));
-        }
-    }
-
-    fn apply_action(&mut self, index: usize, phase_index: usize) -> Result<()> {
-        let conditions = &self.conditions[phase_index];
-        match self.plan.phases[phase_index].action {
-            Some(Action::Kill { .. }) if conditions.stopped.contains(&index) => {
-                self.processes.kill_process(index);
-                self.recorder.record_kill(index);
-                Ok(())
+        self.nodes.phase_index = phase_index;
+        for step in self.plan.phases[phase_index].iter_steps() {
+            for error in self.executor.execute_step(&mut self.nodes, step) {
+                self.nodes.recorder.record_result(Err(error));
             }
-            Some(Action::Restart { .. }) if conditions.emptied.contains(&index) => {
-                let directory = self.host.layout.get_node_directory(index);
-                ignore_missing(&directory, fs::remove_dir_all(&directory))?;
-                self.start_node(index, StartCause::EmptyDisk)
-            }
-            Some(Action::Restart { .. }) if self.processes.get_process(index).is_none() => {
-                self.start_node(index, StartCause::Restart)
-            }
-            Some(Action::Partition { .. } | Action::Heal) => self.write_partition_file(index),
-            Some(Action::Lie { .. } | Action::Honest) => self.write_behaviours_file(index),
-            _ => Ok(()),
         }
-    }
-
-    fn start_node(&mut self, index: usize, cause: StartCause) -> Result<()> {
-        self.indices.insert(index);
-        let is_new_spare = cause == StartCause::Spare && !self.host.has_run(index);
-        let history = if is_new_spare { KeyHistory::Unused } else { KeyHistory::Unknown };
-        self.host.create_missing_key(index, history)?;
-        let is_partition = |action: &_| matches!(action, Some(Action::Partition { .. }));
-        let has_partition_file = !self.host.options.external_network_faults
-            && self.plan.phases.iter().any(|phase| is_partition(&phase.action));
-        let executable = self.will_lie(index).then_some(&*self.byzantine_executable);
-        self.write_partition_file(index)?;
-        let process = self.host.spawn_node(index, executable, has_partition_file)?;
-        self.processes.insert_process(index, process);
-        self.recorder.record_start(index, cause);
-        self.write_behaviours_file(index)
-    }
-
-    /// Returns whether a process that starts now lies before the plan stops it. Such a process runs
-    /// the Byzantine executable honestly until then, so that lying needs no restart.
-    fn will_lie(&self, index: usize) -> bool {
-        (self.conditions[self.phase_index.unwrap_or(0)..].iter())
-            .take_while(|conditions| !conditions.stopped.contains(&index))
-            .any(|conditions| conditions.lying.contains(&index))
-    }
-
-    fn get_conditions(&self) -> Option<&Conditions> {
-        self.phase_index.map(|phase_index| &self.conditions[phase_index])
-    }
-
-    /// The ID of a genesis validator is its index. A spare's is unknown, but one end of a link
-    /// suffices to block it.
-    fn write_partition_file(&self, index: usize) -> Result<()> {
-        let path = self.host.layout.get_partition_path(index);
-        let isolated = self.get_conditions().map(|conditions| &conditions.isolated);
-        let Some(isolated) = isolated.filter(|isolated| !isolated.is_empty()) else {
-            return ignore_missing(&path, fs::remove_file(&path));
-        };
-        let unreachable_nodes: Vec<_> = (0..self.host.configuration.get_node_count())
-            .filter(|other| isolated.contains(other) != isolated.contains(&index))
-            .collect();
-        write_compact_json(&path, &unreachable_nodes)
-    }
-
-    fn write_behaviours_file(&mut self, index: usize) -> Result<()> {
-        let path = self.host.layout.get_key_directory(index).join(BEHAVIOURS_FILE_NAME);
-        let conditions = self.get_conditions().filter(|current| current.lying.contains(&index));
-        let is_lying = conditions.is_some();
-        match conditions {
-            Some(current) => replace_file(&path, current.behaviours.as_bytes())?,
-            None => ignore_missing(&path, fs::remove_file(&path))?,
+        let conditions = self.executor.get_conditions();
+        for &index in &self.nodes.indices {
+            self.nodes.recorder.set_lying(index, conditions.lying.contains(&index));
+            self.nodes.recorder.set_paused(index, conditions.paused.contains(&index));
+            if conditions.stopped.contains(&index) {
+                self.nodes.recorder.record_kill(index);
+            }
         }
-        self.recorder.set_lying(index, is_lying);
-        Ok(())
     }
 }
 
-fn list_steps(host: &Host, plan: &Plan) -> Result<Vec<(i64, Step)>> {
+fn list_events(host: &Host, plan: &Plan) -> Result<Vec<(i64, Event)>> {
     let configuration = &host.configuration;
     let end_ms = convert_to_offset_ms(plan.get_duration());
     let stop_ms = end_ms.saturating_add(convert_to_offset_ms(host.options.stop_delay));
-    let mut steps = vec![(end_ms, Step::FinishLastPhase), (stop_ms, Step::Stop)];
+    let mut events = vec![(end_ms, Event::FinishLastPhase), (stop_ms, Event::Stop)];
     for (phase_index, range) in plan.list_phase_ranges().into_iter().enumerate() {
-        steps.push((convert_to_offset_ms(range.start), Step::StartPhase { phase_index }));
+        events.push((convert_to_offset_ms(range.start), Event::StartPhase { phase_index }));
     }
     for request in plan.list_feasible_requests(configuration)? {
         let is_local = configuration.get_host_index(request.node) == host.options.host_index;
         if request.kind == ChurnKind::Join && is_local {
             let offset_ms =
                 convert_to_offset_ms(request.offset) - convert_to_offset_ms(SPARE_LEAD_TIME);
-            steps.push((offset_ms, Step::StartSpare { index: request.node }));
+            events.push((offset_ms, Event::StartSpare { index: request.node }));
         }
     }
-    steps.sort_unstable();
-    Ok(steps)
-}
-
-/// A running node only logs a warning about an unknown behaviour, and stays honest.
-fn check_behaviours(executable: &Path, behaviours: &str) -> Result<()> {
-    let output = (Command::new(executable).args(["check", "--", behaviours]).output())
-        .with_context(|| format!("cannot run --byzantine-executable {}", executable.display()))?;
-    ensure!(
-        output.status.success(),
-        "{} rejects the plan's behaviours: {}",
-        executable.display(),
-        String::from_utf8_lossy(&output.stderr).trim()
-    );
-    Ok(())
+    events.sort_unstable();
+    Ok(events)
 }

@@ -88,18 +88,18 @@ pub struct LoadSummary {
 /// Offers this machine's share of the plan's rate, and keeps `options.output` current. After the
 /// first write of that file, a failure or a signal ends the run with [`LoadSummary::error`].
 pub async fn run_load(options: LoadOptions) -> Result<LoadSummary> {
-    let plan = Plan::read(&options.plan)?;
+    let plan = Plan::read_timed(&options.plan)?;
     let shard = Shard::new(options.load_index, options.load_count)?;
     let timeline = Timeline { start_time: options.start_time };
     timeline.check_remaining_time(convert_to_offset_ms(plan.get_duration()))?;
     check_load_size(&plan, shard)?;
 
     let layout = Layout(options.directory.clone());
-    let node_count = Configuration::read(&layout.get_configuration_path())?.get_node_count();
+    let sets = plan.resolve_nodes(&Configuration::read(&layout.get_configuration_path())?)?;
     let session = Session::start_replay(&layout.get_manifest_path(), shard, BTreeSet::new(), None)?;
     let phase_ranges = plan.list_phase_ranges();
     let mut tasks = JoinSet::new();
-    for (conditions, range) in plan.list_conditions(node_count).into_iter().zip(&phase_ranges) {
+    for (conditions, range) in plan.list_conditions(&sets).into_iter().zip(&phase_ranges) {
         let offset_ms = convert_to_offset_ms(range.start) - DISTRUST_LEAD_MS;
         tasks.spawn(distrust_nodes(session.history.clone(), timeline, offset_ms, conditions.lying));
     }

@@ -38,6 +38,8 @@ pub struct NodeFigures {
     pub disk_mib: Option<NodeStatistic>,
     /// Snapshots written, over all nodes.
     pub snapshot_count: u64,
+    /// Submitted transactions that were refused as `overloaded`, over all nodes and resends.
+    pub overload_refusal_count: u64,
     /// Bans of peers, over all nodes.
     pub ban_count: u64,
     /// Actions of each faulty behaviour, over the lying nodes and since their processes started.
@@ -84,6 +86,10 @@ impl NodeFigures {
             snapshot_count: nodes
                 .clone()
                 .map(|node| node.snapshot_count)
+                .fold(0, u64::saturating_add),
+            overload_refusal_count: nodes
+                .clone()
+                .map(|node| node.overload_refusal_count)
                 .fold(0, u64::saturating_add),
             ban_count: nodes.clone().map(|node| node.ban_count).fold(0, u64::saturating_add),
             traffic_per_block: average_traffic(phases),

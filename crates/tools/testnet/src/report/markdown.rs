@@ -326,12 +326,19 @@ fn format_nodes(report: &TestnetReport) -> String {
                 },
             ))
         }));
-        cells.extend(format_cells![phase.nodes.snapshot_count, phase.nodes.ban_count]);
+        cells.extend(format_cells![
+            phase.nodes.snapshot_count,
+            phase.nodes.overload_refusal_count,
+            phase.nodes.ban_count
+        ]);
         cells
     });
-    let headings =
-        [&["Phase", "Nodes"][..], &figures.map(|figure| figure.0), &["Snapshots written", "Bans"]]
-            .concat();
+    let headings = [
+        &["Phase", "Nodes"][..],
+        &figures.map(|figure| figure.0),
+        &["Snapshots written", "Overload refusals", "Bans"],
+    ]
+    .concat();
     format_table("Nodes", "Median / busiest of the honest nodes.", &headings, rows)
 }
 

@@ -57,7 +57,7 @@ pub fn write_report(options: &ReportOptions) -> Result<TestnetReport> {
     let layout = Layout(options.directory.clone());
     let configuration = Configuration::read(&layout.get_configuration_path())?;
     let chain_id = DevnetManifest::read(&layout.get_manifest_path())?.chain_id;
-    let plan = options.plan.as_deref().map(Plan::read).transpose()?;
+    let plan = options.plan.as_deref().map(Plan::read_timed).transpose()?;
     let records = Records::read_paths(&options.inputs, chain_id, plan)?;
     let report = build_report(&records, chain_id, &configuration);
 

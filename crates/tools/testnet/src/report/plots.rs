@@ -118,7 +118,7 @@ fn draw_growth(report: &TestnetReport) -> Result<String> {
     let create_panel =
         |title, get_statistic: GetHostStatistic| create_host_panel(report, title, get_statistic);
     let panels = [
-        create_panel("Memory of the largest node (MiB)", |hosts| hosts.max_resident_mib),
+        create_panel("Memory of the largest pruning node (MiB)", |hosts| hosts.max_resident_mib),
         create_panel("Disk of the largest pruning node (MiB)", |hosts| hosts.max_pruned_disk_mib),
         create_panel("Mean disk of a host's nodes, with archives (MiB)", |hosts| {
             hosts.node_disk_mib

@@ -47,7 +47,7 @@ pub struct HostTotals {
     pub node_cpu_cores: Option<NodeStatistic>,
     /// Mean resident memory of a host's nodes.
     pub node_resident_mib: Option<NodeStatistic>,
-    /// Resident memory of a host's largest honest node.
+    /// Resident memory of a host's largest honest node that is not an archive.
     pub max_resident_mib: Option<NodeStatistic>,
     /// Mean disk space of a host's nodes, without their logs.
     pub node_disk_mib: Option<NodeStatistic>,

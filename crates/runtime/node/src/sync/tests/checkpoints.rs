@@ -147,5 +147,5 @@ fn warns_of_an_expired_checkpoint_url_only_once_the_chain_has_advanced() {
     };
     assert_eq!(capture_events(&mut send_six_requests).first(), None);
     fixture.apply_block(fixture.create_current_checkpoint().timestamp_ms);
-    assert_eq!(capture_events(send_six_requests)[0]["message"], "cannot use --checkpoint-url");
+    assert_eq!(capture_events(send_six_requests)[0]["event"], "checkpoint_url_failed");
 }
