@@ -81,8 +81,13 @@ install_rust() {
     curl --proto '=https' --tlsv1.2 --silent --show-error --fail https://sh.rustup.rs |
       sh -s -- -y --no-modify-path --default-toolchain none
   fi
-  export RUSTUP_TOOLCHAIN=$rust_version
-  has_rust_version "$rust_version" || rustup toolchain install --profile minimal "$rust_version"
+  RUSTUP_TOOLCHAIN=$(sed -n 's/^channel = "\(.*\)"$/\1/p' rust-toolchain.toml)
+  # The pinned release may already be installed as `stable`.
+  if [[ $(rustc +stable --version 2>/dev/null) == "rustc $RUSTUP_TOOLCHAIN "* ]]; then
+    RUSTUP_TOOLCHAIN=stable
+  fi
+  export RUSTUP_TOOLCHAIN
+  has_rust_version "$rust_version" || rustup toolchain install --profile minimal "$RUSTUP_TOOLCHAIN"
 }
 
 # Succeeds if npm exists and Node.js is at least the version in web/package.json.
