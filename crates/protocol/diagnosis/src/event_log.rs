@@ -46,6 +46,12 @@ impl EventLog {
     }
 }
 
+/// Returns the labels of all steps that lack signatures, separated by commas.
+fn format_shortfalls(diagnosis: &DiagnosisResponse) -> String {
+    let labels = diagnosis.shortfalls.iter().map(|shortfall| get_label(shortfall.step));
+    labels.collect::<Vec<_>>().join(",")
+}
+
 fn write_event(diagnosis: &DiagnosisResponse, previous_state: Option<NodeState>) {
     let (height, sync) = (diagnosis.height.0, diagnosis.sync.unwrap_or_default());
     let shortfall = diagnosis.shortfalls.first();
@@ -69,6 +75,7 @@ fn write_event(diagnosis: &DiagnosisResponse, previous_state: Option<NodeState>)
             height,
             view = diagnosis.view.0,
             reason = get_label(diagnosis.reason),
+            shortfalls = format_shortfalls(diagnosis),
             group = shortfall.and_then(|shortfall| shortfall.group_id).map(|id| id.0),
             required_count = shortfall.map(|shortfall| shortfall.required_count),
             missing_count =

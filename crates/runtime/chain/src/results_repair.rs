@@ -44,7 +44,11 @@ impl Chain {
         if expected == Some(ResultsDigest::from_record(height, record)) {
             self.store.results.repair(height.0, record)?;
             self.store.damaged_results.lock().remove(&height);
-            tracing::info!(height = height.0, "repaired damaged block results");
+            tracing::info!(
+                event = "results_repaired",
+                height = height.0,
+                "repaired damaged block results"
+            );
         }
         Ok(())
     }

@@ -95,15 +95,15 @@ pub fn resolve_byzantine_executable(path: Option<&Path>) -> Result<PathBuf> {
     }
 }
 
-/// Fails unless `executable` knows each of `behaviours`.
+/// Fails unless `executable` knows each of `behaviours`, which `source` names in the error.
 ///
 /// A running node only logs a warning about an unknown behaviour, and stays honest.
-pub fn check_behaviours(executable: &Path, behaviours: &str) -> Result<()> {
+pub fn check_behaviours(executable: &Path, behaviours: &str, source: &str) -> Result<()> {
     let output = (Command::new(executable).args(["check", "--", behaviours]).output())
         .with_context(|| format!("cannot run --byzantine-executable {}", executable.display()))?;
     ensure!(
         output.status.success(),
-        "{} rejects the behaviours: {}",
+        "{} rejects {source}: {}",
         executable.display(),
         String::from_utf8_lossy(&output.stderr).trim()
     );

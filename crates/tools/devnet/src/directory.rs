@@ -30,7 +30,11 @@ impl DevnetDirectory {
     pub fn open(options: &DevnetOptions) -> Result<Self> {
         if !options.byzantine_nodes.is_empty() {
             let executable = resolve_byzantine_executable(options.byzantine_executable.as_deref())?;
-            check_behaviours(&executable, options.behaviours.as_deref().unwrap_or_default())?;
+            check_behaviours(
+                &executable,
+                options.behaviours.as_deref().unwrap_or_default(),
+                "--behaviours",
+            )?;
         }
         let lock = DirectoryLock::acquire(&options.directory)
             .context("cannot get exclusive use of the devnet directory")?;

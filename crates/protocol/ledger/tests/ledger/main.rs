@@ -4,7 +4,6 @@ mod closing;
 mod collections;
 mod draw_rules;
 mod draws;
-mod fixture;
 mod formats;
 mod groups;
 mod growth;
@@ -16,4 +15,5 @@ mod prices;
 mod properties;
 mod replay;
 mod snapshots;
-mod workload;
+
+use dervanta_ledger_fixture::{fixture, workload};

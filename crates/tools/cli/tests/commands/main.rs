@@ -2,16 +2,13 @@
 
 mod draw_proofs;
 mod inputs;
-#[allow(dead_code, reason = "the SDK's own tests use the rest")]
-#[path = "../../../client/tests/sdk/mock/mod.rs"]
-mod mock;
 
 use std::process::{Command, Output};
 
 use dervanta_client::Wallet;
+use dervanta_mock_node::{self as mock, Fault, SharedChain};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{AccountId, Amount, DrawTerms, Height, MAX_PRIZE_COUNT, Operation, Prize};
-use mock::{Fault, SharedChain};
 use serde_json::{Value, json};
 
 /// A chain, and a working directory whose `wallet.json` has account 1.

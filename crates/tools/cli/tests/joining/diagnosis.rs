@@ -62,9 +62,9 @@ async fn observer_counts_the_votes_below_the_quorum() {
     let killed_indices = [7, 8, 9, 10, 11, 12];
     killed_indices.iter().for_each(|&index| network.devnet.kill_node(index));
     let needs_skip_votes = async || {
-        find_events(&network.devnet, 0, "chain_paused")
-            .iter()
-            .any(|event| event.fields["reason"] == "skip")
+        find_events(&network.devnet, 0, "chain_paused").iter().any(|event| {
+            event.get_field::<String>("shortfalls").unwrap().split(',').any(|label| label == "skip")
+        })
     };
     wait_until("the pause", needs_skip_votes).await;
     assert!(!fetch_metrics(&network, 0).await.contains("diagnosis_query"), "an idle node queried");

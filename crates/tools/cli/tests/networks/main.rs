@@ -4,8 +4,8 @@ mod devnet;
 #[cfg(target_os = "linux")]
 mod emulation;
 mod genesis;
-mod key_changes;
 mod inputs;
+mod key_changes;
 #[cfg(target_os = "linux")]
 mod load;
 #[cfg(target_os = "linux")]

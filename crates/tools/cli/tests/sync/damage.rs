@@ -115,10 +115,7 @@ async fn archive_repairs_block_results_and_serves_their_receipts() {
     assert!(is_damaged);
 
     cluster.restart_and_check(1).await;
-    wait_until("the repair", async || {
-        cluster.count_log_events(1, "repaired damaged block results") == 1
-    })
-    .await;
+    wait_until("the repair", async || cluster.count_log_events(1, "results_repaired") == 1).await;
     let block = cluster.get_client(0).get_block_body(results.height).await.unwrap().block;
     let chain_id = cluster.devnet.get_manifest().chain_id;
     let transaction = block.iter_identified_transactions(&chain_id).find(|entry| entry.id == id);

@@ -3,7 +3,6 @@
 mod checkpoints;
 mod draw_proof;
 mod marketplace;
-mod mock;
 mod quote;
 mod read;
 mod resend;
@@ -13,3 +12,5 @@ mod throughput;
 mod vectors;
 mod verifier;
 mod wallet;
+
+use dervanta_mock_node as mock;

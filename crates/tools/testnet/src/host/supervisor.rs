@@ -67,7 +67,7 @@ impl<'a> Supervisor<'a> {
         }
         for step in plan.iter_steps() {
             if let Step::Lie { behaviours, .. } = step {
-                check_behaviours(&byzantine_executable, behaviours)?;
+                check_behaviours(&byzantine_executable, behaviours, "the plan's behaviours")?;
             }
         }
         let sets = plan.resolve_nodes(&host.configuration)?;

@@ -1,5 +1,7 @@
 //! Mock nodes that serve a real ledger with real BLS signatures, each with at most one fault.
 
+#![allow(missing_docs, reason = "only tests use this crate")]
+
 mod chain;
 mod node;
 

@@ -160,6 +160,12 @@ pub struct Fixture {
     pub timestamp_ms: u64,
 }
 
+impl Default for Fixture {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl Fixture {
     pub fn new() -> Self {
         Self::from_builder(build_allocation(), build_parameters())

@@ -1,0 +1,6 @@
+//! A small ledger and a seeded workload, for the tests of the ledger and of the index.
+
+#![allow(missing_docs, reason = "only tests use this crate")]
+
+pub mod fixture;
+pub mod workload;
