@@ -104,11 +104,14 @@ impl Chain {
         height: Height,
         access: Access,
     ) -> ReadResult<Option<Arc<IndexedResults>>> {
-        if let Some(results) = recent.get_results(height) {
-            return Ok(Some(results.clone()));
+        if let Some(results) =
+            recent.get_results(height).cloned().or_else(|| recent.get_loaded_results(height))
+        {
+            return Ok(Some(results));
         }
         access.require_disk()?;
-        Ok(self.store.read_results(height).map(|results| Arc::new(results.into())))
+        let results = self.store.read_results(height).map(|results| Arc::new(results.into()));
+        Ok(results.inspect(|results| recent.retain_loaded_results(results)))
     }
 
     /// Explains why `log` did not yield its record of a final `height`.

@@ -7,6 +7,8 @@ use dervanta_crypto::merkle::MerkleTree;
 use dervanta_ledger::ExecutedBlock;
 use dervanta_types::api::{BeaconResponse, BlockResponse};
 use dervanta_types::{BlockResults, Height, LeafProof, Receipt, TransactionId};
+use parking_lot::Mutex;
+use vers_vecs::EliasFanoVec;
 
 /// Number of newest blocks whose headers and receipt ID prefixes are in memory.
 pub(super) const RECENT_BLOCK_COUNT: usize = 128;
@@ -16,6 +18,8 @@ const MAX_CACHED_ID_COUNT: usize = 120_000;
 /// Number of newest results that stay whatever their size. Until the tip has its state certificate,
 /// the newest provable receipts are those of its parent.
 const MIN_CACHED_BLOCK_COUNT: usize = 2;
+/// Results with fewer IDs are cheap to load again, so they do not replace larger loaded ones.
+const MIN_RETAINED_ID_COUNT: usize = 10_000;
 
 /// The neighbors of an ID in a block's retired IDs: its predecessor and its successor.
 pub(super) type RetiredNeighbors = [Option<LeafProof<TransactionId>>; 2];
@@ -81,9 +85,12 @@ impl IndexedResults {
 #[derive(Clone, Default)]
 pub(super) struct RecentBlocks {
     descriptions: BTreeMap<Height, Arc<(BlockResponse, BeaconResponse)>>,
-    /// The ascending ID prefixes of each block's receipts.
-    prefixes: BTreeMap<Height, Arc<[u32]>>,
+    /// The ascending ID prefixes of each block's receipts, in 17 to 20 bits each for large blocks.
+    prefixes: BTreeMap<Height, Arc<EliasFanoVec>>,
     results: BTreeMap<Height, Arc<IndexedResults>>,
+    /// The large results that were last loaded from the disk at this tip. Clients that have fallen
+    /// behind ask for the same block, and each load decodes and hashes all of its receipts.
+    loaded_results: Arc<Mutex<Option<Arc<IndexedResults>>>>,
 }
 
 impl RecentBlocks {
@@ -93,8 +100,9 @@ impl RecentBlocks {
 
     pub fn insert_results(&mut self, results: IndexedResults) {
         let height = results.results.height;
-        let prefixes = results.receipt_index.iter().map(|entry| entry.0).collect();
-        insert_bounded(&mut self.prefixes, height, prefixes);
+        self.loaded_results = Arc::default();
+        let prefixes = Vec::from_iter(results.receipt_index.iter().map(|entry| entry.0.into()));
+        insert_bounded(&mut self.prefixes, height, Arc::new(EliasFanoVec::from_slice(&prefixes)));
         insert_bounded(&mut self.results, height, Arc::new(results));
         let mut id_count: usize = self.results.values().map(|entry| entry.get_id_count()).sum();
         while id_count > MAX_CACHED_ID_COUNT && self.results.len() > MIN_CACHED_BLOCK_COUNT {
@@ -110,9 +118,23 @@ impl RecentBlocks {
         self.results.get(&height)
     }
 
+    /// Returns the results of `height`, if [`Self::retain_loaded_results`] has kept them.
+    pub fn get_loaded_results(&self, height: Height) -> Option<Arc<IndexedResults>> {
+        self.loaded_results.lock().clone().filter(|entry| entry.results.height == height)
+    }
+
+    /// Keeps large `results` from the disk, until other ones or the next block replace them.
+    pub fn retain_loaded_results(&self, results: &Arc<IndexedResults>) {
+        if results.get_id_count() >= MIN_RETAINED_ID_COUNT {
+            // The old results are freed after the lock is released.
+            let _old_results = self.loaded_results.lock().replace(results.clone());
+        }
+    }
+
     /// Returns whether the block may hold a receipt of `id`, or `None` if it is not indexed.
     pub fn may_contain_receipt(&self, height: Height, id: &TransactionId) -> Option<bool> {
-        Some(self.prefixes.get(&height)?.binary_search(&get_prefix(id)).is_ok())
+        let prefix = get_prefix(id).into();
+        Some(self.prefixes.get(&height)?.predecessor(prefix) == Some(prefix))
     }
 }
 
@@ -125,4 +147,61 @@ fn insert_bounded<T>(map: &mut BTreeMap<Height, T>, height: Height, value: T) {
 
 fn get_prefix(TransactionId([first, second, third, fourth, ..]): &TransactionId) -> u32 {
     u32::from_be_bytes([*first, *second, *third, *fourth])
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use dervanta_crypto::hash_bytes;
+    use dervanta_types::{Created, Outcome};
+
+    use super::*;
+
+    fn create_results(height: u64, ids: &[TransactionId]) -> IndexedResults {
+        let outcome = Outcome::Applied(Created::Nothing);
+        let create_receipt =
+            |&transaction_id| Receipt { transaction_id, outcome, fee: None, group: None };
+        let receipts = ids.iter().map(create_receipt).collect();
+        BlockResults { height: Height(height), receipts, ..BlockResults::default() }.into()
+    }
+
+    /// The first `equal_byte_count` bytes are 7 in nine of ten IDs, as a sender can arrange.
+    fn create_ids(id_count: usize, equal_byte_count: usize) -> Vec<TransactionId> {
+        Vec::from_iter((0..id_count).map(|index| {
+            let mut id = TransactionId(hash_bytes(&[&index.to_le_bytes()]).0);
+            id.0[..if index % 10 == 9 { 0 } else { equal_byte_count }].fill(7);
+            id
+        }))
+    }
+
+    #[test]
+    fn compressed_prefixes_match_exactly_at_any_count_and_distribution() {
+        for receipt_count in [0, 1, 2, 9, 64, 1_000, 20_000] {
+            for equal_byte_count in 0..=4 {
+                let ids = create_ids(2 * receipt_count + 10, equal_byte_count);
+                let mut recent = RecentBlocks::default();
+                recent.insert_results(create_results(1, &ids[..receipt_count]));
+                let prefixes: BTreeSet<_> = ids[..receipt_count].iter().map(get_prefix).collect();
+                for id in ids.iter().chain(&[0, 255].map(|byte| TransactionId([byte; 32]))) {
+                    let is_expected = prefixes.contains(&get_prefix(id));
+                    assert_eq!(recent.may_contain_receipt(Height(1), id), Some(is_expected));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn keeps_two_large_blocks_and_a_loaded_one_until_the_next_block() {
+        let (mut recent, ids) = (RecentBlocks::default(), create_ids(MAX_CACHED_ID_COUNT, 0));
+        (1..=3).for_each(|height| recent.insert_results(create_results(height, &ids)));
+        assert_eq!(Vec::from_iter(recent.results.keys().copied()), [Height(2), Height(3)]);
+
+        recent.retain_loaded_results(&Arc::new(create_results(1, &ids)));
+        recent.retain_loaded_results(&Arc::new(create_results(0, &ids[..1])));
+        assert!(recent.get_loaded_results(Height(1)).is_some());
+        assert!(recent.get_loaded_results(Height(0)).is_none());
+        recent.insert_results(create_results(4, &[]));
+        assert!(recent.get_loaded_results(Height(1)).is_none());
+    }
 }
