@@ -117,11 +117,19 @@ impl Chain {
 
     /// Judges forwarded entries against the tip. One that the next block cannot execute is refused
     /// before its signature costs anything.
-    pub fn check_entries(&self, entries: &[(TransactionId, Entry)]) -> Vec<EntryVerdict> {
+    ///
+    /// The data path, whose batches state `check_height`, can be a block behind the tip. A key that
+    /// is newer than that height would make such a batch invalid there.
+    pub fn check_entries(
+        &self,
+        entries: &[(TransactionId, Entry)],
+        check_height: Height,
+    ) -> Vec<EntryVerdict> {
         let (admissions, signed_entries): (Vec<_>, Vec<_>) = {
             let (state, now_ms) = (self.read_state(), self.get_clock().get_unix_time_ms());
             let results = entries.iter().map(|&(id, ref entry)| {
-                let admission = find_admission(&state, &id, entry, now_ms, &ORDER_SECRET)?;
+                let admission = find_admission(&state, &id, entry, now_ms, &ORDER_SECRET)
+                    .filter(|_| !has_stale_signer(&state, entry, check_height))?;
                 // The peer may have verified the entry with an earlier key.
                 let is_excusable = has_stale_signer(&state, entry, Height(0));
                 Some(((admission, is_excusable), SignedEntry::resolve_keys(&state, id, entry)?))

@@ -6,6 +6,7 @@ use std::time::Instant;
 use dervanta_chain::Chain;
 use dervanta_crypto::Hash;
 use dervanta_lanes::{Action, ChainTip, DataPath, Input, LaneEvent};
+use dervanta_types::Height;
 use rayon::ThreadPool;
 use tracing::info;
 
@@ -42,7 +43,8 @@ impl LaneDriver {
     fn run_step(&self, data_path: &mut DataPath) {
         let (extension, clock) = (&self.peers.extension, self.chain.get_clock());
         let (actions, deadline) = extension.poll_data_path(data_path, clock.read_now(self.origin));
-        actions.into_iter().for_each(|action| self.perform_action(action));
+        let tip_height = data_path.get_tip().height;
+        actions.into_iter().for_each(|action| self.perform_action(action, tip_height));
         let deadline = deadline.map_or(Instant::now() + MAX_WAIT, |time| self.origin + time);
         for event in self.mailbox.wait_for_events(deadline) {
             if let Some(input) = self.decode_event(event) {
@@ -65,7 +67,7 @@ impl LaneDriver {
         }
     }
 
-    fn perform_action(&self, action: Action) {
+    fn perform_action(&self, action: Action, tip_height: Height) {
         match action {
             Action::Send { recipients, message } => {
                 self.peers.send_message(&recipients, &PeerMessage::Lane(message))
@@ -76,7 +78,7 @@ impl LaneDriver {
                 Input::BatchesVerified(chain.verify_lane_batches(&batches))
             }),
             Action::CheckEntries(entries) => self.spawn_job(&self.workers, move |chain| {
-                Input::EntriesChecked(chain.check_entries(&entries))
+                Input::EntriesChecked(chain.check_entries(&entries, tip_height))
             }),
             Action::VerifyCandidate(entry) => {
                 self.spawn_job(&self.candidate_workers, move |chain| Input::CandidateVerified {

@@ -55,8 +55,8 @@ pub use checkpoint::{
 pub use client::{Client, Verified};
 pub use config::ClientConfig;
 pub use draw::{
-    DrawAnchor, DrawProgress, DrawProof, DrawStage, PlayerProof, PlayerResult, ProgressObserver,
-    RootOfTrust, VerifiedDraw, VerifiedTickets, Version1Draw, WonPrize,
+    DrawAnchor, DrawProgress, DrawProof, DrawStage, PlayerProof, ProgressObserver, RootOfTrust,
+    VerifiedDraw, VerifiedTickets, Version1Draw, WonPrize,
 };
 pub use endpoint_url::{EndpointError, EndpointUrl};
 pub use error::{ClientError, NodeError, VerificationError};

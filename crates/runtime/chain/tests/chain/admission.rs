@@ -219,8 +219,9 @@ async fn verifies_batches_and_filters_candidates() {
         let entries = [entries.clone(), vec![entry]].concat();
         assert!(!node.chain.verify_batch(&Batch::from_entries(&entries), Height(0)));
     }
-    let check_entry =
-        |entry: &Entry| node.chain.check_entries(&[(entry.compute_id(chain_id), entry.clone())])[0];
+    let check_entry = |entry: &Entry| {
+        node.chain.check_entries(&[(entry.compute_id(chain_id), entry.clone())], Height(0))[0]
+    };
     assert!(executable.iter().all(|entry| matches!(check_entry(entry), EntryVerdict::Valid(_))));
     assert!(not_executable.iter().all(|entry| check_entry(entry) == EntryVerdict::Unusable));
     // An unknown sender can come from a correct node at another height.

@@ -45,7 +45,7 @@ async fn cosignature_is_valid_only_for_its_transaction_and_signer_index() {
         forged.cosignatures[0] = signature;
         assert!(!node.chain.verify_batch(&build_batch(&forged), Height(0)));
         let entry = (fixture.create_query(&forged).id, Entry::Account(forged.clone()));
-        assert_eq!(node.chain.check_entries(&[entry]), [EntryVerdict::Forged]);
+        assert_eq!(node.chain.check_entries(&[entry], Height(0)), [EntryVerdict::Forged]);
         assert_eq!(node.api.submit_transactions(&[forged]).await, Err((400, InvalidSignature)));
     }
     assert!(node.chain.verify_batch(&build_batch(&valid), Height(0)));
@@ -73,9 +73,12 @@ async fn key_change_invalidates_no_batch_and_incriminates_no_relay() {
     assert!(!node.chain.verify_batch(&build_batch(&stale), Height(1)));
     assert!(node.chain.verify_batch(&build_batch(&current), Height(1)));
     assert_eq!(
-        node.chain.check_entries(&[(id, Entry::Account(stale.clone()))]),
+        node.chain.check_entries(&[(id, Entry::Account(stale.clone()))], Height(1)),
         [EntryVerdict::Unusable]
     );
+    let entries = [(id, Entry::Account(current.clone()))];
+    assert_eq!(node.chain.check_entries(&entries, Height(0)), [EntryVerdict::Unusable]);
+    assert!(matches!(node.chain.check_entries(&entries, Height(1))[0], EntryVerdict::Valid(_)));
 
     assert_eq!(node.api.submit_transactions(&[stale]).await, Err((400, InvalidSignature)));
     assert_eq!(node.api.submit_transactions(&[current]).await, Ok(vec![Pending]));
@@ -96,4 +99,19 @@ async fn resubmission_of_an_applied_transaction_reports_it_after_a_key_change() 
     assert_eq!(node.api.submit_transactions(&transactions).await, Ok(vec![Applied; 2]));
     node.commit_empty_blocks(9);
     assert_eq!(node.api.submit_transactions(&transactions).await, Ok(vec![Applied; 2]));
+}
+
+#[tokio::test]
+async fn sponsored_transaction_is_queued_for_its_payer() {
+    let fixture = Fixture::new();
+    let (node, chain_id) = (fixture.start_node().await, &fixture.genesis.chain_id);
+    let cosigners = vec![Cosigner::Account(AccountId(2))];
+    let mut transaction = (fixture.sign_transfer(0, 9, 1).body)
+        .with_group(AtomicGroup { cosigners, payer_index: 1, operations: Vec::new() })
+        .sign(chain_id, &get_account_key(0));
+    transaction.sign_as(chain_id, 1, &get_account_key(2));
+    let entry = (fixture.create_query(&transaction).id, Entry::Account(transaction));
+    let verdict = node.chain.check_entries(&[entry], Height(0))[0];
+    let EntryVerdict::Valid(admission) = verdict else { panic!("the verdict is {verdict:?}") };
+    assert_eq!((admission.payer.index, admission.cost), (2, 2));
 }

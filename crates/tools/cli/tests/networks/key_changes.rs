@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use dervanta_client::{Client, NodeClient, SendOptions, SendOutcome};
+use dervanta_client::{Client, NodeClient, NodeError, SendOptions, SendOutcome};
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_devnet::{
     ChainFlags, Devnet, DevnetOptions, derive_account_seed, find_free_base_port,
@@ -89,15 +89,17 @@ async fn stale_signatures_in_full_lanes_are_no_ops_and_nobody_is_banned() {
         change
     }));
 
-    // Queues serve payers in turn, so the changes overtake the flood that precedes them.
+    // Each request has two changes. Queues serve payers in turn, so those overtake the flood.
     let nodes = NodeClient::create_clients(&manifest.list_api_urls());
-    let submissions =
-        nodes.iter().zip(flood.chunks(flood.len() / nodes.len())).map(async |(node, flood)| {
-            for transactions in flood.chunks(100).chain([&changes[..]]) {
-                let transactions = transactions.iter().map(api::EncodedTransaction::from).collect();
-                node.submit_transactions(&api::SubmitRequest { transactions }).await.unwrap();
-            }
-        });
+    let requests = changes.chunks(2).zip(flood.chunks(2 * flood.len() / changes.len()));
+    let submissions = requests.zip(nodes.iter().cycle()).map(async |((changes, flood), node)| {
+        let transactions = changes.iter().chain(flood).map(api::EncodedTransaction::from).collect();
+        match node.submit_transactions(&api::SubmitRequest { transactions }).await {
+            // Full lanes refuse further load.
+            Ok(_) | Err(NodeError::Api { status: 429, .. }) => {}
+            Err(error) => panic!("{error}"),
+        }
+    });
     futures::future::join_all(submissions).await;
     apply_transactions(&client, &changes).await;
     let transfers = Vec::from_iter((0..PLAYER_COUNT).map(|player| {

@@ -11,7 +11,7 @@ mod tickets;
 use dervanta_types::*;
 use serde::Serialize;
 
-pub use self::player_proof::{PlayerProof, PlayerResult};
+pub use self::player_proof::PlayerProof;
 pub use self::proof::{DrawAnchor, DrawProof, RootOfTrust, Version1Draw};
 pub use self::tickets::{VerifiedTickets, WonPrize};
 use crate::{VerificationError as Error, VerifiedBeacon, Verifier};

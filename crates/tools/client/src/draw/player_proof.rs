@@ -1,13 +1,11 @@
 //! The proof of one player's tickets and prizes, without the draw's ticket list.
 
-use std::ops::Range;
-
 use dervanta_types::api::BeaconResponse;
 use dervanta_types::*;
 use serde::{Deserialize, Serialize};
 
 use super::proof::check_genesis;
-use super::{DrawAnchor, DrawProof};
+use super::{DrawAnchor, DrawProof, VerifiedTickets};
 use crate::{VerificationError as Error, Verifier};
 
 /// A [`DrawProof`] with only those leaves of the ticket list that hold an account's tickets.
@@ -28,17 +26,6 @@ pub struct PlayerProof {
     pub beacon: BeaconResponse,
     /// The leaves with the player's purchases, ascending.
     pub leaves: Vec<LeafProof<TicketLeaf>>,
-}
-
-/// What a [`PlayerProof`] proves.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
-pub struct PlayerResult {
-    /// The final record.
-    pub draw: Draw,
-    /// Tickets that the player held. A proof can omit others.
-    pub tickets: Vec<Range<u64>>,
-    /// Every winning ticket of the player, with its prize. It is empty exactly if the player lost.
-    pub prizes: Vec<(u32, Prize)>,
 }
 
 impl DrawProof {
@@ -66,13 +53,12 @@ impl PlayerProof {
         chain_id: ChainId,
         trusted_checkpoint: Option<Checkpoint>,
         now_ms: u64,
-    ) -> Result<PlayerResult, Error> {
+    ) -> Result<VerifiedTickets, Error> {
         let Self { draw_id, account, ref genesis, ref anchor, .. } = *self;
         check_genesis(genesis, [chain_id, self.chain_id])?;
         let (draw, beacon) =
             anchor.verify_draw(&Verifier::new(genesis.clone()), draw_id, &self.beacon)?;
-        let tickets =
-            draw.verify_tickets(account, &self.leaves).ok_or(Error::TicketListMismatch)?;
+        let result = VerifiedTickets::verify_leaves(draw_id, &draw, account, &self.leaves)?;
         let DrawStatus::Settled { winners, .. } = &draw.status else {
             return Err(Error::DrawNotClosed(draw_id));
         };
@@ -80,8 +66,8 @@ impl PlayerProof {
         let expected_tickets =
             select_winning_tickets(&beacon.randomness, draw_id, ticket_count, prize_count);
         let is_held = |ticket: u64| {
-            let index = tickets.partition_point(|range| range.end <= ticket);
-            tickets.get(index).is_some_and(|range| range.contains(&ticket))
+            let index = result.tickets.partition_point(|range| range.end <= ticket);
+            result.tickets.get(index).is_some_and(|range| range.contains(&ticket))
         };
         if !winners.iter().map(|winner| u64::from(winner.ticket)).eq(expected_tickets)
             || winners
@@ -91,11 +77,6 @@ impl PlayerProof {
             return Err(Error::WinnersMismatch(draw_id));
         }
         anchor.find_root_of_trust(genesis, trusted_checkpoint, now_ms)?;
-        let prizes = (winners.iter().zip(draw.iter_awarded_prizes()))
-            .filter_map(|(winner, prize)| {
-                (winner.account == account).then_some((winner.ticket, prize))
-            })
-            .collect();
-        Ok(PlayerResult { draw, tickets, prizes })
+        Ok(result)
     }
 }

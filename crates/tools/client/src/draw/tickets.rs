@@ -48,7 +48,19 @@ impl Verifier {
         proof: &TicketProof,
     ) -> Result<VerifiedTickets, VerificationError> {
         let draw = self.verify_finished_draw(state, draw_id, &proof.draw)?;
-        let tickets = draw.verify_tickets(account, &proof.leaves).ok_or(TicketListMismatch)?;
+        VerifiedTickets::verify_leaves(draw_id, &draw, account, &proof.leaves)
+    }
+}
+
+impl VerifiedTickets {
+    /// Checks `leaves` against the verified, finished `draw`.
+    pub(super) fn verify_leaves(
+        draw_id: DrawId,
+        draw: &Draw,
+        account: AccountId,
+        leaves: &[LeafProof<TicketLeaf>],
+    ) -> Result<Self, VerificationError> {
+        let tickets = draw.verify_tickets(account, leaves).ok_or(TicketListMismatch)?;
         let (mut result, mut prizes) = (TicketResult::Refunded, Vec::new());
         if let DrawStatus::Settled { winners, .. } = &draw.status {
             let wins = winners
@@ -59,7 +71,7 @@ impl Verifier {
             result = if prizes.is_empty() { TicketResult::Lost } else { TicketResult::Won };
         }
         let result = (!tickets.is_empty() || !prizes.is_empty()).then_some(result);
-        Ok(VerifiedTickets { draw: draw_id, account, tickets, result, prizes })
+        Ok(Self { draw: draw_id, account, tickets, result, prizes })
     }
 }
 

@@ -1,7 +1,9 @@
 //! Draw proofs across group rotations, from genesis and from a checkpoint.
 
 use dervanta_client::VerificationError as Error;
-use dervanta_client::{Client, ClientConfig, DrawProof, DrawStage, PlayerProof, VerifiedDraw};
+use dervanta_client::{
+    Client, ClientConfig, DrawProof, DrawStage, PlayerProof, VerifiedDraw, WonPrize,
+};
 use dervanta_types::api::MAX_PAGE_SIZE;
 use dervanta_types::*;
 use parking_lot::Mutex;
@@ -162,7 +164,7 @@ async fn player_proof_shows_tickets_prizes_a_loss_and_the_closing_time() {
     let winner_proof = proof.create_player_proof(account).unwrap();
     let result = verify_player(&winner_proof).unwrap();
     assert!(result.tickets.iter().any(|range| range.contains(&ticket.into())));
-    assert_eq!(result.prizes[0], (ticket, Prize::Coins(Amount(5))));
+    assert_eq!(result.prizes[0], WonPrize { ticket, prize: Prize::Coins(Amount(5)) });
     let closing_state = chain.lock().states[BEACON_HEIGHT.to_index() - 2];
     assert_eq!(
         winner_proof.anchor.get_closing_time_ms(),
