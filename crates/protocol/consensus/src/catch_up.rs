@@ -82,6 +82,10 @@ impl CatchUp {
         self.claims.insert(peer, Claim { is_solicited, heights, request_time });
     }
 
+    pub fn has_claims(&self) -> bool {
+        !self.claims.is_empty()
+    }
+
     /// Drops the claim of a peer whose connection has ended, and the requests that went with it.
     pub fn remove_peer(&mut self, peer: ValidatorId) {
         self.claims.remove(&peer);

@@ -50,7 +50,7 @@ pub struct Replica {
     fence: Fence,
     round: Round,
     lanes: LaneStore,
-    /// The ID of the newest heartbeat, with the time at which it was submitted.
+    /// The ID of the newest heartbeat, with the time from which another may replace it.
     heartbeat: Option<(TransactionId, Duration)>,
     catch_up: CatchUp,
     deferred: DeferredMessages,
@@ -185,10 +185,7 @@ impl Replica {
         self.fetch_blocks(&ranking);
         self.prepare_execution(&ranking);
         self.execute_final_block();
-        // The restart fence is renewed until it is final.
-        if self.overlay.needs_fence && !self.fence.is_final() && self.round.selection.is_some() {
-            self.submit_heartbeat();
-        }
+        self.renew_fence();
         self.send_status();
         self.maintain_collector_links();
     }

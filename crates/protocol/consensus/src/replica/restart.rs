@@ -49,11 +49,21 @@ impl Replica {
         }
     }
 
+    /// Submits the restart fence until it is final. The first leaves as soon as a peer is ahead, so
+    /// that it becomes final while the node catches up.
+    pub(super) fn renew_fence(&mut self) {
+        let is_due = self.round.selection.is_some()
+            || (self.heartbeat.is_none() && self.catch_up.has_claims());
+        if is_due && self.overlay.needs_fence && !self.fence.is_final() {
+            self.submit_heartbeat();
+        }
+    }
+
     /// Signs a heartbeat, at most once for each height. It replaces the previous one, once the data
     /// path has had time to try all its routes for that.
     pub(super) fn submit_heartbeat(&mut self) {
         let now = self.env.clock.get_time();
-        let is_recent = |(_, time)| now < time + 2 * self.env.timing.retry_interval;
+        let is_recent = |(_, renewal_time)| now < renewal_time;
         if self.round.has_heartbeat || self.heartbeat.is_some_and(is_recent) {
             return;
         }
@@ -68,7 +78,10 @@ impl Replica {
         let id = body.compute_id(&self.env.chain_id);
         let signature = self.env.signer.sign_identity(VALIDATOR_TRANSACTION_NAMESPACE, &id.0);
         let transaction = Box::new(ValidatorTransaction { body, signature });
-        self.heartbeat = Some((id, now));
+        // One that is signed during catch-up may have expired, so it must not delay the next.
+        let is_early = !self.fence.is_final() && self.round.selection.is_none();
+        let delay = 2 * self.env.timing.retry_interval * u32::from(!is_early);
+        self.heartbeat = Some((id, now + delay));
         self.env.send_lane_request(LaneRequest::Submit(vec![(id, Entry::Validator(transaction))]));
     }
 

@@ -93,6 +93,14 @@ impl Attempts {
             let proposer_count = PROPOSER_COUNT + self.attempt_count.min(2);
             targets.extend(destinations.proposers.iter().take(proposer_count));
         }
+        // A node that is catching up knows no live lane, but the newest terms may still last.
+        if targets.is_empty() {
+            let mut scheduled_terms = env.tip.schedule.get_terms().to_vec();
+            scheduled_terms.sort_by_key(|term| term.end_height);
+            targets.extend(
+                scheduled_terms.iter().rev().take(PROPOSER_COUNT).map(|term| term.producer),
+            );
+        }
         self.first_attempt.get_or_insert((env.get_time(), terms.first().map(|term| term.id)));
         self.attempt_count += 1;
         self.lane_count += lane_count;

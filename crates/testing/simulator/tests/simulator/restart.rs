@@ -1,6 +1,8 @@
 //! The restart fence and the fallback on the safety log.
 
-use dervanta_consensus::SafetyRecord;
+use std::time::Duration;
+
+use dervanta_consensus::{Message, SafetyRecord};
 use dervanta_simulator::{Fault, MessageClass, Simulation, SimulationConfig};
 use dervanta_types::Height;
 
@@ -139,5 +141,26 @@ fn nodes_that_restart_into_a_stall_do_not_wait_for_another() -> TestResult {
     (0..3).for_each(|index| simulation.apply_fault(Fault::Start(index)));
     let resume_time = run_to_height(&mut simulation, next_height)?;
     assert!(resume_time.as_secs() < 10, "resumed after {resume_time:?}");
+    Ok(())
+}
+
+#[test]
+fn fence_becomes_final_while_the_node_catches_up() -> TestResult {
+    let mut config = SimulationConfig::new(0, 10);
+    config.parameters.round_interval_ms = 500;
+    let (mut simulation, _) = start_network(&config)?;
+    simulation.apply_fault(Fault::Crash(0));
+    simulation.run_for(Duration::from_secs(20))?;
+    simulation.set_filter(|envelope| {
+        !matches!(envelope.payload.get_message(), Some(Message::BlockResponse(_)))
+    });
+    simulation.apply_fault(Fault::Start(0));
+    simulation.run_for(Duration::from_secs(4))?;
+    let height = simulation.get_final_height();
+    simulation.apply_fault(Fault::HealNetwork);
+    simulation.run_until(TIMEOUT, "the end of the catch-up", |state| {
+        state.get_replica(0).unwrap().get_height() > height
+    })?;
+    assert!(simulation.get_replica(0).unwrap().is_voting());
     Ok(())
 }
