@@ -75,6 +75,7 @@ impl Driver {
 
             let deadline = self.peers.extension.filter_deadline(self.replica.get_next_deadline());
             let deadline = deadline.map_or(Instant::now() + MAX_WAIT, |time| self.origin + time);
+            self.mailbox.set_awaiting_batches(self.replica.is_awaiting_batches());
             for event in self.mailbox.wait_for_events(deadline) {
                 let input = match event {
                     Event::Input(input @ Input::LinkChanged { peer, is_connected }) => {

@@ -87,7 +87,7 @@ impl LaneDriver {
             }
             Action::Notify(event) => {
                 self.log_term_start(&event);
-                self.replica_mailbox.post_input(dervanta_consensus::Input::Lane(event))
+                self.replica_mailbox.post_lane_event(event)
             }
             Action::ReportEvidence(evidence) => self.duties.hold_evidence(evidence),
             Action::SetAdmissionLimit(limit) => self.chain.set_admission_limit(limit),

@@ -2,11 +2,12 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
+use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use dervanta_consensus::{Input, is_guest};
-use dervanta_lanes::LaneRequest;
+use dervanta_lanes::{LaneEvent, LaneRequest};
 use dervanta_network::Priority;
 use dervanta_types::ValidatorId;
 use parking_lot::{Condvar, Mutex};
@@ -20,6 +21,9 @@ const MESSAGE_OVERHEAD_BYTES: usize = 256;
 /// A validator with nothing queued may add a frame of this size to a full queue. It covers a vote, a
 /// share or a certificate.
 const GUARANTEED_FRAME_BYTES: usize = 2 * 1024;
+
+/// Covers the artifacts of one height.
+const RECENT_ARTIFACT_COUNT: usize = 16;
 
 /// Something for the thread to do.
 pub(crate) enum Event<I = Input> {
@@ -94,6 +98,10 @@ struct Queues<I> {
     frames: [FairQueue; 3],
     /// Guests have their own capacity and few turns, so they cannot displace a validator's frames.
     guest_frames: [FairQueue; 3],
+    /// Hashes of the newest frames of [`Mailbox::post_artifact`].
+    recent_artifacts: VecDeque<u64>,
+    /// Whether a verified lane batch wakes the thread.
+    is_awaiting_batches: bool,
 }
 
 impl<I> Queues<I> {
@@ -118,6 +126,8 @@ impl<I> Mailbox<I> {
     pub fn new() -> Self {
         let queues = Queues {
             local_events: Vec::new(),
+            recent_artifacts: VecDeque::new(),
+            is_awaiting_batches: false,
             frames: [
                 FairQueue::new(Priority::Control, MIB / 4, 16 * MIB),
                 FairQueue::new(Priority::Normal, 4 * MIB, 32 * MIB),
@@ -146,9 +156,11 @@ impl<I> Mailbox<I> {
         let mut queues = self.queues.lock();
         loop {
             let events = queues.take_events();
-            if !events.is_empty() || self.is_not_empty.wait_until(&mut queues, deadline).timed_out()
-            {
+            if !events.is_empty() {
                 return events;
+            }
+            if self.is_not_empty.wait_until(&mut queues, deadline).timed_out() {
+                return queues.take_events();
             }
         }
     }
@@ -160,6 +172,40 @@ impl<I> Mailbox<I> {
         frames[priority as usize].push_frame(peer, bytes);
         drop(queues);
         self.is_not_empty.notify_one();
+    }
+}
+
+/// A wake-up costs more than most inputs of the replica. These functions leave an input that needs no
+/// reaction for the next one, which is at most a status interval away.
+impl Mailbox {
+    /// Queues a frame that holds an artifact. Up to eight peers relay the same one.
+    pub fn post_artifact(&self, peer: ValidatorId, bytes: Bytes) {
+        let mut queues = self.queues.lock();
+        let queue = &mut queues.frames[Priority::Control as usize];
+        let hash = queue.peers.hasher().hash_one(&bytes);
+        queue.push_frame(peer, bytes);
+        if !queues.recent_artifacts.contains(&hash) {
+            queues.recent_artifacts.push_front(hash);
+            queues.recent_artifacts.truncate(RECENT_ARTIFACT_COUNT);
+            drop(queues);
+            self.is_not_empty.notify_one();
+        }
+    }
+
+    /// Queues an event of the data path.
+    pub fn post_lane_event(&self, event: LaneEvent) {
+        let mut queues = self.queues.lock();
+        let is_urgent =
+            queues.is_awaiting_batches || !matches!(event, LaneEvent::BatchVerified(..));
+        queues.local_events.push(Event::Input(Input::Lane(event)));
+        drop(queues);
+        if is_urgent {
+            self.is_not_empty.notify_one();
+        }
+    }
+
+    pub fn set_awaiting_batches(&self, is_awaiting_batches: bool) {
+        self.queues.lock().is_awaiting_batches = is_awaiting_batches;
     }
 }
 
@@ -175,6 +221,27 @@ impl LaneMailbox {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn delivers_a_repeated_artifact_with_the_next_wake_up() {
+        use dervanta_consensus::{Artifact, Message, Route};
+
+        use crate::wire::PeerMessage;
+
+        let artifact = Artifact::Beacon(Default::default(), dervanta_crypto::BlsSignature([0; 48]));
+        let bytes = PeerMessage::Consensus(Message::Artifact(Route::Leaf, artifact)).encode();
+        assert!(PeerMessage::is_artifact_frame(&bytes));
+        let mailbox = Mailbox::new();
+        mailbox.post_artifact(ValidatorId(1), bytes.clone());
+        assert_eq!(mailbox.wait_for_events(Instant::now()).len(), 1);
+        std::thread::scope(|scope| {
+            // The other thread gets the lock only once this one waits.
+            let mut queues = mailbox.queues.lock();
+            scope.spawn(|| mailbox.post_artifact(ValidatorId(2), bytes));
+            assert!(mailbox.is_not_empty.wait_for(&mut queues, MAX_WAIT / 10).timed_out());
+        });
+        assert_eq!(mailbox.wait_for_events(Instant::now()).len(), 1);
+    }
 
     /// One peer fills its own quota only, and another peer's frame is served second.
     #[test]

@@ -35,6 +35,11 @@ impl Handler for FrameRouter {
     fn handle_message(&self, from: PeerId, priority: Priority, bytes: Bytes) {
         if PeerMessage::is_lane_frame(&bytes) {
             self.lanes.post_frame(ValidatorId(from.0), priority, bytes);
+        } else if PeerMessage::is_artifact_frame(&bytes)
+            && priority == Priority::Control
+            && from < PeerId::FIRST_GUEST
+        {
+            self.replica.post_artifact(ValidatorId(from.0), bytes);
         } else {
             self.replica.post_frame(ValidatorId(from.0), priority, bytes);
         }

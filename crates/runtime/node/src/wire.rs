@@ -29,6 +29,8 @@ pub enum PeerMessage {
 
 /// The variant index of [`PeerMessage::Lane`], which follows the version byte.
 const LANE_TAG: u8 = 3;
+/// The variant indices of [`PeerMessage::Consensus`] and [`Message::Artifact`].
+const ARTIFACT_TAGS: [u8; 2] = [0, 0];
 
 impl Versioned for PeerMessage {
     const FORMAT_VERSION: u8 = Message::FORMAT_VERSION;
@@ -43,6 +45,11 @@ impl PeerMessage {
     /// Returns whether `bytes` can only decode to [`PeerMessage::Lane`].
     pub(crate) fn is_lane_frame(bytes: &[u8]) -> bool {
         bytes.get(1) == Some(&LANE_TAG)
+    }
+
+    /// Returns whether `bytes` can only decode to [`Message::Artifact`].
+    pub(crate) fn is_artifact_frame(bytes: &[u8]) -> bool {
+        bytes.get(1..3) == Some(&ARTIFACT_TAGS)
     }
 
     /// Decodes bytes that arrived with `priority`.

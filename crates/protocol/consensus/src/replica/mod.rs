@@ -160,6 +160,12 @@ impl Replica {
         self.is_member() && self.fence.is_final()
     }
 
+    /// Returns whether a known block lacks part of its body. Otherwise a verified lane batch needs no
+    /// poll of its own.
+    pub fn is_awaiting_batches(&self) -> bool {
+        self.round.blocks.values().any(|pending| pending.block.is_none())
+    }
+
     /// Returns the content of the safety log, for compaction.
     pub fn get_safety_state(&self) -> &SafetyState {
         &self.safety
