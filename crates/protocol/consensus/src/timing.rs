@@ -109,7 +109,9 @@ impl ViewSchedule {
         let seal_time = round_end.max(entry_time + delay);
         // What a proposal can lack is at most a lane's window, which grows with the round.
         let hold_duration = timing.round_interval.clamp(rank_delay * 3 / 2, 3 * rank_delay);
-        let inclusion_age = if is_recovery_view(view) { Duration::MAX } else { 3 * rank_delay };
+        // With short rounds the group is not known in time to give a batch to its members alone.
+        let inclusion_age =
+            if is_recovery_view(view) { Duration::MAX } else { hold_duration.max(2 * rank_delay) };
         let last_turn_time = seal_time + count_rank_delays(RANK_COUNT - 1) * rank_delay;
         Self {
             rank_delay,

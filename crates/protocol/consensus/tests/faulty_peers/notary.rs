@@ -84,6 +84,18 @@ fn short_rounds_halve_the_wait_for_a_missing_batch() {
 }
 
 #[test]
+fn short_rounds_require_the_batches_that_are_two_delays_old() {
+    let mut host =
+        Host::start_with(MEMBER_ID, |context| context.parameters.round_interval_ms = 500);
+    host.deliver_batches(&create_batches(0, 1, 100));
+    host.poll_after(Duration::from_millis(1));
+    host.start_next_height();
+    host.poll_after(Duration::from_secs(1));
+    let block_id = propose_batches(&mut host, 0, &[]);
+    assert_eq!(list_shares(&mut host, 1000), [(block_id, 800)]);
+}
+
+#[test]
 fn proposal_may_omit_recent_batches_equivocated_terms_and_the_excess_over_a_share() {
     let mut host =
         Host::start_with(MEMBER_ID, |context| context.parameters.max_block_bytes = 2 << 20);
