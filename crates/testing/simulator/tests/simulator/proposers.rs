@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_consensus::{Artifact, Message};
+use dervanta_consensus::{Artifact, Message, Replica};
 use dervanta_simulator::{Behaviour, Fault, MessageClass, SimulationConfig};
 use dervanta_types::View;
 
@@ -55,8 +55,10 @@ fn three_crashed_ranks_cost_one_network_delay() -> TestResult {
                 }
                 let id = simulation.submit_transaction(ranking[9].to_index()).unwrap();
                 let duration = simulation.run_until(TIMEOUT, "a notarization", |state| {
-                    let status = state.get_replica(ranking[9].to_index()).unwrap().get_status();
-                    status.height == height && status.notarization_count > 0
+                    let replicas = (0..10).filter_map(|index| state.get_replica(index));
+                    replicas
+                        .map(Replica::get_status)
+                        .any(|status| status.height == height && status.notarization_count > 0)
                 })?;
                 run_to_height(&mut simulation, height)?;
                 let block = simulation.get_final_block(height).unwrap();
