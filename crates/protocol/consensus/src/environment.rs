@@ -32,6 +32,8 @@ pub(crate) struct Environment {
     is_in_grid: bool,
     row_peers: Vec<ValidatorId>,
     column_peers: Vec<ValidatorId>,
+    /// The row peer that was last the first to deliver something.
+    last_row_source: Option<ValidatorId>,
     next_neighbours: Vec<ValidatorId>,
     connected_peers: BTreeSet<ValidatorId>,
     ban_expiries: BTreeMap<ValidatorId, Duration>,
@@ -62,6 +64,7 @@ impl Environment {
             is_in_grid: false,
             row_peers: Vec::new(),
             column_peers: Vec::new(),
+            last_row_source: None,
             next_neighbours: Vec::new(),
             connected_peers: BTreeSet::new(),
             ban_expiries: BTreeMap::new(),
@@ -111,6 +114,15 @@ impl Environment {
     /// Records that `peer` was the first to deliver a valid artifact or block.
     pub fn record_delivery(&mut self, peer: ValidatorId) {
         self.sources.record_delivery(peer, &self.timing, self.clock.get_time());
+        if self.row_peers.contains(&peer) {
+            self.last_row_source = Some(peer);
+        }
+    }
+
+    /// Returns the best peer to repair a missed broadcast. It has relayed before, it is in the same
+    /// region, and it is outside the local column, all of which misses a broadcast together.
+    pub fn find_repair_peer(&self) -> Option<ValidatorId> {
+        self.last_row_source.filter(|&peer| self.is_connected(peer) && self.is_neighbour(peer))
     }
 
     pub fn is_connected(&self, peer: ValidatorId) -> bool {

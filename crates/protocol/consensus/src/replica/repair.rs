@@ -47,6 +47,8 @@ impl Replica {
         let peers = if is_stalled && attempt % DISTANT_STATUS_PERIOD == 0 {
             let validators = self.round.context.validators.get_ids();
             [validators, &self.overlay.seeds].map(|peers| env.sample_peers(peers, 1)).concat()
+        } else if let Some(peer) = env.find_repair_peer().filter(|_| attempt % 2 == 1) {
+            vec![peer]
         } else {
             env.sample_neighbours(1, &[])
         };
