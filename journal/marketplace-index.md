@@ -10,7 +10,7 @@ All figures are from single runs on a shared 32-core AMD EPYC guest.
 
 ## How the index follows the chain
 
-This comparison is reasoning. Only the last option was built.
+This comparison is reasoning. Only the last option was built. [Statements](statements.md) later led to the third.
 
 | Option | Drawback |
 | --- | --- |

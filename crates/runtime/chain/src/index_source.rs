@@ -54,17 +54,26 @@ impl Chain {
     /// the node has no index or that lags too far behind `tip_height`.
     pub(super) fn find_index_base(&self, tip_height: Height) -> Option<u64> {
         let indexed_height = self.indexed_height.load(Ordering::Relaxed);
-        (tip_height.0.checked_sub(indexed_height)? <= MAX_INDEX_LAG_HEIGHTS).then(|| {
-            let mut heights = self.store.snapshots.list_heights().into_iter();
-            heights.rfind(|&height| height <= indexed_height).unwrap_or(0)
-        })
+        let heights = self.list_stored_heights();
+        // The index reports height 0 until its store is open, and may then need the oldest state.
+        let base_height =
+            heights.iter().rfind(|height| height.0 <= indexed_height).or(heights.first())?.0;
+        let lag = tip_height.0.checked_sub(indexed_height.max(base_height))?;
+        (lag <= MAX_INDEX_LAG_HEIGHTS).then_some(base_height)
+    }
+
+    /// Returns the ascending heights of the stored states whose later blocks are retained.
+    fn list_stored_heights(&self) -> Vec<Height> {
+        let heights = iter::once(Height(0)).chain(self.list_snapshot_heights());
+        heights
+            .filter(|&height| {
+                height == self.get_height() || is_connected(&self.store.blocks, height)
+            })
+            .collect()
     }
 
     fn load_nearest_state(&self, target_height: Height) -> Option<State> {
-        let mut heights = Vec::from_iter(iter::once(Height(0)).chain(self.list_snapshot_heights()));
-        heights.retain(|&height| {
-            height == self.get_height() || is_connected(&self.store.blocks, height)
-        });
+        let mut heights = self.list_stored_heights();
         heights.sort_by_key(|&height| (height > target_height, height.0.abs_diff(target_height.0)));
         heights.into_iter().find_map(|height| {
             let result = self.load_stored_state(height);

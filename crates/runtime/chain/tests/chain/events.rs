@@ -272,3 +272,18 @@ async fn limits_streams_separately_from_requests_and_frees_closed_ones() {
     };
     tokio::time::timeout(FRAME_TIMEOUT, reopening).await.unwrap();
 }
+
+#[tokio::test]
+async fn interleaves_blocks_with_the_events_of_one_account() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let (indexer, api) = crate::marketplace::start_index(&fixture, &node).await;
+    let path = "/v1/events?after=0&account=2&topics=balance,block,transaction";
+    let mut reader = EventReader::open(api.build_get(path)).await;
+    for (sender, amount) in [(2, 5), (0, 6), (2, 7)] {
+        node.commit_transactions(&[fixture.sign_transfer(sender, 9, amount)]);
+    }
+    indexer.wake_threads();
+    let expected = "1-1 1-1073741824 1-2147483648 2-1 3-1 3-1073741824 3-2147483648";
+    assert_eq!(reader.read_ids(7).await.join(" "), expected);
+}

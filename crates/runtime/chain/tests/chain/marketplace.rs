@@ -6,7 +6,7 @@ use std::{iter, thread};
 use dervanta_api::{IndexBackend, serve_api_with_limits};
 use dervanta_index::{ChainSource, Indexer};
 use dervanta_types::api::ErrorCode::*;
-use dervanta_types::api::{ApiError, StatusResponse};
+use dervanta_types::api::{ApiError, HistoryResponse, StatusResponse, TicketProof};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use tokio::net::TcpListener;
@@ -18,7 +18,7 @@ const STATEMENT_PATH: &str = "/v1/accounts/1/statement?limit=200";
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Starts an index on `node`, and a second server that has it.
-async fn start_index(fixture: &Fixture, node: &Node) -> (Indexer, Api) {
+pub async fn start_index(fixture: &Fixture, node: &Node) -> (Indexer, Api) {
     let indexer =
         Indexer::start(node.chain.clone(), fixture.get_data_path("index"), None, || {}).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -218,7 +218,7 @@ async fn late_index_starts_at_genesis_or_at_the_oldest_snapshot() {
     }
 }
 
-/// The node writes six snapshots while the index is stopped, and usually retains only two.
+/// The node writes four snapshots while the index is stopped, and usually retains only two.
 #[tokio::test]
 async fn lagging_index_resumes_from_the_snapshot_that_pruning_kept() {
     let mut fixture = Fixture::new();
@@ -226,11 +226,14 @@ async fn lagging_index_resumes_from_the_snapshot_that_pruning_kept() {
     let mut node = fixture.start_node().await;
     let indexer =
         Indexer::start(node.chain.clone(), fixture.get_data_path("index"), None, || {}).unwrap();
-    commit_transfers(&fixture, &mut node, 25);
-    wait_for_history(&indexer, 25).await;
+    commit_transfers(&fixture, &mut node, 49);
+    wait_for_history(&indexer, 49).await;
     drop(indexer);
-    commit_transfers(&fixture, &mut node, 60);
-    assert_eq!(node.chain.list_snapshot_heights(), [10, 70, 80].map(Height));
+    commit_transfers(&fixture, &mut node, 26);
+    // An index reports this height while it opens its store.
+    node.chain.retain_blocks_after(Height(0));
+    commit_transfers(&fixture, &mut node, 10);
+    assert_eq!(node.chain.list_snapshot_heights(), [40, 70, 80].map(Height));
 
     let (indexer, api) = start_index(&fixture, &node).await;
     wait_for_history(&indexer, 85).await;
@@ -239,4 +242,37 @@ async fn lagging_index_resumes_from_the_snapshot_that_pruning_kept() {
     assert_eq!(page.first_height, Height(1));
     assert_eq!(page.entries.iter().map(|row| row.amount.0).sum::<i128>(), i128::from(balance.0));
     assert_eq!(page.entries.iter().filter(|row| row.cause == BalanceCause::Transfer).count(), 85);
+}
+
+#[tokio::test]
+async fn node_without_index_proves_tickets_in_pages() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let (name, prizes) = ("draw".into(), vec![Prize::Coins(Amount(1))]);
+    let terms = DrawTerms {
+        name,
+        ticket_price: Amount(0),
+        ticket_cap: 150,
+        close_time_ms: u64::MAX,
+        prizes,
+    };
+    node.commit_transactions(&[fixture.sign_operation(0, 9, Operation::CreateDraw(terms.into()))]);
+    // Account 2 buys in the first and the third leaf. The salt makes the purchases distinct.
+    let purchases = Vec::from_iter((0..150).map(|salt| {
+        let (buyer, operation) = (
+            if salt % 140 == 3 { 2 } else { 1 },
+            Operation::BuyTickets { draw: DrawId(0), ticket_count: 1 },
+        );
+        let body = TransactionBody { salt, ..fixture.sign_operation(buyer, 9, operation).body };
+        body.sign(&fixture.genesis.chain_id, &get_account_key(buyer))
+    }));
+    node.commit_transactions(&purchases);
+    node.commit_empty_blocks(2);
+    for (cursor, ticket, next_cursor) in [(0, 3, Some(2)), (2, 143, None)] {
+        let path = format!("/v1/draws/0/ticket-proof?account=2&limit=1&cursor={cursor}");
+        let proof = node.api.get_json::<HistoryResponse<TicketProof>>(&path).await.proof;
+        let tickets = proof.draw.record.leaf.draw.verify_tickets(AccountId(2), &proof.leaves);
+        assert_eq!(Vec::from_iter(tickets.unwrap().into_iter().flatten()), [ticket]);
+        assert_eq!(proof.next_cursor, next_cursor);
+    }
 }

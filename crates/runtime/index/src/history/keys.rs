@@ -6,6 +6,8 @@ use dervanta_types::{AccountId, DrawId, Height, ItemId, TransactionId};
 use super::error::{HistoryError, HistoryResult};
 
 const POSITION_BYTES: usize = 12;
+/// Length of a key of [`List::Wins`].
+const MAX_KEY_BYTES: usize = 1 + 12 + POSITION_BYTES;
 /// Length of the prefix under which a transaction ID is filed. A lookup compares the whole ID.
 const ID_PREFIX_BYTES: usize = 8;
 /// A block's prizes take the slots below this one, since settlement precedes its transactions.
@@ -125,8 +127,28 @@ pub(super) enum List {
     BalanceTables,
 }
 
+/// The key of an entry of a [`List`]. It is inline, since a block has several for each transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct ListKey {
+    bytes: [u8; MAX_KEY_BYTES],
+    length: u8,
+}
+
+impl ListKey {
+    /// Returns the first bytes as an integer, which compares faster than the whole key.
+    pub fn get_prefix(&self) -> u128 {
+        u128::from_be_bytes(*self.bytes.first_chunk().expect("MAX_KEY_BYTES exceeds 16"))
+    }
+}
+
+impl AsRef<[u8]> for ListKey {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes[..self.length.into()]
+    }
+}
+
 impl List {
-    pub fn encode_key(self, position: Position) -> Vec<u8> {
+    pub fn encode_key(self, position: Position) -> ListKey {
         let (tag, owner): (Tag, &[u8]) = match &self {
             Self::Blocks => (Tag::Blocks, &[]),
             Self::Events => (Tag::Events, &[]),
@@ -145,7 +167,13 @@ impl List {
             Self::OldKeys(account) => (Tag::OldKeys, &account.0.to_be_bytes()),
             Self::BalanceTables => (Tag::BalanceTables, &[]),
         };
-        [&[tag as u8], owner, &position.height.0.to_be_bytes(), &position.slot.to_be_bytes()]
-            .concat()
+        let (mut bytes, mut length) = ([0; MAX_KEY_BYTES], 0);
+        for part in
+            [&[tag as u8], owner, &position.height.0.to_be_bytes(), &position.slot.to_be_bytes()]
+        {
+            bytes[length..][..part.len()].copy_from_slice(part);
+            length += part.len();
+        }
+        ListKey { bytes, length: length as u8 }
     }
 }

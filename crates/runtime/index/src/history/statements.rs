@@ -33,49 +33,37 @@ impl BlockWriter {
         transaction_index: Option<u32>,
         events: &[TraceEvent],
     ) {
-        let mut rows: Vec<(AccountId, StoredRow)> = Vec::new();
-        for (index, event) in events.iter().enumerate() {
-            let &TraceEvent::Balance(BalanceChange {
-                account,
-                amount,
-                balance,
-                cause,
-                counterparty,
-                draw,
-            }) = event
-            else {
+        let mut rows =
+            (0..events.len()).filter_map(|index| build_row(transaction_index, &events[index..]));
+        let mut pending_fee = None;
+        while let Some((account, mut row)) = rows.next() {
+            // A fee becomes part of the payer's next change in the transaction, if there is one.
+            if row.cause == BalanceCause::Fee && rows.clone().any(|(other, _)| other == account) {
+                pending_fee = Some((account, row.fee));
                 continue;
-            };
-            let fee =
-                Amount(if cause == BalanceCause::Fee { amount.unsigned_abs() as u64 } else { 0 });
-            let is_sale = matches!(cause, BalanceCause::ItemSale | BalanceCause::Royalty);
-            let item =
-                if is_sale { events[index..].iter().find_map(get_bought_item) } else { None };
-            let row = StoredRow {
-                cause,
-                amount,
-                fee,
-                balance,
-                counterparty,
-                item,
-                draw,
-                transaction_index,
-            };
-            rows.extend((amount != 0).then_some((account, row)));
-        }
-        // The fee is debited first, and becomes part of the payer's next change if there is one.
-        if let [(payer, fee_row), later_rows @ ..] = &mut rows[..]
-            && fee_row.cause == BalanceCause::Fee
-            && let Some((_, row)) = later_rows.iter_mut().find(|(account, _)| account == payer)
-        {
-            (row.amount, row.fee) = (row.amount + fee_row.amount, fee_row.fee);
-            rows.remove(0);
-        }
-        for (account, row) in rows {
+            }
+            if let Some((_, fee)) = pending_fee.take_if(|(payer, _)| *payer == account) {
+                (row.amount, row.fee) = (row.amount - i128::from(fee.0), fee);
+            }
             self.insert_value(List::Statement(account), self.row_count, &row);
             self.row_count += 1;
         }
     }
+}
+
+/// Returns the row of the first of `events`, if that changes a balance.
+fn build_row(
+    transaction_index: Option<u32>,
+    events: &[TraceEvent],
+) -> Option<(AccountId, StoredRow)> {
+    let TraceEvent::Balance(change) = events[0] else { return None };
+    let BalanceChange { account, amount, balance, cause, counterparty, draw } = change;
+    let fee = Amount(if cause == BalanceCause::Fee { amount.unsigned_abs() as u64 } else { 0 });
+    let is_sale = matches!(cause, BalanceCause::ItemSale | BalanceCause::Royalty);
+    let item = if is_sale { events.iter().find_map(get_bought_item) } else { None };
+    let row =
+        StoredRow { cause, amount, fee, balance, counterparty, item, draw, transaction_index };
+    (amount != 0).then_some((account, row))
 }
 
 fn get_bought_item(event: &TraceEvent) -> Option<ItemId> {

@@ -30,9 +30,12 @@ impl BlockWriter {
             _ => &[],
         });
         let cosigners = cosigners.filter_map(|cosigner| cosigner.get_account());
-        for account in
-            cosigners.chain([transaction.sender]).chain(events.iter().filter_map(get_subject))
-        {
+        let mut accounts = Vec::from_iter(
+            cosigners.chain([transaction.sender]).chain(events.iter().filter_map(get_subject)),
+        );
+        accounts.sort_unstable();
+        accounts.dedup();
+        for account in accounts {
             self.insert_value(List::History(account), FIRST_TRANSACTION_SLOT + index, &());
         }
     }

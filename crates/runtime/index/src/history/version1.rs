@@ -61,7 +61,9 @@ impl BlockWriter {
                 (Operation::BuyTickets { .. }, _) => List::Tickets(sender),
                 _ => continue,
             };
-            self.insert_value(list, slot, &());
+            if !matches!(list, List::History(account) if account == sender) {
+                self.insert_value(list, slot, &());
+            }
         }
         for (item, seller) in new_sellers {
             match seller {

@@ -1,16 +1,17 @@
 //! Appends a block to the history.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use dervanta_ledger::TraceEvent;
-use dervanta_types::encoding::{decode, encode};
+use dervanta_types::encoding::{append_encoding, decode};
 use dervanta_types::marketplace::TransactionEntry;
 use dervanta_types::*;
 use serde::{Deserialize, Serialize};
 
 use super::HistoryStore;
 use super::error::HistoryResult;
-use super::keys::{List, Position};
+use super::keys::{List, ListKey, Position};
 use super::store::{Tip, TipState};
 use crate::block::{describe_transactions, split_trace};
 use crate::{ChainSource, ReplayedBlock, StateDescription};
@@ -31,12 +32,19 @@ pub(super) struct BlockWriter {
     pub row_count: u32,
     pub purchase_count: u32,
     pub trade_count: u32,
-    entries: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Each key, with the range of its value in `values`.
+    entries: Vec<(ListKey, Range<usize>)>,
+    values: Vec<u8>,
 }
 
 impl BlockWriter {
     pub fn insert_value(&mut self, list: List, slot: u32, value: &impl Serialize) {
-        self.entries.push((list.encode_key(Position { height: self.height, slot }), encode(value)));
+        let start = self.values.len();
+        append_encoding(value, &mut self.values);
+        self.entries.push((
+            list.encode_key(Position { height: self.height, slot }),
+            start..self.values.len(),
+        ));
     }
 
     /// Inserts the only value that `list` has for this block.
@@ -88,9 +96,10 @@ impl HistoryStore {
             untraced_height = height;
         }
         // Consecutive insertions of ascending keys visit the same nodes of the memtable.
-        writer.entries.sort_unstable();
-        writer.entries.dedup();
-        writer.entries.into_iter().for_each(|(key, value)| batch.insert(keyspace, key, value));
+        writer.entries.sort_unstable_by_key(|(key, _)| key.get_prefix());
+        for (key, range) in writer.entries {
+            batch.insert(keyspace, key.as_ref(), &writer.values[range]);
+        }
         batch.commit()?;
         // `parent_state` keeps the old ledger alive until the lock is released.
         *self.tip.lock() = Tip { height, untraced_height, state };

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use crate::chain::{GENESIS_LISTING, TestChain};
 use crate::expectations::{get_transaction, scan_events};
-use crate::fixture::{build_listing, build_transaction};
+use crate::fixture::{build_listing, build_ticket_purchase, build_transaction};
 use crate::support::{Node, PAGE_LIMIT, get_error_code};
 
 #[test]
@@ -149,4 +149,33 @@ fn rejects_cursors_outside_a_list() {
         let result = index.read_block_transactions(Height(7), request(cursor));
         assert_eq!(get_error_code(result), InvalidRequest);
     }
+}
+
+#[test]
+fn ends_a_page_of_draws_at_the_limit_of_winners() {
+    let (chain, directory) = (TestChain::new(0), TempDir::new().unwrap());
+    let (name, ticket_price, ticket_cap) = ("draw".to_owned(), Amount(0), 7000);
+    let terms =
+        DrawTerms { name, ticket_price, ticket_cap, close_time_ms: u64::MAX, prizes: Vec::new() };
+    let tier = PrizeTier { winner_count: ticket_cap, amount: Amount(0), revenue_share_ppm: 0 };
+    let creation = Operation::CreateDrawWithRules {
+        terms: terms.into(),
+        rules: vec![DrawRule::PrizeTier(tier)],
+    };
+    let operations =
+        (0..3).flat_map(|draw| [creation.clone(), build_ticket_purchase(draw, ticket_cap)]);
+    chain.execute_block(
+        operations
+            .zip(0..)
+            .map(|(operation, salt)| build_transaction(0, 1, salt, operation))
+            .collect(),
+    );
+    chain.execute_block(Vec::new());
+    let node = Node::start(&chain, directory.path());
+    let page =
+        node.read_when_ready(|index| index.read_draws(None, node.create_request(None))).unwrap();
+    assert_eq!((page.entries.len(), page.next_cursor), (2, Some(Cursor(0))));
+    let tickets =
+        node.read_list(Some(Height(1)), |index, page| index.read_tickets(AccountId(0), page));
+    assert_eq!(Vec::from_iter(tickets.iter().map(|entry| entry.prize_count)), [ticket_cap; 3]);
 }
