@@ -20,7 +20,7 @@ use crate::{EndpointError, EndpointUrl, NodeError, create_http_client_builder};
 pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Maximum size of a JSON response. A receipt with its proof takes under 4 KiB.
 const MAX_JSON_BYTES: usize = 8 * 1024 * 1024;
-/// The largest record, a settled draw with its proof, is under 64 KiB. A record's flattened fields
+/// Every record except a draw is under 64 KiB with its proof. A record's flattened fields
 /// are buffered while they are parsed, at up to 64 times their size.
 const MAX_RECORD_BYTES: usize = 256 * 1024;
 /// A full page of groups with 400 members takes 0.6 MB. Views have flattened fields too.
@@ -368,7 +368,7 @@ impl NodeClient {
         options: ReadOptions,
     ) -> Result<RecordResponse<R>, NodeError> {
         let path = format!("/v1/{}s/{index}?{}", R::KIND, format_query(options));
-        self.get_bounded_json(&path, MAX_RECORD_BYTES).await
+        self.get_bounded_json(&path, R::MAX_RESPONSE_BYTES).await
     }
 
     /// Returns whether the headers of any response have arrived since `time`.
@@ -451,6 +451,7 @@ impl NodeClient {
 /// A record that the API serves at `/v1/{KIND}s/{index}`.
 pub(crate) trait RemoteRecord: Record + DeserializeOwned + Clone {
     const KIND: &'static str;
+    const MAX_RESPONSE_BYTES: usize = MAX_RECORD_BYTES;
 }
 
 impl RemoteRecord for Account {
@@ -467,6 +468,8 @@ impl RemoteRecord for Collection {
 
 impl RemoteRecord for Draw {
     const KIND: &'static str = "draw";
+    /// The record and its proof each hold up to 12,000 winners.
+    const MAX_RESPONSE_BYTES: usize = 1280 * 1024;
 }
 
 async fn read_response(

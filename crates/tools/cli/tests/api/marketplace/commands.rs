@@ -49,6 +49,7 @@ async fn commands_read_sales_draws_and_statements() {
     let mut market = Marketplace::start().await;
     check_collection(&market).await;
     check_draws(&market).await;
+    check_largest_draw(&market).await;
     check_sponsored_payment(&market).await;
 
     let request = market.network.create_node().read_bond_request();
@@ -163,6 +164,36 @@ async fn check_draws(market: &Marketplace) {
     market.execute_operation(0, create_transfer(1, 1)).await;
     assert_eq!(market.read_fields("account tickets 5", &["result"]).await, json!([["refunded"]]));
     assert_eq!(market.read_json("draw tickets 1 --account 5").await["result"], "refunded");
+}
+
+/// Every response that holds the greatest number of winners is within the client's size limits.
+async fn check_largest_draw(market: &Marketplace) {
+    let (winner_count, draw) = (12_000, DrawId(2));
+    let terms = create_draw(winner_count, Vec::new()).get_draw_terms().unwrap().0.clone().into();
+    let tier = PrizeTier { winner_count, amount: Amount(1), revenue_share_ppm: 0 };
+    market
+        .execute_operation(
+            0,
+            Operation::CreateDrawWithRules { terms, rules: vec![DrawRule::PrizeTier(tier)] },
+        )
+        .await;
+    let height = market
+        .execute_operation(3, Operation::BuyTickets { draw, ticket_count: winner_count })
+        .await;
+    market.execute_operation(0, create_transfer(1, 1)).await;
+    for (arguments, pointer) in [
+        ("draw show 2", "/status/settled/winners"),
+        ("draw list --limit 1", "/entries/0/status/settled/winners"),
+        ("draw tickets 2 --account 3", "/prizes"),
+        (&format!("events --account 3 --after {height} --count 1"), "/data/winners"),
+    ] {
+        let result = market.read_json(arguments).await;
+        assert_eq!(
+            result.pointer(pointer).and_then(Value::as_array).map(Vec::len),
+            Some(winner_count as usize),
+            "{arguments}"
+        );
+    }
 }
 
 async fn check_sponsored_payment(market: &Marketplace) {
