@@ -20,6 +20,19 @@ A group's time to the departure limit is forecast from the rate of departures in
 
 The mean forecast fails. Reasoning: departures are random, so about half of the groups reach the limit before their forecast. 75 looked sufficient over 36 hours, and touched 190 over 7 days. **Decision:** 70.
 
+## Small sets
+
+A change of the default ejection penalty gave the short test other genesis groups, and its fewest active groups fell from 20 to 15 of 20. With 1,000 validators the window holds only about 22 departures, so the measured rate is off by a fifth either way. The constant had been tuned on 220.
+
+The forecast now adds the square root of the count, and uses 75%. For 220 departures that equals the earlier 70%, and for 22 it is 63%. In 16 other seeds with 1,000 validators and late complaints:
+
+| Forecast | Fewest groups, mean | Worst seed | DKGs |
+| --- | --- | --- | --- |
+| 70% | 17.7 | 16 | 798 |
+| **75% of the count plus its root** | 18.7 | 16 | 830 |
+
+The worst seed did not improve. Groups that share 40% of their members probably become unfit together, whatever the forecast.
+
 ## Ejections
 
 The first version applied only the daily cap and the churn limit, which permit 300 ejections in six epochs. With 30% crashed, the count fell to the minimum of 100. With the cap spread over the day's epochs, and the forecast at 75 instead of 100, it stayed at 199. The two changes were not measured separately.

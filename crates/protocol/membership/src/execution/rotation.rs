@@ -18,7 +18,7 @@ use crate::{
 /// The rate of departures is measured over this many lead times.
 const FORECAST_WINDOW_LEAD_TIMES: u64 = 2;
 /// Departures are random, so the forecast uses only this percentage of the mean time to the limit.
-const FORECAST_PERCENT: u64 = 70;
+const FORECAST_PERCENT: u64 = 75;
 
 impl BlockExecution<'_> {
     /// Updates the counts of departed and exiting members, and discards the pending groups that are
@@ -178,8 +178,10 @@ impl BlockExecution<'_> {
         let State { churn, validator_sets: [_, current_set, _], .. } = &*self.state;
         let allowance = entry.get_departure_allowance() - entry.status.exiting_count;
         let window_length = FORECAST_WINDOW_LEAD_TIMES * pace.lead_time;
+        // A small set has few departures in the window, so add one standard deviation of the count.
+        let departure_count = churn.departure_heights.len() + churn.departure_heights.len().isqrt();
         let departure_time = (window_length * (allowance * current_set.len()) as u64)
-            .checked_div((entry.group.members.len() * churn.departure_heights.len()) as u64);
+            .checked_div((entry.group.members.len() * departure_count) as u64);
         let lifetime = entry.status.expiry_height.0.saturating_sub(self.height.0);
         departure_time.map_or(lifetime, |time| lifetime.min(time * FORECAST_PERCENT / 100))
     }
