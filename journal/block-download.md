@@ -76,3 +76,21 @@ although they would have been far cheaper. The choice between blocks and a snaps
 
 The 4 GiB limit had bounded the disk space of a false manifest. Pausing there unless the last survey corroborates the
 offer failed its test: 3 liars of 10 are often over a third of those that answer in time. All surveys now count together.
+
+## A block that is decided while it is being fetched
+
+Catch-up and repair share one protocol. A replica also fetches the header and batches of a *notarized* block, which has no commit
+certificate yet, and it continues that fetch once the block is decided. That looked like a second protocol for final blocks, so
+two variants of `fetch_blocks` at `81ba5ac` stopped it at the decision. The second also dropped catch-up's wait of two network delays.
+
+Simulated receipt times in ms (mean / p99 / max), with `study latency --heights 40`, 100 validators and one seed:
+
+| 30% of the validators | The fetch continues | Only catch-up | Only catch-up, without the wait |
+| --- | --- | --- | --- |
+| Correct | 3,311 / 5,794 / 6,029 | The same | The same |
+| Crashed | 3,761 / 6,496 / 6,880 | The same | The same |
+| `withhold-batches` | 3,312 / 5,795 / 6,138 | The same | 3,322 / 5,801 / 6,076 |
+| `censor,withhold,drop-relay` | 4,988 / 9,639 / 11,201 | 5,018 / 9,899 / 11,965 | 4,994 / 9,764 / 11,579 |
+
+Catch-up can start only after a peer has executed the block. Both variants were slower under the last attack, and neither removed a
+message or a line, because undecided blocks need that fetch anyway. It stays.

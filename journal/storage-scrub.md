@@ -54,3 +54,17 @@ default intervals.
 - It reads through the page cache, so it finds damage on the medium only after eviction.
 - Only corrupt data counts as damage. A read that fails with an I/O error starts no repair.
 - It reads neither the results log, nor the safety log, nor the marketplace index.
+
+## Block results
+
+An archive repaired its blocks but not its results, which hold the only copy of old receipts and ticket lists.
+
+| Check of a peer's copy | Assessment |
+| --- | --- |
+| The roots in the history entry | They omit draw changes and inclusion distances, which a faulty peer could then choose. |
+| A new root over all results | Every validator would hash more on the critical path, and the stored format would become part of consensus. |
+| Executing the block again | It needs the state of that height, and so a replay from genesis. |
+| **The archive's own digest, in another file** | Chosen, and the only one built. It costs 40 bytes for each height, and fails only if both files lose the same height. |
+
+The scrub writes missing digests, which also covers the directories of older releases. A false record excludes its sender for 30 s
+instead of banning it, because a later release may encode the same results differently.

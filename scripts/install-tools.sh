@@ -167,6 +167,7 @@ install_server_package() {
 
 # Installs the programs against which the files in deploy/ and the metrics are tested.
 install_deployment_tools() {
+  has_command curl || install_system_tools
   install_server_package nginx nginx
   install_server_package haproxy haproxy
   has_command promtool && return

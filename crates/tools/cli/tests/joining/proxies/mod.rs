@@ -132,12 +132,23 @@ async fn check_event_stream(proxy: &Proxy) {
     wait_for_value(measure_lag, |&height_count| height_count <= 0).await;
 }
 
+/// HAProxy closes the connection with its 413, so the client must await `100 Continue` to read it.
 async fn check_body_limit(proxy: &Proxy) {
     let text = json!({ "queries": [{ "id": "07".repeat(32) }] }).to_string();
-    for (size_bytes, expected_status) in [(MAX_BODY_BYTES, 200), (MAX_BODY_BYTES + 1, 413)] {
-        let request = proxy.create_client(2).post(format!("{}/v1/receipts", proxy.url));
-        let response = request.body(text.clone() + &" ".repeat(size_bytes - text.len())).send();
-        assert_eq!(response.await.unwrap().status(), expected_status);
+    for (protocol, size_bytes, expected_status) in [
+        ("--http1.1", MAX_BODY_BYTES, "1.1 200"),
+        ("--http2", MAX_BODY_BYTES, "2 200"),
+        ("--http1.1", MAX_BODY_BYTES + 1, "1.1 413"),
+    ] {
+        let body = text.clone() + &" ".repeat(size_bytes - text.len());
+        std::fs::write(proxy.directory.path().join("body"), body).unwrap();
+        let mut command = Command::new("curl");
+        command.args([protocol, "--noproxy", "*", "--cacert", "certificate.pem"]);
+        command.args(["--data-binary", "@body", "--expect100-timeout", "60"]);
+        command.args(["--output", "response", "--write-out", "%{http_version} %{http_code}"]);
+        command.arg(format!("{}/v1/receipts", proxy.url)).current_dir(&proxy.directory);
+        let output = command.output().await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stdout), expected_status, "{output:?}");
     }
 }
 
