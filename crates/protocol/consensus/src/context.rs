@@ -13,7 +13,7 @@ use dervanta_types::{
 };
 
 /// The local validator's secret keys.
-pub trait Signer: Send {
+pub trait ValidatorSigner: Send {
     /// Signs with the BLS vote key. The protocol version of the vote's parent block selects the tag.
     fn sign_vote(&self, parent_version: u32, message: &Hash) -> BlsSignature;
 

@@ -11,14 +11,14 @@ use dervanta_types::{ChainId, Height, Parameters, ValidatorId};
 use crate::sources::Sources;
 use crate::subscribers::Subscribers;
 use crate::timing::Timing;
-use crate::{Action, Artifact, EpochSeed, Grid, Message, ReplicaConfig, Route, Signer};
+use crate::{Action, Artifact, EpochSeed, Grid, Message, ReplicaConfig, Route, ValidatorSigner};
 
 pub(crate) struct Environment {
     pub chain_id: ChainId,
     pub parameters: Parameters,
     pub timing: Timing,
     pub local_id: ValidatorId,
-    pub signer: Box<dyn Signer>,
+    pub signer: Box<dyn ValidatorSigner>,
     pub clock: Clock,
     pub sampler: Sampler,
     pub actions: Vec<Action>,

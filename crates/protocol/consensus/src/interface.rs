@@ -12,7 +12,8 @@ use dervanta_types::{
 };
 
 use crate::{
-    CombineJob, CombineResult, Group, HeightContext, Message, Overlay, SafetyRecord, Signer,
+    CombineJob, CombineResult, Group, HeightContext, Message, Overlay, SafetyRecord,
+    ValidatorSigner,
 };
 
 /// What stays constant while a replica runs.
@@ -22,7 +23,7 @@ pub struct ReplicaConfig {
     /// The local validator, or [`UNREGISTERED_ID`](crate::UNREGISTERED_ID).
     pub local_id: ValidatorId,
     /// Its secret keys.
-    pub signer: Box<dyn Signer>,
+    pub signer: Box<dyn ValidatorSigner>,
     /// Source of random choices. It must be new at each start: the restart fence derives from it.
     pub seed: Hash,
 }

@@ -31,10 +31,11 @@ mod sources;
 mod subscribers;
 mod timing;
 
-pub use context::{
-    Group, GroupKeys, HeightContext, ParentBlock, Signer, ValidatorKeys, ValidatorSet,
-};
 pub use dervanta_overlay::{FIRST_GUEST_ID, Grid, Now, UNREGISTERED_ID, is_guest};
+
+pub use context::{
+    Group, GroupKeys, HeightContext, ParentBlock, ValidatorKeys, ValidatorSet, ValidatorSigner,
+};
 pub use finality::{Finality, Justification};
 pub use interface::{Action, Input, ReplicaConfig};
 pub use message::{Artifact, Message, Notarization, Proposal, Route, Status, Subject};

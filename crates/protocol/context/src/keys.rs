@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use dervanta_consensus::{GroupKeys, Signer, ValidatorKeys};
+use dervanta_consensus::{GroupKeys, ValidatorKeys, ValidatorSigner};
 use dervanta_crypto::bls::{self, KeySet, VerifyingKey, VoteScheme};
 use dervanta_crypto::threshold::{PublicPolynomial, recover_signature};
 use dervanta_crypto::{BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, ed25519};
@@ -16,7 +16,7 @@ pub(crate) const KEYS_ARE_VALID: &str = "keys are validated before they enter th
 /// Signs with a node's identity.
 pub struct IdentitySigner(pub Arc<Identity>);
 
-impl Signer for IdentitySigner {
+impl ValidatorSigner for IdentitySigner {
     fn sign_vote(&self, parent_version: u32, message: &Hash) -> BlsSignature {
         self.0.vote_key.sign_vote(VoteScheme::from_parent_version(parent_version), &message.0)
     }

@@ -9,7 +9,7 @@ use crate::draws::{DrawLayout, Draws, edit_draw};
 use crate::invariants::CheckedRecord;
 use crate::prices::compute_prices;
 use crate::table::{Layout, Table};
-use crate::{Ledger, StateError};
+use crate::{InvariantError, Ledger};
 
 /// Number of records that are added between two commits, which bounds the write set.
 const COMMIT_INTERVAL: u64 = 4096;
@@ -19,7 +19,7 @@ pub struct LedgerBuilder {
     ledger: Ledger,
     draws: Table<DrawLayout>,
     /// The first error of any addition.
-    error: Option<StateError>,
+    error: Option<InvariantError>,
 }
 
 impl Default for LedgerBuilder {
@@ -70,7 +70,7 @@ impl LedgerBuilder {
         if expiry > height && expiry.0 - height.0 <= MAX_EXPIRY_DISTANCE {
             self.ledger.replay_set.insert_id(id, expiry);
         } else {
-            self.error.get_or_insert(StateError::InvalidReplayBucket { expiry, height });
+            self.error.get_or_insert(InvariantError::InvalidReplayBucket { expiry, height });
         }
     }
 
@@ -80,7 +80,7 @@ impl LedgerBuilder {
     }
 
     /// Checks that the records are consistent, and sets the prices that `parameters` give.
-    pub fn build(self, parameters: &Parameters) -> Result<Ledger, StateError> {
+    pub fn build(self, parameters: &Parameters) -> Result<Ledger, InvariantError> {
         let Self { mut ledger, mut draws, error } = self;
         error.map_or(Ok(()), Err)?;
         ledger.accounts.commit_changes();
@@ -105,7 +105,7 @@ impl Ledger {
         &self,
         bond_refunds: impl IntoIterator<Item = (AccountId, Amount)>,
         parameters: &Parameters,
-    ) -> Result<Self, StateError> {
+    ) -> Result<Self, InvariantError> {
         let mut builder = LedgerBuilder::at_height(Height(0), self.bonds);
         let LedgerBuilder { ledger, draws, .. } = &mut builder;
         (ledger.accounts, ledger.items) = (self.accounts.clone(), self.items.clone());
@@ -139,13 +139,13 @@ impl Ledger {
 fn append_record<L: Layout<Record: CheckedRecord>>(
     table: &mut Table<L>,
     record: L::Record,
-    first_error: &mut Option<StateError>,
+    first_error: &mut Option<InvariantError>,
 ) -> Option<u64> {
     if table.get_record_count().is_multiple_of(COMMIT_INTERVAL) {
         table.commit_changes();
     }
     (record.check_fields())
-        .and_then(|()| table.push_record(record).map_err(|_| StateError::TooManyRecords))
+        .and_then(|()| table.push_record(record).map_err(|_| InvariantError::TooManyRecords))
         .map_err(|error| first_error.get_or_insert(error))
         .ok()
 }

@@ -11,7 +11,7 @@ use crate::items::ItemRow;
 /// Reason that a genesis allocation or a snapshot is not a valid state.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error message documents each variant")]
-pub enum StateError {
+pub enum InvariantError {
     #[error("a table has more records than IDs")]
     TooManyRecords,
     #[error("total supply {total_coins} exceeds the maximum {}", u64::MAX)]
@@ -43,13 +43,13 @@ pub enum StateError {
 /// A record with fields that the tables do not store.
 pub(crate) trait CheckedRecord {
     /// Fails unless those fields are empty.
-    fn check_fields(&self) -> Result<(), StateError> {
+    fn check_fields(&self) -> Result<(), InvariantError> {
         Ok(())
     }
 }
 
-fn require_empty(field: &'static str, is_empty: bool) -> Result<(), StateError> {
-    is_empty.then_some(()).ok_or(StateError::UnexpectedValue(field))
+fn require_empty(field: &'static str, is_empty: bool) -> Result<(), InvariantError> {
+    is_empty.then_some(()).ok_or(InvariantError::UnexpectedValue(field))
 }
 
 impl CheckedRecord for Account {}
@@ -57,7 +57,7 @@ impl CheckedRecord for Collection {}
 impl CheckedRecord for Draw {}
 
 impl CheckedRecord for Item {
-    fn check_fields(&self) -> Result<(), StateError> {
+    fn check_fields(&self) -> Result<(), InvariantError> {
         require_empty("name of an edition", self.edition.is_none() || self.name.is_empty())?;
         require_empty("a burned item", self.owner != Owner::Burned || *self == Self::BURNED)
     }
@@ -66,10 +66,10 @@ impl CheckedRecord for Item {
 impl Ledger {
     /// Checks the whole state, in linear time. A ledger that passes executes any block without a
     /// panic, and passes again afterwards.
-    pub fn check_invariants(&self) -> Result<(), StateError> {
+    pub fn check_invariants(&self) -> Result<(), InvariantError> {
         let total_coins = self.compute_total_coins();
         if total_coins > u128::from(u64::MAX) {
-            return Err(StateError::SupplyOverflow { total_coins });
+            return Err(InvariantError::SupplyOverflow { total_coins });
         }
 
         self.check_key_records()?;
@@ -94,22 +94,22 @@ impl Ledger {
                 if let Prize::Item(item) = *prize
                     && !escrows.remove(&(item, id))
                 {
-                    return Err(StateError::EscrowMismatch { item, draw: id });
+                    return Err(InvariantError::EscrowMismatch { item, draw: id });
                 }
             }
         }
         if let Some(&(item, draw)) = escrows.first() {
-            return Err(StateError::EscrowMismatch { item, draw });
+            return Err(InvariantError::EscrowMismatch { item, draw });
         }
         self.check_replay_set()
     }
 
-    fn check_account(&self, role: &'static str, account: AccountId) -> Result<(), StateError> {
+    fn check_account(&self, role: &'static str, account: AccountId) -> Result<(), InvariantError> {
         let result = self.accounts.check_existence(account);
-        result.map_err(|_| StateError::UnknownAccount { role, account })
+        result.map_err(|_| InvariantError::UnknownAccount { role, account })
     }
 
-    fn check_key_records(&self) -> Result<(), StateError> {
+    fn check_key_records(&self) -> Result<(), InvariantError> {
         let height = self.height;
         match self
             .get_key_records()
@@ -117,45 +117,48 @@ impl Ledger {
             .iter()
             .find(|(_, keys)| keys.change.height > height)
         {
-            Some((&account, _)) => Err(StateError::FutureKeyChange { account, height }),
+            Some((&account, _)) => Err(InvariantError::FutureKeyChange { account, height }),
             None => Ok(()),
         }
     }
 
-    fn check_collection(&self, id: CollectionId) -> Result<(), StateError> {
+    fn check_collection(&self, id: CollectionId) -> Result<(), InvariantError> {
         let collection = self.collections.get_collection(id).filter(|collection| {
             collection.terms.check_form().is_ok()
                 && collection.minted_count <= collection.terms.supply_cap
         });
-        self.check_account("issuer", collection.ok_or(StateError::InvalidCollection(id))?.issuer)
+        self.check_account(
+            "issuer",
+            collection.ok_or(InvariantError::InvalidCollection(id))?.issuer,
+        )
     }
 
-    fn check_item(&self, id: ItemId, item: &ItemRow) -> Result<(), StateError> {
+    fn check_item(&self, id: ItemId, item: &ItemRow) -> Result<(), InvariantError> {
         let size_bytes = self.items.get_layout().read_name(item, str::len);
         if size_bytes > MAX_NAME_BYTES {
-            return Err(StateError::NameTooLong { item: id, size_bytes });
+            return Err(InvariantError::NameTooLong { item: id, size_bytes });
         }
         self.check_account("issuer", item.issuer)?;
         if let Some(Edition { collection, serial }) = item.get_edition()
             && (self.collections.get_collection(collection))
                 .is_none_or(|record| record.issuer != item.issuer || serial >= record.minted_count)
         {
-            return Err(StateError::InvalidEdition { item: id, collection });
+            return Err(InvariantError::InvalidEdition { item: id, collection });
         }
         match (item.owner, item.price) {
             (Owner::Account(owner), _) => self.check_account("owner", owner),
-            (Owner::Draw(draw), Some(_)) => Err(StateError::EscrowMismatch { item: id, draw }),
+            (Owner::Draw(draw), Some(_)) => Err(InvariantError::EscrowMismatch { item: id, draw }),
             (Owner::Draw(_), None) | (Owner::Burned, _) => Ok(()),
         }
     }
 
-    fn check_draw(&self, id: DrawId, draw: &Draw) -> Result<(), StateError> {
+    fn check_draw(&self, id: DrawId, draw: &Draw) -> Result<(), InvariantError> {
         self.check_account("creator", draw.creator)?;
         // Version 1 allowed more prizes than tickets.
         let terms = DrawTerms { ticket_cap: u32::MAX, ..draw.terms.clone() };
         terms
             .check_form(&draw.rules)
-            .map_err(|cause| StateError::InvalidTerms { draw: id, cause })?;
+            .map_err(|cause| InvariantError::InvalidTerms { draw: id, cause })?;
 
         let height = self.height;
         let is_status_valid = match &draw.status {
@@ -176,10 +179,10 @@ impl Ledger {
             && draw.status_height <= height
             && draw.ticket_count <= draw.terms.ticket_cap
             && draw.purchase_count <= MAX_PURCHASE_COUNT;
-        is_valid.then_some(()).ok_or(StateError::InvalidStatus { draw: id, height })
+        is_valid.then_some(()).ok_or(InvariantError::InvalidStatus { draw: id, height })
     }
 
-    fn check_ticket_list(&self, id: DrawId, draw: &StoredDraw) -> Result<(), StateError> {
+    fn check_ticket_list(&self, id: DrawId, draw: &StoredDraw) -> Result<(), InvariantError> {
         let StoredDraw { record, tickets, .. } = draw;
         let (mut ticket_count, mut purchase_count) = (0_u64, 0);
         for purchase in tickets.iter_purchases(0).take_while(|entry| entry.ticket_count > 0) {
@@ -192,14 +195,14 @@ impl Ledger {
             && record.purchase_count == purchase_count
             && u64::from(record.ticket_count) == ticket_count
             && record.ticket_list_hash == format.hash_purchases(tickets.iter_purchases(0));
-        is_valid.then_some(()).ok_or(StateError::TicketListMismatch { draw: id })
+        is_valid.then_some(()).ok_or(InvariantError::TicketListMismatch { draw: id })
     }
 
-    fn check_replay_set(&self) -> Result<(), StateError> {
+    fn check_replay_set(&self) -> Result<(), InvariantError> {
         let height = self.height;
         for (expiry, bucket) in self.replay_set.get_buckets().iter_leaves(0) {
             if !bucket.runs.iter().all(|run| expiry > height.0 && run.entries.is_sorted()) {
-                return Err(StateError::InvalidReplayBucket { expiry: Height(expiry), height });
+                return Err(InvariantError::InvalidReplayBucket { expiry: Height(expiry), height });
             }
         }
         Ok(())

@@ -48,7 +48,7 @@ pub enum SnapshotError {
     #[error("invalid preamble or membership: {0}")]
     Decode(#[from] DecodeError),
     #[error(transparent)]
-    Ledger(#[from] dervanta_ledger::SnapshotError),
+    Ledger(#[from] dervanta_ledger::LedgerSnapshotError),
     #[error(transparent)]
     Version1(#[from] dervanta_version1::LoadError),
     #[error("the snapshot's {0} does not match")]
@@ -60,7 +60,7 @@ impl SnapshotError {
     pub fn into_io_error(self) -> Result<io::Error, Self> {
         match self {
             Self::Io(error)
-            | Self::Ledger(dervanta_ledger::SnapshotError::Io(error))
+            | Self::Ledger(dervanta_ledger::LedgerSnapshotError::Io(error))
             | Self::Version1(dervanta_version1::LoadError::Io(error)) => Ok(error),
             error => Err(error),
         }

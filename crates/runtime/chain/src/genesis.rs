@@ -13,7 +13,7 @@ use std::io::{self, BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
 use dervanta_crypto::{BlsPublicKey, Hash};
-use dervanta_ledger::{Ledger, SnapshotError};
+use dervanta_ledger::{Ledger, LedgerSnapshotError};
 use dervanta_membership::ceremony::CeremonyOutput;
 use dervanta_membership::{Membership, hash_polynomial, validate_parameters};
 use dervanta_state::{State, compute_summary, migration};
@@ -187,7 +187,7 @@ impl Genesis {
         };
         let result = Ledger::read_snapshot(reader, &summary.ledger);
         check_commitment(
-            !matches!(result, Err(SnapshotError::SummaryMismatch)),
+            !matches!(result, Err(LedgerSnapshotError::SummaryMismatch)),
             &path,
             "state.ledger",
         )?;

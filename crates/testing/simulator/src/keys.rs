@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use dervanta_consensus::{Group, HeightContext, Overlay, Signer};
+use dervanta_consensus::{Group, HeightContext, Overlay, ValidatorSigner};
 use dervanta_context::{ContextBuilder, IdentitySigner, MemberKeyCache, TipBuilder, build_overlay};
 use dervanta_crypto::BlsPublicKey;
 use dervanta_lanes::ChainTip;
@@ -47,7 +47,7 @@ impl Keys {
         }
     }
 
-    pub fn create_signer(&self, id: ValidatorId) -> Box<dyn Signer> {
+    pub fn create_signer(&self, id: ValidatorId) -> Box<dyn ValidatorSigner> {
         match self {
             Self::Synthetic(_) => Box::new(Secret::from_validator(id)),
             Self::Real(keys) => Box::new(IdentitySigner(keys.get_identity(id))),

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use dervanta_consensus::{GroupKeys, Signer, ValidatorKeys};
+use dervanta_consensus::{GroupKeys, ValidatorKeys, ValidatorSigner};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash, hash_parts};
 use dervanta_lanes::LaneKeys;
 use dervanta_types::{PROTOCOL_VERSION, ValidatorId};
@@ -59,7 +59,7 @@ impl Secret {
     }
 }
 
-impl Signer for Secret {
+impl ValidatorSigner for Secret {
     fn sign_vote(&self, _parent_version: u32, message: &Hash) -> BlsSignature {
         encode_signature(self.compute_tag(message), &Hash::ZERO)
     }

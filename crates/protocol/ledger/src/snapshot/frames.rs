@@ -11,7 +11,7 @@ use dervanta_crypto::Hash;
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree, hash_leaves};
 use dervanta_types::encoding::{DecodeError, append_encoding};
 
-use super::{SnapshotError, require_match};
+use super::{LedgerSnapshotError, require_match};
 use crate::tree::{EMPTY_LEAF, LeafArray, Span, Tree, combine_hashes, get_empty_hash};
 
 /// The level of a node with 256 leaves.
@@ -79,8 +79,8 @@ pub(super) fn read_tree(
     reader: &mut dyn Read,
     root: &MerkleRoot,
     frame_level: usize,
-    add_leaves: &mut dyn FnMut(Leaves) -> Result<(), SnapshotError>,
-) -> Result<(), SnapshotError> {
+    add_leaves: &mut dyn FnMut(Leaves) -> Result<(), LedgerSnapshotError>,
+) -> Result<(), LedgerSnapshotError> {
     let (mut traversal, mut frame) = (Traversal::new(root), Vec::new());
     while let Some((span, hash)) = traversal.pop_node() {
         if span.level > frame_level {
@@ -92,7 +92,7 @@ pub(super) fn read_tree(
         }
         match u32::from_le_bytes(read_array(reader)?) as usize {
             size_bytes @ ..=MAX_FRAME_BYTES => frame.resize(size_bytes, 0),
-            size_bytes => return Err(SnapshotError::FrameTooLarge(size_bytes)),
+            size_bytes => return Err(LedgerSnapshotError::FrameTooLarge(size_bytes)),
         }
         reader.read_exact(&mut frame)?;
         add_leaves(split_frame(&frame, span, hash)?)?;
@@ -104,7 +104,7 @@ fn split_frame(
     mut frame: &[u8],
     span: Span,
     expected_hash: Hash,
-) -> Result<Leaves<'_>, SnapshotError> {
+) -> Result<Leaves<'_>, LedgerSnapshotError> {
     let mut encodings = Vec::new();
     for _ in span.start..span.end {
         let bytes: &[u8];

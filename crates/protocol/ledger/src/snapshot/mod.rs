@@ -22,7 +22,7 @@ use crate::replay_set::{MAX_BUCKET_LENGTH, ReplaySet, Run};
 use crate::table::{Layout, Table};
 use crate::ticket_list::TicketList;
 use crate::tree::{LeafUpdate, MAX_LEAF_COUNT};
-use crate::{Ledger, StateError};
+use crate::{InvariantError, Ledger};
 
 /// The first byte of a ledger snapshot.
 pub const SNAPSHOT_VERSION: u8 = 2;
@@ -30,7 +30,7 @@ pub const SNAPSHOT_VERSION: u8 = 2;
 /// Reason that a snapshot cannot be loaded.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the error message documents each variant")]
-pub enum SnapshotError {
+pub enum LedgerSnapshotError {
     #[error("cannot read the ledger snapshot: {0}")]
     Io(#[from] io::Error),
     #[error("ledger snapshot has format version {0}; expected {SNAPSHOT_VERSION}")]
@@ -40,13 +40,13 @@ pub enum SnapshotError {
     #[error("ledger snapshot has a malformed record: {0}")]
     MalformedRecord(#[from] DecodeError),
     #[error("ledger snapshot holds an invalid state: {0}")]
-    InvalidState(#[from] StateError),
+    InvalidState(#[from] InvariantError),
     #[error("ledger snapshot does not match the expected summary")]
     SummaryMismatch,
 }
 
-fn require_match(is_match: bool) -> Result<(), SnapshotError> {
-    is_match.then_some(()).ok_or(SnapshotError::SummaryMismatch)
+fn require_match(is_match: bool) -> Result<(), LedgerSnapshotError> {
+    is_match.then_some(()).ok_or(LedgerSnapshotError::SummaryMismatch)
 }
 
 impl Ledger {
@@ -61,10 +61,10 @@ impl Ledger {
     pub fn read_snapshot(
         mut reader: impl Read,
         summary: &LedgerSummary,
-    ) -> Result<Self, SnapshotError> {
+    ) -> Result<Self, LedgerSnapshotError> {
         match read_array(&mut reader)? {
             [SNAPSHOT_VERSION] => Self::read_trees(&mut reader, summary),
-            [version] => Err(SnapshotError::UnsupportedVersion(version)),
+            [version] => Err(LedgerSnapshotError::UnsupportedVersion(version)),
         }
     }
 
@@ -86,7 +86,10 @@ impl Ledger {
         runs.try_for_each(|run| writer.write_all(run.entries.as_flattened()))
     }
 
-    fn read_trees(reader: &mut dyn Read, summary: &LedgerSummary) -> Result<Self, SnapshotError> {
+    fn read_trees(
+        reader: &mut dyn Read,
+        summary: &LedgerSummary,
+    ) -> Result<Self, LedgerSnapshotError> {
         let LedgerSummary { height, bonds, burned, congestion, prices, .. } = *summary;
         let accounts = read_table(reader, summary, FRAME_LEVEL)?;
         // Accounts are never removed.
@@ -128,7 +131,7 @@ fn read_table<L: Layout<Record: CheckedRecord>>(
     reader: &mut dyn Read,
     summary: &LedgerSummary,
     frame_level: usize,
-) -> Result<Table<L>, SnapshotError> {
+) -> Result<Table<L>, LedgerSnapshotError> {
     let row_count = L::Record::get_record_count(summary);
     require_match(row_count <= L::MAX_ROW_COUNT)?;
     let mut table = Table::<L>::with_row_count(row_count);
@@ -145,7 +148,10 @@ fn read_table<L: Layout<Record: CheckedRecord>>(
     Ok(table)
 }
 
-fn read_draws(reader: &mut dyn Read, summary: &LedgerSummary) -> Result<Draws, SnapshotError> {
+fn read_draws(
+    reader: &mut dyn Read,
+    summary: &LedgerSummary,
+) -> Result<Draws, LedgerSnapshotError> {
     let mut table: Table<DrawLayout> = read_table(reader, summary, DRAW_FRAME_LEVEL)?;
     let has_list = |draw: &Draw| !draw.is_finished() && draw.purchase_count > 0;
     let roots: Vec<_> = (table.iter_rows())
@@ -169,7 +175,7 @@ fn read_draws(reader: &mut dyn Read, summary: &LedgerSummary) -> Result<Draws, S
     Ok(Draws::new(table))
 }
 
-fn read_replay_set(reader: &mut dyn Read, hash: Hash) -> Result<ReplaySet, SnapshotError> {
+fn read_replay_set(reader: &mut dyn Read, hash: Hash) -> Result<ReplaySet, LedgerSnapshotError> {
     let mut buckets: Vec<(u64, Vec<(usize, Hash)>)> = Vec::new();
     read_tree(
         reader,

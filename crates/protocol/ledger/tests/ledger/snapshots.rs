@@ -1,7 +1,7 @@
 //! Snapshot framing, and the rejection of invalid snapshots and allocations.
 
 use dervanta_crypto::Hash;
-use dervanta_ledger::{Ledger, SNAPSHOT_VERSION, SnapshotError, StateError};
+use dervanta_ledger::{InvariantError, Ledger, LedgerSnapshotError, SNAPSHOT_VERSION};
 use dervanta_types::*;
 
 use crate::fixture::*;
@@ -37,7 +37,7 @@ fn rejects_every_truncation_and_bit_flip() {
     let (snapshot, summary) = (encode_snapshot(&ledger), ledger.get_summary());
     for offset in 0..snapshot.len() {
         let result = Ledger::read_snapshot(&snapshot[..offset], &summary);
-        assert!(matches!(result, Err(SnapshotError::Io(_))), "truncated at offset {offset}");
+        assert!(matches!(result, Err(LedgerSnapshotError::Io(_))), "truncated at offset {offset}");
         for bit_index in 0..8 {
             let mut corrupted = snapshot.clone();
             corrupted[offset] ^= 1 << bit_index;
@@ -51,9 +51,9 @@ fn rejects_every_truncation_and_bit_flip() {
 fn rejects_unknown_version_and_oversized_frame() {
     let summary = Fixture::new().ledger.get_summary();
     let result = Ledger::read_snapshot([9].as_slice(), &summary);
-    assert!(matches!(result, Err(SnapshotError::UnsupportedVersion(9))));
+    assert!(matches!(result, Err(LedgerSnapshotError::UnsupportedVersion(9))));
     let result = Ledger::read_snapshot([SNAPSHOT_VERSION, 255, 255, 255, 255].as_slice(), &summary);
-    assert!(matches!(result, Err(SnapshotError::FrameTooLarge(_))));
+    assert!(matches!(result, Err(LedgerSnapshotError::FrameTooLarge(_))));
 }
 
 #[test]
@@ -67,7 +67,7 @@ fn stops_reading_at_the_first_frame_of_a_false_ticket_list() {
 
     let mut reader = snapshot.as_slice();
     let result = Ledger::read_snapshot(&mut reader, &ledger.get_summary());
-    assert!(matches!(result, Err(SnapshotError::SummaryMismatch)));
+    assert!(matches!(result, Err(LedgerSnapshotError::SummaryMismatch)));
     let false_bytes = snapshot.len() - reader.len() - offset;
     assert!(false_bytes < 36_000, "{false_bytes} bytes were read after the false one");
 }
@@ -117,14 +117,14 @@ fn rejects_an_inconsistent_draw() {
 fn rejects_genesis_with_invalid_item() {
     let account = AccountId(ACCOUNT_COUNT);
     for (item, expected_error) in [
-        (build_item(account.0), StateError::UnknownAccount { role: "issuer", account }),
+        (build_item(account.0), InvariantError::UnknownAccount { role: "issuer", account }),
         (
             Item { owner: Owner::Account(account), ..build_item(0) },
-            StateError::UnknownAccount { role: "owner", account },
+            InvariantError::UnknownAccount { role: "owner", account },
         ),
         (
             Item { name: "x".repeat(129), ..build_item(0) },
-            StateError::NameTooLong { item: ItemId(ITEM_COUNT), size_bytes: 129 },
+            InvariantError::NameTooLong { item: ItemId(ITEM_COUNT), size_bytes: 129 },
         ),
     ] {
         let mut builder = build_allocation();
@@ -139,7 +139,7 @@ fn accepts_genesis_supply_up_to_u64_max() {
         let mut builder = build_allocation();
         let balance = Amount(u64::MAX - u64::from(ACCOUNT_COUNT) * INITIAL_BALANCE + excess);
         builder.add_account(Account::new(get_public_key(), balance));
-        let expected_error = StateError::SupplyOverflow { total_coins: 1 << 64 };
+        let expected_error = InvariantError::SupplyOverflow { total_coins: 1 << 64 };
         assert_eq!(
             builder.build(&build_parameters()).err(),
             (excess > 0).then_some(expected_error)

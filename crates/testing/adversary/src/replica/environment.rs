@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_consensus::{
-    Artifact, EpochSeed, GroupRoles, HeightContext, Message, ReplicaConfig, Signer, ViewSchedule,
-    VoteRoles,
+    Artifact, EpochSeed, GroupRoles, HeightContext, Message, ReplicaConfig, ValidatorSigner,
+    ViewSchedule, VoteRoles,
 };
 use dervanta_crypto::{BlsSignature, Hash, Sampler};
 use dervanta_overlay::Clock;
@@ -42,7 +42,7 @@ pub struct Round {
 
 pub struct Environment {
     pub control: Arc<Control>,
-    pub signer: Box<dyn Signer>,
+    pub signer: Box<dyn ValidatorSigner>,
     pub chain_id: ChainId,
     pub local_id: ValidatorId,
     pub network_delay: Duration,

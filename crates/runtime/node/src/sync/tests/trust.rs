@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{Chain, ChainOptions, ChainWriter, open_chain};
-use dervanta_consensus::Signer;
+use dervanta_consensus::ValidatorSigner;
 use dervanta_context::IdentitySigner;
 use dervanta_crypto::bls::aggregate_signatures;
 use dervanta_crypto::merkle::MerkleTree;
