@@ -110,7 +110,7 @@ impl ValidatorSet {
 }
 
 /// A threshold group.
-pub struct Group {
+pub struct SigningGroup {
     /// ID of the group.
     pub id: GroupId,
     /// Members, by member index.
@@ -160,11 +160,11 @@ pub struct HeightContext {
     /// Validators of the parent's height.
     pub parent_validators: Arc<ValidatorSet>,
     /// Group of the parent's height. It signs the parent's state and this height's beacon.
-    pub parent_group: Arc<Group>,
+    pub parent_group: Arc<SigningGroup>,
     /// Validators of this height.
     pub validators: Arc<ValidatorSet>,
     /// Groups that this height's beacon selects from, ascending by ID.
-    pub active_groups: Arc<[Arc<Group>]>,
+    pub active_groups: Arc<[Arc<SigningGroup>]>,
     /// The terms of the lanes after the parent.
     pub lane_schedule: LaneSchedule,
     /// Lowest height whose block the host can serve.
@@ -179,7 +179,7 @@ impl HeightContext {
         genesis: ParentBlock,
         parameters: Parameters,
         validators: ValidatorSet,
-        group: Group,
+        group: SigningGroup,
     ) -> Self {
         let (validators, group) = (Arc::new(validators), Arc::new(group));
         Self {

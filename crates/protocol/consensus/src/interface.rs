@@ -12,7 +12,7 @@ use dervanta_types::{
 };
 
 use crate::{
-    CombineJob, CombineResult, Group, HeightContext, Message, Overlay, SafetyRecord,
+    CombineJob, CombineResult, HeightContext, Message, Overlay, SafetyRecord, SigningGroup,
     ValidatorSigner,
 };
 
@@ -87,7 +87,7 @@ pub enum Action {
     PrepareLinks(Vec<ValidatorId>),
     /// Calls [`prepare_share_checks`](crate::GroupKeys::prepare_share_checks) in the background,
     /// for a group whose shares the node is about to collect. The host may ignore it.
-    PrepareShareChecks(Arc<Group>),
+    PrepareShareChecks(Arc<SigningGroup>),
     /// Cuts off a peer that sent what no correct node sends.
     BanPeer {
         /// The peer.

@@ -34,7 +34,8 @@ mod timing;
 pub use dervanta_overlay::{FIRST_GUEST_ID, Grid, Now, UNREGISTERED_ID, is_guest};
 
 pub use context::{
-    Group, GroupKeys, HeightContext, ParentBlock, ValidatorKeys, ValidatorSet, ValidatorSigner,
+    GroupKeys, HeightContext, ParentBlock, SigningGroup, ValidatorKeys, ValidatorSet,
+    ValidatorSigner,
 };
 pub use finality::{Finality, Justification};
 pub use interface::{Action, Input, ReplicaConfig};

@@ -7,7 +7,7 @@ use dervanta_crypto::{Hash, Sampler};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{ChainId, Height, Parameters, ValidatorId, View};
 
-use crate::{Grid, Group, ValidatorSet};
+use crate::{Grid, SigningGroup, ValidatorSet};
 
 /// Number of ranks that get a turn before a view times out. With 30% faulty, all of them are
 /// faulty in one view of two million.
@@ -50,7 +50,11 @@ impl EpochSeed {
 
     /// Groups of one class rank their members alike. In a small set a validator is in many groups,
     /// which thus share collectors and links. In a large set the classes spread the inbound links.
-    fn select_share_collectors(self, group: &Group, validator_count: usize) -> Vec<ValidatorId> {
+    fn select_share_collectors(
+        self,
+        group: &SigningGroup,
+        validator_count: usize,
+    ) -> Vec<ValidatorId> {
         let class_count = (validator_count / (2 * group.members.len())).max(1);
         let role = ("share-collectors", group.id.to_index() % class_count);
         self.select_validators(role, &group.members, COLLECTOR_COUNT)
@@ -87,7 +91,7 @@ impl EpochSeed {
         self,
         local_id: ValidatorId,
         validators: &[ValidatorId],
-        groups: &[Arc<Group>],
+        groups: &[Arc<SigningGroup>],
     ) -> BTreeSet<ValidatorId> {
         let own_groups = groups.iter().filter(|group| group.members.contains(&local_id));
         let mut collectors: BTreeSet<_> = own_groups
@@ -176,7 +180,7 @@ impl Recipients {
 /// signatures, so members dial them once.
 pub struct GroupRoles {
     /// The group.
-    pub group: Arc<Group>,
+    pub group: Arc<SigningGroup>,
     /// Members that combine its shares.
     pub collectors: Recipients,
     member_indices: BTreeMap<ValidatorId, u16>,
@@ -186,7 +190,7 @@ impl GroupRoles {
     /// Assigns the collectors of `group`, which `randomness` selected at a height with
     /// `validator_count` validators.
     pub fn new(
-        group: Arc<Group>,
+        group: Arc<SigningGroup>,
         validator_count: usize,
         epoch: EpochSeed,
         randomness: &Hash,

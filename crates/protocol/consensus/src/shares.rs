@@ -6,13 +6,13 @@ use std::sync::Arc;
 use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_types::{Bitmap, ValidatorId, compute_threshold};
 
-use crate::{Group, RANK_COUNT, Subject};
+use crate::{RANK_COUNT, SigningGroup, Subject};
 
 /// The work of turning shares into a verified group signature.
 pub struct CombineJob {
     subject: Subject,
     message: Hash,
-    group: Arc<Group>,
+    group: Arc<SigningGroup>,
     verified_shares: Vec<(u16, BlsSignature)>,
     unverified_shares: Vec<(u16, BlsSignature)>,
 }
@@ -107,7 +107,7 @@ impl ShareCollector {
     pub fn start_job(
         &mut self,
         subject: Subject,
-        group: &Arc<Group>,
+        group: &Arc<SigningGroup>,
         message: Hash,
     ) -> Option<CombineJob> {
         let session = self.sessions.get_mut(&subject)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dervanta_consensus::{Group, HeightContext, ParentBlock};
+use dervanta_consensus::{HeightContext, ParentBlock, SigningGroup};
 use dervanta_crypto::BlsPublicKey;
 use dervanta_membership::{self as membership, Identity, Membership};
 use dervanta_state::State;
@@ -19,7 +19,7 @@ pub struct ContextBuilder {
     identity: Arc<Identity>,
     member_keys: Arc<MemberKeyCache>,
     validator_sets: ValidatorSetCache,
-    groups: BTreeMap<GroupId, Arc<Group>>,
+    groups: BTreeMap<GroupId, Arc<SigningGroup>>,
 }
 
 impl ContextBuilder {
@@ -80,7 +80,7 @@ impl ContextBuilder {
         membership: &Membership,
         group: &Arc<membership::Group>,
         load_polynomial: impl Fn(GroupId) -> Result<Vec<BlsPublicKey>, E>,
-    ) -> Result<Arc<Group>, E> {
+    ) -> Result<Arc<SigningGroup>, E> {
         if let Some(cached) = self.groups.get(&group.id) {
             return Ok(cached.clone());
         }
@@ -90,7 +90,7 @@ impl ContextBuilder {
             keys.set_polynomial(load_polynomial(group.id)?, true);
         }
         let keys = Box::new(BlsGroupKeys::new(group, member_keys));
-        let loaded = Arc::new(Group { id: group.id, members: group.members.clone(), keys });
+        let loaded = Arc::new(SigningGroup { id: group.id, members: group.members.clone(), keys });
         self.groups.insert(group.id, loaded.clone());
         Ok(loaded)
     }

@@ -10,7 +10,7 @@ use dervanta_crypto::dkg::Dealing;
 use dervanta_lanes::LaneRequest;
 use dervanta_membership::Membership;
 use dervanta_membership::participant::{
-    CheckedShare, DealingId, GroupStore, Participant, Progress,
+    CheckedShare, DealingId, GroupStore, Participant, StepResult,
 };
 use dervanta_types::{ChainId, Entry, TransactionId, ValidatorId, ValidatorTransaction};
 use tracing::{info, warn};
@@ -81,8 +81,8 @@ impl<S: GroupStore> KeySetupDriver<S> {
     /// Performs one step of the participant, and returns whether there was work.
     pub fn run_step(&mut self) -> bool {
         let progress = self.participant.run_step();
-        let is_busy = !matches!(progress, Progress::Idle);
-        if let Progress::ShareChecked(share) = progress {
+        let is_busy = !matches!(progress, StepResult::Idle);
+        if let StepResult::ShareChecked(share) = progress {
             self.store_share(share);
         }
         is_busy

@@ -5,6 +5,7 @@
 //! machines: `mempool` moves entries into batches, and `dissemination` moves batches between nodes.
 //! Neither waits for a height, and the safety of consensus depends on neither.
 
+mod admission_limit;
 mod consensus_interface;
 mod data_path;
 mod dissemination;
@@ -15,9 +16,9 @@ mod mempool;
 mod message;
 mod topology;
 
+pub use admission_limit::AdmissionLimit;
 pub use consensus_interface::{LaneEvent, LaneRequest};
 pub use data_path::DataPath;
 pub use interface::{Action, Admission, ChainTip, EntryVerdict, Input, LaneKeys, Payer};
-pub use mempool::AdmissionLimit;
 pub use message::{Content, Message, Stripe, TermTip};
 pub use topology::Topology;

@@ -31,7 +31,7 @@ fn execute_block(state: &mut Membership, operations: &[(u16, ValidatorOperation)
         })
         .collect();
     let randomness = hash_bytes(&[&height.0.to_le_bytes()]);
-    let context = BlockContext {
+    let context = MembershipContext {
         chain_id: CHAIN_ID,
         height,
         randomness,

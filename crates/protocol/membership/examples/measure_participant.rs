@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::local_ceremony::run_local_ceremony;
-use dervanta_membership::participant::{MemoryStore, Participant, Progress};
-use dervanta_membership::{BlockContext, Identity, Membership, Phase};
+use dervanta_membership::participant::{MemoryStore, Participant, StepResult};
+use dervanta_membership::{Identity, Membership, MembershipContext, Phase};
 use dervanta_types::encoding::{get_encoded_size, hash_value};
 use dervanta_types::*;
 
@@ -64,7 +64,7 @@ fn main() {
         let transactions = list_transactions(&membership, &identities);
         max_block_bytes = max_block_bytes.max(transactions.iter().map(get_encoded_size).sum());
         let height = membership.get_height().get_next();
-        let context = BlockContext {
+        let context = MembershipContext {
             chain_id: CHAIN_ID,
             height,
             randomness: hash_value("dervanta/example", &height),
@@ -79,8 +79,8 @@ fn main() {
         events.iter().for_each(|event| println!("height {height}: {event}"));
 
         participant.set_state(membership.clone());
-        let mut progress = Progress::Busy;
-        while !matches!(progress, Progress::Idle) {
+        let mut progress = StepResult::Busy;
+        while !matches!(progress, StepResult::Idle) {
             let start_time = Instant::now();
             progress = participant.run_step();
             member_time += start_time.elapsed();

@@ -41,8 +41,8 @@ pub use arithmetic::{CurveArithmetic, DealingArithmetic};
 pub use error::StateError;
 pub use event::{Event, Offence, RemovalCause, sum_penalties};
 pub use execution::{
-    BlockContext, BlockExecution, MAX_BOND_CHECKS_PER_BLOCK, MAX_EVIDENCE_CHECKS_PER_BLOCK,
-    MAX_LATE_VERDICTS_PER_BLOCK, MAX_VERDICTS_PER_BLOCK,
+    BlockExecution, MAX_BOND_CHECKS_PER_BLOCK, MAX_EVIDENCE_CHECKS_PER_BLOCK,
+    MAX_LATE_VERDICTS_PER_BLOCK, MAX_VERDICTS_PER_BLOCK, MembershipContext,
 };
 pub use group::{Group, hash_polynomial};
 pub use groups::{GroupEntry, GroupStatus, GroupTerm, compute_departure_limit};

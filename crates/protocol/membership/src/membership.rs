@@ -16,8 +16,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::state::State;
 use crate::{
-    BlockContext, BlockExecution, CurveArithmetic, DealingArithmetic, Event, Group, GroupEntry,
-    GroupTerm, KeyLog, KeySetup, Rejection, StateError, Upgrade, Validator, ValidatorStage,
+    BlockExecution, CurveArithmetic, DealingArithmetic, Event, Group, GroupEntry, GroupTerm,
+    KeyLog, KeySetup, MembershipContext, Rejection, StateError, Upgrade, Validator, ValidatorStage,
     ValidatorStatus,
 };
 
@@ -326,14 +326,14 @@ impl Membership {
     /// # Panics
     ///
     /// Panics if `context.height` is not the next height.
-    pub fn begin_block(&mut self, context: &BlockContext<'_>) -> BlockExecution<'_> {
+    pub fn begin_block(&mut self, context: &MembershipContext<'_>) -> BlockExecution<'_> {
         self.begin_block_with(context, &CurveArithmetic)
     }
 
     /// Performs [`Self::begin_block`] with a replacement of the curve arithmetic.
     pub fn begin_block_with<'a>(
         &'a mut self,
-        context: &BlockContext<'_>,
+        context: &MembershipContext<'_>,
         arithmetic: &'a dyn DealingArithmetic,
     ) -> BlockExecution<'a> {
         BlockExecution::begin(&mut self.state, context, arithmetic)
@@ -342,7 +342,7 @@ impl Membership {
     /// Executes the next block, which has no account transaction that concerns validators.
     pub fn execute_block<'a>(
         &mut self,
-        context: &BlockContext<'_>,
+        context: &MembershipContext<'_>,
         transactions: impl Iterator<Item = &'a ValidatorTransaction>,
     ) -> Vec<Event> {
         self.begin_block(context).finish_block(transactions)

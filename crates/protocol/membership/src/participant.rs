@@ -35,7 +35,7 @@ pub struct CheckedShare {
 
 /// The result of [`Participant::run_step`].
 #[derive(Debug, Clone)]
-pub enum Progress {
+pub enum StepResult {
     /// Nothing is left to do until the state changes or a missing dealing arrives.
     Idle,
     /// One step is done.
@@ -109,7 +109,7 @@ impl<S: GroupStore> Participant<S> {
 
     /// Creates one dealing, checks one dealing, or sums one group's dealings. DKGs in progress
     /// have deadlines, so they precede qualified groups.
-    pub fn run_step(&mut self) -> Progress {
+    pub fn run_step(&mut self) -> StepResult {
         let Self { identity, store, membership, sessions, .. } = self;
         let height = membership.get_height().get_next();
         let phase_length = membership.get_parameters().dkg_phase_length;
@@ -118,13 +118,13 @@ impl<S: GroupStore> Participant<S> {
                 && (session.create_dealing(setup, identity, height, phase_length)
                     || session.check_next_dealing(setup, identity, store))
             {
-                return Progress::Busy;
+                return StepResult::Busy;
             }
         }
         let mut steps = iter_groups(membership).filter_map(|group| {
             Some(sessions.get_mut(&group.id)?.advance_recovery(group, identity, store))
         });
-        steps.find(|progress| !matches!(progress, Progress::Idle)).unwrap_or(Progress::Idle)
+        steps.find(|progress| !matches!(progress, StepResult::Idle)).unwrap_or(StepResult::Idle)
     }
 
     /// Returns the transactions that the next block should execute, at most one for each group and

@@ -94,7 +94,8 @@ impl State {
             group: group.get_key(),
             active_group_count: self.membership.get_active_groups().len() as u32,
         };
-        let mut membership_context = membership::BlockContext::from_block(self.chain_id, block);
+        let mut membership_context =
+            membership::MembershipContext::from_block(self.chain_id, block);
         // The signature on the last state of version 1 does not enter the key log.
         membership_context.is_parent_certified &= self.summary.is_some();
         let mut execution = self.membership.begin_block(&membership_context);

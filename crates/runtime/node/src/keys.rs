@@ -63,7 +63,7 @@ struct ChainFile {
 
 /// Whether an identity may have signed before its key directory is created.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum KeyHistory {
+pub enum SigningHistory {
     /// It has signed nothing, so an empty safety log is complete.
     Unused,
     /// It gets no safety log, so its node waits for a restart fence before it votes.
@@ -80,14 +80,14 @@ pub struct KeyDirectory {
 impl KeyDirectory {
     /// Creates a random identity and its empty safety log. Fails if either file exists.
     pub fn create(directory: &Path) -> Result<Self, KeyError> {
-        Self::create_from_seed(directory, &Zeroizing::new(rand::random()), KeyHistory::Unused)
+        Self::create_from_seed(directory, &Zeroizing::new(rand::random()), SigningHistory::Unused)
     }
 
     /// Creates the identity of `seed`. Fails if it or a safety log exists.
     pub fn create_from_seed(
         directory: &Path,
         seed: &[u8; 32],
-        history: KeyHistory,
+        history: SigningHistory,
     ) -> Result<Self, KeyError> {
         create_directory_with_mode(directory, 0o700)?;
         let _lock = DirectoryLock::acquire(directory)?;
@@ -101,7 +101,7 @@ impl KeyDirectory {
         // A crash between the two writes leaves a key with no log, which a node treats as
         // incomplete.
         write_file_atomically(identity_path, &bytes, 0o600)?;
-        if history == KeyHistory::Unused {
+        if history == SigningHistory::Unused {
             SafetyLog::create(safety_log_path, &[])?;
         }
         Ok(Self { directory: directory.to_owned(), identity: Identity::from_seed(&file.seed) })
@@ -113,7 +113,7 @@ impl KeyDirectory {
         Self::create_from_seed(
             directory,
             &read_identity_file(source_directory)?.seed,
-            KeyHistory::Unused,
+            SigningHistory::Unused,
         )
     }
 

@@ -7,7 +7,7 @@ use anyhow::Result;
 use dervanta_crypto::Hash;
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::{
-    BlockContext, Event, Identity, MAX_DEALER_COUNT, Membership, ValidatorStage,
+    Event, Identity, MAX_DEALER_COUNT, Membership, MembershipContext, ValidatorStage,
 };
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::*;
@@ -100,7 +100,7 @@ impl Simulation<'_> {
             .sum();
         report.total_key_setup_bytes += key_setup_bytes;
         report.max_key_setup_bytes = report.max_key_setup_bytes.max(key_setup_bytes);
-        let context = BlockContext {
+        let context = MembershipContext {
             chain_id: CHAIN_ID,
             height,
             timestamp_ms: height.0 * self.config.parameters.round_interval_ms,

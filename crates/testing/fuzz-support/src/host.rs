@@ -232,7 +232,7 @@ fn create_genesis_context(local_id: ValidatorId) -> HeightContext {
         ValidatorSet::new(VALIDATORS.into(), Box::new(SetKeys::from_validators(&VALIDATORS)));
     let secret = Arc::new(GroupSecret::from_seed(0, VALIDATORS.len()));
     let keys = Box::new(MemberKeys { secret, member_index: Some(local_id.0 as u16) });
-    let group = Group { id: GroupId(0), members: VALIDATORS.into(), keys };
+    let group = SigningGroup { id: GroupId(0), members: VALIDATORS.into(), keys };
     let parameters = Parameters {
         round_interval_ms: 8 * TICK_MS,
         network_delay_ms: 2 * TICK_MS,

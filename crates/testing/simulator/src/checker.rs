@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use dervanta_consensus::{
-    Action, Artifact, Group, HeightContext, Message, Proposal, Replica, SafetyRecord, Subject,
+    Action, Artifact, HeightContext, Message, Proposal, Replica, SafetyRecord, SigningGroup,
+    Subject,
 };
 use dervanta_crypto::BlsSignature;
 use dervanta_lanes::{self as lanes, LaneEvent, LaneRequest};
@@ -319,7 +320,7 @@ impl Checker {
     }
 
     /// Returns the group of a height that is final, or whose beacon is published.
-    fn get_group(&self, height: Height) -> &Group {
+    fn get_group(&self, height: Height) -> &SigningGroup {
         if let Some(context) = self.contexts.get(height.to_index()) {
             return &context.parent_group;
         }

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use dervanta_consensus::{Group, HeightContext, Overlay, ValidatorSigner};
+use dervanta_consensus::{HeightContext, Overlay, SigningGroup, ValidatorSigner};
 use dervanta_context::{ContextBuilder, IdentitySigner, MemberKeyCache, TipBuilder, build_overlay};
 use dervanta_crypto::BlsPublicKey;
 use dervanta_lanes::ChainTip;
@@ -88,7 +88,7 @@ pub(crate) enum InputBuilder {
     Synthetic {
         membership: Rc<Membership>,
         id: ValidatorId,
-        groups: Arc<[Arc<Group>]>,
+        groups: Arc<[Arc<SigningGroup>]>,
     },
     Real {
         keys: Rc<RealKeys>,

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use dervanta_consensus::{Group, HeightContext, Overlay, ValidatorSet, rank_proposers};
+use dervanta_consensus::{HeightContext, Overlay, SigningGroup, ValidatorSet, rank_proposers};
 use dervanta_crypto::{BlsSignature, Hash, Sampler};
 use dervanta_lanes::{ChainTip, Topology};
 use dervanta_overlay::sort_rows_by_region;
@@ -113,13 +113,13 @@ impl Membership {
     }
 
     /// Returns the groups with the shares of the validator `id`.
-    pub(crate) fn create_groups(&self, id: ValidatorId) -> Arc<[Arc<Group>]> {
+    pub(crate) fn create_groups(&self, id: ValidatorId) -> Arc<[Arc<SigningGroup>]> {
         (self.groups.iter().zip((0..).map(GroupId)))
             .map(|((members, secret), group_id)| {
                 let member_index = members.iter().zip(0..).find(|pair| *pair.0 == id);
                 let member_index = member_index.map(|pair| pair.1);
                 let keys = Box::new(MemberKeys { secret: secret.clone(), member_index });
-                Arc::new(Group { id: group_id, members: members.clone(), keys })
+                Arc::new(SigningGroup { id: group_id, members: members.clone(), keys })
             })
             .collect()
     }
@@ -128,7 +128,7 @@ impl Membership {
     pub(crate) fn create_context(
         &self,
         store: &BlockStore,
-        groups: &Arc<[Arc<Group>]>,
+        groups: &Arc<[Arc<SigningGroup>]>,
     ) -> HeightContext {
         let (parent, parent_height) = (store.describe_newest_block(), store.get_height());
         HeightContext {

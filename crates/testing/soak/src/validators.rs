@@ -6,7 +6,7 @@ use std::sync::Arc;
 use dervanta_crypto::bls::{SecretKey, aggregate_signatures};
 use dervanta_crypto::threshold::recover_signature;
 use dervanta_crypto::{BlsSignature, Hash};
-use dervanta_membership::participant::{MemoryStore, Participant, Progress};
+use dervanta_membership::participant::{MemoryStore, Participant, StepResult};
 use dervanta_membership::{Group, Identity, Membership, ValidatorStatus};
 use dervanta_state::State;
 use dervanta_types::*;
@@ -101,7 +101,7 @@ impl Validators {
                 Participant::new(state.chain_id, identity.clone(), store, membership.clone())
             });
             participant.set_state(membership.clone());
-            while !matches!(participant.run_step(), Progress::Idle) {}
+            while !matches!(participant.run_step(), StepResult::Idle) {}
             transactions.extend_from_slice(participant.list_due_transactions());
         }
         transactions

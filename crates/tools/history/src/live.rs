@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use dervanta_chain::genesis::Genesis;
-use dervanta_membership::{BlockContext, Membership, sum_penalties};
+use dervanta_membership::{Membership, MembershipContext, sum_penalties};
 use dervanta_state::State;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
@@ -166,8 +166,8 @@ impl History {
         // The parent's group signs the beacon.
         let signer = membership.get_tip_group().cloned();
         let previous_keys = membership.get_group_keys();
-        let mut execution =
-            membership.begin_block(&BlockContext::from_block(self.chain_id, &final_block.block));
+        let mut execution = membership
+            .begin_block(&MembershipContext::from_block(self.chain_id, &final_block.block));
         // The load waits while the model is written, so the work of key setup is outside the lock.
         let mut model = self.model.write();
         let block = model.apply_block(input, bodies, &mut execution);

@@ -12,7 +12,7 @@ use crate::support::*;
 
 /// The keys of a group whose public polynomial arrives late.
 struct LateKeys {
-    group: Arc<Group>,
+    group: Arc<SigningGroup>,
     has_polynomial: Arc<AtomicBool>,
 }
 
@@ -78,7 +78,7 @@ fn collector_judges_no_share_until_the_polynomial_arrives() {
         let group = context.parent_group.clone();
         let (id, members) = (group.id, group.members.clone());
         let keys = Box::new(LateKeys { group, has_polynomial: has_polynomial.clone() });
-        context.active_groups = Arc::new([Arc::new(Group { id, members, keys })]);
+        context.active_groups = Arc::new([Arc::new(SigningGroup { id, members, keys })]);
     });
     deliver_shares(&mut host);
     assert_eq!(run_jobs(&mut host), (false, vec![]));

@@ -295,7 +295,7 @@ fn create_context(local_id: ValidatorId) -> HeightContext {
     let member_index = (local_id.to_index() < GROUP_SIZE).then_some(local_id.0 as u16);
     let keys = Box::new(MemberKeys { secret: Arc::new(create_group_secret()), member_index });
     let members = list_validators()[..GROUP_SIZE].to_vec();
-    let group = Group { id: GroupId(0), members, keys };
+    let group = SigningGroup { id: GroupId(0), members, keys };
     let genesis = ParentBlock::from_genesis(CHAIN_ID, 0, Hash::ZERO);
     let mut context =
         HeightContext::from_genesis(genesis, Parameters::default(), validators, group);

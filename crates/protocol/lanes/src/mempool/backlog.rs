@@ -8,11 +8,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_types::{Batch, LANE_COUNT, SPACE_UNIT_BYTES, Transaction, TransactionId};
+use dervanta_types::{Batch, LANE_COUNT, SPACE_UNIT_BYTES, TransactionId};
 use foldhash::HashMap;
 
 use super::coverage::Coverage;
 use crate::Action;
+use crate::admission_limit::{AdmissionLimit, CLASS_COUNT, HeavySenders, get_class};
 use crate::environment::Environment;
 
 /// A sender is *heavy* with more than this in one node's backlog.
@@ -23,34 +24,6 @@ const MIN_LIGHT_SENDER_COUNT: usize = 16_384;
 const WAIT_DELAY_COUNT: u32 = 5;
 /// Rates are measured over a round, and at least over this many network delays.
 const PERIOD_DELAY_COUNT: u32 = 8;
-/// Plain and large transactions, of light and of heavy senders.
-const CLASS_COUNT: usize = 4;
-
-/// The time until which each sender counts as heavy.
-type HeavySenders = HashMap<u32, Duration>;
-
-/// The bytes that admission may still accept. Each class has its own, and producers serve light
-/// senders first, so a flood uses up only the allowance of its own class.
-#[derive(Debug, Clone, Default)]
-pub struct AdmissionLimit {
-    free_bytes: [usize; CLASS_COUNT],
-    heavy_senders: Arc<HeavySenders>,
-}
-
-impl AdmissionLimit {
-    /// Subtracts `transaction`, and returns whether its class had any bytes left.
-    pub fn charge_transaction(&mut self, transaction: &Transaction) -> bool {
-        let size_bytes = transaction.body.get_signed_size();
-        let class = get_class(&self.heavy_senders, transaction.body.get_payer().0, size_bytes);
-        let free_bytes = &mut self.free_bytes[class];
-        std::mem::replace(free_bytes, free_bytes.saturating_sub(size_bytes)) > 0
-    }
-}
-
-fn get_class(heavy_senders: &HeavySenders, sender_index: u32, size_bytes: usize) -> usize {
-    2 * usize::from(heavy_senders.contains_key(&sender_index))
-        + usize::from(size_bytes as u64 > SPACE_UNIT_BYTES)
-}
 
 fn get_period(env: &Environment) -> Duration {
     env.limits.round_interval.max(PERIOD_DELAY_COUNT * env.limits.delay)

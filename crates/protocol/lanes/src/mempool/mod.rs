@@ -21,7 +21,6 @@ use dervanta_overlay::{BanCause, RequestBudget, is_guest};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Batch, Entry, Height, LaneBatch, TermId, TransactionId, ValidatorId};
 
-pub use self::backlog::AdmissionLimit;
 use self::candidates::Candidates;
 use self::coverage::Coverage;
 use self::forwarding::{Intake, MAX_RELAY_COUNT, Origin, Outbox, Route};

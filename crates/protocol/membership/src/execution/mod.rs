@@ -31,7 +31,7 @@ const MIN_DISTINCT_CANDIDATE_COUNT: usize = 32;
 
 /// Everything besides its transactions that determines a block's effect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct BlockContext<'a> {
+pub struct MembershipContext<'a> {
     /// Chain that bond requests and evidence are signed for.
     pub chain_id: ChainId,
     /// Height of the block.
@@ -48,7 +48,7 @@ pub struct BlockContext<'a> {
     pub block: Option<&'a Block>,
 }
 
-impl<'a> BlockContext<'a> {
+impl<'a> MembershipContext<'a> {
     /// Returns the context of `block`.
     pub fn from_block(chain_id: ChainId, block: &'a Block) -> Self {
         let header = &*block.header;
@@ -84,10 +84,10 @@ pub struct BlockExecution<'a> {
 impl<'a> BlockExecution<'a> {
     pub(crate) fn begin(
         state: &'a mut State,
-        context: &BlockContext<'_>,
+        context: &MembershipContext<'_>,
         arithmetic: &'a dyn DealingArithmetic,
     ) -> Self {
-        let BlockContext { chain_id, height, timestamp_ms, randomness, block, .. } = *context;
+        let MembershipContext { chain_id, height, timestamp_ms, randomness, block, .. } = *context;
         assert_eq!(height, state.height.get_next(), "context.height is not the next height");
         let is_parent_logged = context.is_parent_certified && state.groups.is_tip_group_logged();
         let parent_set = state.get_validator_set(state.height).clone();

@@ -8,7 +8,7 @@ use dervanta_crypto::threshold::PublicPolynomial;
 use dervanta_types::ValidatorOperation;
 
 use super::session::Session;
-use super::{CheckedShare, GroupStore, Progress};
+use super::{CheckedShare, GroupStore, StepResult};
 use crate::{Group, Identity};
 
 impl Session {
@@ -21,9 +21,9 @@ impl Session {
         group: &Arc<Group>,
         identity: &Identity,
         store: &impl GroupStore,
-    ) -> Progress {
+    ) -> StepResult {
         if self.is_finished {
-            return Progress::Idle;
+            return StepResult::Idle;
         }
         let Some(missing_hashes) = &mut self.missing_hashes else {
             let is_missing = |hash: &_| store.read_dealing(group.id, hash).is_none();
@@ -33,10 +33,10 @@ impl Session {
                 store.read_polynomial(group).map(|held| self.check_share(group, held, identity));
             // An invalid share needs the checks of single dealings again, for the late complaint.
             self.is_finished = share.as_ref().is_some_and(|share| share.is_share_valid);
-            return share.map_or(Progress::Busy, Progress::ShareChecked);
+            return share.map_or(StepResult::Busy, StepResult::ShareChecked);
         };
         if !missing_hashes.is_empty() {
-            return Progress::Idle;
+            return StepResult::Idle;
         }
         let dealer_indices = group.combined_dealing.ephemeral_keys.iter().map(|entry| entry.0);
         let mut dealers = dealer_indices.zip(&group.dealing_hashes);
@@ -50,7 +50,7 @@ impl Session {
             }
             None => missing_hashes.push(*hash),
         }
-        Progress::Busy
+        StepResult::Busy
     }
 
     fn sum_dealings(
@@ -58,7 +58,7 @@ impl Session {
         group: &Arc<Group>,
         identity: &Identity,
         store: &impl GroupStore,
-    ) -> Progress {
+    ) -> StepResult {
         (self.is_finished, self.has_checked_all) = (true, true);
         let mut checks = std::mem::take(&mut self.checks);
         checks.retain(|&index, _| group.find_dealing_hash(index).is_some());
@@ -73,11 +73,11 @@ impl Session {
         let decoded_dealings: Option<Vec<_>> =
             checks.values().map(|check| check.decoded_dealing.as_ref()).collect();
         let Some(Ok(polynomial)) = decoded_dealings.map(sum_polynomials) else {
-            return Progress::Busy;
+            return StepResult::Busy;
         };
         let polynomial = polynomial.encode();
         store.write_polynomial(group, &polynomial);
-        Progress::ShareChecked(self.check_share(group, polynomial, identity))
+        StepResult::ShareChecked(self.check_share(group, polynomial, identity))
     }
 
     fn check_share(

@@ -229,7 +229,7 @@ impl TestChain {
             parameters: &create_parameters(),
         };
         self.timestamp_ms += self.membership.get_parameters().round_interval_ms;
-        let mut execution = self.membership.begin_block(&BlockContext {
+        let mut execution = self.membership.begin_block(&MembershipContext {
             chain_id,
             height,
             randomness,

@@ -56,7 +56,7 @@ fn sample_transaction(
 /// Compares what the newest block of `state` has sampled with what an empty block would have.
 fn assert_samples_ignore_entries(mut parent: Membership, state: &Membership, events: &[Event]) {
     let height = state.get_height();
-    let context = BlockContext {
+    let context = MembershipContext {
         chain_id: CHAIN_ID,
         height,
         timestamp_ms: u64::MAX,

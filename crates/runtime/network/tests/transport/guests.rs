@@ -119,3 +119,19 @@ fn rejects_malformed_seed_strings() {
         assert!(text.parse::<Peer>().is_err(), "{text}");
     }
 }
+
+#[tokio::test]
+async fn unspecified_ipv6_listener_accepts_both_protocols() {
+    let cluster = Cluster::new(3);
+    let mut config = cluster.create_config(0);
+    config.listen_address.set_ip(std::net::Ipv6Addr::UNSPECIFIED.into());
+    let port = config.listen_address.port();
+    let seed = Node::start(config, Timeouts::default()).await;
+    for (index, host) in [(1, "127.0.0.1"), (2, "[::1]")] {
+        let seeds = vec![Peer { address: format!("{host}:{port}"), ..cluster.peers[0].clone() }];
+        let config = Config { peers: cluster.list_peers(0), seeds, ..cluster.create_config(index) };
+        let node = Node::start(config, Timeouts::default()).await;
+        node.send_number(PeerId::FIRST_SEED, index);
+        assert_eq!(seed.wait_for_numbers(index as usize).await.last(), Some(&index));
+    }
+}

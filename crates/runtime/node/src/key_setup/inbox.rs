@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_consensus::Group;
+use dervanta_consensus::SigningGroup;
 use dervanta_crypto::dkg::Dealing;
 use dervanta_membership::Membership;
 use dervanta_types::ValidatorId;
@@ -15,7 +15,7 @@ pub(super) struct Updates {
     pub membership: Option<Membership>,
     pub dealings: Vec<(ValidatorId, Arc<Dealing>)>,
     /// A group whose shares the node is about to collect.
-    pub collected_group: Option<Arc<Group>>,
+    pub collected_group: Option<Arc<SigningGroup>>,
 }
 
 #[derive(Default)]
@@ -36,7 +36,7 @@ impl Inbox {
         self.is_not_empty.notify_one();
     }
 
-    pub fn post_collected_group(&self, group: Arc<Group>) {
+    pub fn post_collected_group(&self, group: Arc<SigningGroup>) {
         self.content.lock().updates.collected_group = Some(group);
         self.is_not_empty.notify_one();
     }

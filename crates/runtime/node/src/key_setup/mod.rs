@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use dervanta_chain::Chain;
 use dervanta_chain::priority::{KEY_SETUP_NICE_INCREMENT, lower_thread_priority};
-use dervanta_consensus::Group;
+use dervanta_consensus::SigningGroup;
 use dervanta_context::MemberKeyCache;
 use dervanta_crypto::Hash;
 use dervanta_crypto::dkg::Dealing;
@@ -61,7 +61,7 @@ impl KeySetup {
     }
 
     /// Has the thread derive the share keys of `group` before its shares arrive.
-    pub fn prepare_share_checks(&self, group: Arc<Group>) {
+    pub fn prepare_share_checks(&self, group: Arc<SigningGroup>) {
         self.inbox.post_collected_group(group);
     }
 

@@ -4,19 +4,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crate::Behaviour;
 use dervanta_crypto::threshold::recover_signature;
 use dervanta_crypto::{Sampler, bls};
 use dervanta_membership::ceremony::Ceremony;
 use dervanta_membership::local_ceremony::run_local_ceremony;
-use dervanta_membership::participant::{GroupStore, MemoryStore, Participant, Progress};
-use dervanta_membership::{BlockContext, Event, Identity, Membership};
+use dervanta_membership::participant::{GroupStore, MemoryStore, Participant, StepResult};
+use dervanta_membership::{Event, Identity, Membership, MembershipContext};
 use dervanta_types::encoding::hash_value;
 use dervanta_types::{
     AccountId, Bitmap, ChainId, GroupId, Parameters, ValidatorId, ValidatorTransaction,
 };
 
 use super::FaultyMember;
+use crate::Behaviour;
 
 const VALIDATOR_COUNT: u8 = 13;
 pub const FAULTY_IDS: [ValidatorId; 3] = [ValidatorId(3), ValidatorId(7), ValidatorId(11)];
@@ -47,9 +47,9 @@ impl Node {
     fn run_steps(&mut self) {
         loop {
             match self.participant.run_step() {
-                Progress::Idle => return,
-                Progress::Busy => {}
-                Progress::ShareChecked(share) => {
+                StepResult::Idle => return,
+                StepResult::Busy => {}
+                StepResult::ShareChecked(share) => {
                     self.share_verdicts.insert(share.group.id, share.is_share_valid);
                 }
             }
@@ -171,7 +171,7 @@ impl Simulation {
             .filter(|(_, id)| self.nodes[id.to_index()].uptime.is_some()))
         .map(|(position, _)| position)
         .collect();
-        let context = BlockContext {
+        let context = MembershipContext {
             chain_id: CHAIN_ID,
             height: height.get_next(),
             randomness: hash_value("dervanta/dkg-simulation", &self.sampler.sample_below(u64::MAX)),

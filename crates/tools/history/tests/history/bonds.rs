@@ -47,7 +47,7 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
                 TransactionBody::new(owner, height, salt, Amount(10_000), operation)
             })
             .collect();
-        let context = membership::BlockContext {
+        let context = membership::MembershipContext {
             chain_id,
             height,
             randomness,

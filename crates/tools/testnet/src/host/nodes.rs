@@ -12,7 +12,7 @@ use dervanta_devnet::files::{read_log_tail, read_text_file};
 use dervanta_devnet::layout::Layout;
 use dervanta_devnet::process::{Process, ProcessSet};
 use dervanta_node::LogFormat;
-use dervanta_node::keys::{KeyDirectory, KeyHistory};
+use dervanta_node::keys::{KeyDirectory, SigningHistory};
 use dervanta_storage::{DirectoryLock, StorageError, write_file_atomically};
 use dervanta_types::ChainId;
 use rand::seq::IteratorRandom;
@@ -97,16 +97,16 @@ impl Host {
             }
             let history = if self.has_run(index) || has_chain_started == Some(true) {
                 eprintln!("Node {index} may have signed before; it votes after a restart fence");
-                KeyHistory::Unknown
+                SigningHistory::Unknown
             } else {
-                KeyHistory::Unused
+                SigningHistory::Unused
             };
             self.create_missing_key(index, history)?;
         }
         Ok(())
     }
 
-    pub fn create_missing_key(&self, index: usize, history: KeyHistory) -> Result<()> {
+    pub fn create_missing_key(&self, index: usize, history: SigningHistory) -> Result<()> {
         self.check_chain_id(index)?;
         let key_directory = self.layout.get_key_directory(index);
         if !KeyDirectory::has_identity(&key_directory) {

@@ -8,7 +8,7 @@ use anyhow::Result;
 use dervanta_devnet::files::ignore_missing;
 use dervanta_devnet::layout::Layout;
 use dervanta_devnet::process::ProcessSet;
-use dervanta_node::keys::KeyHistory;
+use dervanta_node::keys::SigningHistory;
 use dervanta_plan::{Conditions, Machine, NodeSets, Nodes, Plan, Step};
 
 use super::nodes::Host;
@@ -84,7 +84,7 @@ impl Machine for PlannedNodes<'_> {
 
     fn prepare_node(&mut self, index: usize) -> Result<()> {
         let is_new_spare = !self.host.indices.contains(&index) && !self.host.has_run(index);
-        let history = if is_new_spare { KeyHistory::Unused } else { KeyHistory::Unknown };
+        let history = if is_new_spare { SigningHistory::Unused } else { SigningHistory::Unknown };
         self.host.create_missing_key(index, history)
     }
 

@@ -23,7 +23,7 @@ use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use tempfile::TempDir;
 
-use crate::keys::{KeyDirectory, KeyHistory};
+use crate::keys::{KeyDirectory, SigningHistory};
 use crate::sync::checkpoint_sources::CheckpointSources;
 use crate::sync::checkpoint_urls::CheckpointUrls;
 use crate::sync::confirm_checkpoint;
@@ -321,7 +321,7 @@ fn accepts_an_expired_checkpoint_only_while_its_confirmation_is_recent() {
     let (offers, key_directory) =
         (fixture.sign_offers(DISTANT_HEIGHT), fixture.directory.path().join("keys"));
     assert!(!is_accepted(&mut sources, offers.clone()));
-    KeyDirectory::create_from_seed(&key_directory, &[9; 32], KeyHistory::Unused).unwrap();
+    KeyDirectory::create_from_seed(&key_directory, &[9; 32], SigningHistory::Unused).unwrap();
     for (confirmation_age_ms, is_valid) in [(YEAR_MS / 12, false), (0, true)] {
         confirm_checkpoint(&key_directory, checkpoint, get_unix_time_ms() - confirmation_age_ms)
             .unwrap();
