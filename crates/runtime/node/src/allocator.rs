@@ -9,6 +9,29 @@ use std::time::Duration;
 /// multiplied the faults by five.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
 
+/// Size from which an allocation has its own mapping, which is released when it is freed. It exceeds
+/// the buffers of a block of 15,000 transactions.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+const MMAP_THRESHOLD_BYTES: i32 = 4 << 20;
+
+/// Fixes the thresholds that glibc would raise to 32 and 64 MiB. Each thread would then keep the
+/// largest buffers of a block between blocks.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[expect(unsafe_code, reason = "neither std nor nix wraps mallopt")]
+pub(crate) fn set_allocator_thresholds() {
+    use nix::libc::{M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, mallopt};
+
+    // SAFETY: `mallopt` takes no pointer, and these parameters affect no existing allocation.
+    unsafe {
+        mallopt(M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES);
+        mallopt(M_TRIM_THRESHOLD, 2 * MMAP_THRESHOLD_BYTES);
+    }
+}
+
+/// Does nothing, because `mallopt` is specific to glibc.
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+pub(crate) fn set_allocator_thresholds() {}
+
 /// Releases the free pages once in each [`RELEASE_INTERVAL`]. The phase is random, so that nodes
 /// which start together do not all delay the same block.
 ///

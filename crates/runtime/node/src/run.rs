@@ -28,7 +28,7 @@ use tokio::runtime::Runtime;
 use tracing::info;
 
 use crate::NodeOptions;
-use crate::allocator::release_free_pages_periodically;
+use crate::allocator::{release_free_pages_periodically, set_allocator_thresholds};
 use crate::driver::Driver;
 use crate::duties::ValidatorDuties;
 use crate::executor::{Executor, build_context};
@@ -53,6 +53,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let origin = Instant::now();
     let (_, max_file_count) = getrlimit(Resource::RLIMIT_NOFILE)?;
     _ = setrlimit(Resource::RLIMIT_NOFILE, max_file_count, max_file_count);
+    set_allocator_thresholds();
     // Threads inherit the mask, so a write past RLIMIT_FSIZE fails like any other write.
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
     let rules = extension.get_rules();
