@@ -64,7 +64,9 @@ One node for each row, with 2 s rounds. Run A has 103 heights and 16 s of 18,000
 | B | The same, with both thresholds at 1 MiB | 239 to 258 | 684,000 | |
 | B | Both thresholds at 1 MiB, without trimming | 264 to 267 | 453,000 | |
 
-The call is the workspace's only `unsafe` block. It took 3 to 24 ms, and once 91 ms at the end of a rush on saturated cores. It locks one arena at a time, so a thread can wait for part of that.
+The call needs an `unsafe` block. It took 3 to 24 ms, and once 91 ms at the end of a rush on saturated cores. It locks one arena at a time, so a thread can wait for part of that.
+
+Blocks of 150,000 transactions later made [fixed thresholds](execution-cost.md#memory) worth their page faults.
 
 ## Structure options
 
