@@ -110,6 +110,8 @@ Three things let a snapshot delay a block on one core.
 
 A script appended and synced 200 bytes every 10 ms beside a write of 1,000 MiB, twice for each interval. On the shared machine's fast disk, the mean was 2.7 and 3.0 ms with 16 MiB, 2.6 and 1.6 ms with 2 MiB, and 2.5 and 1.3 ms with no write. The maxima were worse with 2 MiB: 34 and 36 ms against 19 and 25 ms. So the smaller interval rests on the arithmetic for slow disks.
 
+A single validator with ten times the reference state ran on one core of the shared machine, with a snapshot due every 30 s. Its 14 blocks of 5,000 transactions were executed 38 to 144 ms after the prepare vote, with a median of 64 ms. Two snapshots took over 30 s, since other processes also used that core. There was no run without snapshots, and no p99 was measured.
+
 ## Not kept
 
 | Option | Gain | Reason |
