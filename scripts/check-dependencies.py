@@ -12,7 +12,9 @@ ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 SHIPPED_PACKAGE = "dervanta"
 # Tokio does I/O through mio. The Ed25519 batch library links it without that, for its macros.
 IO_PACKAGES = {"axum", "hyper", "mio", "nix", "reqwest", "rustix", "socket2"}
-IO_MODULE = re.compile(r"\bstd::(?:\{[^}]*\b)?(?:fs|process)\b|Tcp(?:Listener|Stream)|UdpSocket|tokio::")
+IO_MODULE = re.compile(
+    r"\bstd::(?:\{[^}]*\b)?(?:fs|process)\b|Tcp(?:Listener|Stream)|UdpSocket|tokio::"
+)
 
 
 def list_linked_packages(package: str) -> set[str]:

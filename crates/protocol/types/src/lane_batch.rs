@@ -13,7 +13,7 @@ use crate::{Batch, LaneBatchHeader, LaneBatchId, MAX_BATCH_BYTES, TermId};
 pub struct LaneBatch {
     /// Signed content.
     pub header: LaneBatchHeader,
-    /// The producer's identity signature, in [`LANE_BATCH_NAMESPACE`].
+    /// The producer's identity signature, in `LANE_BATCH_NAMESPACE`.
     pub signature: Ed25519Signature,
     /// The entries.
     pub payload: Batch,

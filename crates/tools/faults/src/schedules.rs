@@ -114,7 +114,7 @@ pub(super) fn select_schedules(names: &[String]) -> Result<Vec<Schedule>> {
 }
 
 fn find_plan(name: &str) -> Result<Plan> {
-    if name.ends_with(".toml") {
+    if name.to_ascii_lowercase().ends_with(".toml") {
         return read_plan(Path::new(name));
     }
     let Some(list) = name.strip_prefix("liars:") else { return Plan::parse_text(find_text(name)?) };

@@ -10,9 +10,12 @@ use dervanta_membership::{Membership, MembershipContext, sum_penalties};
 use dervanta_state::State;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
+use futures::FutureExt;
+use futures::future::try_join;
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use rayon::prelude::*;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 
 use super::{BlockStatistics, Checker, Observation, Sample, Source, ViolationKind};
 use crate::replay::{BlockInput, BlockSource, BlockVerifier, Model, ReplayedBlock};
@@ -99,19 +102,33 @@ impl History {
         on_block: impl Fn(&Model, &ReplayedBlock<'_>) + Send + Sync + 'static,
     ) {
         let on_block = Arc::new(on_block);
+        let (mut height, mut replay) = (self.get_replayed_height().get_next(), JoinSet::new());
         loop {
-            let height = self.get_replayed_height().get_next();
-            let report_invalid_block = |index, error| {
-                let (kind, detail) =
-                    (ViolationKind::InvalidBlock, format!("block {height}: {error}"));
-                self.lock_checker().report_violation(Source::Node(index), kind, detail);
+            // The download overlaps the parent's replay, and counts only if that keeps the verifier.
+            let (sender, mut invalid_blocks) = mpsc::unbounded_channel();
+            let fetch =
+                source.fetch_block(height, move |index, error| _ = sender.send((index, error)));
+            let confirm_verifier = async {
+                if let Some(result) = replay.join_next().await.and_then(Result::transpose) {
+                    return Err(result);
+                }
+                while let Some((index, error)) = invalid_blocks.recv().await {
+                    let (kind, detail) =
+                        (ViolationKind::InvalidBlock, format!("block {height}: {error}"));
+                    self.lock_checker().report_violation(Source::Node(index), kind, detail);
+                }
+                Ok(())
             };
-            let (final_block, input) = source.fetch_block(height, report_invalid_block).await;
-            let (history, on_block) = (self.clone(), on_block.clone());
-            let replay = move || history.replay_block(&final_block, &input, &*on_block);
-            let Ok(next_verifier) = tokio::task::spawn_blocking(replay).await else { return };
-            if let Some(verifier) = next_verifier {
-                source.set_verifier(verifier);
+            match try_join(fetch.map(Ok), confirm_verifier).await {
+                Ok(((final_block, input), ())) => {
+                    let (history, on_block) = (self.clone(), on_block.clone());
+                    replay.spawn_blocking(move || {
+                        history.replay_block(&final_block, &input, &*on_block)
+                    });
+                    height = height.get_next();
+                }
+                Err(Ok(verifier)) => source.set_verifier(verifier),
+                Err(Err(_panic)) => return,
             }
         }
     }

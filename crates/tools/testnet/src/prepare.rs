@@ -58,7 +58,7 @@ impl PrepareOptions {
             None => self.hosts.join("\n"),
         };
         let (mut hosts, mut seen_hosts) = (Vec::new(), BTreeSet::new());
-        for (line_number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+        for (line_number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
             let host = line.split('#').next().unwrap_or_default().trim().to_ascii_lowercase();
             ensure!(
                 host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte)),

@@ -27,7 +27,7 @@ pub struct BondRequest {
     pub address: String,
     /// Proof of possession of `vote_key`.
     pub possession_proof: BlsSignature,
-    /// The signature of `identity_key`, in [`BOND_NAMESPACE`].
+    /// The signature of `identity_key`, in `BOND_NAMESPACE`.
     pub signature: Ed25519Signature,
 }
 

@@ -98,7 +98,7 @@ pub struct Draw {
     pub ticket_count: u32,
     /// Number of entries in the ticket list.
     pub purchase_count: u32,
-    /// See [`Purchase::extend_list_hash`].
+    /// See `Purchase::extend_list_hash`.
     pub ticket_list_hash: Hash,
     /// Current stage.
     pub status: DrawStatus,

@@ -165,7 +165,7 @@ impl TransactionBody {
 pub struct Transaction {
     /// Signed content.
     pub body: TransactionBody,
-    /// The sender's signature on the ID, in [`TRANSACTION_NAMESPACE`].
+    /// The sender's signature on the ID, in `TRANSACTION_NAMESPACE`.
     pub signature: Ed25519Signature,
 }
 

@@ -89,6 +89,6 @@ impl ValidatorTransactionBody {
 pub struct ValidatorTransaction {
     /// Signed content.
     pub body: ValidatorTransactionBody,
-    /// The identity key's signature on the ID, in [`VALIDATOR_TRANSACTION_NAMESPACE`].
+    /// The identity key's signature on the ID, in `VALIDATOR_TRANSACTION_NAMESPACE`.
     pub signature: Ed25519Signature,
 }

@@ -3,9 +3,12 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
+use std::process::Command;
 
 use dervanta_devnet::log::find_events;
 use dervanta_devnet::{DevnetManifest, find_free_base_port};
+use dervanta_testnet::LoadRecord;
+use dervanta_types::clock::get_unix_time_ms;
 use serde_json::{Value, json};
 
 use crate::support::{BackgroundCommand, Workspace, wait_until};
@@ -138,6 +141,43 @@ fn gives_nodes_partition_files_and_the_byzantine_executable() {
     assert_eq!(fs::read_to_string(get_path(1, "keys/behaviours")).unwrap(), "random");
     fs::write(get_path(0, "partition.json"), "[1]").unwrap();
     wait_until("the disconnection", || count_events(0, "disconnected") > 0);
+}
+
+#[test]
+fn load_reports_no_violation_for_an_earlier_network_on_its_ports() {
+    let (workspace, base_port) = (Workspace::new(), find_free_base_port(1).unwrap());
+    let _site = Site::start_devnet(&workspace, base_port, "--nodes 1");
+    workspace
+        .wait_for_result(&format!("status {DEVNET}"), |status| status["height"].as_u64() > Some(0));
+    workspace.run_command(&format!(
+        "testnet prepare --hosts 127.0.0.1 --nodes-per-host 1 --base-port {base_port} --accounts 8 \
+         --items 8 --seed s --directory net"
+    ));
+    let plan = "version = 1\nrate = 1\nphases = [{ name = 'a', duration = '6s' }]";
+    fs::write(workspace.get_path("plan.toml"), plan).unwrap();
+    let start_time = get_unix_time_ms() / 1000;
+    let flags =
+        format!("--directory net --plan plan.toml --start-time {start_time} --output load.bin");
+    workspace.assert_failure(&format!("testnet load {flags}"), "the chain was not live");
+    let record = LoadRecord::decode_record(&fs::read(workspace.get_path("load.bin")).unwrap());
+    assert_eq!(record.unwrap().violations, []);
+}
+
+/// The limit allows 64 players, and one round has 180.
+#[test]
+fn bench_keeps_its_rate_and_warns_when_new_players_lack_file_descriptors() {
+    let workspace = Workspace::new();
+    let _site = Site::start_devnet(&workspace, find_free_base_port(1).unwrap(), "--nodes 1");
+    let flags = "--json --rate 600 --duration 1s --new-players --batch-length 1";
+    let script = format!("ulimit -n 512 && exec \"$0\" bench {DEVNET} {flags}");
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_dervanta")]);
+    let output = command.current_dir(workspace.get_path("")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!([&report["offered"], &report["unknown"]], [600, 0]);
+    assert!(report["diverted_count"].as_u64() > Some(0), "{report}");
+    assert!(report["generator_warnings"].to_string().contains("file descriptors"), "{report}");
 }
 
 #[test]

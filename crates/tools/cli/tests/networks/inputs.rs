@@ -28,8 +28,10 @@ fn refuses_each_endless_input_file() {
 #[test]
 fn reads_a_hosts_file_in_utf16() {
     let workspace = Workspace::new();
-    let bytes: Vec<_> =
-        "\u{feff}Alpha\r\n\r\nbeta\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let bytes: Vec<_> = "\u{feff}Alpha\r\n\r\n# spare\rbeta\r\n"
+        .encode_utf16()
+        .flat_map(u16::to_le_bytes)
+        .collect();
     fs::write(workspace.get_path("hosts.txt"), bytes).unwrap();
     let [actual, expected] = ["a --hosts-file hosts.txt", "b --hosts alpha,beta"]
         .map(|flags| workspace.run_command(&format!("{PREPARE} --directory {flags}")));

@@ -134,9 +134,9 @@ impl BlockSource {
     }
 
     /// Waits for the final block of `height`. Calls `on_invalid` with the index of each node that
-    /// returns a block that does not verify.
+    /// returns a block that does not verify, unless it serves another genesis.
     ///
-    /// Requests overlap, so a node that does not respond costs one [`POLL_INTERVAL`]. Each
+    /// Requests overlap, so a node that does not respond costs one `POLL_INTERVAL`. Each
     /// node has at most one in flight. Every replay shares the archives, so they get more requests
     /// than other nodes only for a block that some node has pruned.
     pub async fn fetch_block(
@@ -156,10 +156,8 @@ impl BlockSource {
             };
             attempt += 1;
             if *next_download_time.lock() <= Instant::now() && pending_indices.insert(index) {
-                let request = timeout(
-                    FETCH_TIMEOUT,
-                    download_block(&self.nodes[index], height, next_download_time),
-                );
+                let (node, verifier) = (&self.nodes[index], &self.verifier);
+                let request = request_block(node, verifier, height, next_download_time);
                 requests.push(async move { (index, request.await) });
             }
 
@@ -170,23 +168,49 @@ impl BlockSource {
                     () = &mut poll_timer => break,
                 };
                 pending_indices.remove(&index);
-                let final_block = match response {
-                    Ok(Ok(Some(final_block))) => final_block,
-                    Ok(Err(error)) => {
-                        is_pruned |= error.get_code() == Some(ErrorCode::Pruned);
-                        continue;
-                    }
-                    Ok(Ok(None)) | Err(_) => continue,
-                };
-                match self.verifier.verify_block(height, &final_block) {
-                    Ok(input) => {
+                match response {
+                    Response::Valid(block) => {
                         self.preferred_index = index;
-                        return (final_block, input);
+                        return *block;
                     }
-                    Err(error) => on_invalid(index, error),
+                    Response::Invalid(error) => on_invalid(index, error),
+                    Response::Pruned => is_pruned = true,
+                    Response::Unavailable => {}
                 }
             }
         }
+    }
+}
+
+/// The result of asking one node for a block.
+enum Response {
+    Valid(Box<(FinalBlock, BlockInput)>),
+    Invalid(BlockError),
+    Pruned,
+    Unavailable,
+}
+
+async fn request_block(
+    node: &NodeClient,
+    verifier: &BlockVerifier,
+    height: Height,
+    next_download_time: &Mutex<Instant>,
+) -> Response {
+    let final_block = match timeout(FETCH_TIMEOUT, download_block(node, height, next_download_time))
+        .await
+    {
+        Ok(Ok(Some(final_block))) => final_block,
+        Ok(Err(error)) if error.get_code() == Some(ErrorCode::Pruned) => return Response::Pruned,
+        _ => return Response::Unavailable,
+    };
+    let error = match verifier.verify_block(height, &final_block) {
+        Ok(input) => return Response::Valid(Box::new((final_block, input))),
+        Err(error) => error,
+    };
+    // A node of an earlier test network may still listen at the address.
+    match node.get_genesis().await {
+        Ok(genesis) if genesis.compute_chain_id() != verifier.chain_id => Response::Unavailable,
+        _ => Response::Invalid(error),
     }
 }
 

@@ -45,9 +45,27 @@ pub(super) fn list_gaps(records: &Records, host_count: usize) -> Vec<String> {
     for host in hosts.values() {
         gaps.extend(host.errors.iter().map(|error| format!("host {}: {error}", host.host_index)));
     }
+    gaps.extend(find_replay_gap(records));
     gaps.extend(list_node_gaps(records));
     gaps.extend(list_emulator_gaps(records));
     gaps
+}
+
+/// Without this, the blocks that no replay has reached would look like a pause of the chain.
+fn find_replay_gap(records: &Records) -> Option<String> {
+    let loads = records.loads.values();
+    let replayed_height = loads.clone().map(|load| load.blocks.len() as u64).max()?;
+    let transactions = loads.flat_map(|load| &load.transactions).filter(|transaction| {
+        transaction.receipt.is_some_and(|receipt| receipt.height.0 > replayed_height)
+    });
+    let time_ms = transactions.filter_map(|transaction| transaction.get_receipt_time_ms()).min()?;
+    let seconds = time_ms.saturating_sub(records.get_start_ms()) / 1000;
+    (seconds < records.plan.get_duration().as_secs()).then(|| {
+        format!(
+            "the replay fell behind and ends at height {replayed_height}, so the figures of blocks, \
+             goodput and prices omit all blocks from {seconds} s"
+        )
+    })
 }
 
 /// An emulator that is late measures its own machine, and not the network.

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use dervanta_devnet::ARCHIVE_NODE_COUNT;
 use dervanta_load::{LatencyPercentiles, NodeStatistic, ResourceUsage};
 use serde::Serialize;
 
@@ -32,6 +33,10 @@ pub struct NodeFigures {
     /// CPU, memory and bytes. DKGs are those of the phase, and memory is read at its end.
     #[serde(flatten)]
     pub usage: ResourceUsage,
+    /// The same without the archives, which is the cost of a default validator.
+    pub pruning_usage: ResourceUsage,
+    /// The same of the archives, which also run the index.
+    pub archive_usage: ResourceUsage,
     /// Peer connections at the end of the phase.
     pub connection_count: Option<NodeStatistic>,
     /// Disk space at the end of the phase.
@@ -52,37 +57,21 @@ impl NodeFigures {
     /// Takes the same phase of each host.
     pub(super) fn summarize_hosts(phases: &[&HostPhase]) -> Self {
         let nodes = phases.iter().flat_map(|phase| &phase.nodes).filter(|node| !node.has_lied);
-        // A ratio with the divisor 0 is not finite, which omits the node.
-        let summarize_nodes = |get_value: fn(&NodePhase) -> f64| {
-            NodeStatistic::summarize_values(nodes.clone().map(|node| (node.node, get_value(node))))
-        };
-        let usage = ResourceUsage {
-            cpu_cores: summarize_nodes(|node| node.cpu_ms as f64 / node.elapsed_ms as f64),
-            cpu_seconds_per_dkg: summarize_nodes(|node| {
-                node.dkg_cpu_ms as f64 / 1000.0 / node.dkg_count as f64
-            }),
-            resident_mib: summarize_nodes(|node| node.resident_mib as f64),
-            peak_resident_mib: summarize_nodes(|node| node.peak_resident_mib as f64),
-            sent_bytes_per_block: summarize_nodes(|node| {
-                node.sent_bytes as f64 / node.block_count as f64
-            }),
-            received_bytes_per_block: summarize_nodes(|node| {
-                node.received_bytes as f64 / node.block_count as f64
-            }),
-            peak_upload_mbit_per_second: summarize_nodes(|node| {
-                node.peak_upload_kbit_per_second as f64 / 1000.0
-            }),
-        };
+        let all_nodes: Vec<_> = nodes.clone().collect();
+        let (archives, pruning_nodes): (Vec<_>, Vec<_>) =
+            nodes.clone().partition(|node| node.node < ARCHIVE_NODE_COUNT);
         let mut behaviour_counts = BTreeMap::<String, u64>::new();
         for (behaviour, count) in phases.iter().flat_map(|phase| &phase.behaviour_counts) {
             let total = behaviour_counts.entry(behaviour.clone()).or_default();
             *total = total.saturating_add(*count);
         }
         Self {
-            usage,
+            usage: summarize_usage(&all_nodes),
+            pruning_usage: summarize_usage(&pruning_nodes),
+            archive_usage: summarize_usage(&archives),
             behaviour_counts,
-            connection_count: summarize_nodes(|node| node.connection_count as f64),
-            disk_mib: summarize_nodes(|node| node.disk_mib as f64),
+            connection_count: summarize_nodes(&all_nodes, |node| node.connection_count as f64),
+            disk_mib: summarize_nodes(&all_nodes, |node| node.disk_mib as f64),
             snapshot_count: nodes
                 .clone()
                 .map(|node| node.snapshot_count)
@@ -94,6 +83,34 @@ impl NodeFigures {
             ban_count: nodes.clone().map(|node| node.ban_count).fold(0, u64::saturating_add),
             traffic_per_block: average_traffic(phases),
         }
+    }
+}
+
+/// A ratio with the divisor 0 is not finite, which omits the node.
+fn summarize_nodes(
+    nodes: &[&NodePhase],
+    get_value: fn(&NodePhase) -> f64,
+) -> Option<NodeStatistic> {
+    NodeStatistic::summarize_values(nodes.iter().map(|node| (node.node, get_value(node))))
+}
+
+fn summarize_usage(nodes: &[&NodePhase]) -> ResourceUsage {
+    ResourceUsage {
+        cpu_cores: summarize_nodes(nodes, |node| node.cpu_ms as f64 / node.elapsed_ms as f64),
+        cpu_seconds_per_dkg: summarize_nodes(nodes, |node| {
+            node.dkg_cpu_ms as f64 / 1000.0 / node.dkg_count as f64
+        }),
+        resident_mib: summarize_nodes(nodes, |node| node.resident_mib as f64),
+        peak_resident_mib: summarize_nodes(nodes, |node| node.peak_resident_mib as f64),
+        sent_bytes_per_block: summarize_nodes(nodes, |node| {
+            node.sent_bytes as f64 / node.block_count as f64
+        }),
+        received_bytes_per_block: summarize_nodes(nodes, |node| {
+            node.received_bytes as f64 / node.block_count as f64
+        }),
+        peak_upload_mbit_per_second: summarize_nodes(nodes, |node| {
+            node.peak_upload_kbit_per_second as f64 / 1000.0
+        }),
     }
 }
 

@@ -205,23 +205,37 @@ fn format_floods(report: &TestnetReport) -> String {
 
 fn format_costs(report: &TestnetReport) -> String {
     let rows = report.phases.iter().map(|phase| {
-        let usage = &phase.nodes.usage;
+        let (usage, archives) = (&phase.nodes.pruning_usage, &phase.nodes.archive_usage);
         format_cells![
             phase.period.name,
             format_option(phase.received_bytes_per_block_byte.map(|ratio| format!("{ratio:.2}"))),
             format_option(
                 usage.cpu_cores.map(|cores| format!("{:.3} / {:.3}", cores.mean, cores.max))
             ),
+            format_option(usage.resident_mib.map(|size| format!("{} / {}", size.median, size.max))),
             format_option(usage.peak_upload_mbit_per_second.map(|rate| format!("{:.1}", rate.max))),
+            [
+                (archives.cpu_cores, 3),
+                (archives.resident_mib, 0),
+                (archives.peak_upload_mbit_per_second, 1)
+            ]
+            .map(|(statistic, precision)| format_option(
+                statistic.map(|value| format!("{:.precision$}", value.max))
+            ))
+            .join(" / "),
         ]
     });
     let headings = [
         "Phase",
         "Bytes received for each block byte",
         "CPU, mean / max (cores)",
+        "Memory, median / max (MiB)",
         "Highest upload (Mbit/s)",
+        "Archives' highest CPU / memory / upload",
     ];
-    format_table("Cost", "Of the honest nodes.", &headings, rows)
+    let note =
+        "Of the honest nodes. CPU, memory and upload omit the archives, which also run the index.";
+    format_table("Cost", note, &headings, rows)
 }
 
 fn format_network(report: &TestnetReport) -> String {

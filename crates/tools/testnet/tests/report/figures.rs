@@ -75,6 +75,8 @@ fn summarizes_honest_nodes_over_hosts() {
     for (pointer, expected) in [
         ("/nodes/cpu_cores/median", json!([0.5, 0.5, 0.5])),
         ("/nodes/cpu_cores/max_node", json!([3, 3, 2])),
+        ("/nodes/pruning_usage/resident_mib/mean", json!([350.0, 350.0, 300.0])),
+        ("/nodes/archive_usage/resident_mib/max", json!([200.0, 200.0, 200.0])),
         ("/nodes/resident_mib/max", json!([400.0, 400.0, 300.0])),
         ("/nodes/sent_bytes_per_block/max", json!([4000.0, null, 3000.0])),
         ("/nodes/peak_upload_mbit_per_second/max", json!([40.0, 40.0, 30.0])),
@@ -218,6 +220,16 @@ fn counts_overloads_and_the_causes_of_each_outcome() {
         "unknown": {"none": 1},
     });
     assert_eq!(report["phases"][0]["causes"], expected);
+}
+
+#[test]
+fn names_the_blocks_that_no_replay_has_reached() {
+    let mut run = TestRun::new();
+    run.loads[0].blocks.truncate(6);
+    assert_eq!(run.merge_records().unwrap()["gaps"], json!([]));
+    run.loads[1].blocks.truncate(5);
+    let gaps = run.merge_records().unwrap()["gaps"].to_string();
+    assert!(gaps.contains("ends at height 6") && gaps.contains("from 53 s"), "{gaps}");
 }
 
 #[test]
