@@ -34,6 +34,8 @@ pub(crate) struct Environment {
     pub mesh_peers: BTreeSet<ValidatorId>,
     /// The peers through which a node outside the validator set follows the chain.
     pub sources: Vec<ValidatorId>,
+    /// Until when the lanes count as carrying more than the node can verify.
+    pub verification_overload_end: Duration,
     /// When the host reported `tip`.
     tip_time: Duration,
     sampler: Sampler,
@@ -51,6 +53,7 @@ impl Environment {
             actions: Vec::new(),
             connected_peers: BTreeSet::new(),
             sources: Vec::new(),
+            verification_overload_end: Duration::ZERO,
             tip_time: Duration::ZERO,
             sampler: Sampler::new(seed),
             upload_bucket: TokenBucket::default(),

@@ -18,6 +18,8 @@ static ORDER_SECRET: LazyLock<Hash> = LazyLock::new(|| Hash(rand::random()));
 
 /// Number of signatures from which a verification takes a further thread.
 const VERIFICATION_CHUNK_LENGTH: usize = 512;
+/// The points of more signatures exceed the processor's cache.
+const MAX_CHUNK_LENGTH: usize = 5000;
 
 /// What it takes to verify an entry's signatures without the state.
 pub(super) struct SignedEntry<'a> {
@@ -106,7 +108,9 @@ impl Chain {
         drop(state);
         let messages = Vec::from_iter(signed_entries.iter().flat_map(SignedEntry::iter_messages));
         let chunk_length = messages.len().div_ceil(rayon::current_num_threads());
-        messages.par_chunks(chunk_length.max(VERIFICATION_CHUNK_LENGTH)).all(ed25519::verify_batch)
+        messages
+            .par_chunks(chunk_length.clamp(VERIFICATION_CHUNK_LENGTH, MAX_CHUNK_LENGTH))
+            .all(ed25519::verify_batch)
     }
 
     /// Verifies a bond request, evidence or a late complaint, which can take milliseconds.

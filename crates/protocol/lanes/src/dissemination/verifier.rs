@@ -20,6 +20,8 @@ pub(super) struct Verifier {
     active_ids: Vec<(TermId, LaneBatchId)>,
     /// When the oldest of the batches that await a verification became due.
     due_time: Option<Duration>,
+    /// The start of the verification in progress, or of the first of those that left batches due.
+    busy_time: Option<Duration>,
     /// Until when the verification in progress holds back the entries that the node forwards.
     blocking_deadline: Duration,
     /// Whether a proposal of the next height has named a batch that was not verified.
@@ -35,13 +37,16 @@ impl Verifier {
         logs: &BTreeMap<TermId, TermLog>,
         awaits_entries: bool,
     ) {
+        if self.busy_time.is_some_and(|time| env.get_time() > time + env.limits.delay) {
+            env.verification_overload_end = env.get_time() + 2 * env.limits.delay;
+        }
         if !self.active_ids.is_empty() {
             return;
         }
         let lists = logs.values().map(|log| log.list_due_batches(env));
         let mut due_batches = Vec::from_iter(lists.flat_map(|list| list.into_iter().enumerate()));
         if due_batches.is_empty() {
-            return self.due_time = None;
+            return (self.due_time, self.busy_time) = (None, None);
         }
         let (now, short_delay) = (env.get_time(), env.limits.delay / 5);
         let due_time = *self.due_time.get_or_insert(now);
@@ -63,6 +68,7 @@ impl Verifier {
                 batches.push(batch);
             }
         }
+        self.busy_time.get_or_insert(now);
         self.due_time.take_if(|_| batches.len() == due_count);
         if now > due_time + 2 * short_delay {
             self.blocking_deadline = now + env.limits.delay / 10;
@@ -77,6 +83,7 @@ impl Verifier {
             }
         }
         self.blocking_deadline = Duration::ZERO;
+        self.busy_time.take_if(|_| self.due_time.is_none());
     }
 
     /// Returns whether old batches are about to be reported. They probably hold what a client has

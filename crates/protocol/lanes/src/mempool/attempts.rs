@@ -1,6 +1,6 @@
 //! Where each attempt to send an entry goes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dervanta_types::encoding::hash_value;
@@ -14,6 +14,12 @@ use crate::environment::Environment;
 const ATTEMPT_LANE_COUNTS: [usize; 3] = [1, 2, 4];
 /// Number of proposers that first get an entry which no lane takes. Later attempts add two.
 const PROPOSER_COUNT: usize = 3;
+
+/// A lane goes last for this many network delays after a first attempt on it has timed out.
+const AVOIDANCE_DELAY_COUNT: u32 = 30;
+
+/// The terms that have lately missed an entry of this node, each with the end of its avoidance.
+pub(super) type AvoidedTerms = BTreeMap<TermId, Duration>;
 
 /// The validators that take entries at one moment.
 pub(super) struct Destinations<'a> {
@@ -41,8 +47,8 @@ impl<'a> Destinations<'a> {
 #[derive(Default)]
 pub(super) struct Attempts {
     attempt_count: usize,
-    /// Number of lanes that they went to.
-    lane_count: usize,
+    /// The terms that they went to, since the last time that every live lane had one.
+    tried_terms: Vec<TermId>,
     /// The time of the first, and its lane if one was live.
     first_attempt: Option<(Duration, Option<TermId>)>,
 }
@@ -59,6 +65,14 @@ impl Attempts {
         (first_term == Some(term)).then(|| env.get_time() - time)
     }
 
+    /// Returns whether the first attempt probably still waits in the queue of a saturated lane.
+    pub fn is_queued(&self, env: &Environment, destinations: &Destinations<'_>) -> bool {
+        destinations.is_saturated
+            && self.first_attempt.is_some_and(|(time, term)| {
+                term.is_some() && env.get_time() < time + env.limits.round_interval
+            })
+    }
+
     pub fn restart_backoff(&mut self) {
         self.attempt_count = 0;
     }
@@ -73,19 +87,31 @@ impl Attempts {
         &mut self,
         env: &Environment,
         destinations: &Destinations<'_>,
+        avoided_terms: &mut AvoidedTerms,
         sender_index: u32,
         may_widen: bool,
     ) -> Vec<Route> {
-        // Every entry node derives the same order, so copies of an entry meet at one producer.
+        // Entry nodes that avoid no lane derive the same order, so copies meet at one producer.
         let mut terms = destinations.terms.clone();
         terms
             .sort_by_cached_key(|term| hash_value("dervanta/lane-order", &(sender_index, term.id)));
+        let now = env.get_time();
+        avoided_terms.retain(|_, end_time| now < *end_time && !destinations.is_saturated);
+        if let (1, Some((_, Some(term)))) = (self.attempt_count, self.first_attempt)
+            && !destinations.is_saturated
+        {
+            avoided_terms.insert(term, now + AVOIDANCE_DELAY_COUNT * env.limits.delay);
+        }
+        if terms.iter().all(|term| self.tried_terms.contains(&term.id)) {
+            self.tried_terms.clear();
+        }
+        terms.sort_by_key(|term| {
+            (self.tried_terms.contains(&term.id), avoided_terms.contains_key(&term.id))
+        });
         let is_wide = may_widen && self.attempt_count > 0;
         let lane_count = ATTEMPT_LANE_COUNTS.get(self.attempt_count).filter(|_| is_wide);
-        let lane_count = lane_count.map_or(1, |&count| count).min(terms.len());
-        let next_terms = terms.iter().cycle().skip(self.lane_count % terms.len().max(1));
-        let mut targets: BTreeSet<_> =
-            next_terms.take(lane_count).map(|term| term.producer).collect();
+        terms.truncate(lane_count.map_or(1, |&count| count));
+        let mut targets = BTreeSet::from_iter(terms.iter().map(|term| term.producer));
 
         let have_lanes_failed =
             self.attempt_count >= ATTEMPT_LANE_COUNTS.len() && !destinations.is_saturated;
@@ -103,7 +129,7 @@ impl Attempts {
         }
         self.first_attempt.get_or_insert((env.get_time(), terms.first().map(|term| term.id)));
         self.attempt_count += 1;
-        self.lane_count += lane_count;
+        self.tried_terms.extend(terms.iter().map(|term| term.id));
         let (relay_count, path_count) = (MAX_RELAY_COUNT, if is_wide { 2 } else { 1 });
         targets.into_iter().map(|target| Route { target, relay_count, path_count }).collect()
     }

@@ -111,15 +111,15 @@ impl Coverage {
             .collect()
     }
 
-    /// Returns whether more than half of the lanes carry all that they can, so that a retry on more
-    /// paths would only add load. Faulty producers alone rarely have that many.
+    /// Returns whether more than half of the lanes carry all that they can, or more than the node
+    /// verifies, so that a retry would only add load. Faulty producers alone rarely have that many.
     pub fn is_saturated(&self, env: &Environment) -> bool {
         let full_bytes = env.limits.compute_lane_bytes(env.limits.batch_interval);
         let full_terms = self.iter_active_terms(env).filter(|(_, progress)| {
             progress.is_window_full(env)
                 || progress.last_batch_bytes > full_bytes.min(env.limits.max_payload_bytes) * 7 / 8
         });
-        full_terms.count() > LANE_COUNT / 2
+        full_terms.count() > LANE_COUNT / 2 || env.get_time() < env.verification_overload_end
     }
 
     pub fn follow_tip(&mut self, env: &Environment) {

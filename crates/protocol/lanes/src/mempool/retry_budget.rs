@@ -7,12 +7,13 @@ use dervanta_overlay::TokenBucket;
 
 use crate::environment::Environment;
 
-/// An entry that reaches a lane pays for this many copies. With 30% censoring, 2.6 are needed.
-const COPIES_PER_SUCCESS: u32 = 4;
+/// An entry that reaches a lane pays for this many copies. With 30% censoring, 2.6 are needed on
+/// average, and 5 while the censors have five lanes.
+const COPIES_PER_SUCCESS: u32 = 6;
 /// Without successes, retries get the rate of a lane divided by this.
 const RATE_DIVISOR: u32 = 128;
-/// The budget saves up for this long: 64 KiB with the defaults.
-const MAX_CREDIT: Duration = Duration::from_secs(16);
+/// The budget saves up for this long: 256 KiB with the defaults.
+const MAX_CREDIT: Duration = Duration::from_secs(64);
 
 #[derive(Default)]
 pub(super) struct RetryBudget {

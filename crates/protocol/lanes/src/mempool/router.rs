@@ -7,7 +7,7 @@ use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Entry, Height, TermId, TransactionId, ValidatorId};
 use foldhash::HashMap;
 
-use super::attempts::{Attempts, Destinations};
+use super::attempts::{Attempts, AvoidedTerms, Destinations};
 use super::backlog::Backlog;
 use super::coverage::Coverage;
 use super::fair_queue::FairQueue;
@@ -55,6 +55,7 @@ pub(super) struct Router {
     new_ids: FairQueue<u32, TransactionId>,
     retry_ids: FairQueue<u32, TransactionId>,
     budget: RetryBudget,
+    avoided_terms: AvoidedTerms,
     is_retry_turn: bool,
     next_send_time: Duration,
     /// Smoothed time from a first attempt to the verified batch of the same lane.
@@ -122,6 +123,7 @@ impl Router {
         for id in ids {
             let Some(held) = self.entries.get_mut(id) else { continue };
             if coverage.covers_entry(env, id) {
+                self.avoided_terms.remove(&term);
                 self.backlog.remove_entry(env.get_time(), id);
             }
             if !std::mem::replace(&mut held.is_seen, true) {
@@ -178,13 +180,18 @@ impl Router {
             else {
                 continue;
             };
-            if !coverage.covers_entry(env, &id) {
+            if !coverage.covers_entry(env, &id) && !held.attempts.is_queued(env, &destinations) {
                 let (is_retry, sender_index) =
                     (held.attempts.has_started(), get_sender_index(&held.entry));
                 let is_cheap = destinations.are_copies_cheap(size_bytes);
                 let may_widen = is_cheap && self.budget.has_reserve(env);
-                let routes =
-                    held.attempts.start_attempt(env, &destinations, sender_index, may_widen);
+                let routes = held.attempts.start_attempt(
+                    env,
+                    &destinations,
+                    &mut self.avoided_terms,
+                    sender_index,
+                    may_widen,
+                );
                 let attempt_bytes =
                     size_bytes * routes.iter().map(|route| route.path_count).sum::<usize>();
                 if is_retry {
@@ -218,6 +225,9 @@ impl Router {
     }
 
     fn get_latency(&self, env: &Environment) -> Duration {
-        self.latency.clamp(env.limits.delay, MAX_LATENCY_DELAY_COUNT * env.limits.delay)
+        // Only in a long round do producers and verifications wait for more entries.
+        let is_short = env.limits.round_interval <= env.limits.delay;
+        let min_latency = if is_short { env.limits.delay * 7 / 10 } else { env.limits.delay };
+        self.latency.clamp(min_latency, MAX_LATENCY_DELAY_COUNT * env.limits.delay)
     }
 }

@@ -47,6 +47,8 @@ pub struct Network {
     pub refused_ids: HashSet<TransactionId>,
     /// Added to the wall clocks. Past the end of a round, nodes verify each batch on arrival.
     pub clock_offset: Duration,
+    /// Time that each entry adds to the verification of batches.
+    pub entry_verification_time: Duration,
     /// Whether no block becomes final.
     pub is_paused: bool,
     /// Added to the delay of each pushed batch.
@@ -81,6 +83,7 @@ impl Network {
             has_admission_control: false,
             refused_ids: HashSet::new(),
             clock_offset: Duration::ZERO,
+            entry_verification_time: Duration::ZERO,
             is_paused: false,
             push_delay: Duration::ZERO,
             batch_delay: Duration::ZERO,
@@ -339,6 +342,9 @@ impl Network {
                     batches.iter().map(|batch| batch.payload.iter_entries().all(verify_entry));
                 let input = Input::BatchesVerified(verdicts.collect());
                 node.verification_count += 1;
+                let entry_count: usize =
+                    batches.iter().map(|batch| batch.payload.count_entries()).sum();
+                let answer_time = answer_time + self.entry_verification_time * entry_count as u32;
                 self.schedule_event(answer_time, Event::Input(id, input));
             }
             Action::CheckEntries(entries) => {

@@ -43,6 +43,28 @@ fn refuses_the_excess_of_twice_the_capacity_and_recovers_at_once() {
     assert!(latency < 3 * ROUND_INTERVAL && later_latency < ROUND_INTERVAL + SECOND);
 }
 
+/// The lanes are not full, but nodes verify only 1,000 entries a second.
+#[test]
+fn keeps_goodput_when_verification_is_the_bottleneck() {
+    let mut network = start_network(24);
+    (network.hedge_count, network.entry_verification_time) = (4, SECOND / 1000);
+    network.parameters.max_block_bytes = 1 << 20;
+    network.run_for(ROUND_INTERVAL);
+    network.offer_load(1800, 80, 2 * ROUND_INTERVAL);
+    let start_count = network.latencies.len();
+    network.offer_load(1800, 80, 6 * ROUND_INTERVAL);
+    let goodput = (network.latencies.len() - start_count) / 30;
+    network.offer_load(500, 80, 3 * ROUND_INTERVAL);
+    let ids = network.offer_load(500, 80, ROUND_INTERVAL);
+    network.run_for(2 * ROUND_INTERVAL);
+    let (latency, refused_count) = (network.compute_p99_latency(&ids), network.refused_ids.len());
+    let copy_percent = 100 * network.final_entry_count / network.latencies.len();
+    println!(
+        "goodput {goodput}, copies {copy_percent}%, {refused_count} refused, latency {latency:?}"
+    );
+    assert!(goodput >= 800 && latency < ROUND_INTERVAL + SECOND);
+}
+
 #[test]
 fn no_node_exceeds_its_uplink_when_the_lanes_fill_at_once() {
     let mut network = Network::start(96);
