@@ -349,7 +349,14 @@ impl Network {
             }
             Action::CheckEntries(entries) => {
                 node.checked_entry_count += entries.len();
-                let verdicts = entries.iter().map(|(_, entry)| check_entry(entry)).collect();
+                // As on a node, a validator transaction that is final cannot use an allowance again.
+                let check_candidate = |(id, entry): &(_, Entry)| match entry {
+                    Entry::Validator(_) if self.latencies.contains_key(id) => {
+                        EntryVerdict::Unusable
+                    }
+                    _ => check_entry(entry),
+                };
+                let verdicts = entries.iter().map(check_candidate).collect();
                 self.schedule_event(answer_time, Event::Input(id, Input::EntriesChecked(verdicts)));
             }
             Action::VerifyCandidate(entry) => {
