@@ -1,1 +1,1 @@
-"""An audit of the promises that shares no code with the node. See docs/audit.md."""
+"""An audit of the promises that shares no code with the node. See docs/testing/audit.md."""

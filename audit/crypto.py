@@ -1,4 +1,4 @@
-"""The hashes, Merkle trees, sampler and signatures of docs/cryptography.md."""
+"""The hashes, Merkle trees, sampler and signatures of docs/spec/cryptography.md."""
 
 import hashlib
 import itertools

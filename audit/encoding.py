@@ -1,4 +1,4 @@
-"""Encoders from the API's JSON values to the binary records of docs/encoding.md."""
+"""Encoders from the API's JSON values to the binary records of docs/spec/encoding.md."""
 
 from collections.abc import Callable
 from typing import Any, TypeAlias

@@ -1,4 +1,4 @@
-"""A model of docs/ledger.md and docs/prices.md.
+"""A model of docs/spec/ledger.md and docs/spec/prices.md.
 
 It omits what the workload cannot reach: prices above the base, the closing budgets, the capacity
 limits and the membership operations. Records are in their JSON form and are never changed in place.

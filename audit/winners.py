@@ -1,4 +1,4 @@
-"""The ticket list commitment and the selection of winners, from docs/encoding.md."""
+"""The ticket list commitment and the selection of winners, from docs/spec/encoding.md."""
 
 from audit.crypto import Sampler, compute_root, hash_parts
 from audit.encoding import PURCHASES, Json, encode_integer

@@ -16,7 +16,7 @@ The producer makes real beacons, state signatures, commit certificates and deali
 
 ## Result
 
-The executable was a release build without LTO of the change that added the run, on top of 74e96ff. It was pinned to four cores with nice 10, on a machine of 32 cores with a load average of 50 to 300. docs/growth.md has the medians.
+The executable was a release build without LTO of the change that added the run, on top of 74e96ff. It was pinned to four cores with nice 10, on a machine of 32 cores with a load average of 50 to 300. docs/operators/growth.md has the medians.
 
 | Height | Memory, MB | Snapshot, kB | Disk, MB | Index, MB |
 | --- | --- | --- | --- | --- |

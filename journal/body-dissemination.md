@@ -40,7 +40,7 @@ Latency is the same, and coded push costs 16% more CPU and 77% more bytes. The t
 
 ## Simulated
 
-`dervanta-simulate study bodies`, seed 0, with the model of [simulator.md](../docs/simulator.md#studies). Pull is the chosen design with subscriptions disabled by a local patch. Bytes and messages are those that one node receives for one block; catch-up by final blocks is not counted. *Silent* nodes neither announce nor send batches, and *withholding* nodes announce them and send none. Pull and coded push have the pull timeout of 1 s, and the chosen design has that of 500 ms (see below).
+`dervanta-simulate study bodies`, seed 0, with the model of [simulator.md](../docs/testing/simulator.md#studies). Pull is the chosen design with subscriptions disabled by a local patch. Bytes and messages are those that one node receives for one block; catch-up by final blocks is not counted. *Silent* nodes neither announce nor send batches, and *withholding* nodes announce them and send none. Pull and coded push have the pull timeout of 1 s, and the chosen design has that of 500 ms (see below).
 
 `--validators 1000`, 3 blocks of 1.04 MB:
 

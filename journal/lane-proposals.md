@@ -2,7 +2,7 @@
 
 ## Problem
 
-One proposer collected, verified and streamed each block ([streams-and-turn-times.md](streams-and-turn-times.md)). Every height sent a burst over idle connections, and a faulty rank 0 could leave out whatever it liked. With [lanes](../docs/lanes.md) the batches are everywhere before the round ends. The replica then has to decide which batches a block names, who proposes when, and how a group chooses between proposals that its members judge differently.
+One proposer collected, verified and streamed each block ([streams-and-turn-times.md](streams-and-turn-times.md)). Every height sent a burst over idle connections, and a faulty rank 0 could leave out whatever it liked. With [lanes](../docs/spec/lanes.md) the batches are everywhere before the round ends. The replica then has to decide which batches a block names, who proposes when, and how a group chooses between proposals that its members judge differently.
 
 ## Decisions
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The testkit's checker shares its types, encodings and verifier with the node, so one mistake can be in
-both. Nobody had checked either that the docs suffice for a client. [guarantees.md](../docs/guarantees.md)
+both. Nobody had checked either that the docs suffice for a client. [guarantees.md](../docs/spec/guarantees.md)
 lists the promises.
 
 ## Method
@@ -74,7 +74,7 @@ No promise was violated. The docs had these gaps:
 
 | Finding | Change |
 | --- | --- |
-| No client could be written from them. They lacked a transaction's bytes, ID and signature, the proof leaves, the state root, the key-change hash and `select_winners`. | [encoding.md](../docs/encoding.md) |
+| No client could be written from them. They lacked a transaction's bytes, ID and signature, the proof leaves, the state root, the key-change hash and `select_winners`. | [encoding.md](../docs/spec/encoding.md) |
 | They did not say which block's groups a beacon selects from. | `protocol.md` |
 | The API serves no vote keys, so a client cannot verify a commit certificate. | Stated in `encoding.md` |
 | After a loss of data, a node's status height goes back: 9 times in run 2. | Stated as a limit |
@@ -269,7 +269,7 @@ their killed entry nodes, which the guarantees permit. Two exports timed out in 
 
 The earlier tools were outside the repository, and knew only format 1. A model that had not written the system wrote
 `audit/` from `docs/`, the OpenAPI document and the responses of a devnet. This time it read no source of the node or
-the SDKs. [audit.md](../docs/audit.md) has the scenarios, the checks and what they omit.
+the SDKs. [audit.md](../docs/testing/audit.md) has the scenarios, the checks and what they omit.
 
 ### Method changes
 

@@ -38,7 +38,7 @@ One isolated node of a genesis with 10,000 validators and 200 groups shows what 
 | Cache of decoded vote keys, and the set's other fields | 3.6 | The cache repeated the next row. |
 | Vote keys of a validator set | 1.8 | Up to three sets under churn |
 | Address book | 1.3 | |
-| The 198 links | 0.24 | Not connected. An idle connection adds [3.1 KiB](../docs/transport.md). |
+| The 198 links | 0.24 | Not connected. An idle connection adds [3.1 KiB](../docs/spec/transport.md). |
 
 A member of a DKG also holds about 10 MiB of dealings (computed).
 

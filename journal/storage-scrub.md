@@ -12,7 +12,7 @@ could thus go unnoticed until a restart or a peer needs the data, when the peers
 | --- | --- |
 | `c09d5d8` | Added the scrub, with snapshot sync and block repair, because "a damaged block stayed damaged" |
 | `4fa189a` | Added its test on real processes |
-| `380ecd4` | Documented it in [sync.md](../docs/sync.md#scrub-and-repair) |
+| `380ecd4` | Documented it in [sync.md](../docs/spec/sync.md#scrub-and-repair) |
 
 `crates/node/src/sync/scrub.rs` has not changed since the first of these. The history shows no alternative that was
 built, no measurement of the scrub's cost, and no reason for the values of its constants. This entry was written

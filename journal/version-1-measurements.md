@@ -2,7 +2,7 @@
 
 These are the whole-system figures of the data path that streamed blocks from the proposer, with the targets of that time. "Current" means that code. Most runs used `--wan`, which [hid its weakness](packet-emulation.md).
 
-Latency runs from a transaction's scheduled send time to its verified receipt, under open-loop load; see [load-testing.md](../docs/load-testing.md). Every run below uses real processes, sockets, pairings and fsync, and ended with no violation. A row is one run unless it says otherwise.
+Latency runs from a transaction's scheduled send time to its verified receipt, under open-loop load; see [load-testing.md](../docs/testing/load-testing.md). Every run below uses real processes, sockets, pairings and fsync, and ended with no violation. A row is one run unless it says otherwise.
 
 | Term | Meaning |
 | --- | --- |
@@ -17,11 +17,11 @@ dervanta devnet --wan --nodes 100 --accounts 2000000 --items 5000000
 dervanta bench --devnet devnet/devnet.json --rate 3000 --duration 120s
 ```
 
-[scale-testing.md](../docs/scale-testing.md) has the commands for several machines.
+[scale-testing.md](../docs/testing/scale-testing.md) has the commands for several machines.
 
 ## Delay and loss on packets
 
-192 processes on 24 small machines in eight regions, with an MTU of 1,500, cubic, the reference state, 3,000 tx/s and [new players](../docs/load-testing.md#new-players), without `--wan`. Processes on one machine have no delay between them. The nodes are of `5aef561`, which streams blocks from the proposer instead of using lanes. [emulation.md](../docs/emulation.md) gives such a network on one machine.
+192 processes on 24 small machines in eight regions, with an MTU of 1,500, cubic, the reference state, 3,000 tx/s and [new players](../docs/testing/load-testing.md#new-players), without `--wan`. Processes on one machine have no delay between them. The nodes are of `5aef561`, which streams blocks from the proposer instead of using lanes. [emulation.md](../docs/testing/emulation.md) gives such a network on one machine.
 
 | Phase | p50 | p99 | Bytes received for each block byte | CPU (cores) |
 | --- | --- | --- | --- | --- |
@@ -46,7 +46,7 @@ The targets are for the reference network: 10,000 validators, 200 groups of 400,
 | Block size at 3,000 tx/s | 1.2 MB, and 25% more for key setup | 1.14 to 1.18 MB, and at most 0.30 MB | 10,000 |
 | CPU, mean | 0.08 cores | 0.064; 0.067 with 30% crashed, 0.079 with 30% lying, and **0.089 while a restart or a backlog is absorbed** | 10,000 |
 | Memory | 300 MiB | 266 MiB at height 31, **309 MiB at height 66, and 375 MiB at height 140, after all faults**. The current code needs [35 to 40 MiB less](#the-current-code-on-1000-processes) on 1,000, and [stays within the target](#memory) on 8 **except in a rush**. | 10,000 |
-| Memory during a pause | Flat | Median 329 MiB before and after 35 s. It **grows** with pending transactions, up to their limit, and by [one certificate for each view](../docs/protocol.md#limits). | 10,000 |
+| Memory during a pause | Flat | Median 329 MiB before and after 35 s. It **grows** with pending transactions, up to their limit, and by [one certificate for each view](../docs/spec/protocol.md#limits). | 10,000 |
 | Disk | 600 MiB for a short run | 325 MiB after 140 heights; 533 MiB with a snapshot | 10,000; 160 |
 | Bytes received for each block | 2 times the block | 1.13 times, and 1.27 at the busiest node | 10,000 |
 | Upload | 100 Mbit/s | 21 Mbit/s in the median node's busiest second. The busiest node reaches the cap. | 10,000 |
@@ -82,7 +82,7 @@ Seconds, by send time. The other plots show [throughput](reference-run/throughpu
 | Restart | 105 | They return, 300 with empty disks. The second figures include the last 15 s, whose sends can wait through the partition. | 4.85; 4.83 | 9.28; 40.5 | 14.3; 41.6 | 21 of 21 |
 | Partition | 35 | The machines' network is cut in half | 36.5 | 54.5 | 70.3 | No block |
 | Heal | 85 | The first block comes after 3.2 s, and the backlog is gone after about 45 s | 5.43 | 27.5 | 42.0 | 15 of 16 |
-| Lie and drop | 115 | 3,000 [Byzantine](../docs/byzantine-node.md) nodes run `random` | 6.76 | 14.5 | 24.6 | 20 of 20 |
+| Lie and drop | 115 | 3,000 [Byzantine](../docs/testing/byzantine-node.md) nodes run `random` | 6.76 | 14.5 | 24.6 | 20 of 20 |
 | Lie | 105 | They run `invalid-shares,invalid-votes,equivocate,sign-everything` | 7.45 | 11.3 | 16.2 | 17 of 17 |
 
 Stages, as p50 / p99 in milliseconds from the block's timestamp. A block that the partition interrupted puts the heal's later p99 beyond the histogram's 21.8 s.
@@ -118,7 +118,7 @@ Restarted nodes voted after 30 s at the median and 44 s at p99, with or without 
 | 40 processes share 8 cores, and a tunnel carries the machines' traffic at about 1 core for each. Processors can differ between machines by up to a factor of 2. | Execution takes 350 ms of the critical path instead of about 70 ms. |
 | Epochs, DKG phases, the activation delay and the group lifetime are shortened, and genesis groups have 4 dealers. | A DKG runs at all times, against 40% of the time with the defaults. |
 | No node wrote a snapshot, since 40 of them nearly fill a machine's disk. | On 160 processes, the simultaneous snapshots raised the p99 of execution to 10.7 s in a phase with liars. |
-| Each load machine [prefers](../docs/sdk.md#resending) up to 256 entry nodes that have delivered receipts. | Liars and dead nodes get less of the load than their share. |
+| Each load machine [prefers](../docs/developers/rust-sdk.md#resending) up to 256 entry nodes that have delivered receipts. | Liars and dead nodes get less of the load than their share. |
 | One machine stopped responding at some time after 300 s, for an unknown reason. | Its 40 nodes are missing from the later figures and add to the faults. Ten of them had been restarted and are not known to have voted. |
 
 Seven groups finished their DKG and became active, but no beacon selected one among the 200. Another run covers that.
@@ -232,7 +232,7 @@ In the last run exactly the 172 liars were slashed, two DKGs were discarded, and
 dervanta faults --schedule NAME --nodes 100 --rate 3000 --wan
 ```
 
-Every [schedule](../docs/fault-testing.md#schedules) passed at `741a943`, on 16 cores of a shared large machine. Resume is the time from the repair to the receipt of a new transaction.
+Every [schedule](../docs/testing/fault-testing.md#schedules) passed at `741a943`, on 16 cores of a shared large machine. Resume is the time from the repair to the receipt of a new transaction.
 
 | Schedules | Result |
 | --- | --- |

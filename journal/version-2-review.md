@@ -51,7 +51,7 @@ height, which was the only height at which the history was compared. The test sh
 A marker file in the data directory keeps the requirement across a restart. Without it, a supervisor would restart the node on
 the forged tip, whose timestamp is recent. A node with an expired state and no source of checkpoints refuses to start, unless it is
 a validator of a stored tip: only those are needed to end a pause. They, running nodes that were cut off for an evidence period,
-and nodes whose URL does not answer remain exposed. [guarantees.md](../docs/guarantees.md) says so.
+and nodes whose URL does not answer remain exposed. [guarantees.md](../docs/spec/guarantees.md) says so.
 
 ### Listings (7)
 

@@ -4,7 +4,7 @@
 //! commits and skips in it. So a commit certificate in view `v` rules out a skip certificate and any
 //! other prepare certificate in `v`, and every justified proposal after `v` repeats its block.
 //!
-//! Rule numbers refer to the finality section of `docs/protocol.md`.
+//! Rule numbers refer to the finality section of `docs/spec/protocol.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

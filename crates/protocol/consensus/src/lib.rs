@@ -1,8 +1,8 @@
 //! Beacon, notarization and finality as a deterministic state machine.
 //!
-//! [`Replica`] is one node's part in the protocol of `docs/protocol.md`. It has no sockets, files,
-//! threads or clock: its host passes [`Input`]s and the time, and carries out [`Action`]s. The node
-//! and the simulator are two such hosts.
+//! [`Replica`] is one node's part in the protocol of `docs/spec/protocol.md`. It has no sockets,
+//! files, threads or clock: its host passes [`Input`]s and the time, and carries out [`Action`]s.
+//! The node and the simulator are two such hosts.
 //!
 //! Safety rests on three small modules: [`Finality`] holds the voting rules, [`SafetyState`] what
 //! survives a restart, and `fence` when a restarted node may vote. Everything else decides which

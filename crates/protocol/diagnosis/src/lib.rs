@@ -1,4 +1,4 @@
-//! Explains why a node does not advance; `docs/paused-chain.md` describes the result.
+//! Explains why a node does not advance; `docs/operators/paused-chain.md` describes the result.
 //!
 //! The [`Monitor`] reads the replica, and never writes to it. It does no I/O: its host sends its
 //! messages and publishes its result.

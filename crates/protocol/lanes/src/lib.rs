@@ -1,9 +1,9 @@
 //! The path of a transaction from its entry node into a lane, and of a lane's batches to all nodes.
 //!
-//! [`DataPath`] is one node's part in the protocol of `docs/lanes.md`. It has no sockets, threads or
-//! clock: its host passes [`Input`]s and the time, and carries out [`Action`]s. It joins two state
-//! machines: `mempool` moves entries into batches, and `dissemination` moves batches between nodes.
-//! Neither waits for a height, and the safety of consensus depends on neither.
+//! [`DataPath`] is one node's part in the protocol of `docs/spec/lanes.md`. It has no sockets,
+//! threads or clock: its host passes [`Input`]s and the time, and carries out [`Action`]s. It joins
+//! two state machines: `mempool` moves entries into batches, and `dissemination` moves batches
+//! between nodes. Neither waits for a height, and the safety of consensus depends on neither.
 
 mod admission_limit;
 mod consensus_interface;

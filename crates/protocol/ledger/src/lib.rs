@@ -1,7 +1,7 @@
 //! Accounts, items, collections and draws as a deterministic state machine.
 //!
 //! [`LedgerBuilder`] creates the genesis state, and [`Ledger::execute_block`] advances it. The
-//! caller verifies signatures. `docs/ledger.md` specifies the rules.
+//! caller verifies signatures. `docs/spec/ledger.md` specifies the rules.
 
 mod accounts;
 mod admission;

@@ -1,4 +1,4 @@
-//! A validator's part in the DKGs on the chain, with no I/O; see `docs/key-setup.md`.
+//! A validator's part in the DKGs on the chain, with no I/O; see `docs/spec/key-setup.md`.
 //!
 //! What is due is a function of the state and the identity. Everything that a [`Participant`] holds
 //! or stores is a cache, so losing it costs only time. A dealing is deterministic and a complaint

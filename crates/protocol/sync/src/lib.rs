@@ -1,5 +1,5 @@
-//! Snapshot synchronization and the repair of stored data, without I/O; `docs/sync.md` describes the
-//! protocol.
+//! Snapshot synchronization and the repair of stored data, without I/O; `docs/spec/sync.md`
+//! describes the protocol.
 //!
 //! The [`Fetcher`] decides what to request, and a [`TrustRoot`] verifies the responses. On the other
 //! side, a [`RequestQueue`] paces the responses, and an [`OfferCache`] lists the snapshots. They read

@@ -3,7 +3,7 @@
 //! A [`BlockFetcher`] first gets a block's [`BlockOutline`], whose certificate authenticates the hash
 //! of every batch. It then gets the body in parts, each of which it verifies alone. A
 //! [`ServedBlock`] answers it. The [`Scheduler`] chooses the peers, the pace and the timeouts, also
-//! for snapshot chunks. `docs/sync.md` describes the protocol.
+//! for snapshot chunks. `docs/spec/sync.md` describes the protocol.
 
 mod assembly;
 mod fetcher;

@@ -6,7 +6,7 @@
 //!   grows. It executes each block again, so that the ledger itself reports every change.
 //!
 //! One thread for each follows a [`ChainSource`], so execution never waits for
-//! either. `docs/marketplace.md` specifies the queries and the stored format.
+//! either. `docs/developers/marketplace.md` specifies the queries and the stored format.
 
 mod block;
 mod history;

@@ -5,7 +5,7 @@
 //! messages of one [`Priority`] arrive in order unless the connection is replaced between them.
 //!
 //! A *link* is the state for one peer: its send queue and the task that dials it. A *connection*
-//! is one authenticated TCP stream of a link. See `docs/transport.md` for the wire format.
+//! is one authenticated TCP stream of a link. See `docs/spec/transport.md` for the wire format.
 
 mod address;
 mod address_book;

@@ -7,7 +7,7 @@
 //! Every store repairs a torn, unsynced tail when it is opened, reports damage to synced data as
 //! corruption, and refuses all writes after a failed write or fsync. A store assumes that it is
 //! the only user of its files; [`DirectoryLock`] enforces that between processes. The file formats
-//! are specified in `docs/storage.md`.
+//! are specified in `docs/spec/storage.md`.
 
 mod error;
 mod file_system;

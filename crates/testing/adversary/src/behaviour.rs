@@ -12,7 +12,8 @@ use serde::Serialize;
 /// Number of behaviours that [`Behaviour::Random`] enables at each height.
 const RANDOM_MIX_SIZE: usize = 3;
 
-/// A way in which the node departs from the protocol. `docs/byzantine-node.md` describes each.
+/// A way in which the node departs from the protocol. `docs/testing/byzantine-node.md` describes
+/// each.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize)]
 #[serde(rename_all = "kebab-case")]
 #[expect(missing_docs, reason = "the manual describes each variant")]

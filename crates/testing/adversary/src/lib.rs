@@ -2,8 +2,8 @@
 //!
 //! A faulty validator runs an unmodified replica and data path. [`ReplicaAdversary`] and
 //! [`DataPathAdversary`] drop, delay, change and add to their inputs and actions. They do no I/O,
-//! so the simulator and `dervanta-byzantine` run the same code. `docs/byzantine-node.md` describes
-//! each [`Behaviour`].
+//! so the simulator and `dervanta-byzantine` run the same code. `docs/testing/byzantine-node.md`
+//! describes each [`Behaviour`].
 
 mod behaviour;
 mod control;

@@ -1,4 +1,4 @@
-//! A faulty validator for fault tests on local devnets; see `docs/byzantine-node.md`.
+//! A faulty validator for fault tests on local devnets; see `docs/testing/byzantine-node.md`.
 //!
 //! It is the production node with an [`Extension`](dervanta_node::Extension) that drops, delays,
 //! changes and adds messages and API answers.

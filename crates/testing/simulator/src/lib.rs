@@ -2,8 +2,8 @@
 //! execution and, with real keys, key setup and synchronization.
 //!
 //! One seed determines every delay, fault and key, so a failure repeats exactly. [`run_schedule`]
-//! draws a whole schedule from a seed; [`Simulation`] runs a directed one. `docs/simulator.md`
-//! describes the host model and the checks.
+//! draws a whole schedule from a seed; [`Simulation`] runs a directed one.
+//! `docs/testing/simulator.md` describes the host model and the checks.
 
 mod block_store;
 mod checker;

@@ -1,7 +1,7 @@
 //! A local network: one node process for each validator, on loopback.
 //!
 //! [`run_devnet`] is the `devnet` command. Tests and fault runners use the [`Devnet`] handle.
-//! `docs/devnet.md` describes the directory and the flags.
+//! `docs/developers/devnet.md` describes the directory and the flags.
 
 mod account_keys;
 pub mod command;

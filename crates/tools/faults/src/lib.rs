@@ -1,7 +1,7 @@
 //! `dervanta faults`: fault schedules on a devnet of real processes, under load.
 //!
 //! A schedule is a plan whose steps are faults, evidence that they happened, and expectations.
-//! `docs/fault-testing.md` describes each schedule and the checks that all of them share.
+//! `docs/testing/fault-testing.md` describes each schedule and the checks that all of them share.
 
 mod audit;
 mod cluster;

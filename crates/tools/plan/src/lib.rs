@@ -2,7 +2,7 @@
 //!
 //! A [`Plan`] is a list of phases with [`Step`]s. [`NodeSets`] resolves a step's nodes from the
 //! seed, and an [`Executor`] applies its fault to the processes of one [`Machine`].
-//! `docs/plans.md` describes the language.
+//! `docs/testing/plans.md` describes the language.
 
 mod churn;
 mod conditions;

@@ -3,8 +3,9 @@
 //! [`prepare_testnet`] writes a small directory, which the operator copies to each host.
 //! [`run_host`] runs the nodes of one host, and [`check_status`] compares all nodes.
 //! [`run_load`] and [`run_churn`] follow the same [`Plan`] as the hosts, and [`write_report`] merges
-//! the records of all three. `run_emulation` does all of that on one machine. `docs/testnet.md`,
-//! `docs/scale-testing.md` and `docs/emulation.md` describe the commands.
+//! the records of all three. `run_emulation` does all of that on one machine.
+//! `docs/testing/testnet.md`, `docs/testing/scale-testing.md` and `docs/testing/emulation.md`
+//! describe the commands.
 
 mod churn;
 #[cfg(target_os = "linux")]

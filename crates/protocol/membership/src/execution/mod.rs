@@ -1,4 +1,4 @@
-//! The steps of a block. `docs/membership.md` specifies the rules.
+//! The steps of a block. `docs/spec/membership.md` specifies the rules.
 
 mod bonds;
 mod dkg;

@@ -1,4 +1,4 @@
-//! The node's one source of Unix time; `docs/node.md` describes its rules.
+//! The node's one source of Unix time; `docs/operators/node.md` describes its rules.
 
 mod filter;
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! The `genesis` commands: a ceremony that separate operators run by exchanging public files.
 //!
-//! `docs/launching.md` describes the procedure. The cryptography is that of
+//! `docs/operators/launching.md` describes the procedure. The cryptography is that of
 //! [`dervanta_membership::ceremony`]; this module is its broadcast channel.
 
 mod allocation;

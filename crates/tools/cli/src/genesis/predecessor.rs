@@ -1,4 +1,5 @@
-//! A launch from the last final state of a chain that cannot resume; see `docs/relaunching.md`.
+//! A launch from the last final state of a chain that cannot resume; see
+//! `docs/operators/relaunching.md`.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;

@@ -1,4 +1,4 @@
-//! Nodes behind real nginx and HAProxy processes, set up as in `docs/https.md`.
+//! Nodes behind real nginx and HAProxy processes, set up as in `docs/operators/https.md`.
 
 mod process;
 

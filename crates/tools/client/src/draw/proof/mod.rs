@@ -1,4 +1,4 @@
-//! The proof file of a draw's winners. `docs/draw-proofs.md` specifies it.
+//! The proof file of a draw's winners. `docs/spec/draw-proofs.md` specifies it.
 
 mod file;
 
