@@ -8,25 +8,54 @@ use foldhash::HashMap;
 
 /// Plain and large transactions, of light and of heavy senders.
 pub(crate) const CLASS_COUNT: usize = 4;
+/// The classes of light senders, which come first.
+pub(crate) const LIGHT_CLASS_COUNT: usize = 2;
+/// A sender is *heavy* with more than this in one node's backlog.
+pub(crate) const MAX_LIGHT_BYTES: usize = 4096;
+/// Beyond this, no further heavy sender gets an initial allowance, which it would have at every node.
+const MAX_WAITING_SENDER_COUNT: usize = 256;
 
 /// The time until which each sender counts as heavy.
 pub(crate) type HeavySenders = HashMap<u32, Duration>;
 
 /// The bytes that admission may still accept. Each class has its own, and producers serve light
 /// senders first, so a flood uses up only the allowance of its own class.
+///
+/// A few accounts can use up a class, also with entries that no producer takes. So each sender has
+/// an allowance too, unless the lanes are *crowded*: light senders alone fill them.
 #[derive(Debug, Clone, Default)]
 pub struct AdmissionLimit {
     pub(crate) free_bytes: [usize; CLASS_COUNT],
     pub(crate) heavy_senders: Arc<HeavySenders>,
+    /// An absent sender has [`MAX_LIGHT_BYTES`] if it is light, and otherwise at most one transaction.
+    pub(crate) sender_free_bytes: HashMap<u32, usize>,
+    /// Number of heavy senders with an entry in the backlog.
+    pub(crate) waiting_sender_count: usize,
+    /// For plain and for large transactions.
+    pub(crate) is_crowded: [bool; LIGHT_CLASS_COUNT],
 }
 
 impl AdmissionLimit {
-    /// Subtracts `transaction`, and returns whether its class had any bytes left.
+    /// Subtracts `transaction`, and returns whether its class or its payer had any bytes left.
     pub fn charge_transaction(&mut self, transaction: &Transaction) -> bool {
-        let size_bytes = transaction.body.get_signed_size();
-        let class = get_class(&self.heavy_senders, transaction.body.get_payer().0, size_bytes);
-        let free_bytes = &mut self.free_bytes[class];
-        std::mem::replace(free_bytes, free_bytes.saturating_sub(size_bytes)) > 0
+        let (sender_index, size_bytes) =
+            (transaction.body.get_payer().0, transaction.body.get_signed_size());
+        let class = get_class(&self.heavy_senders, sender_index, size_bytes);
+        let charge_bytes = |free_bytes: &mut usize| {
+            std::mem::replace(free_bytes, free_bytes.saturating_sub(size_bytes)) > 0
+        };
+        let take_initial_bytes = || {
+            if class < LIGHT_CLASS_COUNT {
+                return MAX_LIGHT_BYTES;
+            }
+            self.waiting_sender_count += 1;
+            usize::from(self.waiting_sender_count <= MAX_WAITING_SENDER_COUNT)
+        };
+        let has_sender_bytes = !self.is_crowded[class % LIGHT_CLASS_COUNT]
+            && charge_bytes(
+                self.sender_free_bytes.entry(sender_index).or_insert_with(take_initial_bytes),
+            );
+        charge_bytes(&mut self.free_bytes[class]) || has_sender_bytes
     }
 }
 
@@ -35,6 +64,6 @@ pub(crate) fn get_class(
     sender_index: u32,
     size_bytes: usize,
 ) -> usize {
-    2 * usize::from(heavy_senders.contains_key(&sender_index))
+    LIGHT_CLASS_COUNT * usize::from(heavy_senders.contains_key(&sender_index))
         + usize::from(size_bytes as u64 > SPACE_UNIT_BYTES)
 }

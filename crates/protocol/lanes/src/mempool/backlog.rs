@@ -13,17 +13,20 @@ use foldhash::HashMap;
 
 use super::coverage::Coverage;
 use crate::Action;
-use crate::admission_limit::{AdmissionLimit, CLASS_COUNT, HeavySenders, get_class};
+use crate::admission_limit::{
+    AdmissionLimit, CLASS_COUNT, HeavySenders, LIGHT_CLASS_COUNT, MAX_LIGHT_BYTES, get_class,
+};
 use crate::environment::Environment;
 
-/// A sender is *heavy* with more than this in one node's backlog.
-const MAX_LIGHT_BYTES: usize = 4096;
-/// It is also heavy if fewer senders than this, with its bytes in one period, would fill the lanes.
+/// A sender is heavy if fewer senders than this, with its bytes in one period, would fill the lanes.
 const MIN_LIGHT_SENDER_COUNT: usize = 16_384;
 /// The time that an entry may wait for a lane, in network delays.
 const WAIT_DELAY_COUNT: u32 = 5;
 /// Rates are measured over a round, and at least over this many network delays.
 const PERIOD_DELAY_COUNT: u32 = 8;
+/// The share of the lanes' capacity from which light senders wait at the producers. A flood of the
+/// other size leaves them a half.
+const MIN_CROWDED_SHARE: f64 = 0.4;
 
 fn get_period(env: &Environment) -> Duration {
     env.limits.round_interval.max(PERIOD_DELAY_COUNT * env.limits.delay)
@@ -36,11 +39,38 @@ struct WaitingEntry {
     size_bytes: usize,
 }
 
+/// Exponentially weighted measures of the lanes' recent use.
+#[derive(Default)]
+struct LaneUsage {
+    light_bytes: [f64; LIGHT_CLASS_COUNT],
+    total_bytes: f64,
+    /// The fraction of the time in which the lanes were full.
+    saturation: f64,
+    update_time: Duration,
+}
+
+impl LaneUsage {
+    fn advance_time(&mut self, env: &Environment, is_saturated: bool) {
+        let elapsed = env.get_time() - std::mem::replace(&mut self.update_time, env.get_time());
+        let weight = (2 * elapsed).div_duration_f64(get_period(env)).min(1.0);
+        self.light_bytes = self.light_bytes.map(|size_bytes| size_bytes * (1.0 - weight));
+        self.total_bytes *= 1.0 - weight;
+        self.saturation += weight * (f64::from(is_saturated) - self.saturation);
+    }
+
+    /// Short bursts fill the lanes with few bytes, so the light share alone is no evidence.
+    fn find_crowded_classes(&self) -> [bool; LIGHT_CLASS_COUNT] {
+        let min_bytes = MIN_CROWDED_SHARE * self.total_bytes;
+        self.light_bytes.map(|size_bytes| size_bytes * self.saturation > min_bytes)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Backlog {
     waiting_entries: HashMap<TransactionId, WaitingEntry>,
-    /// The time, class and size of each entry that reached a lane in the last period, oldest first.
-    served_entries: VecDeque<(Duration, usize, usize)>,
+    /// The time, class, sender and size of each entry that reached a lane in the last period.
+    served_entries: VecDeque<(Duration, usize, u32, usize)>,
+    usage: LaneUsage,
     /// Each sender's bytes in the lanes during the period that lasts until `period_end`.
     lane_bytes: HashMap<u32, usize>,
     period_end: Duration,
@@ -74,8 +104,13 @@ impl Backlog {
         if let Some(WaitingEntry { sender_index, size_bytes, .. }) = self.waiting_entries.remove(id)
         {
             let class = get_class(&self.heavy_senders, sender_index, size_bytes);
-            self.served_entries.push_back((time, class, size_bytes));
+            self.served_entries.push_back((time, class, sender_index, size_bytes));
         }
+    }
+
+    /// Removes an entry that no lane has taken, and that must therefore raise no limit.
+    pub fn discard_entry(&mut self, id: &TransactionId) {
+        self.waiting_entries.remove(id);
     }
 
     /// Removes the entries that a new block has brought within the window of their lane.
@@ -93,10 +128,16 @@ impl Backlog {
             / MIN_LIGHT_SENDER_COUNT)
             .max(SPACE_UNIT_BYTES as usize);
         for transaction in batch.iter_entries().filter_map(|entry| entry.into_transaction()) {
-            let sender_index = transaction.body.get_payer().0;
+            let (sender_index, size_bytes) =
+                (transaction.body.get_payer().0, transaction.body.get_signed_size());
+            let class = get_class(&self.heavy_senders, sender_index, size_bytes);
+            self.usage.total_bytes += size_bytes as f64;
+            if let Some(light_bytes) = self.usage.light_bytes.get_mut(class) {
+                *light_bytes += size_bytes as f64;
+            }
             let total_bytes = self.lane_bytes.entry(sender_index).or_default();
             if *total_bytes <= max_bytes {
-                *total_bytes += transaction.body.get_signed_size();
+                *total_bytes += size_bytes;
                 if *total_bytes > max_bytes {
                     self.mark_heavy(env, sender_index);
                 }
@@ -118,7 +159,9 @@ impl Backlog {
             // An entry that no producer takes, such as an unpaid one, must not block others for long.
             self.waiting_entries.retain(|_, entry| now < entry.time + 2 * period);
         }
-        if coverage.is_saturated(env) {
+        let is_saturated = coverage.is_saturated(env);
+        self.usage.advance_time(env, is_saturated);
+        if is_saturated {
             self.limit_end = Some(now + period);
         }
         if self.is_limited() {
@@ -133,16 +176,22 @@ impl Backlog {
         for entry in self.waiting_entries.values() {
             *sender_bytes.entry(entry.sender_index).or_default() += entry.size_bytes;
         }
-        sender_bytes.retain(|_, size_bytes| *size_bytes > MAX_LIGHT_BYTES);
-        sender_bytes.into_keys().for_each(|sender_index| self.mark_heavy(env, sender_index));
+        for (&sender_index, _) in sender_bytes.iter().filter(|entry| *entry.1 > MAX_LIGHT_BYTES) {
+            self.mark_heavy(env, sender_index);
+        }
 
         // A node that has sent nothing gets its part of an eighth of a block.
         let member_count = env.tip.topology.get_members().len().max(1);
         let min_bytes = (env.limits.window_bytes / member_count).max(MAX_LIGHT_BYTES);
         let factor = (WAIT_DELAY_COUNT * env.limits.delay).div_duration_f64(get_period(env));
         let [mut served_bytes, mut waiting_bytes] = [[0; CLASS_COUNT]; 2];
-        for &(_, class, size_bytes) in &self.served_entries {
+        let mut served_sender_bytes = HashMap::<u32, usize>::default();
+        for &(_, class, sender_index, size_bytes) in &self.served_entries {
             served_bytes[class] += size_bytes;
+            if self.heavy_senders.contains_key(&sender_index) {
+                *served_sender_bytes.entry(sender_index).or_default() += size_bytes;
+                sender_bytes.entry(sender_index).or_default();
+            }
         }
         for &WaitingEntry { sender_index, size_bytes, .. } in self.waiting_entries.values() {
             waiting_bytes[get_class(&self.heavy_senders, sender_index, size_bytes)] += size_bytes;
@@ -151,7 +200,21 @@ impl Backlog {
             let max_bytes = min_bytes + (factor * served_bytes[class] as f64) as usize;
             max_bytes.saturating_sub(waiting_bytes[class])
         });
-        AdmissionLimit { free_bytes, heavy_senders: self.heavy_senders.clone() }
+        // Each request copies the limit. A light sender needs no entry, as its excess makes it heavy.
+        sender_bytes.retain(|sender_index, _| self.heavy_senders.contains_key(sender_index));
+        let waiting_sender_count = sender_bytes.values().filter(|&&bytes| bytes > 0).count();
+        let sender_free_bytes = sender_bytes.into_iter().map(|(sender_index, waiting_bytes)| {
+            let served_bytes = *served_sender_bytes.get(&sender_index).unwrap_or(&0);
+            let max_bytes = 1 + (factor * served_bytes as f64) as usize;
+            (sender_index, max_bytes.saturating_sub(waiting_bytes))
+        });
+        AdmissionLimit {
+            free_bytes,
+            heavy_senders: self.heavy_senders.clone(),
+            sender_free_bytes: sender_free_bytes.collect(),
+            waiting_sender_count,
+            is_crowded: self.usage.find_crowded_classes(),
+        }
     }
 
     fn mark_heavy(&mut self, env: &Environment, sender_index: u32) {

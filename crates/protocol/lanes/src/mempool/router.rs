@@ -75,7 +75,7 @@ impl Router {
         let last_height = entry.get_expiry().min(Height(max_height));
         // After a key change, the same ID can arrive with new signatures.
         if self.entries.get(&id).is_some_and(|held| held.entry != entry) {
-            self.remove_entries(env, &[id]);
+            self.discard_entries(env, &[id]);
         }
         self.entries.entry(id).and_modify(|held| held.last_height = last_height).or_insert_with(
             || {
@@ -106,9 +106,14 @@ impl Router {
         }
     }
 
+    fn discard_entries(&mut self, env: &Environment, ids: &[TransactionId]) {
+        ids.iter().for_each(|id| self.backlog.discard_entry(id));
+        self.remove_entries(env, ids);
+    }
+
     pub fn remove_expired_entries(&mut self, env: &Environment) {
         let expired = self.entries.iter().filter(|(_, held)| held.last_height <= env.tip.height);
-        self.remove_entries(env, &expired.map(|(&id, _)| id).collect::<Vec<_>>());
+        self.discard_entries(env, &expired.map(|(&id, _)| id).collect::<Vec<_>>());
     }
 
     /// Credits the successes in a verified batch, and measures their latency.

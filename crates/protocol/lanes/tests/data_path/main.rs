@@ -1,5 +1,6 @@
 //! Runs data paths on a virtual network, with a model in place of consensus.
 
+mod admission_fairness;
 mod budgets;
 mod dissemination;
 mod faulty_producers;
