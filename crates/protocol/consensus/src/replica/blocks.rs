@@ -227,6 +227,8 @@ impl Replica {
     fn start_execution(&mut self, block: Block) {
         match self.fence.inspect_block(&block, self.env.local_id) {
             Finding::FenceIsFinal => {
+                // A lost log may have had signatures up to this height, above the heartbeat's.
+                self.append_record(SafetyRecord::Signed(self.round.height));
                 self.persist_record(SafetyRecord::MarkedComplete);
                 self.env.send_lane_request(LaneRequest::SetFenceHeight(self.round.height));
                 self.withdraw_heartbeat();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dervanta_consensus::{Message, SafetyRecord};
-use dervanta_simulator::{Fault, MessageClass, Simulation, SimulationConfig};
+use dervanta_simulator::{Fault, MessageClass, Payload, Simulation, SimulationConfig};
 use dervanta_types::Height;
 
 use crate::support::*;
@@ -162,5 +162,29 @@ fn fence_becomes_final_while_the_node_catches_up() -> TestResult {
         state.get_replica(0).unwrap().get_height() > height
     })?;
     assert!(simulation.get_replica(0).unwrap().is_voting());
+    Ok(())
+}
+
+/// The fence is signed at height 2, below the votes that the state records.
+#[test]
+fn new_log_stays_complete_after_a_fence_that_was_signed_during_catch_up() -> TestResult {
+    let config = SimulationConfig { has_real_keys: true, ..SimulationConfig::new(0, 4) };
+    let (mut simulation, _) = start_network(&config)?;
+    run_to_height(&mut simulation, Height(5))?;
+    simulation.apply_fault(Fault::DeleteSafetyLog(0));
+    simulation.apply_fault(Fault::RestoreDataDirectory(0, Height(1)));
+    simulation.set_filter(|envelope| {
+        !matches!(
+            envelope.payload,
+            Payload::Consensus(Message::BlockResponse(_)) | Payload::Sync(_)
+        )
+    });
+    simulation.apply_fault(Fault::Start(0));
+    run_to_height(&mut simulation, Height(8))?;
+    simulation.set_filter(|envelope| !matches!(envelope.payload, Payload::Sync(_)));
+    simulation
+        .run_until(TIMEOUT, "the fence", |state| state.get_replica(0).unwrap().is_voting())?;
+    restart_nodes(&mut simulation, [0]);
+    assert!(!simulation.get_replica(0).unwrap().get_safety_state().is_incomplete());
     Ok(())
 }
