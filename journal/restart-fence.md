@@ -52,3 +52,11 @@ so that a node hears from peers that are ahead. Options:
 | A shorter timeout for all | An isolated node with an old disk falls back sooner, for no gain. |
 | Count from the newest block's timestamp | An old disk always has an old block, so it would fall back at once. |
 | **The same, once most neighbours report this height** | An old disk is at a height that its neighbours have left. The wait is 2 s. |
+
+## Time from a restart to voting
+
+At 1,000 processes with the reference state the p99 was 16 to 18 s. In 18 restarts on three of those machines, sampled every 2 s, loading the state and replaying the block log took 4 to 10 s, catching up took up to 6 s, and the fence up to 6 s more.
+
+The heartbeat used to wait for the current beacon, and so for the end of the catch-up. Its nonce is as fresh at the start, so it now leaves on the first status from a peer that is ahead. It goes to the producers of the newest terms in the stored state, which works after an outage shorter than a term. A simulator test shows the node voting when its catch-up ends; the gain has not been timed on real machines.
+
+The first version had a defect that only the schedules with real keys found. The early heartbeat has an old height, so a new log was marked complete while it was below the votes that the state records, and the next start marked it incomplete again. The log now records the height of the fence's block.

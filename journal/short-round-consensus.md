@@ -41,7 +41,8 @@ An earlier commit with another genesis, and so other collectors and ranks, gave 
 
 Three runs at 3,000 tx/s, with 16 and 32 nodes, collapsed. The machine's load average was 107 to 268 on 32 cores, and 15 to 30% of packets were late. In the 16-node run commits stayed at 550 ms while 12% of transactions expired, so those were delayed before they reached a lane. These runs do not separate starvation from a defect.
 
+[latency-steps.md](latency-steps.md) measures each step alone, and [split-views.md](split-views.md) replaces the timers of a split view.
+
 ## Not built
 
-- **Prepare votes in parallel with the notarization.** It would save the time from body to notarization, 87 ms in the run above, and it changes a safety rule.
 - **Bisection for invalid votes and shares.** An aggregator now serves an epoch and remembers its bans, so it pays for a row's single checks once and not at every height. Liars that take turns can still cost about 0.1 s for each vote at 10,000 validators (computed).

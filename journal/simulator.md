@@ -41,3 +41,9 @@ No violation on new code suggested a weak simulator, so the mutation check is th
 One expectation was wrong: twins across a partition of 10 validators did not fork under the majority quorum with that scenario's seed. The scenario with 100 validators did, as did the random seeds.
 
 Reading the fence suggested that a node which recovered from a lost log might take its own older signatures for a rollback when it fetches the chain again. `recovered_log_stays_complete_when_the_chain_is_fetched_again` does not reproduce it. Reasoning: it needs a final heartbeat whose signed height is below the node's last earlier signature, and a correct proposer includes a heartbeat at about the height at which it was signed. The effect would be a log that stays incomplete until the next fence, which is safe.
+
+## Key setup and synchronization
+
+No simulator combined these with consensus. Fake DKG arithmetic would have been fast, but the participant and the sync client verify real signatures, so both would have needed further seams. Schedules with real keys need none, and cost about 4 s each against 0.1 s. CI therefore runs 16 of them beside the 5,000 with fake keys. They found [a defect of the restart fence](restart-fence.md#time-from-a-restart-to-voting) that the synthetic membership hides.
+
+The other harnesses stay, because each reaches what real keys cannot afford: days of churn, snapshots of 4 GB on slow links, lanes at 10,000 nodes, and an outage in every phase of a DKG.
