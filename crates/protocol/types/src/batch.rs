@@ -7,7 +7,7 @@ use dervanta_crypto::hash_parts;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::encoding::{DecodeError, encode};
+use crate::encoding::{DecodeError, encode, get_encoded_size};
 use crate::{BatchId, BatchReference, ChainId, Entry, Operation, Transaction, TransactionId};
 
 /// The unit in which a body is published, fetched and verified: the encoding of a list of entries.
@@ -30,20 +30,26 @@ impl Batch {
         Self::from_bytes(&encode(entries)).expect("encoded entries can be decoded")
     }
 
-    /// Copies `bytes` if they are the encoding of a list of entries.
+    /// Copies `bytes` if they are the shortest encoding of a list of entries. A transaction's ID thus
+    /// is the hash of the bytes that a block holds.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let (entry_count, mut remainder) = postcard::take_from_bytes::<usize>(bytes)?;
         let (mut offsets, mut membership_offsets, mut transaction_count) = (vec![], vec![], 0);
+        let mut canonical_bytes = get_encoded_size(&entry_count);
         for _ in 0..entry_count {
             let offset = (bytes.len() - remainder.len()) as u32;
             let entry: Entry;
             (entry, remainder) = postcard::take_from_bytes(remainder)?;
+            canonical_bytes += get_encoded_size(&entry);
             offsets.push(offset);
             membership_offsets.extend(concerns_membership(&entry).then_some(offset));
             transaction_count += usize::from(matches!(entry, Entry::Account(_)));
         }
         if !remainder.is_empty() {
             return Err(DecodeError::TrailingBytes(remainder.len()));
+        }
+        if canonical_bytes != bytes.len() {
+            return Err(DecodeError::NonCanonical);
         }
         Ok(Self {
             bytes: bytes.into(),
@@ -153,5 +159,28 @@ impl Serialize for Batch {
 impl<'de> Deserialize<'de> for Batch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Self::from_bytes(<&[u8]>::deserialize(deserializer)?).map_err(Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::Ed25519Signature;
+
+    use super::*;
+    use crate::{AccountId, Amount, Height, TransactionBody};
+
+    #[test]
+    fn refuses_an_integer_that_is_longer_than_necessary() {
+        let operation = Operation::Transfer { recipient: AccountId(2), amount: Amount(3) };
+        let body = TransactionBody::new(AccountId(1), Height(9), 0, Amount(1), operation);
+        let entry = Entry::Account(Transaction::new(body, Ed25519Signature([0; 64])));
+        let batch = Batch::from_entries(&[entry]);
+        // Every byte before the signature is one integer, and the first is the number of entries.
+        for offset in 0..batch.as_bytes().len() - 64 {
+            let mut bytes = batch.as_bytes().to_vec();
+            bytes[offset] |= 0x80;
+            bytes.insert(offset + 1, 0);
+            assert!(Batch::from_bytes(&bytes).is_err(), "offset {offset}");
+        }
     }
 }

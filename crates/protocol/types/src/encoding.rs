@@ -43,6 +43,9 @@ pub enum DecodeError {
     /// The input continues after the value.
     #[error("{0} bytes follow the end of the value")]
     TrailingBytes(usize),
+    /// Bytes that are hashed as they are differ from the encoding of their value.
+    #[error("an integer is longer than its shortest encoding")]
+    NonCanonical,
 }
 
 /// Appends the encoding of `value` to `buffer`.
