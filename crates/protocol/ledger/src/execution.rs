@@ -11,6 +11,7 @@ use dervanta_types::{
 use crate::admission::Offer;
 use crate::balances::Counterparty;
 use crate::closing::{ClosingBudget, Queue};
+use crate::groups::count_budgeted_operations;
 use crate::prices::{BlockFees, compute_prices};
 use crate::{Ledger, Refusal, TraceEvent};
 
@@ -70,7 +71,7 @@ pub(crate) struct BlockScope<'a> {
     pub cancellation_budget: ClosingBudget,
     /// Total size of the records that the block has created.
     created_bytes: u64,
-    /// Number of operations beyond their first in the groups that the block has run.
+    /// Sum of [`count_budgeted_operations`] over the groups that the block has run.
     group_operation_count: u64,
     fees: BlockFees,
 }
@@ -224,8 +225,7 @@ impl Ledger {
         let parameters = scope.context.parameters;
         let offer = self.read_offer(parameters, &transaction_id, body).ok()?;
         offer.check_prices(&parameters.get_base_prices()).ok()?;
-        // An operation of a group can take 4 bytes, so a block's size does not bound their work.
-        if !body.get_group_operations().is_empty()
+        if count_budgeted_operations(body) > 0
             && scope.group_operation_count * SPACE_UNIT_BYTES >= parameters.max_block_bytes.into()
         {
             return None;
@@ -276,7 +276,7 @@ impl Ledger {
         let created = if body.get_group_operations().is_empty() {
             self.apply_operation(scope, body, body.sender, &body.operation)?
         } else {
-            scope.group_operation_count += body.get_group_operations().len() as u64;
+            scope.group_operation_count += count_budgeted_operations(body);
             let (result, outcome) = match self.apply_group(scope, body) {
                 Ok(created) => (Ok(created[0]), GroupOutcome::Applied(created)),
                 Err((operation_index, failure)) => {

@@ -39,6 +39,7 @@ pub const fn compute_max_results_bytes(max_block_bytes: u64) -> u64 {
     let queue_bytes = cancellation_bytes + MAX_TICKET_LIST_BYTES + closed_count * MAX_CLOSING_BYTES;
     // A block settles the previous block's draws, and refunds its own.
     let refund_bytes = cancellation_bytes + MAX_REFUND_COUNT as u64 * MAX_BYTES_PER_COST_UNIT;
+    // Any other operation comes with a signature, and so yields less for each byte than a transaction.
     let group_operation_count = max_block_bytes / SPACE_UNIT_BYTES + MAX_GROUP_LENGTH as u64;
     MAX_FIXED_BYTES
         + group_operation_count * MAX_BYTES_PER_GROUP_OPERATION

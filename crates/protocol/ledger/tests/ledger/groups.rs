@@ -84,6 +84,14 @@ fn group_beyond_the_operation_budget_waits_for_the_next_block() {
 }
 
 #[test]
+fn swaps_neither_need_nor_spend_the_operation_budget() {
+    let parameters = Parameters { max_block_bytes: 15 * 128, ..build_parameters() };
+    let block = [add_transfers(15, |index| index), add_transfers(15, |_| 0), build_swap()];
+    let mut fixture = Fixture::create_funded(parameters);
+    assert_eq!(fixture.execute_transactions(&block.map(GroupBuilder::build)), [APPLIED; 3]);
+}
+
+#[test]
 fn delayed_group_replaces_no_later_listing_and_buys_no_late_ticket() {
     let mut fixture = Fixture::new();
     let draw = build_draw(0, 9, 9, &[Prize::Coins(Amount(1))]);
