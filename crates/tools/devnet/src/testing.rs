@@ -9,7 +9,7 @@ use crate::log::{self, LogEvent};
 use crate::{ChainFlags, Devnet, DevnetOptions, find_free_base_port};
 
 /// Long enough for any condition on a loaded machine with two cores.
-pub const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns the options of a small devnet on free ports below `parent_directory`. `flags` takes
@@ -37,7 +37,16 @@ pub fn create_test_options(
 }
 
 /// Repeats `poll` until it returns a value, for at most [`WAIT_TIMEOUT`].
-pub async fn poll_until_some<T>(description: &str, mut poll: impl AsyncFnMut() -> Option<T>) -> T {
+pub async fn poll_until_some<T>(description: &str, poll: impl AsyncFnMut() -> Option<T>) -> T {
+    poll_with_timeout(description, WAIT_TIMEOUT, poll).await
+}
+
+/// Repeats `poll` until it returns a value, for at most `max_duration`.
+pub async fn poll_with_timeout<T>(
+    description: &str,
+    max_duration: Duration,
+    mut poll: impl AsyncFnMut() -> Option<T>,
+) -> T {
     let polling = async {
         loop {
             match poll().await {
@@ -46,8 +55,8 @@ pub async fn poll_until_some<T>(description: &str, mut poll: impl AsyncFnMut() -
             }
         }
     };
-    (timeout(WAIT_TIMEOUT, polling).await).unwrap_or_else(|_| {
-        panic!("timeout after {WAIT_TIMEOUT:?} while waiting for {description}")
+    (timeout(max_duration, polling).await).unwrap_or_else(|_| {
+        panic!("timeout after {max_duration:?} while waiting for {description}")
     })
 }
 

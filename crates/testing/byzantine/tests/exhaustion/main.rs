@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use dervanta_client::{Client, ClientConfig, NodeClient, SendOptions, SendOutcome};
-use dervanta_devnet::testing::{WAIT_TIMEOUT, find_events, wait_until};
+use dervanta_devnet::testing::{find_events, poll_with_timeout};
 use dervanta_devnet::{ChainFlags, Devnet, DevnetManifest, DevnetOptions, find_free_base_port};
 use dervanta_node::keys::KeyDirectory;
 use dervanta_types::*;
@@ -23,6 +23,7 @@ const OBSERVER_INDEX: usize = 7;
 const GUEST_SLOT_COUNT: u8 = 64;
 /// `ulimit -d` counts KiB of heap and stacks.
 const LIMIT_SCRIPT: &str = r#"ulimit -d 1048576 && ulimit -n 1024 && exec "$@""#;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 
 async fn start_devnet(directory: &Path) -> Devnet {
     let mut devnet = Devnet::open(&DevnetOptions {
@@ -52,6 +53,10 @@ async fn start_devnet(directory: &Path) -> Devnet {
     (0..OBSERVER_INDEX).for_each(|index| devnet.restart_node(index).unwrap());
     devnet.wait_until_ready(CORRECT_INDICES, WAIT_TIMEOUT).await.unwrap();
     devnet
+}
+
+async fn wait_until(description: &str, is_satisfied: impl AsyncFn() -> bool) {
+    poll_with_timeout(description, WAIT_TIMEOUT, async || is_satisfied().await.then_some(())).await;
 }
 
 /// Sends 4 MiB of draws that fail, and returns the height that includes the most.

@@ -45,7 +45,7 @@ fn three_crashed_ranks_cost_one_network_delay() -> TestResult {
     for seed in 0..10 {
         let config = SimulationConfig::new(seed, 10);
         let measure_round =
-            |first_crashed_rank: usize, expected_rank: usize| -> TestResult<Duration> {
+            |first_crashed_rank: usize, expected_rank: usize| -> TestResult<[Duration; 2]> {
                 let (mut simulation, current_height) = start_network(&config)?;
                 let height = current_height.get_next();
                 let ranking = simulation.get_membership().get_ranking(height, View(0));
@@ -60,17 +60,22 @@ fn three_crashed_ranks_cost_one_network_delay() -> TestResult {
                         .map(Replica::get_status)
                         .any(|status| status.height == height && status.notarization_count > 0)
                 })?;
-                run_to_height(&mut simulation, height)?;
+                let final_duration = duration + run_to_height(&mut simulation, height)?;
                 let block = simulation.get_final_block(height).unwrap();
                 assert_eq!(block.certificate.vote.view, View(0), "seed {seed}");
                 let header = &block.block.header;
                 assert_eq!(header.proposer, ranking[expected_rank], "seed {seed}");
                 assert!(simulation.get_receipt_height(&id).is_some(), "seed {seed}");
-                Ok(duration)
+                Ok([duration, final_duration])
             };
-        let (baseline, duration) = (measure_round(1, 0)?, measure_round(0, 3)?);
+        let (baselines, durations) = (measure_round(1, 0)?, measure_round(0, 3)?);
         let tolerance = Duration::from_millis(config.parameters.network_delay_ms * 3 / 2);
-        assert!(duration < baseline + tolerance, "seed {seed}: {duration:?} against {baseline:?}");
+        for (duration, baseline) in durations.into_iter().zip(baselines) {
+            assert!(
+                duration < baseline + tolerance,
+                "seed {seed}: {duration:?} against {baseline:?}"
+            );
+        }
     }
     Ok(())
 }
