@@ -73,3 +73,15 @@ below 10 s, and exceeds that if the first transaction just misses a block.
 
 On larger inputs, with 500 ms rounds: a draw of 20,000 purchases and 12,000 winners took 0.33 s in `verifyDraw`, and 0.52 s in `verifyTickets` for
 the holder of all its tickets. A statement of 35,124 rows took 2.2 s, and 1,100 past balances 0.44 s.
+
+## The expiry of a purchase
+
+A purchase that no block included by its draw's close stayed undecided until its default expiry, a minute later. Block
+timestamps are at least a round interval apart, so any final block gives an upper bound on the last height that sells tickets.
+Slow rounds and pauses only lower the true height, so the bound cannot cut off a timely purchase. The client remembers the close
+times of the last 4,096 draws that it verified. Reading the draw for each purchase was rejected, since it adds a round trip
+to a rush. `executeGroup` now signs after its precheck, which reads the draw.
+
+A fixed margin of three blocks was the first version. It gives every purchase of a draw's last minute one expiry, and one block
+sorts and hashes all IDs of an expiry. The salt now spreads them over four blocks, against 12 before at 5 s rounds. The
+cost of that in a rush is not measured. The wait after the closing block is 15 to 30 s at those rounds, and 1.5 to 3 s at 500 ms (computed).

@@ -4,9 +4,11 @@ import { BeaconSampler } from './beacon-sampler.js';
 import { getBalances, getStatements } from './calls/accounting.js';
 import { getBeacon, waitForBeacon } from './calls/beacons.js';
 import {
+  exportPlayerProof,
   verifyAccountTickets,
   verifyDraw,
   verifyDrawProofOnline,
+  verifyPlayerProofOnline,
   waitForDraw,
 } from './calls/draws.js';
 import type { PredictedFailure } from './calls/precheck.js';
@@ -302,6 +304,22 @@ export class Client {
     checkArgument('drawId', U53, drawId);
     checkArgument('account', U32, account);
     return verifyAccountTickets(this.#reader, drawId, account, options);
+  }
+
+  /** Returns the text of a file that proves the tickets and the result of `account` in a settled draw. */
+  async exportPlayerProof(
+    drawId: number,
+    account: number,
+    options: CallOptions = {},
+  ): Promise<string> {
+    checkArgument('drawId', U53, drawId);
+    checkArgument('account', U32, account);
+    return exportPlayerProof(this.#reader, drawId, account, options);
+  }
+
+  /** Verifies the `text` of one player's proof against the current state, whatever its own anchor. */
+  verifyPlayerProof(text: string, options: CallOptions = {}): Promise<VerifiedTickets> {
+    return verifyPlayerProofOnline(this.#reader, text, options);
   }
 
   /**

@@ -62,6 +62,14 @@ export function sumCoinPrizes(prizes: readonly Prize[]): bigint {
   return prizes.reduce((sum, prize) => sum + (prize.type === 'coins' ? prize.amount : 0n), 0n);
 }
 
+/** Returns the coins that the creator of a draw with `prizes` and `rules` supplies for its winners. */
+export function computeEscrow(prizes: readonly Prize[], rules: readonly DrawRule[]): bigint {
+  return filterRules(rules, 'prize_tier').reduce(
+    (sum, tier) => sum + tier.amount * BigInt(tier.winnerCount),
+    sumCoinPrizes(prizes),
+  );
+}
+
 /** Returns the odds of `ticketCount` tickets of `draw` at its ticket cap. Show them before a purchase. */
 export function computeOddsAtCap(draw: DrawDefinition, ticketCount: number): Odds {
   const { ticketCap } = draw.terms;

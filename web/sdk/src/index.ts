@@ -6,7 +6,9 @@ export type { PredictedFailure } from './calls/precheck.js';
 export type { ExecuteOptions, SignOptions } from './calls/sender.js';
 export { Client, type ClientOptions } from './client.js';
 export type { Sample } from './crypto/sampler.js';
+export { hashDocument } from './document.js';
 export {
+  computeEscrow,
   computeOddsAtCap,
   countPrizes,
   type DrawDefinition,
@@ -50,6 +52,8 @@ export {
   computeShare,
   type DocumentReference,
   MAX_MINT_COUNT,
+  MAX_SHARE_PPM,
+  MAX_URI_BYTES,
 } from './schema/collection.js';
 export type { Diagnosis, PauseReason, Shortfall, SyncProgress, Tally } from './schema/diagnosis.js';
 export type { ChainParameters, Genesis } from './schema/genesis.js';
@@ -77,6 +81,7 @@ export type {
 export type { BondRequest, Conflict, Evidence, Operation } from './schema/operation.js';
 export type { ApiError } from './schema/responses.js';
 export type { BalanceCause, StatementRow } from './schema/statement.js';
+export { MAX_GROUP_LENGTH } from './schema/transaction.js';
 export type {
   AtomicGroup,
   SignerId,

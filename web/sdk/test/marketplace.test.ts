@@ -139,6 +139,31 @@ describe.concurrent('with correct nodes', () => {
     ).rejects.toMatchObject({ code: 'not_anchored' });
   });
 
+  test("exports a player's proof with the fields of the CLI's, and verifies it online", async () => {
+    const text = await client.exportPlayerProof(tieredDraw, player.id);
+    const expectedTickets = await client.verifyTickets(tieredDraw, player.id);
+    expect(await verifyPlayerProof(text, { chainId: client.chainId })).toEqual(expectedTickets);
+    type ProofFile = { genesis: object; beacon: object; anchor: object };
+    const proof = JSON.parse(text) as ProofFile;
+    const { genesis, beacon, anchor } = JSON.parse(
+      await runCli('draw', 'export', String(tieredDraw)),
+    ) as ProofFile;
+    expect([proof.genesis, proof.beacon, Object.keys(proof.anchor)]).toEqual([
+      genesis,
+      beacon,
+      Object.keys(anchor),
+    ]);
+
+    const uncertifiedText = text.replace('"certification":', '"certification":null,"ignored":');
+    await expect(
+      verifyPlayerProof(uncertifiedText, { chainId: client.chainId }),
+    ).rejects.toMatchObject({ code: 'not_anchored' });
+    expect(await client.verifyPlayerProof(uncertifiedText)).toEqual(expectedTickets);
+    await expect(
+      client.verifyPlayerProof(text.replace('"creator":0', '"creator":1')),
+    ).rejects.toMatchObject({ code: 'invalid_path' });
+  });
+
   test('proves a loss', async () => {
     const draw = await createRecord(seller, describeDraw(2));
     await Promise.all(
@@ -147,6 +172,9 @@ describe.concurrent('with correct nodes', () => {
     await client.waitForDraw(draw);
     const proofs = await Promise.all([0, 1].map((account) => client.verifyTickets(draw, account)));
     expect(proofs.map(({ result }) => result).sort()).toEqual(['lost', 'won']);
+    const text = await client.exportPlayerProof(draw, 0);
+    expect(text).toContain(`"close_time_ms":${2n ** 64n - 1n}`);
+    expect(await verifyPlayerProof(text, { chainId: client.chainId })).toEqual(proofs[0]);
   });
 
   test('proves the refund of a draw below its minimum', async () => {

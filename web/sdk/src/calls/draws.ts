@@ -1,13 +1,17 @@
 /** The wait for a draw, and the verification of its result. */
 
+import { VerificationError } from '../errors.js';
 import { fetchFinishedDraw, fetchTicketProof } from '../reads/history.js';
+import { fetchPlayerProof } from '../reads/player-proof.js';
 import { fetchTicketPages } from '../reads/records.js';
-import type { Draw } from '../schema/draw.js';
+import { BEACON } from '../schema/chain.js';
+import { areValuesEqual } from '../schema/codec.js';
+import { DRAW, type Draw } from '../schema/draw.js';
 import { DRAW_TABLE } from '../schema/proofs.js';
 import { type CallOptions, waitUntil } from '../timing.js';
 import { type VerifiedTickets, verifyAccountResult } from '../verify/account-tickets.js';
 import { type DrawOptions, getBeaconHeight, verifyTickets, verifyWinners } from '../verify/draw.js';
-import { checkClaims, openDrawProof } from '../verify/draw-proof.js';
+import { checkClaims, openDrawProof, openPlayerProof } from '../verify/draw-proof.js';
 import type { Verified } from '../verify/proofs.js';
 import { getBeacon } from './beacons.js';
 import type { Reader } from './reader.js';
@@ -70,6 +74,44 @@ export async function verifyAccountTickets(
   const isSettled = draw.status.type === 'settled';
   const beacon = isSettled ? await getBeacon(reader, getBeaconHeight(drawId, draw), options) : null;
   return verifyAccountResult({ drawId, account, draw, beacon, purchases });
+}
+
+export async function exportPlayerProof(
+  reader: Reader,
+  drawId: number,
+  account: number,
+  options: CallOptions,
+): Promise<string> {
+  // A draw without winners is the caller's error, which must not count against a node.
+  getBeaconHeight(drawId, (await reader.getRecord(DRAW_TABLE, drawId, options)).record);
+  return reader.readWithFailover((attempt) => fetchPlayerProof(attempt, drawId, account), options);
+}
+
+export async function verifyPlayerProofOnline(
+  reader: Reader,
+  text: string,
+  options: CallOptions,
+): Promise<VerifiedTickets> {
+  const { claims } = openPlayerProof(reader.view.keys.chainId, text);
+  const { drawId } = claims;
+  const { record } = await reader.readWithFailover(
+    (attempt) => fetchFinishedDraw(attempt, drawId),
+    options,
+  );
+  if (!areValuesEqual(DRAW, claims.draw, record)) {
+    throw new VerificationError(
+      'false_draw_record',
+      `the proof's record is not that of draw ${drawId}`,
+    );
+  }
+  const beacon = await getBeacon(reader, claims.beacon.height, options);
+  if (!areValuesEqual(BEACON, claims.beacon, beacon)) {
+    throw new VerificationError(
+      'false_beacon',
+      `the proof's beacon is not that of height ${beacon.height}`,
+    );
+  }
+  return verifyAccountResult({ ...claims, beacon });
 }
 
 /** Proves the record and the beacon of a closed or settled draw. */

@@ -77,8 +77,11 @@ export async function predictFailure(
   );
   await Promise.all(loadRecords('collection', collections));
 
-  const failure = new Simulation(description, records, context.timestampMs).findFailure(
-    quoteBody(body, context).fee,
-  );
+  const failure = new Simulation(
+    description,
+    records,
+    context.timestampMs,
+    context.prices.stateByte,
+  ).findFailure(quoteBody(body, context).fee);
   return failure && { ...failure, height: reader.view.highestHeight };
 }

@@ -7,18 +7,24 @@ import type { Attempt } from '../reads/attempt.js';
 import { fetchRecord, type RecordLookup } from '../reads/records.js';
 import type { CertifiedState } from '../schema/chain.js';
 import { checkArgument, U32, U53 } from '../schema/codec.js';
+import type { Draw } from '../schema/draw.js';
 import type { Table } from '../schema/proofs.js';
 import type { CallOptions } from '../timing.js';
+import { CloseTimes } from '../transaction/close-times.js';
 import type { Verified } from '../verify/proofs.js';
 
 /** Timeout of a read that may download every header of protocol version 1. */
 const HEADER_CHAIN_TIMEOUT_MS = 600_000;
 
 export class Reader {
+  readonly closeTimes: CloseTimes;
+
   constructor(
     readonly view: ChainView,
     readonly endpoints: Endpoints,
-  ) {}
+  ) {
+    this.closeTimes = new CloseTimes(view.keys.genesis.parameters);
+  }
 
   get roundIntervalMs(): number {
     return this.view.keys.genesis.parameters.roundIntervalMs;
@@ -52,7 +58,13 @@ export class Reader {
     { signal }: CallOptions,
   ): Promise<RecordLookup<R>> {
     checkArgument('id', table.kind === 'account' ? U32 : U53, id);
-    return this.readWithFailover((attempt) => fetchRecord(attempt, table, id), { signal });
+    const lookup = await this.readWithFailover((attempt) => fetchRecord(attempt, table, id), {
+      signal,
+    });
+    if (table.kind === 'draw' && lookup.record) {
+      this.closeTimes.addDraw(id, (lookup.record as unknown as Draw).terms.closeTimeMs);
+    }
+    return lookup;
   }
 
   async getRecord<R>(table: Table<R>, id: number, options: CallOptions) {

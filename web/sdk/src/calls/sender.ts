@@ -1,5 +1,6 @@
 /** Builds, signs, checks and sends new transactions. */
 
+import type { StateStatement } from '../schema/chain.js';
 import type { Transaction, TransactionBody } from '../schema/transaction.js';
 import { Pacing } from '../send/pacing.js';
 import { type SendOptions, type SendResult, sendTransactions } from '../send/send.js';
@@ -42,13 +43,9 @@ export class Sender {
   }
 
   async signSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Transaction> {
-    const body = createBody(createPlan(steps, options), await this.#getContext(options), options);
-    return signAsParties(
-      this.reader.view.keys.chainId,
-      createUnsignedTransaction(body),
-      steps,
-      options,
-    );
+    const context = await this.#getContext(options);
+    const body = createBody(createPlan(steps, options), context, options);
+    return this.#signBody(body, context, steps, options);
   }
 
   async predictFailure(
@@ -72,12 +69,27 @@ export class Sender {
   }
 
   async executeSteps(steps: readonly GroupStep[], options: ExecuteOptions): Promise<SendResult> {
-    const transaction = await this.signSteps(steps, options);
-    const { body } = transaction;
+    const context = await this.#getContext(options);
+    // The caller may change its operations during the precheck.
+    const body = structuredClone(createBody(createPlan(steps, options), context, options));
+    // The precheck reads the draws, whose close times then limit the expiry.
     const error = await this.#findPersistentFailure(body, options);
+    const transaction = await this.#signBody(body, context, steps, options);
     if (!error) return this.sendTransaction(transaction, options);
-    const id = computeTransactionId(this.reader.view.keys.chainId, body);
+    const id = computeTransactionId(this.reader.view.keys.chainId, transaction.body);
     return { id, transaction, status: 'refused', error };
+  }
+
+  #signBody(
+    body: TransactionBody,
+    statement: StateStatement,
+    steps: readonly GroupStep[],
+    options: SignOptions,
+  ): Promise<Transaction> {
+    const { view, closeTimes } = this.reader;
+    const finalBody =
+      options.expiry === undefined ? closeTimes.limitExpiry(body, statement, view.nowMs) : body;
+    return signAsParties(view.keys.chainId, createUnsignedTransaction(finalBody), steps, options);
   }
 
   async #findPersistentFailure(body: TransactionBody, options: ExecuteOptions) {

@@ -4,7 +4,7 @@ import { requireField } from '../errors.js';
 import type { NodeRequest } from '../network/node-client.js';
 import { MAX_PAGE_SIZE } from '../paged-list.js';
 import { BEACON, type Beacon } from '../schema/chain.js';
-import type { Codec, Hex } from '../schema/codec.js';
+import { checkObject, type Codec, type Hex, retainJson } from '../schema/codec.js';
 import { PURCHASES_PER_LEAF } from '../schema/draw.js';
 import {
   FINISHED_DRAW_PROOF,
@@ -38,9 +38,13 @@ async function fetchHistoryProof<Proof>(
   path: string,
   query?: NodeRequest['query'],
 ) {
-  const response = await node.fetchJson(defineHistoryResponse(codec), { path, query }, signal);
-  await view.acceptState(node, response.state, signal);
-  return response;
+  const { value, json } = await node.fetchJson(
+    retainJson(defineHistoryResponse(codec)),
+    { path, query },
+    signal,
+  );
+  await view.acceptState(node, value.state, signal);
+  return { ...value, json };
 }
 
 async function fetchHistoryBlock(attempt: Attempt, height: number): Promise<HistoryLeaf['block']> {
@@ -71,7 +75,9 @@ export async function fetchTicketProof(attempt: Attempt, drawId: number, account
       cursor,
       limit: MAX_PAGE_SIZE,
     });
-  const { state, proof } = await fetchPage(0);
+  const { state, proof, json } = await fetchPage(0);
+  const firstPageJson = checkObject(json.proof);
+  const leafPagesJson = [firstPageJson.leaves];
   const draw = verifyFinishedDraw(state.summary.history, drawId, proof.draw);
   const leaves = [...proof.leaves];
   // Pages must be full, so the certified `purchaseCount` bounds the memory and the request count.
@@ -80,10 +86,17 @@ export async function fetchTicketProof(attempt: Attempt, drawId: number, account
     page.nextCursor !== null && leaves.length * PURCHASES_PER_LEAF < draw.purchaseCount;
   ) {
     checkEntryCount(MAX_PAGE_SIZE, page.leaves.length);
-    page = (await fetchPage(page.nextCursor)).proof;
+    const response = await fetchPage(page.nextCursor);
+    page = response.proof;
+    leafPagesJson.push(checkObject(response.json.proof).leaves);
     leaves.push(...page.leaves);
   }
-  return { draw, purchases: verifyAccountPurchases(draw, account, leaves) };
+  return {
+    state,
+    draw,
+    purchases: verifyAccountPurchases(draw, account, leaves),
+    json: { state: json.state, draw: firstPageJson.draw, leaves: leafPagesJson.flat() },
+  };
 }
 
 /** Returns the verified beacon of `height`. */

@@ -325,6 +325,13 @@ export function mapCodec<T, Encoded>(
   };
 }
 
+/** Defines a parser that also returns its input, for a file that repeats a node's answer. */
+export function retainJson<T>(
+  parser: Parser<T>,
+): Parser<{ value: T; json: Record<string, unknown> }> {
+  return { parse: (json) => ({ value: parser.parse(json), json: checkObject(json) }) };
+}
+
 /** Defines a record with the one field `key`, whose JSON form is that of the field alone. */
 export function defineWrapper<Key extends string, T>(
   key: Key,

@@ -7,7 +7,8 @@ import { NAME } from './ledger.js';
 export const MAX_MINT_COUNT = 10_000;
 /** The share, in parts per million, that is a whole amount. */
 export const MAX_SHARE_PPM = 1_000_000;
-const MAX_URI_BYTES = 256;
+/** Maximum length of a document's URI, in UTF-8 bytes. */
+export const MAX_URI_BYTES = 256;
 
 export const SHARE_PPM = defineInteger(0, MAX_SHARE_PPM);
 

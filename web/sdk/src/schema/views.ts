@@ -112,6 +112,14 @@ const VALIDATOR_STAGES = [
   'withdrawn',
 ] as const;
 
+const EXIT_WAIT_REASONS = [
+  'epoch_end',
+  'earlier_exits',
+  'too_few_groups',
+  'too_few_validators',
+  'pending_join',
+] as const;
+
 /** A registered validator. */
 export interface Validator {
   validator: number;
@@ -119,6 +127,8 @@ export interface Validator {
   bond: bigint;
   joinHeight: number | null;
   exitHeight: number | null;
+  /** Why a requested exit has no `exitHeight` yet. */
+  exitWaitReason: (typeof EXIT_WAIT_REASONS)[number] | null;
   unlockHeight: number | null;
   /** Number of pending and active groups that it is a member of. */
   groupCount: number;
@@ -136,6 +146,7 @@ export const VALIDATOR = defineRecord<Validator>({
   bond: U64,
   joinHeight: defineOptional(U53),
   exitHeight: defineOptional(U53),
+  exitWaitReason: defineOptional(defineEnum(EXIT_WAIT_REASONS)),
   unlockHeight: defineOptional(U53),
   groupCount: U32,
   lastSeenHeight: U53,

@@ -138,7 +138,7 @@ function measureNewState(operation: Operation): number {
 }
 
 /** Returns the size of the longest ticket list of a new draw. */
-function measureReservedState(operation: Operation): number {
+export function measureReservedState(operation: Operation): number {
   if (operation.type !== 'create_draw') return 0;
   const hasLimit = operation.rules?.some(({ type }) => type === 'account_limit');
   return (

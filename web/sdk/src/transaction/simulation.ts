@@ -1,16 +1,17 @@
 /**
  * Predicts the failure of a transaction from copies of the records that it names. It misses those
- * after a step that refers to a new record, and those that depend on a buyer's earlier tickets, on a
- * draw's deposit or on validators.
+ * after a step that refers to a new record, and those that depend on a buyer's earlier tickets or on
+ * validators.
  */
 
-import { filterRules, isDrawActive, sumCoinPrizes } from '../draw.js';
+import { computeEscrow, filterRules, isDrawActive } from '../draw.js';
 import { type Collection, computeShare } from '../schema/collection.js';
 import type { Draw } from '../schema/draw.js';
 import type { Account, Item } from '../schema/ledger.js';
 import type { Operation } from '../schema/operation.js';
 import type { Failure } from '../schema/outcome.js';
 import type { RecordKind } from '../schema/proofs.js';
+import { measureReservedState } from './fees.js';
 import { areSignersEqual, type BodyDescription } from './group.js';
 import { packReferences } from './references.js';
 
@@ -54,6 +55,7 @@ export class Simulation {
     private readonly description: BodyDescription,
     private readonly records: Records,
     private readonly timestampMs: number,
+    private readonly stateBytePrice: bigint,
   ) {}
 
   /** Charges `fee` and applies the steps, until one fails. */
@@ -140,10 +142,8 @@ export class Simulation {
     this.#creditCoins(seller, price - royalty);
   }
 
-  #createDraw(
-    creator: number,
-    { closeTimeMs, prizes, rules = [] }: OperationOf<'create_draw'>,
-  ): void {
+  #createDraw(creator: number, operation: OperationOf<'create_draw'>): void {
+    const { closeTimeMs, prizes, rules = [] } = operation;
     if (closeTimeMs <= this.timestampMs) {
       throw new Rejection(
         'close_time_passed',
@@ -158,11 +158,8 @@ export class Simulation {
         price: null,
       });
     }
-    const escrow = filterRules(rules, 'prize_tier').reduce(
-      (sum, tier) => sum + tier.amount * BigInt(tier.winnerCount),
-      sumCoinPrizes(prizes),
-    );
-    this.#debitCoins(creator, escrow);
+    const deposit = BigInt(measureReservedState(operation)) * this.stateBytePrice;
+    this.#debitCoins(creator, computeEscrow(prizes, rules) + deposit);
   }
 
   #buyTickets(buyer: number, { draw: id, ticketCount, total }: OperationOf<'buy_tickets'>): void {

@@ -9,8 +9,10 @@ import { KEY_PATH, type KeyPath } from '../schema/key-path.js';
 import {
   type Checkpoint,
   convertCheckpointOption,
+  createGenesisCheckpoint,
   formatCheckpointText,
   getMaxKeyAgeMs,
+  isExpired,
   parseCheckpoint,
 } from './checkpoint.js';
 import { type CheckpointStore, getDefaultCheckpointStore } from './checkpoint-store.js';
@@ -64,6 +66,13 @@ export class TrustRoot {
 
   isExpired(nowMs: number): boolean {
     return this.#keys.isExpired(nowMs);
+  }
+
+  /** Returns an unexpired root that another verifier can have: genesis, or the configured checkpoint. */
+  findPublicRoot(nowMs: number): Checkpoint | undefined {
+    return [createGenesisCheckpoint(this.chainId, this.genesis), this.#configuredCheckpoint].find(
+      (root) => root && !isExpired(root, this.genesis, nowMs),
+    );
   }
 
   /** Trusts the first root of {@link TrustOptions} that has not expired. */

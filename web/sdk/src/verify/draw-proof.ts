@@ -75,16 +75,24 @@ export async function verifyPlayerProof(
   options: DrawProofOptions,
 ): Promise<VerifiedTickets> {
   const checkpoint = convertCheckpointOption(options.checkpoint);
+  const { proof, claims } = openPlayerProof(
+    checkArgument('chainId', HASH, options.chainId),
+    text,
+    options,
+  );
+  // An unconfirmed record could claim more prizes than any draw has.
+  await confirmAnchor(proof, proof.anchor, checkpoint, options.signal);
+  return verifyAccountResult(claims);
+}
+
+/** Parses a player's proof, and checks it up to its history root, which is not confirmed yet. */
+export function openPlayerProof(chainId: Hex, text: string, options: DrawOptions = {}) {
   const proof = parsePlayerProof(text);
-  for (const id of [checkArgument('chainId', HASH, options.chainId), proof.chainId]) {
-    checkGenesis(id, proof.genesis);
-  }
+  for (const id of [chainId, proof.chainId]) checkGenesis(id, proof.genesis);
   const { drawId, account, anchor } = proof;
   const { draw, beacon } = openAnchor(proof, anchor, options);
   const purchases = verifyAccountPurchases(draw, account, proof.leaves);
-  // An unconfirmed record could claim more prizes than any draw has.
-  await confirmAnchor(proof, anchor, checkpoint, options.signal);
-  return verifyAccountResult({ drawId, account, draw, beacon, purchases });
+  return { proof, claims: { drawId, account, draw, beacon, purchases } };
 }
 
 /** Returns the record and the beacon that the history root of `anchor` commits to. */

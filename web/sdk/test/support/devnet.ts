@@ -30,6 +30,7 @@ export const BINARY_PATH = resolve(
 /** The fields of `devnet.json` that tests use. */
 export interface DevnetManifest {
   chain_id: string;
+  account_seed: string;
   checkpoint_url: string;
   explorer_url?: string;
   nodes: { api_url: string; pid: number }[];
