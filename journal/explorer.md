@@ -90,3 +90,32 @@ only one round interval to the remaining time, so delays add up. The cost is a n
 itself is slow.
 
 All 15 browser tests first written for these faults failed on the code of the first release.
+
+## A marketplace for players
+
+A trial as a player found that nothing reported a loss, that a form debited 25,001 coins without showing a total, and that
+a second "Dragons #7" looked like the first. The options below were judged by reasoning, unless a number is given.
+
+| Problem | Option | Assessment |
+| --- | --- | --- |
+| Confirmation | Only above a threshold, as before | The threshold was on the fee, and the large amounts are prizes and tickets. |
+| | One confirmation for every transaction (chosen) | It replaces three successive questions. The precheck costs a read of each named record. |
+| A copied collection | Warn about similar names | It needs every collection and a table of confusable letters, and a squatter can be first. |
+| | A badge and an emblem from the ID, and a list of official IDs in `config.json` (chosen) | Visitors already trust the host. Without that list they must compare a number. |
+| Another party's request | Describe all 20 operations, and sign any | "Set the recovery key" beside a gift reads as harmless, and hands over the account. |
+| | Sign only trades and fees (chosen) | Other requests need the SDK. |
+| A key change | Replace the stored key on the receipt | A closed tab loses the account. |
+| | Store the new key first, and activate whichever key the verified account has (chosen) | The test cuts the receipt off and reloads. |
+| A recovery key | Generate, download and register it in one step | A blocked download leaves a key that nobody has, and that only itself can replace. |
+| | Register it from the downloaded file (chosen) | One more step. |
+| 10,000 winners | Pages of 10, and a number field for the explained prize (chosen) | 306 elements. Both proofs were shown 2.1 s after navigation, in one run at a load average near 100 on 32 cores. |
+
+The first name search matched "Dragons #7" against item names. An item of a collection stores none, so the search found only
+the imitation. It now also matches collections without the serial number, and never opens a result by itself.
+
+The first screenshots showed the previous receipt's notice covering content on a phone, where it could hide the
+confirmation's buttons. A confirmation now dismisses the notices of applied transactions.
+
+A player's proof file repeats the node's JSON, since the SDK's codecs do not write JSON, and it is verified as a whole before
+it is saved. On a chain older than its evidence period, a site with only `checkpoint_url` has no root that another verifier
+shares. The file then has no certification, so `Client.verifyPlayerProof` and `/proof` check it against a node.

@@ -8,14 +8,21 @@ import { type Explorer, ExplorerContext } from './context.js';
 import { AccountPage } from './pages/account.js';
 import { BeaconPage } from './pages/beacon.js';
 import { BlockPage } from './pages/block.js';
+import { CollectionPage, CollectionsPage, CreateCollectionPage } from './pages/collection.js';
 import { CreateDrawPage } from './pages/create-draw.js';
 import { DrawPage } from './pages/draw.js';
 import { GroupPage } from './pages/group.js';
 import { HomePage } from './pages/home.js';
 import { ItemPage } from './pages/item.js';
-import { DrawsPage, GroupsPage, ListingsPage } from './pages/lists.js';
+import { KeysPage } from './pages/keys.js';
+import { ListingsPage } from './pages/listings.js';
+import { DrawsPage, GroupsPage } from './pages/lists.js';
+import { PlayerProofPage } from './pages/player-proof.js';
 import { SearchPage, SearchResults } from './pages/search.js';
+import { SignPage } from './pages/sign.js';
+import { SwapPage } from './pages/swap.js';
 import { TransactionPage } from './pages/transaction.js';
+import { ValidatorPage } from './pages/validator.js';
 import { WalletPage } from './pages/wallet.js';
 import { parseHash, parseIndex } from './text/parse.js';
 import { Activity } from './wallet/activity.js';
@@ -53,6 +60,12 @@ const ROUTES = [
   <Route path="/" component={HomePage} />,
   <Route path="/search" component={SearchPage} />,
   <Route path="/wallet" component={WalletPage} />,
+  <Route path="/keys" component={KeysPage} />,
+  <Route path="/swap" component={SwapPage} />,
+  <Route path="/sign" component={SignPage} />,
+  <Route path="/proof" component={PlayerProofPage} />,
+  <Route path="/collections" component={CollectionsPage} />,
+  <Route path="/collections/new" component={CreateCollectionPage} />,
   <Route path="/listings" component={ListingsPage} />,
   <Route path="/groups" component={GroupsPage} />,
   <Route path="/draws" component={DrawsPage} />,
@@ -64,6 +77,8 @@ const ROUTES = [
   <Route path="/item/:id" component={defineIndexRoute(ItemPage)} />,
   <Route path="/draw/:id" component={defineIndexRoute(DrawPage)} />,
   <Route path="/group/:id" component={defineIndexRoute(GroupPage)} />,
+  <Route path="/collection/:id" component={defineIndexRoute(CollectionPage)} />,
+  <Route path="/validator/:id" component={defineIndexRoute(ValidatorPage)} />,
   <Route default component={NotFoundPage} />,
 ];
 

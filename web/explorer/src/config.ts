@@ -10,6 +10,8 @@ export interface Config {
   faucetUrl: string | undefined;
   checkpoint: Checkpoint | undefined;
   checkpointUrl: string | undefined;
+  /** The collections that the host vouches for. */
+  officialCollections: number[] | undefined;
 }
 
 /** Downloads and validates the site's configuration. */
@@ -23,10 +25,15 @@ export async function fetchConfig(): Promise<Config> {
 /** Validates `json`, and resolves its relative URLs against `origin`. */
 export function parseConfig(json: unknown, origin: string): Config {
   if (typeof json !== 'object' || json === null) rejectValue('the content', 'a JSON object');
-  const { version, chain_id, endpoints, faucet_url, checkpoint, checkpoint_url } = json as Record<
-    string,
-    unknown
-  >;
+  const {
+    version,
+    chain_id,
+    endpoints,
+    faucet_url,
+    checkpoint,
+    checkpoint_url,
+    official_collections,
+  } = json as Record<string, unknown>;
   if (version !== CONFIG_VERSION) rejectValue('version', String(CONFIG_VERSION));
   if (typeof chain_id !== 'string' || !/^[0-9a-f]{64}$/i.test(chain_id)) {
     rejectValue('chain_id', '64 hex digits');
@@ -44,6 +51,10 @@ export function parseConfig(json: unknown, origin: string): Config {
         : parseCheckpoint(typeof checkpoint === 'string' ? checkpoint : JSON.stringify(checkpoint)),
     checkpointUrl:
       checkpoint_url == null ? undefined : parseUrl('checkpoint_url', checkpoint_url, origin),
+    officialCollections:
+      official_collections == null
+        ? undefined
+        : parseIndices('official_collections', official_collections),
   };
 }
 
@@ -75,6 +86,12 @@ function parseUrl(key: string, value: unknown, origin: string): string {
 function parseEndpoint(key: string, value: unknown, origin: string): string {
   const url = parseUrl(key, value, origin);
   return /[?#]/.test(url) ? rejectValue(key, 'a URL without a query or a fragment') : url;
+}
+
+function parseIndices(key: string, value: unknown): number[] {
+  const isValid =
+    Array.isArray(value) && value.every((index) => Number.isSafeInteger(index) && index >= 0);
+  return isValid ? (value as number[]) : rejectValue(key, 'a list of non-negative integers');
 }
 
 function rejectValue(key: string, expected: string): never {

@@ -2,6 +2,7 @@ import type { Client } from '@dervanta/sdk';
 import { createContext } from 'preact';
 import { useContext } from 'preact/hooks';
 
+import type { CollectionCatalog } from './chain/collection-catalog.js';
 import type { ChainMonitor } from './chain/monitor.js';
 import type { Player } from './wallet/player.js';
 
@@ -9,6 +10,7 @@ import type { Player } from './wallet/player.js';
 export interface Explorer {
   client: Client;
   monitor: ChainMonitor;
+  collections: CollectionCatalog;
   /** Absent without a faucet or usable storage, which makes the site read-only. */
   player: Player | undefined;
 }

@@ -6,6 +6,7 @@ import './styles/pages.css';
 import { type ComponentChildren, render } from 'preact';
 
 import { App } from './app.js';
+import { CollectionCatalog } from './chain/collection-catalog.js';
 import { classifyFailure } from './chain/failure.js';
 import { ChainMonitor } from './chain/monitor.js';
 import { Page } from './components/layout.js';
@@ -59,7 +60,8 @@ async function startExplorer(): Promise<void> {
     config.faucetUrl === undefined
       ? undefined
       : await Player.restore(monitor, config.faucetUrl).catch(() => undefined);
-  render(<App explorer={{ client: monitor.client, monitor, player }} />, root);
+  const collections = new CollectionCatalog(monitor.client, config.officialCollections);
+  render(<App explorer={{ client: monitor.client, monitor, collections, player }} />, root);
 }
 
 startExplorer().catch((error: unknown) => {

@@ -64,3 +64,28 @@ test('a site without a current checkpoint verifies nothing, and says why', async
   await visitor.expectContent('The trusted keys are too old', 'no current checkpoint');
   await visitor.checkPage('error-trust-expired');
 });
+
+test('the active groups come first, and the key of a retired one is found', async () => {
+  const visitor = await createVisitor(chain.nodeUrl);
+  await visitor.page.goto('/groups');
+  const badges = visitor.page.locator('.tile .badge');
+  await badges.first().waitFor();
+  expect(new Set(await badges.allInnerTexts())).toEqual(new Set(['Active']));
+  await visitor.page.getByRole('link', { name: 'Retired' }).click();
+  await visitor.expectSection('Retired groups', /Group \d+ Retired/);
+  const { entries } = await chain.client.unverified.listGroups({ stage: 'retired' }).getPage();
+  const { groupId, publicKey } = entries.at(-1) ?? expect.unreachable();
+  await visitor.page.goto(`/search?q=${publicKey}`);
+  await visitor.page.waitForURL(`/group/${groupId}`);
+});
+
+test('the proof of early tickets is exported and verified after the genesis keys have expired', async () => {
+  const visitor = await Visitor.create(site);
+  visitor.allowsFailedRequests = true;
+  await visitor.page.goto('/draw/0?account=1');
+  const proof = await visitor.downloadFile('Download the proof');
+  await visitor.page.goto('/proof');
+  await visitor.chooseFile('Proof file', proof);
+  await visitor.clickButton('Check the proof');
+  await visitor.expectSection('Result', 'Verified', 'Account 1 won');
+});

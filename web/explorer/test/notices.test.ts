@@ -7,7 +7,7 @@ import { expect, test } from 'vitest';
 import { changeEvents, type ProxyHandler, startProxy } from '../../sdk/test/support/proxy.js';
 import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
 import { connectClient } from './support/ledger.js';
-import { createPlayer, executeForm, getActivity } from './support/player.js';
+import { createPlayer, executeForm, getActivity, getAddress } from './support/player.js';
 
 const NOTICE_TITLE = 'Network status';
 
@@ -55,15 +55,16 @@ test('a pause shows its reason, and its notice ends with it', async () => {
 test('a payment during a pause stays visible in every tab, and a repeat needs confirmation', async () => {
   const player = await createPlayer(site);
   player.allowsFailedRequests = true;
-  const payment = { 'Recipient account': 0, Amount: 1000 };
+  const payment = { 'Recipient address': getAddress(site, 0), Amount: 1000 };
   const tab = { page: await player.page.context().newPage() };
   await tab.page.goto('/wallet');
   signalNodes([2, 3], 'SIGSTOP');
   await expectText(tab.page.getByLabel(NOTICE_TITLE), 'The chain is paused');
-  await tab.page.getByLabel('Recipient account').fill('0');
+  await tab.page.getByLabel('Recipient address').fill(getAddress(site, 0));
   await tab.page.getByLabel('Amount').fill('1000');
   const submission = tab.page.waitForResponse('**/v1/transactions');
   await tab.page.keyboard.press('Enter');
+  await tab.page.getByRole('button', { name: 'Confirm' }).click();
   const { results } = (await (await submission).json()) as { results: [{ id: string }] };
   await tab.page.close();
 

@@ -1,6 +1,6 @@
 /** The read-only pages, on a ledger that the SDK prepares. */
 
-import type { Operation } from '@dervanta/sdk';
+import { formatAddress, type Operation } from '@dervanta/sdk';
 import { beforeAll, describe, expect, test } from 'vitest';
 
 import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
@@ -124,6 +124,7 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
         beacon.groupPublicKey,
         'Membership Reported',
       ],
+      ['validator', '/validator/2', 'Registration Reported Stage Active'],
       ['groups', '/groups', 'Group 7 Active'],
       [
         'transaction',
@@ -236,6 +237,10 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
       [(await client.getAccount(2)).value.publicKey, '/address/2'],
       ['Draw #1', '/draw/1'],
       ['group 3', '/group/3'],
+      [`“${records.openDraw.id}”,`, `/tx/${records.openDraw.id}`],
+      [new URL('/address/1?list=tickets', site.url).href, '/address/1?list=tickets'],
+      [(await client.unverified.getGroup(2)).publicKey, '/group/2'],
+      [formatAddress(client.chainId, 7), '/address/7'],
     ] as const;
     await visitor.page.goto('/');
     const searchText = async (text: string) => {
@@ -246,6 +251,9 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
       await searchText(text);
       await visitor.page.waitForURL(path);
     }
+    await searchText('ember STAFF');
+    await visitor.expectSection('Items', 'Ember staff No collection');
+    await visitor.checkPage('search-name');
     await searchText(UNKNOWN_HASH);
     await visitor.expectContent('Nothing matches');
   });
@@ -323,4 +331,23 @@ test('the arithmetic and the swaps that a draw shows lead to each winning ticket
     if (swap) tickets[Number(swap[2])] = Number(swap[1]);
     if (prizeIndex === 7) await visitor.checkPage('draw-swap');
   }
+});
+
+test('a repeated search reads the chain again', async () => {
+  const visitor = await Visitor.create(site);
+  await visitor.page.goto('/');
+  await visitor.page.getByRole('searchbox').fill('Late draw');
+  await visitor.clickButton('Search');
+  await visitor.expectContent('None of those has this name');
+  await createRecord(site.devnet, 0, defineDraw({ name: 'Late draw' }));
+  await visitor.clickButton('Search');
+  await visitor.expectSection('Draws', 'Late draw');
+});
+
+test('a validator whose exit is blocked shows the reason', async () => {
+  const { owner } = await (await connectClient(site.devnet)).unverified.getValidator(1);
+  await applyOperations(site.devnet, owner, [{ type: 'exit', validator: 1 }]);
+  const visitor = await Visitor.create(site);
+  await visitor.page.goto('/validator/1');
+  await visitor.expectSection('Registration', 'Exit waits for Another validator');
 });

@@ -5,7 +5,14 @@ import { describe, expect, test } from 'vitest';
 import { formatCoins } from '../src/text/format.js';
 import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
 import { applyOperations, connectClient, createRecord, defineDraw } from './support/ledger.js';
-import { createPlayer, executeForm, getActivity } from './support/player.js';
+import {
+  confirmTransaction,
+  createPlayer,
+  executeForm,
+  getActivity,
+  getAddress,
+  getConfirmation,
+} from './support/player.js';
 
 /** Covers the creation of a draw and the first load of its page. */
 const SHORT_DRAW_DURATION_MS = 15_000;
@@ -74,12 +81,13 @@ describe.each([DESKTOP, PHONE])('on a $name', (viewport) => {
       formatCoins(101_496n - 32n - BigInt(name.length)),
     );
 
-    await buyer.submitForm('Transfer the item', { 'Recipient account': 999_999 });
-    await expectText(getActivity(buyer), /Failed .* The account does not exist.* Verified/);
-    await buyer.checkPage('transaction-failed');
+    buyer.allowsFailedRequests = true;
+    await buyer.submitForm('Transfer the item', { 'Recipient address': getAddress(site, 999_999) });
+    await buyer.expectSection('Transfer', 'account 999999 does not exist. Nothing was sent.');
     await executeForm(buyer, 'Transfer item', 'Transfer the item', {
-      'Recipient account': seller.account,
+      'Recipient address': getAddress(site, seller.account),
     });
+    await expectText(buyer.page.getByRole('banner'), '98,498 coins');
     await seller.expectSection('Ownership', `Owner account ${seller.account} (you)`);
   });
 });
@@ -118,7 +126,8 @@ test('a timeout and a reload resend the same bytes, which execute once', async (
   });
   // The nodes receive the transaction, and the browser never receives its receipt.
   await player.page.route('**/v1/receipts', (route) => route.abort());
-  await player.submitForm('Send', { 'Recipient account': 0, Amount: 1000 });
+  await player.submitForm('Send', { 'Recipient address': getAddress(site, 0), Amount: 1000 });
+  await player.clickButton('Confirm');
   await expectText(getActivity(player), 'Pending Send 1,000 coins', 'No receipt yet');
   await player.checkPage('transaction-timeout');
   await player.page.reload();
@@ -178,14 +187,17 @@ test('a purchase never signs a price that the buyer has not accepted', async () 
 
 test('a second click after the receipt pays only with a confirmation', async () => {
   const player = await createPlayer(site, PHONE);
-  await executeForm(player, 'Send 1,000 coins', 'Send', { 'Recipient account': 0, Amount: 1000 });
+  await executeForm(player, 'Send 1,000 coins', 'Send', {
+    'Recipient address': getAddress(site, 0),
+    Amount: 1000,
+  });
   await player.clickButton('Dismiss');
   await player.page.getByRole('button', { name: 'Send', exact: true }).dblclick({ delay: 250 });
   await player.expectSection('Send coins', 'You already sent this');
   await player.checkPage('transaction-repeat');
   await player.clickButton('Cancel');
   await player.clickButton('Send');
-  await executeForm(player, 'Send 1,000 coins', 'Repeat it');
+  await confirmTransaction(player, 'Send 1,000 coins', 'Repeat it');
   await expectText(player.page.getByRole('banner'), '97,998 coins');
 });
 
@@ -236,13 +248,15 @@ test('a fee above the base fee is shown before it is signed, and in the receipt'
   const player = await createPlayer(site);
   await player.page.goto('/draws/new');
   await player.submitForm('Create the draw', { 'Draw name': 'Fair' });
-  await player.expectContent(
-    'The fee is 541 coins',
-    'at most 1,084 coins',
-    'deposit of about 100 coins',
+  await expectText(
+    getConfirmation(player),
+    'Prizes 100 coins Deposit 100 coins',
+    'Fee 541 coins at most 1,084 coins',
+    'Total 741 coins',
   );
   await player.checkPage('fee-question');
-  await player.clickButton('Pay the fee');
+  await player.clickButton('Confirm');
+  await expectText(player.page.getByRole('banner'), '99,259 coins');
   await expectText(getActivity(player), 'Fee: 541 coins');
   await player.page.waitForURL(/\/draw\/\d+$/);
   await getActivity(player).getByRole('link', { name: 'Receipt' }).click();
@@ -258,7 +272,45 @@ test('an owner burns an item after a confirmation', async () => {
   await player.clickButton('Burn the item');
   await player.expectSection('Burn', 'This destroys the item');
   await player.checkPage('item-burn-question');
-  await executeForm(player, 'Burn item 2', 'Destroy it');
+  await confirmTransaction(player, 'Burn item 2', 'Destroy it');
   await player.expectSection('Burned', 'Verified');
   await player.checkPage('item-burned');
 });
+
+test('a mistyped address, a bare number and an excessive amount cost no fee', async () => {
+  const player = await createPlayer(site);
+  for (const [address, amount, message] of [
+    [getAddress(site, 12).replace('dv12', 'dv21'), 5, 'Recipient address is mistyped'],
+    ['12', 5, 'must have the form'],
+    [getAddress(site, 12), 100_000, 'needs 100000 coins, and has 99999 left'],
+  ] as const) {
+    await player.submitForm('Send', { 'Recipient address': address, Amount: amount });
+    await player.expectSection('Send coins', message);
+  }
+  await player.submitForm('Send', { Amount: 7 });
+  await expectText(getConfirmation(player), 'Payment 7 coins Fee 1 coin', 'Total 8 coins');
+  // An edit discards the confirmation of the previous values.
+  await executeForm(player, 'Send 9 coins to account 12', 'Send', {
+    'Recipient address': ` ${getAddress(site, 12).toUpperCase()} `,
+    Amount: 9,
+  });
+  await expectText(player.page.getByRole('banner'), '99,990 coins');
+});
+
+test.each([DESKTOP, PHONE])(
+  'a purchase that fails after its precheck shows its cause on a $name',
+  async (viewport) => {
+    const [buyer] = await Promise.all([
+      createPlayer(site, viewport),
+      applyOperations(site.devnet, 1, [{ type: 'list_item', item: 1, price: 50n }]),
+    ]);
+    await buyer.page.goto('/item/1');
+    await buyer.clickButton('Buy for 50 coins');
+    await expectText(getConfirmation(buyer), 'Total 51 coins');
+    await applyOperations(site.devnet, 1, [{ type: 'list_item', item: 1, price: 5000n }]);
+    await buyer.clickButton('Confirm');
+    await expectText(getActivity(buyer), /Failed .* The asking price has changed.* Verified/);
+    await expectText(buyer.page.getByRole('banner'), '99,999 coins');
+    await buyer.checkPage('transaction-failed');
+  },
+);

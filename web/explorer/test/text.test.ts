@@ -2,8 +2,14 @@ import { describe, expect, test } from 'vitest';
 
 import { explainStall } from '../src/chain/health.js';
 import { parseConfig } from '../src/config.js';
-import { formatCoins, formatDuration, formatTimestamp } from '../src/text/format.js';
-import { parseInteger, parseSearchQuery } from '../src/text/parse.js';
+import {
+  formatCoins,
+  formatDuration,
+  formatProbability,
+  formatShare,
+  formatTimestamp,
+} from '../src/text/format.js';
+import { parseInteger, parseSearchQuery, parseShare } from '../src/text/parse.js';
 import { sanitizeMessage, sanitizeName } from '../src/text/sanitize.js';
 
 const HASH = '0123456789abcdef'.repeat(4);
@@ -105,6 +111,7 @@ describe('parseConfig', () => {
     [{ endpoints: ['node.example:7001'] }, 'endpoints[0] must be an http'],
     [{ endpoints: ['https://:secret@node.example'] }, 'must be a URL without credentials'],
     [{ endpoints: ['/node?key=secret'] }, 'must be a URL without a query'],
+    [{ official_collections: ['1'] }, 'official_collections must be a list'],
     [{ faucet_url: 'javascript:0' }, 'faucet_url must be an http'],
   ])('names the invalid key in %j', (fields, message) => {
     expect(() => parseConfig({ ...config, ...fields }, origin)).toThrow(message);
@@ -119,4 +126,29 @@ test('explainStall reports what most nodes at the verified height say', () => {
   expect(explainStall([syncing, syncing, paused], 7).type).toBe('paused');
   expect(explainStall([liar, paused, paused], 7)).toEqual({ type: 'paused', reason: 'beacon' });
   expect(explainStall([liar, syncing, syncing], 6).type).toBe('lagging');
+});
+
+test('a pasted URL leads only to a path of the same origin', () => {
+  const origin = 'https://explorer.example';
+  expect(parseSearchQuery(`<${origin}//other.example/draw/1>`, origin)).toEqual({
+    path: '/other.example/draw/1',
+  });
+  expect(parseSearchQuery('//other.example/draw/1', origin)).toBeUndefined();
+});
+
+test('a share keeps each millionth, and an ambiguous one is refused', () => {
+  for (const sharePpm of [0, 1, 700, 25_000, 999_999, 1_000_000])
+    expect(parseShare(formatShare(sharePpm))).toBe(sharePpm);
+  for (const text of ['', '2,5', '100.1', '0.00001', '-1'])
+    expect(parseShare(text)).toBeUndefined();
+});
+
+test('only a certain win has a probability of 100%', () => {
+  expect([1e-6, 0.4, 0.625, 0.99999, 1].map(formatProbability)).toEqual([
+    '1 in 1,000,000',
+    '1 in 2.5',
+    '62.5%',
+    '99.9%',
+    '100%',
+  ]);
 });

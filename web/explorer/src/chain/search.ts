@@ -1,4 +1,5 @@
-import type { Client, Hex } from '@dervanta/sdk';
+import { type Client, type Hex, parseAddress } from '@dervanta/sdk';
+import { signal as createSignal } from '@preact/signals';
 
 import { formatCoins, formatNumber } from '../text/format.js';
 import type { IndexKind, SearchQuery } from '../text/parse.js';
@@ -7,6 +8,11 @@ import { classifyFailure, type FailureKind } from './failure.js';
 /** Nodes have no index of block IDs, so a search reads this many of the newest blocks. */
 export const SEARCHED_BLOCK_COUNT = 100;
 const MAX_RECORD_INDEX = 2 ** 32 - 1;
+/** Nodes have no index of group keys either, so a search reads at most this many groups. */
+const SEARCHED_GROUP_COUNT = 10_000;
+
+/** Counts the submitted searches, so that repeating one reads the chain again. */
+export const searchCount = createSignal(0);
 
 const LABEL_BY_KIND: Record<IndexKind, string> = {
   block: 'Block',
@@ -14,7 +20,9 @@ const LABEL_BY_KIND: Record<IndexKind, string> = {
   address: 'Account',
   item: 'Item',
   draw: 'Draw',
+  collection: 'Collection',
   group: 'Group',
+  validator: 'Validator',
 };
 
 /** A page that matches a search. */
@@ -26,7 +34,7 @@ export interface Match {
 /** A lookup that could not show that nothing matches. */
 export interface Gap {
   subject: string;
-  cause: FailureKind;
+  cause: FailureKind | 'too_many';
 }
 
 /** Nothing matches only if both lists are empty. */
@@ -42,6 +50,14 @@ export async function findMatches(
   signal: AbortSignal,
 ): Promise<SearchResult> {
   if ('hash' in query) return findHashMatches(client, query.hash, signal);
+  if ('groupKey' in query) return findGroupMatches(client, query.groupKey, signal);
+  if ('path' in query) return { matches: [{ href: query.path, label: 'Page' }], gaps: [] };
+  if ('address' in query) {
+    return {
+      matches: [createMatch('address', parseAddress(client.chainId, query.address))],
+      gaps: [],
+    };
+  }
   const { kind, index } = query;
   const matches = kind ? [createMatch(kind, index)] : await findIndexMatches(client, index, signal);
   return { matches, gaps: [] };
@@ -57,16 +73,36 @@ async function findIndexMatches(client: Client, index: number, signal: AbortSign
     client.getState({ signal }),
     client.unverified.listGroups({ limit: 1, signal }).getPage(cursor),
   ]);
-  const { accountCount, itemCount, drawCount } = state.summary.ledger;
+  const { accountCount, itemCount, drawCount, collections } = state.summary.ledger;
   const candidates: [IndexKind, boolean][] = [
     ['draw', index < drawCount],
     ['item', index < itemCount],
+    ['collection', index < collections.leafCount],
     ['address', index < accountCount],
     ['block', index <= height],
     ['beacon', index >= 1 && index <= height],
     ['group', groups.entries[0]?.groupId === index],
   ];
   return candidates.filter(([, exists]) => exists).map(([kind]) => createMatch(kind, index));
+}
+
+async function findGroupMatches(
+  client: Client,
+  key: Hex,
+  signal: AbortSignal,
+): Promise<SearchResult> {
+  const activeGroup = (await client.getGroupKeys({ signal })).value.find(
+    ({ publicKey }) => publicKey === key,
+  );
+  if (activeGroup) return { matches: [createMatch('group', activeGroup.groupId)], gaps: [] };
+  let groupCount = 0;
+  for await (const { groupId, publicKey } of client.unverified.listGroups({ limit: 200, signal })) {
+    if (publicKey === key) return { matches: [createMatch('group', groupId)], gaps: [] };
+    if (++groupCount === SEARCHED_GROUP_COUNT) {
+      return { matches: [], gaps: [{ subject: 'Inactive groups', cause: 'too_many' }] };
+    }
+  }
+  return { matches: [], gaps: [] };
 }
 
 /** Returns the result of the first lookup that has a match, and cancels the others. */

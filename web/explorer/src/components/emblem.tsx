@@ -6,8 +6,8 @@ function mixBits(value: number): number {
   return Math.imul(product ^ (product >>> 15), 0x85ebca6b) >>> 8;
 }
 
-/** A decorative symmetric pattern that depends only on an item's index. */
-export function Emblem({ index }: { index: number }) {
+/** A decorative symmetric pattern that depends only on an index. A collection's is round and inverted. */
+export function Emblem({ index, isCollection = false }: { index: number; isCollection?: boolean }) {
   const bits = mixBits(index);
   let path = '';
   for (let row = 0; row < GRID_SIZE; row++) {
@@ -18,7 +18,12 @@ export function Emblem({ index }: { index: number }) {
     }
   }
   return (
-    <svg class="emblem" viewBox="-1.5 -1.5 8 8" style={{ '--hue': bits % 360 }} aria-hidden="true">
+    <svg
+      class={isCollection ? 'emblem collection' : 'emblem'}
+      viewBox="-1.5 -1.5 8 8"
+      style={{ '--hue': bits % 360 }}
+      aria-hidden="true"
+    >
       <path d={path} />
     </svg>
   );

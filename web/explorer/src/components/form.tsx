@@ -1,25 +1,8 @@
 import type { ComponentChildren } from 'preact';
 import { useId, useState } from 'preact/hooks';
 
-import { formatNumber } from '../text/format.js';
-import { parseInteger } from '../text/parse.js';
 import { getErrorMessage } from '../text/sanitize.js';
 import { Icon } from './icon.js';
-
-/** Returns the trimmed text of the field with `label`. */
-export function readText(values: FormData, label: string): string {
-  const value = values.get(label);
-  return typeof value === 'string' ? value.trim() : '';
-}
-
-/** Returns the integer in the field with `label`, or throws an error that names the field. */
-export function readInteger(values: FormData, label: string, min: bigint, max: bigint): bigint {
-  const value = parseInteger(readText(values, label));
-  if (value === undefined) throw new Error(`${label} must be a whole number.`);
-  if (value < min) throw new Error(`${label} must be at least ${formatNumber(min)}.`);
-  if (value > max) throw new Error(`${label} must be at most ${formatNumber(max)}.`);
-  return value;
-}
 
 interface FieldProps {
   /** Also the field's name in the form's values. */
@@ -27,9 +10,11 @@ interface FieldProps {
   hint?: string;
   defaultValue?: string;
   isNumeric?: boolean;
+  /** Default: a text field. */
+  type?: 'password' | 'file';
 }
 
-export function Field({ label, hint, defaultValue = '', isNumeric = false }: FieldProps) {
+export function Field({ label, hint, defaultValue, isNumeric = false, type }: FieldProps) {
   const id = useId();
   return (
     <div class="field">
@@ -37,8 +22,9 @@ export function Field({ label, hint, defaultValue = '', isNumeric = false }: Fie
       <input
         id={id}
         name={label}
+        {...(type === undefined ? { type: 'text' } : { type })}
         defaultValue={defaultValue}
-        inputMode={isNumeric ? 'numeric' : 'text'}
+        inputMode={isNumeric ? 'numeric' : undefined}
         autocomplete="off"
         aria-describedby={hint === undefined ? undefined : `${id}-hint`}
       />
@@ -51,12 +37,31 @@ export function Field({ label, hint, defaultValue = '', isNumeric = false }: Fie
   );
 }
 
+export function Checkbox({ label }: { label: string }) {
+  return (
+    <label class="choice">
+      <input type="checkbox" name={label} />
+      {label}
+    </label>
+  );
+}
+
+/** Content that few visitors need, collapsed under `title`. */
+export function Disclosure({ title, children }: { title: string; children: ComponentChildren }) {
+  return (
+    <details>
+      <summary>{title}</summary>
+      <div class="stack">{children}</div>
+    </details>
+  );
+}
+
 interface FormProps {
   submitLabel: string;
   isPrimary?: boolean;
   isDisabled?: boolean;
   /** The form shows the message of a rejection, and ignores submissions until this settles. */
-  onSubmit: (values: FormData) => Promise<void>;
+  onSubmit: (values: FormData) => Promise<void> | void;
   children?: ComponentChildren;
 }
 

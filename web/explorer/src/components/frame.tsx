@@ -1,18 +1,21 @@
 import { useLocation } from 'preact-iso/router';
 
+import { searchCount } from '../chain/search.js';
 import { useQuery } from '../chain/use-query.js';
 import { useExplorer } from '../context.js';
 import { abbreviateHex, formatCoins } from '../text/format.js';
-import { readText } from './form.js';
+import type { Player } from '../wallet/player.js';
+import { readText } from './form-values.js';
 import { Icon } from './icon.js';
 import { TrustBadge } from './status.js';
 
-const MAX_QUERY_LENGTH = 256;
+const MAX_QUERY_LENGTH = 1024;
 
 /** Each link is current for the paths that match its pattern. */
 const NAVIGATION_LINKS = [
   { label: 'Draws', href: '/draws', pattern: /^\/draws?\b/ },
-  { label: 'Market', href: '/listings', pattern: /^\/(listings|item)\b/ },
+  { label: 'Market', href: '/listings', pattern: /^\/(listings|item|swap)\b/ },
+  { label: 'Collections', href: '/collections', pattern: /^\/collections?\b/ },
   { label: 'Groups', href: '/groups', pattern: /^\/groups?\b/ },
 ];
 
@@ -41,7 +44,7 @@ export function Header() {
         {player && (
           <a class="button wallet-link" href="/wallet">
             <span class="label">Wallet</span>
-            {account !== undefined && <Balance account={account} />}
+            {account !== undefined && <Balance player={player} />}
           </a>
         )}
       </div>
@@ -49,11 +52,10 @@ export function Header() {
   );
 }
 
-function Balance({ account }: { account: number }) {
-  const { client } = useExplorer();
-  const query = useQuery((signal) => client.getAccount(account, { signal }), [account], 'live');
+function Balance({ player }: { player: Player }) {
+  const query = useQuery((signal) => player.refreshAccount(signal), [player.account.value], 'live');
   return query.status === 'ready' ? (
-    <span class="balance">{formatCoins(query.value.value.balance)}</span>
+    <span class="balance">{formatCoins(query.value.balance)}</span>
   ) : null;
 }
 
@@ -66,14 +68,15 @@ function SearchForm() {
       onSubmit={(event) => {
         event.preventDefault();
         const text = readText(new FormData(event.currentTarget), 'q');
+        searchCount.value++;
         if (text !== '') route(`/search?${String(new URLSearchParams({ q: text }))}`);
       }}
     >
       <input
         name="q"
         type="search"
-        aria-label="Search by number, transaction ID, block ID or public key"
-        placeholder="Number, ID or public key"
+        aria-label="Search by name, number, address, transaction ID, block ID or public key"
+        placeholder="Name, number, address or ID"
         maxLength={MAX_QUERY_LENGTH}
         autocomplete="off"
         autocapitalize="none"

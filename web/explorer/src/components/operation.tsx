@@ -1,4 +1,11 @@
-import type { Failure, Operation, Outcome, TransactionEntry } from '@dervanta/sdk';
+import type {
+  Failure,
+  Outcome,
+  Reference,
+  StepOperation,
+  TransactionBody,
+  TransactionEntry,
+} from '@dervanta/sdk';
 
 import {
   abbreviateHex,
@@ -8,6 +15,7 @@ import {
   formatNumber,
   formatTickets,
 } from '../text/format.js';
+import type { IndexKind } from '../text/parse.js';
 import { Badge } from './status.js';
 import { IndexLink, Name } from './values.js';
 
@@ -30,10 +38,39 @@ const REASON_BY_FAILURE: Partial<Record<Failure, string>> = {
   stale_listing: 'A newer listing or cancellation of the item is already final',
   state_full: 'The ledger has no space for a new record',
   block_limit_exceeded: 'The block had reached its limit of such operations',
+  recovery_key_required: 'The account’s recovery key has not signed',
+  unknown_collection: 'The collection does not exist',
+  not_collection_issuer: 'The sender is not the issuer of the collection',
+  supply_cap_exceeded: 'The collection cannot have that many items',
+  royalty_bypassed: 'An item with a royalty can be exchanged for coins only in a sale',
+  admission_key_required: 'The promoter has not approved the purchase',
+  account_limit_exceeded: 'The account would exceed the draw’s ticket limit',
 };
 
+/** A link to a record, or the step of the same transaction that creates it. */
+function RecordLink({ kind, index }: { kind: IndexKind; index: number | Reference }) {
+  if (typeof index === 'number') return <IndexLink kind={kind} index={index} />;
+  return (
+    <>
+      the {kind === 'address' ? 'account' : kind} from step {index.createdBy + 1}
+    </>
+  );
+}
+
+/** Describes the first operation of `body`, and counts the others. */
+export function BodySummary({ body }: { body: TransactionBody }) {
+  const otherCount =
+    body.extensions?.find((extension) => extension.type === 'group')?.operations.length ?? 0;
+  return (
+    <>
+      <OperationSummary operation={body.operation} />
+      {otherCount > 0 && `, and ${formatCount(otherCount, 'more step')}`}
+    </>
+  );
+}
+
 /** Describes `operation` in one line. */
-export function OperationSummary({ operation }: { operation: Operation }) {
+export function OperationSummary({ operation }: { operation: StepOperation }) {
   switch (operation.type) {
     case 'create_account':
       return <>Create an account with {formatCoins(operation.amount)}</>;
@@ -41,7 +78,7 @@ export function OperationSummary({ operation }: { operation: Operation }) {
       return (
         <>
           Send {formatCoins(operation.amount)} to{' '}
-          <IndexLink kind="address" index={operation.recipient} />
+          <RecordLink kind="address" index={operation.recipient} />
         </>
       );
     case 'mint_item':
@@ -56,32 +93,32 @@ export function OperationSummary({ operation }: { operation: Operation }) {
     case 'transfer_item':
       return (
         <>
-          Transfer <IndexLink kind="item" index={operation.item} /> to{' '}
-          <IndexLink kind="address" index={operation.recipient} />
+          Transfer <RecordLink kind="item" index={operation.item} /> to{' '}
+          <RecordLink kind="address" index={operation.recipient} />
         </>
       );
     case 'list_item':
       return (
         <>
-          List <IndexLink kind="item" index={operation.item} /> for {formatCoins(operation.price)}
+          List <RecordLink kind="item" index={operation.item} /> for {formatCoins(operation.price)}
         </>
       );
     case 'cancel_listing':
       return (
         <>
-          Cancel the listing of <IndexLink kind="item" index={operation.item} />
+          Cancel the listing of <RecordLink kind="item" index={operation.item} />
         </>
       );
     case 'burn_item':
       return (
         <>
-          Burn <IndexLink kind="item" index={operation.item} />
+          Burn <RecordLink kind="item" index={operation.item} />
         </>
       );
     case 'buy_item':
       return (
         <>
-          Buy <IndexLink kind="item" index={operation.item} /> for {formatCoins(operation.price)}
+          Buy <RecordLink kind="item" index={operation.item} /> for {formatCoins(operation.price)}
         </>
       );
     case 'create_draw':
@@ -97,23 +134,33 @@ export function OperationSummary({ operation }: { operation: Operation }) {
       return (
         <>
           Buy {formatCount(operation.ticketCount, 'ticket')} in{' '}
-          <IndexLink kind="draw" index={operation.draw} />
+          <RecordLink kind="draw" index={operation.draw} />
         </>
       );
     case 'cancel_draw':
       return (
         <>
-          Cancel <IndexLink kind="draw" index={operation.draw} />
+          Cancel <RecordLink kind="draw" index={operation.draw} />
         </>
       );
     case 'change_key':
-      return <>Change the account's key</>;
+      return (
+        <>
+          Change the account’s key to <code>{abbreviateHex(operation.publicKey)}</code>
+        </>
+      );
     case 'set_recovery_key':
-      return <>{operation.recoveryKey === null ? 'Remove' : 'Set'} the recovery key</>;
+      if (operation.recoveryKey === null) return <>Remove the recovery key</>;
+      return (
+        <>
+          Set the recovery key to <code>{abbreviateHex(operation.recoveryKey)}</code>
+        </>
+      );
     case 'recover_account':
       return (
         <>
-          Recover <IndexLink kind="address" index={operation.account} />
+          Recover <RecordLink kind="address" index={operation.account} /> with the new key{' '}
+          <code>{abbreviateHex(operation.publicKey)}</code>
         </>
       );
     case 'create_collection':
@@ -128,23 +175,42 @@ export function OperationSummary({ operation }: { operation: Operation }) {
     case 'mint_editions':
       return (
         <>
-          Mint {formatCount(operation.count, 'item')} of collection{' '}
-          {formatNumber(operation.collection)}
+          Mint {formatCount(operation.count, 'item')} of{' '}
+          <RecordLink kind="collection" index={operation.collection} /> for{' '}
+          <RecordLink kind="address" index={operation.recipient} />
         </>
       );
     case 'bond':
       return <>Bond a validator</>;
     case 'exit':
-      return <>Request the exit of validator {formatNumber(operation.validator)}</>;
+      return (
+        <>
+          Request the exit of <IndexLink kind="validator" index={operation.validator} />
+        </>
+      );
     case 'withdraw':
-      return <>Withdraw the bond of validator {formatNumber(operation.validator)}</>;
+      return (
+        <>
+          Withdraw the bond of <IndexLink kind="validator" index={operation.validator} />
+        </>
+      );
     case 'submit_evidence':
-      return <>Submit evidence against validator {formatNumber(operation.offender)}</>;
+      return (
+        <>
+          Submit evidence against <IndexLink kind="validator" index={operation.offender} />
+        </>
+      );
   }
 }
 
 /** Describes what a transaction created, or why it failed. `operation` adds the ticket count. */
-export function OutcomeDetail({ outcome, operation }: { outcome: Outcome; operation?: Operation }) {
+export function OutcomeDetail({
+  outcome,
+  operation,
+}: {
+  outcome: Outcome;
+  operation?: StepOperation;
+}) {
   if (outcome.type === 'failed') {
     return (
       <>
@@ -162,9 +228,17 @@ export function OutcomeDetail({ outcome, operation }: { outcome: Outcome; operat
         return <>Issued tickets from number {formatNumber(created.firstTicket)}.</>;
       return <>Issued {formatTickets(created.firstTicket, operation.ticketCount)}.</>;
     case 'validator':
-      return <>Created validator {formatNumber(created.id)}.</>;
+      return (
+        <>
+          Created <IndexLink kind="validator" index={created.id} />.
+        </>
+      );
     case 'collection':
-      return <>Created collection {formatNumber(created.id)}.</>;
+      return (
+        <>
+          Created <IndexLink kind="collection" index={created.id} />.
+        </>
+      );
     case 'items':
       return (
         <>
@@ -199,7 +273,7 @@ export function TransactionRow({ entry }: { entry: TransactionEntry }) {
     <li>
       <div>
         <p>
-          <OperationSummary operation={entry.operation} />
+          <BodySummary body={entry} />
         </p>
         <p class="muted small">
           <a href={`/tx/${entry.id}`}>

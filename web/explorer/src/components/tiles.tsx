@@ -1,7 +1,9 @@
-import type { Draw, DrawStatus, Item, Prize, WithId } from '@dervanta/sdk';
+import type { Collection, Draw, DrawStatus, Item, WithId } from '@dervanta/sdk';
 
 import { formatCoins, formatCount, formatIdentifier, formatNumber } from '../text/format.js';
+import { summarizePrizes } from '../text/prizes.js';
 import { Emblem } from './emblem.js';
+import { CollectionBadge, ItemIdentity } from './item.js';
 import { Badge, type Tone } from './status.js';
 import { Name, RelativeTime } from './values.js';
 
@@ -17,24 +19,37 @@ export function DrawStatusBadge({ status }: { status: DrawStatus }) {
   return <Badge tone={TONE_BY_STATUS[status.type]}>{formatIdentifier(status.type)}</Badge>;
 }
 
-export function renderItemTile({ id, name, price }: WithId<Item>) {
+export function renderItemTile(item: WithId<Item>) {
   return (
-    <li key={id}>
-      <a class="card tile" href={`/item/${id}`}>
-        <Emblem index={id} />
+    <li key={item.id}>
+      <a class="card tile" href={`/item/${item.id}`}>
         <div class="stack narrow">
-          <Name name={name} />
-          <p class="row spread small">
-            <span class="muted">Item {formatNumber(id)}</span>
-            {price !== null && <strong>{formatCoins(price)}</strong>}
-          </p>
+          <ItemIdentity item={item} />
+          {item.price !== null && <strong class="price">{formatCoins(item.price)}</strong>}
         </div>
       </a>
     </li>
   );
 }
 
-export function renderDrawTile({ id, terms, ticketCount, status }: WithId<Draw>) {
+export function renderCollectionTile({ id, issuer, terms, mintedCount }: WithId<Collection>) {
+  return (
+    <li key={id}>
+      <a class="card tile identity" href={`/collection/${id}`}>
+        <Emblem index={id} isCollection />
+        <span>
+          <Name name={terms.name} />
+          <CollectionBadge collection={id} />
+          <span class="muted small">
+            {formatCount(mintedCount, 'item')} by account {formatNumber(issuer)}
+          </span>
+        </span>
+      </a>
+    </li>
+  );
+}
+
+export function renderDrawTile({ id, terms, rules, ticketCount, status }: WithId<Draw>) {
   return (
     <li key={id}>
       <a class="card tile" href={`/draw/${id}`}>
@@ -44,7 +59,7 @@ export function renderDrawTile({ id, terms, ticketCount, status }: WithId<Draw>)
             <DrawStatusBadge status={status} />
           </p>
           <Name name={terms.name} />
-          <p class="small">Prizes: {summarizePrizes(terms.prizes)}</p>
+          <p class="small">Prizes: {summarizePrizes(terms.prizes, rules)}</p>
           <progress value={ticketCount} max={terms.ticketCap} aria-hidden="true" />
           <p class="muted small">
             {formatNumber(ticketCount)} of {formatNumber(terms.ticketCap)} sold at{' '}
@@ -60,14 +75,4 @@ export function renderDrawTile({ id, terms, ticketCount, status }: WithId<Draw>)
       </a>
     </li>
   );
-}
-
-/** Returns the total of `prizes`, such as "500 coins and 1 item". */
-function summarizePrizes(prizes: Prize[]): string {
-  const amounts = prizes.flatMap((prize) => (prize.type === 'coins' ? [prize.amount] : []));
-  const itemCount = prizes.length - amounts.length;
-  const parts = [];
-  if (amounts.length > 0) parts.push(formatCoins(amounts.reduce((sum, amount) => sum + amount)));
-  if (itemCount > 0) parts.push(formatCount(itemCount, 'item'));
-  return parts.join(' and ');
 }

@@ -1,4 +1,10 @@
-import type { Hex, Owner, Prize, VerifiedBeacon } from '@dervanta/sdk';
+import {
+  formatAddress,
+  type Hex,
+  type Owner,
+  type Prize,
+  type VerifiedBeacon,
+} from '@dervanta/sdk';
 import { useEffect, useState } from 'preact/hooks';
 
 import { useExplorer } from '../context.js';
@@ -96,6 +102,11 @@ export function HexValue({ hex, label }: { hex: Hex; label: string }) {
       )}
     </span>
   );
+}
+
+/** The checksummed address of `account`, with a button that copies it. */
+export function AddressValue({ account }: { account: number }) {
+  return <HexValue hex={formatAddress(useExplorer().client.chainId, account)} label="address" />;
 }
 
 /** The distance to `timestampMs`, such as "in 2 minutes", updated every second. */

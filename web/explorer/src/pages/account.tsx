@@ -1,4 +1,4 @@
-import type { HistoryEntry, TicketEntry } from '@dervanta/sdk';
+import type { HistoryEntry, Prize, TicketEntry } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 import { useLocation } from 'preact-iso/router';
 
@@ -7,13 +7,28 @@ import { Fact, Page, Section, Tabs } from '../components/layout.js';
 import { TransactionRow } from '../components/operation.js';
 import { PagedView } from '../components/paged-view.js';
 import { QueryView } from '../components/query-view.js';
-import { Badge } from '../components/status.js';
+import { Badge, Notice, type Tone } from '../components/status.js';
 import { renderItemTile } from '../components/tiles.js';
-import { HexValue, IndexLink, PrizeLabel, StateHeightFact } from '../components/values.js';
+import {
+  AddressValue,
+  HexValue,
+  IndexLink,
+  PrizeLabel,
+  StateHeightFact,
+} from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins, formatIdentifier, formatNumber, formatTickets } from '../text/format.js';
+import { summarizePrizes } from '../text/prizes.js';
+import { AccountStatement } from './account-statement.js';
 
-const LIST_NAMES = ['items', 'tickets', 'history'] as const;
+const LIST_NAMES = ['items', 'tickets', 'history', 'statement'] as const;
+
+const APPEARANCE_BY_RESULT: Record<TicketEntry['result'], { tone: Tone; label: string }> = {
+  open: { tone: 'info', label: 'Not drawn yet' },
+  won: { tone: 'success', label: 'Won' },
+  lost: { tone: 'neutral', label: 'Lost' },
+  refunded: { tone: 'warning', label: 'Refunded' },
+};
 
 export function AccountPage({ index }: { index: number }) {
   return (
@@ -33,21 +48,47 @@ export function AccountView({
   action?: ComponentChildren;
   children?: ComponentChildren;
 }) {
-  const { client } = useExplorer();
-  const query = useQuery((signal) => client.getAccount(account, { signal }), [account], 'live');
+  const { client, player } = useExplorer();
+  const ownKey = player?.account.value === account ? player.publicKey.value : undefined;
+  const query = useQuery(
+    (signal) => client.getAccount(account, { signal }),
+    [account, ownKey],
+    'live',
+  );
   return (
     <QueryView query={query}>
-      {({ height, value: { balance, publicKey } }) => (
+      {({ height, value: { balance, publicKey, keyChange } }) => (
         <>
+          {ownKey !== undefined && ownKey !== publicKey && (
+            <Notice tone="danger" title="This account has another key now">
+              <p>
+                This browser can no longer sign for it.{' '}
+                <a href="/keys">Import its new wallet file, or recover it</a>.
+              </p>
+            </Notice>
+          )}
           <Section title="Balance" trust="verified">
             <div class="row spread">
               <p class="figure">{formatCoins(balance)}</p>
               {action}
             </div>
             <dl class="facts">
+              <Fact label="Address">
+                <AddressValue account={account} />
+              </Fact>
               <Fact label="Public key">
                 <HexValue hex={publicKey} label="public key" />
               </Fact>
+              {keyChange && keyChange.height > 0 && (
+                <Fact label="Key changed in">
+                  <IndexLink kind="block" index={keyChange.height} />
+                </Fact>
+              )}
+              {keyChange?.recoveryKey && (
+                <Fact label="Recovery key">
+                  <HexValue hex={keyChange.recoveryKey} label="recovery key" />
+                </Fact>
+              )}
               <StateHeightFact height={height} />
             </dl>
           </Section>
@@ -85,11 +126,12 @@ function AccountLists({ account }: { account: number }) {
         <PagedView
           listKey={listKey}
           openList={(options) => unverified.listAccountTickets(account, options)}
-          renderEntry={renderTicketRow}
+          renderEntry={(entry) => renderTicketRow(account, entry)}
           layout="entries"
           emptyText="The account has bought no tickets."
         />
       )}
+      {listName === 'statement' && <AccountStatement key={account} account={account} />}
       {listName === 'history' && (
         <PagedView
           listKey={listKey}
@@ -103,16 +145,27 @@ function AccountLists({ account }: { account: number }) {
   );
 }
 
-function renderTicketRow({ draw, firstTicket, ticketCount, transactionId }: TicketEntry) {
+function renderTicketRow(account: number, entry: TicketEntry) {
+  const { draw, firstTicket, ticketCount, transactionId, result, wonCoins, wonItems } = entry;
+  const { tone, label } = APPEARANCE_BY_RESULT[result];
+  const prizes: Prize[] = [
+    { type: 'coins', amount: wonCoins },
+    ...wonItems.map((id): Prize => ({ type: 'item', id })),
+  ];
   return (
-    <li key={transactionId}>
-      <p>
-        {formatIdentifier(formatTickets(firstTicket, ticketCount))} of{' '}
-        <IndexLink kind="draw" index={draw} />
-      </p>
-      <a class="small" href={`/tx/${transactionId}`}>
-        Receipt
-      </a>
+    <li key={`${draw}/${firstTicket}`}>
+      <div>
+        <p>
+          {formatIdentifier(formatTickets(firstTicket, ticketCount))} of{' '}
+          <IndexLink kind="draw" index={draw} />
+          {result === 'won' && ` won ${summarizePrizes(prizes)}`}
+        </p>
+        <p class="row small">
+          <a href={`/tx/${transactionId}`}>Receipt</a>
+          {result !== 'open' && <a href={`/draw/${draw}?account=${account}`}>Verify the result</a>}
+        </p>
+      </div>
+      <Badge tone={tone}>{label}</Badge>
     </li>
   );
 }

@@ -76,7 +76,11 @@ function BlockHeader({ height, block }: { height: number; block: Block }) {
             (<RelativeTime timestampMs={timestampMs} />)
           </span>
         </Fact>
-        {proposer !== undefined && <Fact label="Proposer">validator {formatNumber(proposer)}</Fact>}
+        {proposer !== undefined && (
+          <Fact label="Proposer">
+            <IndexLink kind="validator" index={proposer} />
+          </Fact>
+        )}
         <Fact label="Block ID">
           <HexValue hex={blockId} label="block ID" />
         </Fact>

@@ -12,6 +12,9 @@ import { useExplorer } from '../context.js';
 import { formatCount, formatNumber, formatTickets } from '../text/format.js';
 import { getErrorMessage } from '../text/sanitize.js';
 
+/** With more prizes, the visitor types a number instead of choosing from a list. */
+const MAX_OPTION_COUNT = 256;
+
 /** Recomputes the winners of the settled draw `index`, and shows each step. */
 export function DrawProof({ index }: { index: number }) {
   const { client, monitor } = useExplorer();
@@ -127,17 +130,7 @@ function WinnerStep({ winners }: VerifiedDraw) {
     );
   const { sample, position, movedByPrize, displacedTicket, ticket, account, purchase } = winner;
   const selector = winners.length > 1 && (
-    <select
-      aria-label="Prize to explain"
-      value={prizeIndex}
-      onChange={(event) => setPrizeIndex(event.currentTarget.selectedIndex)}
-    >
-      {winners.map((_, index) => (
-        <option key={index} value={index}>
-          Prize {index + 1}
-        </option>
-      ))}
-    </select>
+    <PrizeSelector prizeCount={winners.length} onSelect={setPrizeIndex} />
   );
   return (
     <Step
@@ -158,6 +151,40 @@ function WinnerStep({ winners }: VerifiedDraw) {
         prizeIndex + 1 < winners.length &&
         ` A swap then moves ticket ${formatNumber(displacedTicket)} from position ${formatNumber(prizeIndex)} to position ${formatNumber(position)}, and the winning ticket out of the draw.`}
     </Step>
+  );
+}
+
+function PrizeSelector({
+  prizeCount,
+  onSelect,
+}: {
+  prizeCount: number;
+  onSelect: (prizeIndex: number) => void;
+}) {
+  if (prizeCount > MAX_OPTION_COUNT) {
+    return (
+      <input
+        type="number"
+        aria-label="Prize to explain"
+        min={1}
+        max={prizeCount}
+        defaultValue="1"
+        required
+        onInput={({ currentTarget }) =>
+          currentTarget.validity.valid && onSelect(currentTarget.valueAsNumber - 1)
+        }
+      />
+    );
+  }
+  return (
+    <select
+      aria-label="Prize to explain"
+      onChange={({ currentTarget }) => onSelect(currentTarget.selectedIndex)}
+    >
+      {Array.from({ length: prizeCount }, (_, index) => (
+        <option key={index}>Prize {index + 1}</option>
+      ))}
+    </select>
   );
 }
 

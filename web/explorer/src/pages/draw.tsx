@@ -1,30 +1,33 @@
-import { type Draw, isDrawActive, type Prize, type Verified } from '@dervanta/sdk';
+import { type Draw, filterRules, type Verified } from '@dervanta/sdk';
+import { useRef } from 'preact/hooks';
 
 import { useQuery } from '../chain/use-query.js';
-import { Field, readInteger } from '../components/form.js';
+import { DocumentSection } from '../components/document.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
-import { Notice } from '../components/status.js';
 import { DrawStatusBadge } from '../components/tiles.js';
-import {
-  IndexLink,
-  Name,
-  PrizeLabel,
-  RelativeTime,
-  StateHeightFact,
-} from '../components/values.js';
+import { HexValue, IndexLink, Name, RelativeTime, StateHeightFact } from '../components/values.js';
 import { useExplorer } from '../context.js';
-import { formatCoins, formatNumber } from '../text/format.js';
-import { ActionForm, ActionSection } from '../wallet/action-form.js';
+import { formatCoins, formatCount, formatNumber, formatTimestamp } from '../text/format.js';
+import { DrawActions } from './draw-actions.js';
+import { DrawOdds, DrawPrizes } from './draw-prizes.js';
 import { DrawProof } from './draw-proof.js';
 import { DrawPurchases } from './draw-purchases.js';
-
-/** Each name costs a request, so only the first prizes show the names of their items. */
-const NAMED_PRIZE_COUNT = 8;
+import { DrawTickets } from './draw-tickets.js';
 
 export function DrawPage({ index }: { index: number }) {
   const { client } = useExplorer();
-  const query = useQuery((signal) => client.getDraw(index, { signal }), [index], 'live');
+  // A finished record never changes, and can have 12,000 winners.
+  const finishedDraw = useRef<Verified<Draw>>(null);
+  const query = useQuery(
+    async (signal) => {
+      const draw = finishedDraw.current ?? (await client.getDraw(index, { signal }));
+      if (!['open', 'closed'].includes(draw.value.status.type)) finishedDraw.current = draw;
+      return draw;
+    },
+    [index],
+    'live',
+  );
   const title = `Draw ${formatNumber(index)}`;
   const header = query.status === 'ready' && {
     heading: <Name name={query.value.value.terms.name} />,
@@ -36,13 +39,22 @@ export function DrawPage({ index }: { index: number }) {
         {({ height, value: draw }) => (
           <div class="columns reversed">
             <div class="stack wide">
-              <Prizes draw={draw} />
-              {draw.status.type === 'open' && <DrawActions index={index} draw={draw} />}
+              <DrawTickets index={index} draw={draw} />
+              <DrawPrizes draw={draw} />
+              {draw.status.type === 'open' && (
+                <Section title="Odds" trust="verified">
+                  <DrawOdds draw={draw} ticketCount={1} />
+                </Section>
+              )}
               <Terms height={height} value={draw} />
             </div>
             <div class="stack wide">
+              {draw.status.type === 'open' && <DrawActions index={index} draw={draw} />}
               {draw.status.type === 'settled' && <DrawProof index={index} />}
               {(draw.status.type === 'open' || draw.status.type === 'closed') && <Explanation />}
+              {filterRules(draw.rules, 'document').map(({ uri, hash }) => (
+                <DocumentSection key={hash} title="Rules document" uri={uri} hash={hash} />
+              ))}
               <DrawPurchases index={index} draw={draw} />
             </div>
           </div>
@@ -52,7 +64,14 @@ export function DrawPage({ index }: { index: number }) {
   );
 }
 
-function Terms({ height, value: { terms, creator, ticketCount, status } }: Verified<Draw>) {
+function Terms({
+  height,
+  value: { terms, creator, ticketCount, status, rules, openTimeMs },
+}: Verified<Draw>) {
+  const [limit] = filterRules(rules, 'account_limit');
+  const [minimum] = filterRules(rules, 'min_ticket_count');
+  const [admission] = filterRules(rules, 'admission_key');
+  const hasFixedDate = filterRules(rules, 'fixed_date').length > 0;
   return (
     <Section title="Terms" trust="verified">
       <dl class="facts">
@@ -66,9 +85,25 @@ function Terms({ height, value: { terms, creator, ticketCount, status } }: Verif
         </Fact>
         {status.type === 'open' && (
           <Fact label="Closes">
-            <RelativeTime timestampMs={terms.closeTimeMs} />, or when sold out
+            <RelativeTime timestampMs={terms.closeTimeMs} />,{' '}
+            {hasFixedDate ? 'even if sold out earlier' : 'or when sold out'}
           </Fact>
         )}
+        {hasFixedDate && <Fact label="Fixed date">{formatTimestamp(terms.closeTimeMs)}</Fact>}
+        {limit && (
+          <Fact label="Limit">{formatCount(limit.ticketCount, 'ticket')} for each account</Fact>
+        )}
+        {minimum && (
+          <Fact label="Minimum">
+            {formatCount(minimum.ticketCount, 'ticket')}, or every buyer is refunded
+          </Fact>
+        )}
+        {admission && (
+          <Fact label="Admission key">
+            <HexValue hex={admission.publicKey} label="admission key" />
+          </Fact>
+        )}
+        {openTimeMs > 0 && <Fact label="Opened">{formatTimestamp(openTimeMs)}</Fact>}
         {'closingHeight' in status && (
           <Fact label="Closed in">
             <IndexLink kind="block" index={status.closingHeight} />
@@ -80,100 +115,6 @@ function Terms({ height, value: { terms, creator, ticketCount, status } }: Verif
         <StateHeightFact height={height} />
       </dl>
     </Section>
-  );
-}
-
-function Prizes({ draw: { terms, status } }: { draw: Draw }) {
-  return (
-    <Section title={status.type === 'settled' ? 'Winners' : 'Prizes'} trust="verified">
-      <ol class="entries prizes" tabIndex={terms.prizes.length > NAMED_PRIZE_COUNT ? 0 : undefined}>
-        {terms.prizes.map((prize, prizeIndex) => {
-          const winner = status.type === 'settled' ? status.winners[prizeIndex] : undefined;
-          return (
-            <li key={prizeIndex}>
-              <div>
-                <strong>
-                  {prize.type === 'item' && prizeIndex < NAMED_PRIZE_COUNT ? (
-                    <NamedItem prize={prize} />
-                  ) : (
-                    <PrizeLabel prize={prize} />
-                  )}
-                </strong>
-                {winner && (
-                  <p class="small">
-                    <IndexLink kind="address" index={winner.account} /> with ticket{' '}
-                    {formatNumber(winner.ticket)}
-                  </p>
-                )}
-                {!winner && (status.type === 'settled' || status.type === 'cancelled') && (
-                  <p class="muted small">Returned to the creator</p>
-                )}
-              </div>
-              <span class="muted small nowrap">Prize {prizeIndex + 1}</span>
-            </li>
-          );
-        })}
-      </ol>
-    </Section>
-  );
-}
-
-function NamedItem({ prize }: { prize: Extract<Prize, { type: 'item' }> }) {
-  const { client } = useExplorer();
-  const query = useQuery((signal) => client.getItem(prize.id, { signal }), [prize.id]);
-  // The link always names the index, so that an item's name cannot pose as a prize of coins.
-  return (
-    <>
-      {query.status === 'ready' && (
-        <>
-          “<Name name={query.value.value.name} />
-          ”,{' '}
-        </>
-      )}
-      <PrizeLabel prize={prize} />
-    </>
-  );
-}
-
-/** The forms of an open draw. They are absent once their transactions could only fail. */
-function DrawActions({ index, draw }: { index: number; draw: Draw }) {
-  const { monitor, player } = useExplorer();
-  const timestampMs = monitor.state.value?.certificate.statement.timestampMs;
-  if (timestampMs === undefined) return null;
-  if (!isDrawActive(draw, timestampMs)) {
-    return (
-      <Notice tone="neutral" title="Ticket sales have ended">
-        <p>The draw waits for a block to close it. Its tickets stay valid.</p>
-      </Notice>
-    );
-  }
-  const { terms, creator, ticketCount } = draw;
-  const remainingCount = terms.ticketCap - ticketCount;
-  return (
-    <ActionSection title="Buy tickets">
-      <ActionForm
-        submitLabel="Buy tickets"
-        createOperation={(values) => ({
-          type: 'buy_tickets',
-          draw: index,
-          ticketCount: Number(readInteger(values, 'Number of tickets', 1n, BigInt(remainingCount))),
-        })}
-      >
-        <Field
-          label="Number of tickets"
-          hint={`${formatCoins(terms.ticketPrice)} each, ${formatNumber(remainingCount)} left`}
-          defaultValue="1"
-          isNumeric
-        />
-      </ActionForm>
-      {creator === player?.account.value && ticketCount === 0 && (
-        <ActionForm
-          submitLabel="Cancel the draw"
-          isPrimary={false}
-          createOperation={() => ({ type: 'cancel_draw', draw: index })}
-        />
-      )}
-    </ActionSection>
   );
 }
 

@@ -79,7 +79,14 @@ function Membership(group: Group) {
         {members && <Fact label="Members">{formatNumber(members.length)}</Fact>}
         {members && (
           <Fact label="Validator IDs">
-            <span class="small">{members.join(', ')}</span>
+            <span class="small">
+              {members.map((member, index) => (
+                <>
+                  {index > 0 && ', '}
+                  <IndexLink kind="validator" index={member} isBare />
+                </>
+              ))}
+            </span>
           </Fact>
         )}
       </dl>

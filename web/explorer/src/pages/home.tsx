@@ -4,9 +4,11 @@ import { IndexLink, RelativeTime } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { abbreviateHex, formatNumber } from '../text/format.js';
 import { ActionSection } from '../wallet/action-form.js';
-import { DrawList, ListingList } from './lists.js';
+import { ListingList } from './listings.js';
+import { DrawList } from './lists.js';
 
-const PREVIEW_LENGTH = 4;
+const DRAW_PREVIEW_LENGTH = 4;
+const LISTING_PREVIEW_LENGTH = 6;
 
 export function HomePage() {
   const { player } = useExplorer();
@@ -25,7 +27,7 @@ export function HomePage() {
         </div>
       </div>
       <Section title="Open draws" trust="reported" action={<a href="/draws">All draws</a>} isPlain>
-        <DrawList status="open" previewLength={PREVIEW_LENGTH} />
+        <DrawList status="open" previewLength={DRAW_PREVIEW_LENGTH} />
       </Section>
       <Section
         title="For sale"
@@ -33,7 +35,7 @@ export function HomePage() {
         action={<a href="/listings">All listings</a>}
         isPlain
       >
-        <ListingList previewLength={2 * PREVIEW_LENGTH} />
+        <ListingList previewLength={LISTING_PREVIEW_LENGTH} />
       </Section>
     </Page>
   );

@@ -1,15 +1,23 @@
+import { computeShare, type Edition, type Item, type TradeEntry } from '@dervanta/sdk';
 import { useState } from 'preact/hooks';
 
 import { useQuery } from '../chain/use-query.js';
-import { Emblem } from '../components/emblem.js';
 import { Field } from '../components/form.js';
+import { readAddress, readAmount } from '../components/form-values.js';
+import { CollectionBadge, ItemEmblem, ItemName, useCollectionTerms } from '../components/item.js';
 import { Fact, Page, Section } from '../components/layout.js';
+import { PagedView } from '../components/paged-view.js';
 import { QueryView } from '../components/query-view.js';
 import { Notice } from '../components/status.js';
 import { IndexLink, Name, OwnerLink, StateHeightFact } from '../components/values.js';
 import { useExplorer } from '../context.js';
-import { formatCoins, formatNumber } from '../text/format.js';
-import { ActionForm, ActionSection, readAmount, readIndex } from '../wallet/action-form.js';
+import { formatCoins, formatNumber, formatShare, formatTimestamp } from '../text/format.js';
+import {
+  ActionForm,
+  ActionSection,
+  RequestForm,
+  type TransactionRequest,
+} from '../wallet/action-form.js';
 
 export function ItemPage({ index }: { index: number }) {
   const { client, player } = useExplorer();
@@ -22,9 +30,13 @@ export function ItemPage({ index }: { index: number }) {
   const title = `Item ${formatNumber(index)}`;
   const header = query.status === 'ready' &&
     query.value.value.owner.type !== 'burned' && {
-      heading: <Name name={query.value.value.name} />,
-      subtitle: title,
-      emblem: <Emblem index={index} />,
+      heading: <ItemName item={query.value.value} />,
+      subtitle: (
+        <>
+          {title} <CollectionBadge collection={query.value.value.edition?.collection} />
+        </>
+      ),
+      emblem: <ItemEmblem item={{ ...query.value.value, id: index }} />,
     };
   return (
     <Page title={title} {...header}>
@@ -36,22 +48,34 @@ export function ItemPage({ index }: { index: number }) {
             </Section>
           ) : (
             <div class="columns">
-              <Section title="Ownership" trust="verified">
-                <dl class="facts">
-                  <Fact label="Owner">
-                    <OwnerLink owner={item.owner} />
-                  </Fact>
-                  <Fact label="Price">
-                    {item.price === null ? 'Not for sale' : formatCoins(item.price)}
-                  </Fact>
-                  <Fact label="Minted by">
-                    <IndexLink kind="address" index={item.issuer} />
-                  </Fact>
-                  <StateHeightFact height={height} />
-                </dl>
-              </Section>
+              <div class="stack wide">
+                <Section title="Ownership" trust="verified">
+                  <dl class="facts">
+                    <Fact label="Owner">
+                      <OwnerLink owner={item.owner} />
+                    </Fact>
+                    <Fact label="Price">
+                      {item.price === null ? 'Not for sale' : formatCoins(item.price)}
+                    </Fact>
+                    <Fact label="Minted by">
+                      <IndexLink kind="address" index={item.issuer} />
+                    </Fact>
+                    <StateHeightFact height={height} />
+                  </dl>
+                </Section>
+                {item.edition && <CollectionFacts {...item.edition} />}
+                <Section title="Trade history" trust="reported">
+                  <PagedView
+                    listKey={String(index)}
+                    openList={(options) => client.unverified.listItemTrades(index, options)}
+                    renderEntry={renderTradeRow}
+                    layout="entries"
+                    emptyText="The item has not changed owners."
+                  />
+                </Section>
+              </div>
               {item.owner.type === 'account' && item.owner.id === account ? (
-                <OwnerActions item={index} isListed={item.price !== null} />
+                <OwnerActions item={index} record={item} />
               ) : (
                 item.price !== null && (
                   <Purchase
@@ -70,6 +94,68 @@ export function ItemPage({ index }: { index: number }) {
   );
 }
 
+function CollectionFacts({ collection, serial }: Edition) {
+  const query = useCollectionTerms(collection);
+  return (
+    <Section title="Collection" trust={query.status === 'ready' ? 'verified' : undefined}>
+      <QueryView query={query}>
+        {({ name, supplyCap, royaltyPpm }) => (
+          <dl class="facts">
+            <Fact label="Part of">
+              <IndexLink kind="collection" index={collection} />,{' '}
+              <q>
+                <Name name={name} />
+              </q>
+            </Fact>
+            <Fact label="Serial number">
+              {formatNumber(serial)}, of at most {formatNumber(supplyCap)} items
+            </Fact>
+            <Fact label="Royalty">{formatShare(royaltyPpm)} of the price goes to the issuer</Fact>
+          </dl>
+        )}
+      </QueryView>
+    </Section>
+  );
+}
+
+function renderTradeRow({
+  timestampMs,
+  previousOwner,
+  owner,
+  price,
+  royalty,
+  draw,
+  transactionId,
+}: TradeEntry) {
+  return (
+    <li>
+      <div>
+        <p>
+          {price !== null ? (
+            `Sold for ${formatCoins(price)}`
+          ) : draw !== null ? (
+            <>
+              Won in <IndexLink kind="draw" index={draw} />
+            </>
+          ) : (
+            'Transferred'
+          )}
+          {royalty !== null && royalty > 0n && `, including a royalty of ${formatCoins(royalty)}`}
+        </p>
+        <p class="muted small">
+          From <IndexLink kind="address" index={previousOwner} /> to{' '}
+          <IndexLink kind="address" index={owner} />, {formatTimestamp(timestampMs)}
+        </p>
+      </div>
+      {transactionId !== null && (
+        <a class="small nowrap" href={`/tx/${transactionId}`}>
+          Receipt
+        </a>
+      )}
+    </li>
+  );
+}
+
 interface PurchaseProps {
   item: number;
   price: bigint;
@@ -80,7 +166,10 @@ interface PurchaseProps {
 function Purchase({ item, price, acceptedPrice, onAccept }: PurchaseProps) {
   return (
     <ActionSection title="Buy this item">
-      <p class="muted">Anybody can mint an item with any name, so check who minted this one.</p>
+      <p class="muted">
+        Anybody can copy the name of an item or a collection, so check the collection’s number and
+        who minted it.
+      </p>
       <ActionForm
         submitLabel={`Buy for ${formatCoins(acceptedPrice)}`}
         isDisabled={price !== acceptedPrice}
@@ -100,20 +189,41 @@ function Purchase({ item, price, acceptedPrice, onAccept }: PurchaseProps) {
   );
 }
 
-function OwnerActions({ item, isListed }: { item: number; isListed: boolean }) {
+function OwnerActions({
+  item,
+  record: { price, edition, issuer },
+}: {
+  item: number;
+  record: Item;
+}) {
+  const { client, collections } = useExplorer();
+  const isListed = price !== null;
+  async function createListing(values: FormData, signer: number): Promise<TransactionRequest> {
+    const newPrice = readAmount(values, 'Price in coins');
+    const royaltyPpm =
+      edition && issuer !== signer
+        ? (await collections.getTerms(edition.collection)).royaltyPpm
+        : 0;
+    const royalty = computeShare(newPrice, royaltyPpm);
+    return {
+      createSteps: () => [{ signer, operation: { type: 'list_item', item, price: newPrice } }],
+      details: (
+        <p class="small">
+          A sale pays you {formatCoins(newPrice - royalty)}
+          {royalty > 0n && `, after a royalty of ${formatCoins(royalty)}`}.
+        </p>
+      ),
+    };
+  }
   return (
     <div class="stack wide">
-      <Section title="Sell">
-        <ActionForm
+      <Section title="Sell" action={<a href="/swap">Swap instead</a>}>
+        <RequestForm
           submitLabel={isListed ? 'Change the price' : 'List for sale'}
-          createOperation={(values) => ({
-            type: 'list_item',
-            item,
-            price: readAmount(values, 'Price in coins'),
-          })}
+          createRequest={createListing}
         >
           <Field label="Price in coins" isNumeric />
-        </ActionForm>
+        </RequestForm>
         {isListed && (
           <ActionForm
             submitLabel="Cancel the listing"
@@ -129,21 +239,22 @@ function OwnerActions({ item, isListed }: { item: number; isListed: boolean }) {
           createOperation={(values) => ({
             type: 'transfer_item',
             item,
-            recipient: readIndex(values, 'Recipient account'),
+            recipient: readAddress(values, 'Recipient address', client.chainId),
           })}
         >
-          <Field label="Recipient account" isNumeric />
+          <Field label="Recipient address" />
         </ActionForm>
       </Section>
       <Section title="Burn">
         <ActionForm
           submitLabel="Burn the item"
           isPrimary={false}
-          warning={{
-            title: 'This destroys the item',
-            content: 'Nobody can restore it, and you receive nothing for it.',
-            confirmLabel: 'Destroy it',
-          }}
+          confirmLabel="Destroy it"
+          details={
+            <Notice tone="warning" title="This destroys the item">
+              <p>Nobody can restore it, and you receive nothing for it.</p>
+            </Notice>
+          }
           createOperation={() => ({ type: 'burn_item', item })}
         />
       </Section>

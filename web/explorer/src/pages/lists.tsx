@@ -4,13 +4,14 @@ import { useLocation } from 'preact-iso/router';
 import { Page, Section, Tabs } from '../components/layout.js';
 import { PagedView } from '../components/paged-view.js';
 import { TrustBadge } from '../components/status.js';
-import { renderDrawTile, renderItemTile } from '../components/tiles.js';
+import { renderDrawTile } from '../components/tiles.js';
 import { useExplorer } from '../context.js';
 import { abbreviateHex, formatCount, formatIdentifier, formatNumber } from '../text/format.js';
 import { GROUP_DESCRIPTION, GroupStageBadge } from './group.js';
 
 /** A draw is `closed` for only one block, so that status has no tab. */
-const DRAW_TABS = ['open', 'settled', 'cancelled'] as const;
+const DRAW_TABS = ['open', 'settled', 'refunded', 'cancelled'] as const;
+const GROUP_TABS = ['active', 'qualified', 'retired'] as const;
 
 export function DrawList({
   status,
@@ -27,20 +28,6 @@ export function DrawList({
       renderEntry={renderDrawTile}
       layout="tiles"
       emptyText={`No draw is ${status}.`}
-      previewLength={previewLength}
-    />
-  );
-}
-
-export function ListingList({ previewLength }: { previewLength?: number }) {
-  const { client } = useExplorer();
-  return (
-    <PagedView
-      listKey="listings"
-      openList={(options) => client.unverified.listListings(options)}
-      renderEntry={renderItemTile}
-      layout="tiles"
-      emptyText="No item is for sale."
       previewLength={previewLength}
     />
   );
@@ -78,40 +65,27 @@ export function DrawsPage() {
   );
 }
 
-export function ListingsPage() {
-  const { player } = useExplorer();
-  return (
-    <Page
-      title="Market"
-      subtitle="An item and its price change owners in one transaction."
-      actions={
-        player && (
-          <a class="button primary" href="/wallet">
-            Mint an item
-          </a>
-        )
-      }
-    >
-      <Section title="For sale" trust="reported" isPlain>
-        <ListingList />
-      </Section>
-    </Page>
-  );
-}
-
 export function GroupsPage() {
   const { client } = useExplorer();
+  const { query } = useLocation();
+  const stage = GROUP_TABS.find((tab) => tab === query.stage) ?? 'active';
+  const tabs = GROUP_TABS.map((tab) => ({
+    label: formatIdentifier(tab),
+    href: `/groups?stage=${tab}`,
+    isCurrent: tab === stage,
+  }));
   return (
     <Page title="Groups" subtitle={GROUP_DESCRIPTION}>
-      <Section title="All groups" trust="reported" isPlain>
+      <Section title={`${formatIdentifier(stage)} groups`} trust="reported" isPlain>
         <PagedView
-          listKey="groups"
-          openList={(options) => client.unverified.listGroups(options)}
+          listKey={stage}
+          openList={(options) => client.unverified.listGroups({ ...options, stage })}
           renderEntry={renderGroupTile}
           layout="tiles"
-          emptyText="The node lists no group."
+          emptyText={`The node lists no ${stage} group.`}
           isStatic
         />
+        <Tabs label="Stage" tabs={tabs} />
       </Section>
     </Page>
   );

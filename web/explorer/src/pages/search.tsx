@@ -1,17 +1,18 @@
 import { useEffect } from 'preact/hooks';
 import { useLocation } from 'preact-iso/router';
 
-import type { FailureKind } from '../chain/failure.js';
-import { findMatches, type Gap, SEARCHED_BLOCK_COUNT } from '../chain/search.js';
+import { findMatches, type Gap, searchCount, SEARCHED_BLOCK_COUNT } from '../chain/search.js';
 import { useQuery } from '../chain/use-query.js';
 import { Icon } from '../components/icon.js';
 import { Page } from '../components/layout.js';
 import { QueryView } from '../components/query-view.js';
 import { Notice } from '../components/status.js';
 import { useExplorer } from '../context.js';
-import { parseSearchQuery } from '../text/parse.js';
+import { parseSearchQuery, type SearchQuery } from '../text/parse.js';
+import { NameSearch } from './search-names.js';
 
-const TEXT_BY_CAUSE: Partial<Record<FailureKind, string>> = {
+const TEXT_BY_CAUSE: Partial<Record<Gap['cause'], string>> = {
+  too_many: 'there are too many to read',
   not_indexed: 'no node of this site keeps the index',
   pruned: 'the nodes no longer keep all of them',
   false_answer: 'a node’s answer contradicts the chain',
@@ -21,17 +22,21 @@ export function SearchPage() {
   return <SearchResults text={useLocation().query.q ?? ''} />;
 }
 
-/** Lists the pages that match `text`, or opens the only one. */
 export function SearchResults({ text }: { text: string }) {
+  const searchQuery = parseSearchQuery(text, location.origin);
+  const key = `${searchCount.value}/${text}`;
+  return searchQuery ? (
+    <IdentifierSearch key={key} searchQuery={searchQuery} />
+  ) : (
+    <NameSearch key={key} text={text} />
+  );
+}
+
+/** Lists the pages that match `searchQuery`, or opens the only one. */
+function IdentifierSearch({ searchQuery }: { searchQuery: SearchQuery }) {
   const { client } = useExplorer();
   const { route } = useLocation();
-  const query = useQuery(
-    async (signal) => {
-      const searchQuery = parseSearchQuery(text);
-      return searchQuery ? findMatches(client, searchQuery, signal) : { matches: [], gaps: [] };
-    },
-    [text],
-  );
+  const query = useQuery((signal) => findMatches(client, searchQuery, signal), []);
   const onlyHref =
     query.status === 'ready' && query.value.matches.length === 1
       ? query.value.matches[0]?.href
@@ -50,8 +55,8 @@ export function SearchResults({ text }: { text: string }) {
             <div role="status">
               <Notice tone="neutral" title="Nothing matches">
                 <p>
-                  Enter a number such as “12” or “draw 12”, a transaction ID, a public key, or the
-                  ID of one of the last {SEARCHED_BLOCK_COUNT} blocks.
+                  Enter a number such as “12” or “draw 12”, an address, a transaction ID, a public
+                  key, or the ID of one of the last {SEARCHED_BLOCK_COUNT} blocks.
                 </p>
               </Notice>
             </div>

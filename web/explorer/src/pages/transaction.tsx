@@ -1,11 +1,19 @@
-import type { Hex, TransactionBody } from '@dervanta/sdk';
+import {
+  type BodyDescription,
+  describeBody,
+  type GroupOutcome,
+  type Hex,
+  type StepOperation,
+  type TransactionBody,
+} from '@dervanta/sdk';
 
 import { classifyFailure } from '../chain/failure.js';
 import { type Query, useQuery } from '../chain/use-query.js';
 import { Fact, Page, Section } from '../components/layout.js';
-import { OperationSummary, OutcomeBadge, OutcomeDetail } from '../components/operation.js';
+import { OutcomeBadge, OutcomeDetail } from '../components/operation.js';
 import { QueryView } from '../components/query-view.js';
 import { EmptyState, LoadingState, Notice } from '../components/status.js';
+import { SignerList, StepList } from '../components/step-list.js';
 import { HexValue, IndexLink, Name } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins, formatNumber } from '../text/format.js';
@@ -24,7 +32,13 @@ function getFailureKind<T>(query: Query<T>) {
 
 function TransactionView({ id }: { id: Hex }) {
   const { client } = useExplorer();
-  const bodyQuery = useQuery((signal) => client.getTransactionBody(id, { signal }), [id]);
+  const bodyQuery = useQuery(
+    async (signal) => {
+      const body = await client.getTransactionBody(id, { signal });
+      return { ...body, ...describeBody(body) };
+    },
+    [id],
+  );
   const body = bodyQuery.status === 'ready' ? bodyQuery.value : undefined;
   // Without the body's expiry, a node can still prove the receipt of a recent transaction.
   const receiptQuery = useQuery(
@@ -49,18 +63,28 @@ function TransactionView({ id }: { id: Hex }) {
           // The receipt proves that these answers of the index are out of date or false.
           <EmptyState>No node has supplied the request yet.</EmptyState>
         ) : (
-          <QueryView query={bodyQuery}>{(body) => <RequestFacts body={body} />}</QueryView>
+          <QueryView query={bodyQuery}>
+            {(body) => (
+              <RequestFacts body={body} group={isVerified ? receiptQuery.value.group : undefined} />
+            )}
+          </QueryView>
         )}
       </Section>
       <Section title="Receipt" trust={isVerified ? 'verified' : undefined}>
         <QueryView query={receiptQuery}>
-          {({ height, value: outcome, fee }) => (
+          {({ height, value: outcome, fee, group }) => (
             <dl class="facts">
               <Fact label="Status">
                 <OutcomeBadge outcome={outcome} />
               </Fact>
               <Fact label="Result">
-                <OutcomeDetail outcome={outcome} operation={body?.operation} />
+                {group?.type === 'failed' &&
+                  `Step ${group.operationIndex + 1} failed, so no step applied. `}
+                {group?.type === 'applied' ? (
+                  `All ${group.created.length} steps applied.`
+                ) : (
+                  <OutcomeDetail outcome={outcome} operation={body?.operation} />
+                )}
               </Fact>
               {fee !== null && <Fact label="Fee">{formatCoins(fee)}</Fact>}
               <Fact label="Final in">
@@ -75,25 +99,58 @@ function TransactionView({ id }: { id: Hex }) {
 }
 
 /** `body` hashes to the transaction's ID, but only the receipt proves that its sender signed it. */
-function RequestFacts({ body }: { body: TransactionBody }) {
+function RequestFacts({
+  body,
+  group,
+}: {
+  body: TransactionBody & BodyDescription;
+  group: GroupOutcome | undefined;
+}) {
+  const { steps, signers, payer, memo } = body;
   return (
     <dl class="facts">
-      <Fact label="Operation">
-        <OperationSummary operation={body.operation} />
+      <Fact label={steps.length > 1 ? 'Steps, all or none' : 'Operation'}>
+        <StepList steps={steps} outcome={group} />
       </Fact>
       <Fact label="Sender">
         <IndexLink kind="address" index={body.sender} />
       </Fact>
-      {body.extensions?.map(
-        (extension) =>
-          extension.type === 'memo' && (
-            <Fact label="Memo">
-              <Name name={extension.text} />
-            </Fact>
-          ),
+      {signers.length > 1 && (
+        <Fact label="Also signed by">
+          <SignerList signers={signers.slice(1)} />
+        </Fact>
+      )}
+      {payer !== body.sender && (
+        <Fact label="Fee paid by">
+          <IndexLink kind="address" index={payer} />
+        </Fact>
+      )}
+      {steps.map(({ operation }) => (
+        <KeyFact operation={operation} />
+      ))}
+      {memo !== undefined && (
+        <Fact label="Memo">
+          <Name name={memo} />
+        </Fact>
       )}
       {body.maxFee !== undefined && <Fact label="Maximum fee">{formatCoins(body.maxFee)}</Fact>}
       <Fact label="Valid until">height {formatNumber(body.expiry)}</Fact>
     </dl>
+  );
+}
+
+/** The key that `operation` gives to an account, in full. */
+function KeyFact({ operation }: { operation: StepOperation }) {
+  if ('publicKey' in operation)
+    return (
+      <Fact label="New key">
+        <HexValue hex={operation.publicKey} label="new key" />
+      </Fact>
+    );
+  if (operation.type !== 'set_recovery_key' || operation.recoveryKey === null) return null;
+  return (
+    <Fact label="Recovery key">
+      <HexValue hex={operation.recoveryKey} label="recovery key" />
+    </Fact>
   );
 }

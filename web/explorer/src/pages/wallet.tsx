@@ -1,34 +1,24 @@
 import { Field } from '../components/form.js';
+import { readAddress, readAmount, readName } from '../components/form-values.js';
 import { Page, Section } from '../components/layout.js';
-import { EmptyState } from '../components/status.js';
+import { BodySummary } from '../components/operation.js';
 import { IndexLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCoins } from '../text/format.js';
-import {
-  ActionForm,
-  ActionSection,
-  FaucetForm,
-  readAmount,
-  readIndex,
-  readName,
-} from '../wallet/action-form.js';
+import { ActionForm, ActionSection, FaucetForm, ReadOnlyState } from '../wallet/action-form.js';
+import type { Outbox } from '../wallet/outbox.js';
+import { getProposalPath } from '../wallet/proposal.js';
 import { AccountView } from './account.js';
 
-export const READ_ONLY_TEXT =
-  'The explorer is read-only: the site has no faucet, or the browser’s storage is unusable.';
-
 export function WalletPage() {
-  const { monitor, player } = useExplorer();
+  const { client, monitor, player } = useExplorer();
   const account = player?.account.value;
   if (!player || account === undefined) {
     return (
       <Page title="Wallet">
         <div class="columns">
-          {player ? (
-            <ActionSection title="Start playing">{null}</ActionSection>
-          ) : (
-            <EmptyState>{READ_ONLY_TEXT}</EmptyState>
-          )}
+          <ActionSection title="Start playing">{null}</ActionSection>
+          <ReadOnlyState />
         </div>
       </Page>
     );
@@ -46,6 +36,18 @@ export function WalletPage() {
       }
     >
       <AccountView account={account} action={<FaucetForm player={player} />}>
+        <nav class="row" aria-label="Wallet">
+          <a class="button" href="/keys">
+            Backup and keys
+          </a>
+          <a class="button" href="/swap">
+            Swap items
+          </a>
+          <a class="button" href="/sign">
+            Sign a request
+          </a>
+        </nav>
+        <Proposals outbox={player.outbox} />
         <div class="columns equal">
           <Section title="Mint an item">
             <ActionForm
@@ -63,18 +65,36 @@ export function WalletPage() {
               submitLabel="Send"
               createOperation={(values) => ({
                 type: 'transfer',
-                recipient: readIndex(values, 'Recipient account'),
+                recipient: readAddress(values, 'Recipient address', client.chainId),
                 amount: readAmount(values, 'Amount'),
               })}
             >
-              <div class="field-row">
-                <Field label="Recipient account" isNumeric />
-                <Field label="Amount" isNumeric />
-              </div>
+              <Field label="Recipient address" />
+              <Field label="Amount" isNumeric />
             </ActionForm>
           </Section>
         </div>
       </AccountView>
     </Page>
+  );
+}
+
+function Proposals({ outbox }: { outbox: Outbox }) {
+  if (outbox.proposals.value.length === 0) return null;
+  return (
+    <Section title="Requests that you signed">
+      <ul class="entries">
+        {outbox.proposals.value.map(({ id, transaction }) => (
+          <li key={id}>
+            <p>
+              <BodySummary body={transaction.body} />
+            </p>
+            <a class="small nowrap" href={getProposalPath(transaction)}>
+              Status
+            </a>
+          </li>
+        ))}
+      </ul>
+    </Section>
   );
 }

@@ -58,3 +58,19 @@ export function formatTickets(firstTicket: number, ticketCount: number): string 
   if (ticketCount === 1) return `ticket ${formatNumber(firstTicket)}`;
   return `tickets ${formatNumber(firstTicket)} to ${formatNumber(firstTicket + ticketCount - 1)}`;
 }
+
+/** Formats a share in parts per million exactly, such as "2.5%". */
+export function formatShare(sharePpm: number): string {
+  return `${sharePpm / 10_000}%`;
+}
+
+/** Formats an estimate with three significant digits. */
+export function formatEstimate(value: number): string {
+  return value.toLocaleString(LOCALE, { maximumSignificantDigits: 3 });
+}
+
+/** Formats a probability, such as "1 in 250" or "62.5%". Only a certainty is "100%". */
+export function formatProbability(probability: number): string {
+  if (probability < 0.5) return `1 in ${formatEstimate(1 / probability)}`;
+  return `${formatEstimate(probability < 1 ? Math.min(100 * probability, 99.9) : 100)}%`;
+}

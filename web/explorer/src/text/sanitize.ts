@@ -16,7 +16,7 @@ const VISIBLE_CHARACTER = /[^\s\p{Default_Ignorable_Code_Point}\u2800]/u;
 const MAX_MESSAGE_LENGTH = 600;
 
 /** Replaces each character that could hide or reorder text with U+FFFD. */
-function sanitizeText(text: string): string {
+export function sanitizeText(text: string): string {
   return text.replace(UNSAFE_CHARACTER, '\ufffd').replace(EXCESS_MARKS, '');
 }
 

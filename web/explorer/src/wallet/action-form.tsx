@@ -1,137 +1,155 @@
-import { type Created, MAX_NAME_BYTES, type Operation, type Quote } from '@dervanta/sdk';
+import {
+  type Created,
+  type GroupStep,
+  listMissingSigners,
+  type Operation,
+  type SignOptions,
+} from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
-import { useState } from 'preact/hooks';
+import { useRef, useState } from 'preact/hooks';
+import { useLocation } from 'preact-iso/router';
 
-import { Form, readInteger, readText } from '../components/form.js';
+import { Form } from '../components/form.js';
 import { Section } from '../components/layout.js';
-import { OperationSummary } from '../components/operation.js';
-import { Notice } from '../components/status.js';
+import { EmptyState } from '../components/status.js';
 import { useExplorer } from '../context.js';
-import { formatCoins } from '../text/format.js';
+import { Confirmation, type ConfirmationProps } from './confirmation.js';
 import type { Player } from './player.js';
+import { getProposalPath } from './proposal.js';
 
-export const MAX_U32 = 2n ** 32n - 1n;
-const MAX_U64 = 2n ** 64n - 1n;
-
-/** Returns the amount of coins in the field with `label`. */
-export function readAmount(values: FormData, label: string): bigint {
-  return readInteger(values, label, 0n, MAX_U64);
+/** A transaction that a form asks for. */
+export interface TransactionRequest {
+  /** Called again after the confirmation, so that a close time counts from then. */
+  createSteps: () => GroupStep[];
+  options?: SignOptions;
+  /** Shown in the confirmation. */
+  details?: ComponentChildren;
+  /** Runs after the confirmation, before anything is sent. */
+  onConfirmed?: () => Promise<void>;
+  onApplied?: ((created: Created) => Promise<void> | void) | undefined;
 }
 
-/** Returns the index of an account in the field with `label`. */
-export function readIndex(values: FormData, label: string): number {
-  return Number(readInteger(values, label, 0n, MAX_U32));
-}
-
-/** Returns the name of an item or a draw in the field with `label`. */
-export function readName(values: FormData, label: string): string {
-  const name = readText(values, label);
-  const byteCount = new TextEncoder().encode(name).length;
-  if (byteCount === 0) throw new Error(`${label} must not be empty.`);
-  if (byteCount > MAX_NAME_BYTES) {
-    throw new Error(`${label} has ${byteCount} bytes; the maximum is ${MAX_NAME_BYTES}.`);
-  }
-  return name;
-}
-
-interface ActionFormProps {
+interface CommonProps {
   submitLabel: string;
+  confirmLabel?: string;
   isPrimary?: boolean;
   isDisabled?: boolean;
-  /** Asked before every submission. */
-  warning?: Question;
-  createOperation: (values: FormData) => Operation;
-  onApplied?: (created: Created) => void;
   children?: ComponentChildren;
 }
 
-/** What the visitor must confirm before a transaction is sent. */
-interface Question {
-  title: string;
-  content: ComponentChildren;
-  confirmLabel: string;
+interface RequestFormProps extends CommonProps {
+  createRequest: (
+    values: FormData,
+    account: number,
+  ) => Promise<TransactionRequest> | TransactionRequest;
 }
 
-type OpenQuestion = Question & { resolveAnswer: (isConfirmed: boolean) => void };
-
 /**
- * A form that sends one operation. It asks first if that costs more than the base fee, or repeats
- * an earlier one. `Activity` shows the progress and the outcome.
+ * A form that checks a transaction, has it confirmed, and sends it. `Activity` shows the progress
+ * and the outcome. If another party must sign too, it opens the page that passes it on.
  */
-export function ActionForm({ createOperation, onApplied, warning, ...formProps }: ActionFormProps) {
+export function RequestForm({ createRequest, confirmLabel, ...formProps }: RequestFormProps) {
   const { client, player } = useExplorer();
-  const [question, setQuestion] = useState<OpenQuestion>();
+  const { route } = useLocation();
+  const [confirmation, setConfirmation] = useState<ConfirmationProps>();
+  const editCount = useRef(0);
 
-  function askQuestion(newQuestion: Question): Promise<boolean> {
-    return new Promise<boolean>((resolveAnswer) =>
-      setQuestion({ ...newQuestion, resolveAnswer }),
-    ).finally(() => setQuestion(undefined));
-  }
-
-  async function submitOperation(values: FormData) {
+  async function submitRequest(values: FormData) {
     const account = player?.account.peek();
     if (!player || account === undefined) return;
-    const operation = createOperation(values);
-    if (warning && !(await askQuestion(warning))) return;
-    const quote = await client.quoteOperation(account, operation);
-    const isCostly = quote.fee + quote.deposit > client.genesis.parameters.transactionFee;
-    if (isCostly && !(await askQuestion(describeCost(quote)))) return;
-    // A question takes time, so the close time and the expiry are chosen after it.
-    const signOperation = () => player.signOperation(createOperation(values), quote.maxFee);
-    let transaction = await signOperation();
-    // No task runs between this check and the storing of a transaction that passes it.
-    if (player.outbox.findRepeat(operation)) {
-      if (!(await askQuestion(describeRepeat(operation)))) return;
-      transaction = await signOperation();
+    const submittedEditCount = editCount.current;
+    const { createSteps, options, details, onConfirmed, onApplied } = await createRequest(
+      values,
+      account,
+    );
+    const draft = await client.signGroup(createSteps(), options);
+    const [quote, failure] = await Promise.all([
+      client.quoteGroup(createSteps(), options),
+      client.predictFailure(draft),
+      player.checkKey(),
+    ]);
+    if (failure) throw new Error(`This would fail: ${failure.message}. Nothing was sent.`);
+    if (editCount.current !== submittedEditCount) return;
+    // On a phone, earlier notices would cover the confirmation.
+    player.outbox.dismissAppliedSubmissions();
+
+    for (;;) {
+      const repeatId = player.outbox.findRepeat(draft.body)?.id;
+      const isConfirmed = await new Promise<boolean>((resolveAnswer) =>
+        setConfirmation({
+          body: draft.body,
+          account,
+          quote,
+          details,
+          confirmLabel,
+          isRepeat: repeatId !== undefined,
+          resolveAnswer,
+        }),
+      );
+      setConfirmation(undefined);
+      if (!isConfirmed) return;
+      await onConfirmed?.();
+      const transaction = await player.signTransaction(
+        await client.signGroup(createSteps(), { ...options, maxFee: quote.maxFee }),
+      );
+      // Another tab may have sent the same meanwhile. No task runs between this check and the storing.
+      const newestRepeat = player.outbox.findRepeat(draft.body);
+      if (newestRepeat && newestRepeat.id !== repeatId) continue;
+      if (listMissingSigners(transaction).length > 0) {
+        player.outbox.addProposal(transaction);
+        route(getProposalPath(transaction));
+        return;
+      }
+      const outcome = await player.outbox.sendTransaction(transaction);
+      return outcome.status === 'applied' ? onApplied?.(outcome.created) : undefined;
     }
-    const outcome = await player.outbox.sendTransaction(transaction);
-    if (outcome.status === 'applied') onApplied?.(outcome.created);
+  }
+
+  function cancelConfirmation() {
+    editCount.current++;
+    confirmation?.resolveAnswer(false);
   }
 
   return (
-    <div class="stack" onInput={() => question?.resolveAnswer(false)}>
-      <Form {...formProps} onSubmit={submitOperation} />
-      {question && <QuestionNotice key={question.title} {...question} />}
+    <div class="stack" onInput={cancelConfirmation}>
+      <Form {...formProps} onSubmit={submitRequest} />
+      {confirmation && <Confirmation {...confirmation} />}
     </div>
   );
 }
 
-function describeCost({ fee, maxFee, deposit }: Quote): Question {
-  const depositText = ` The draw also holds a deposit of about ${formatCoins(deposit)} until it ends.`;
-  return {
-    title: `The fee is ${formatCoins(fee)}`,
-    content: `If prices rise meanwhile, it is at most ${formatCoins(maxFee)}.${deposit > 0n ? depositText : ''}`,
-    confirmLabel: 'Pay the fee',
-  };
+interface ActionFormProps extends CommonProps, Pick<TransactionRequest, 'details'> {
+  createOperation: (values: FormData) => Operation;
 }
 
-function describeRepeat(operation: Operation): Question {
-  return {
-    title: 'You already sent this',
-    content: (
-      <>
-        <OperationSummary operation={operation} />. Another transaction would execute in addition to
-        the first.
-      </>
-    ),
-    confirmLabel: 'Repeat it',
-  };
-}
-
-/** The second click of a double click was aimed at something else, so it confirms nothing. */
-function QuestionNotice({ title, content, confirmLabel, resolveAnswer }: OpenQuestion) {
+/** A {@link RequestForm} for one operation of the visitor. */
+export function ActionForm({ createOperation, details, ...formProps }: ActionFormProps) {
   return (
-    <div role="alert">
-      <Notice tone="warning" title={title}>
-        <p>{content}</p>
-        <p class="row">
-          <button onClick={() => resolveAnswer(false)}>Cancel</button>
-          <button onClick={({ detail: clickCount }) => clickCount < 2 && resolveAnswer(true)}>
-            {confirmLabel}
-          </button>
-        </p>
-      </Notice>
-    </div>
+    <RequestForm
+      {...formProps}
+      createRequest={(values, signer) => ({
+        createSteps: () => [{ signer, operation: createOperation(values) }],
+        details,
+      })}
+    />
+  );
+}
+
+/** Returns a function that opens the page of a new record, unless the visitor has navigated away. */
+export function useRecordRedirect(): (created: Created) => void {
+  const { path, route } = useLocation();
+  return (created) => {
+    if ('id' in created && location.pathname === path) route(`/${created.type}/${created.id}`);
+  };
+}
+
+/** Says why a page has no forms. It is empty on a site that can play. */
+export function ReadOnlyState() {
+  if (useExplorer().player) return null;
+  return (
+    <EmptyState>
+      The explorer is read-only: the site has no faucet, or the browser’s storage is unusable.
+    </EmptyState>
   );
 }
 
@@ -157,6 +175,9 @@ export function ActionSection({ title, children }: { title: string; children: Co
         This is a test network. Your browser creates a key, and the faucet funds its account.
       </p>
       <FaucetForm player={player} />
+      <p class="small">
+        Already have an account? <a href="/keys">Import your wallet</a>.
+      </p>
     </Section>
   );
 }

@@ -1,5 +1,5 @@
 import { Icon } from '../components/icon.js';
-import { OperationSummary, OutcomeDetail } from '../components/operation.js';
+import { BodySummary, OutcomeDetail } from '../components/operation.js';
 import { Notice, type Tone, TrustBadge } from '../components/status.js';
 import { IndexLink } from '../components/values.js';
 import { formatCoins } from '../text/format.js';
@@ -8,6 +8,7 @@ import type { Submission } from './submission-store.js';
 
 const APPEARANCE_BY_STATUS: Record<Submission['outcome']['status'], { tone: Tone; title: string }> =
   {
+    proposed: { tone: 'neutral', title: 'Signed' },
     pending: { tone: 'info', title: 'Pending' },
     unknown: { tone: 'warning', title: 'No receipt yet' },
     applied: { tone: 'success', title: 'Final' },
@@ -21,7 +22,7 @@ const REASON_BY_REFUSAL = new Map([
   ['fee_too_low', 'prices have risen above its maximum fee'],
   ['draw_closed', 'ticket sales have ended'],
   ['unknown_sender', 'your account does not exist'],
-  ['invalid_signature', 'your account has another key'],
+  ['invalid_signature', 'a signature is invalid, or an account has another key'],
 ]);
 
 /** The progress of the visitor's transactions, which stays visible on every page. */
@@ -45,7 +46,7 @@ export function Activity({ outbox }: { outbox: Outbox }) {
             <li key={id}>
               <Notice {...APPEARANCE_BY_STATUS[outcome.status]} action={closeButton}>
                 <p>
-                  <OperationSummary operation={transaction.body.operation} />
+                  <BodySummary body={transaction.body} />
                 </p>
                 <SubmissionDetail {...submission} canExecute={canExecute} />
               </Notice>
@@ -64,6 +65,8 @@ function SubmissionDetail({
   canExecute,
 }: Submission & { canExecute: boolean }) {
   switch (outcome.status) {
+    case 'proposed':
+      return <p>It needs another signature.</p>;
     case 'pending':
       return <p>Waiting for a final block.</p>;
     case 'unknown':

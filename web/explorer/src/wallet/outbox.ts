@@ -1,4 +1,10 @@
-import type { Hex, Operation, SendOutcome, Transaction } from '@dervanta/sdk';
+import {
+  describeBody,
+  type Hex,
+  type SendOutcome,
+  type Transaction,
+  type TransactionBody,
+} from '@dervanta/sdk';
 import { computed } from '@preact/signals';
 
 import type { ChainMonitor } from '../chain/monitor.js';
@@ -20,6 +26,9 @@ export class Outbox {
   readonly visibleSubmissions = computed(() =>
     this.#store.submissions.value.filter(({ isDismissed }) => !isDismissed),
   );
+  readonly proposals = computed(() =>
+    this.#store.submissions.value.filter(({ outcome }) => outcome.status === 'proposed'),
+  );
   readonly #timeoutMs: number;
   /** The submissions that this tab is sending. */
   readonly #trackedIds = new Set<Hex>();
@@ -33,19 +42,23 @@ export class Outbox {
     );
     this.#adoptSubmissions();
     setInterval(() => this.#adoptSubmissions(), this.#timeoutMs);
+    monitor.height.subscribe((height) => this.#deleteExpiredProposals(height ?? 0));
   }
 
-  /** Returns a submission of `operation` that has executed or still may. */
-  findRepeat(operation: Operation): Submission | undefined {
-    // A form derives the close time from the current time, so its repeat has another one.
-    const formatOperation = (value: Operation) => formatValue({ ...value, closeTimeMs: undefined });
+  /** Returns a submission with the steps of `body` that has executed or still may. */
+  findRepeat(body: TransactionBody): Submission | undefined {
     return this.#store
       .loadSubmissions()
-      .filter((submission) => isUnresolved(submission) || submission.outcome.status === 'applied')
-      .findLast(
-        ({ transaction }) =>
-          formatOperation(transaction.body.operation) === formatOperation(operation),
-      );
+      .filter(
+        (submission) =>
+          isUnresolved(submission) || ['applied', 'proposed'].includes(submission.outcome.status),
+      )
+      .findLast(({ transaction }) => formatSteps(transaction.body) === formatSteps(body));
+  }
+
+  /** Remembers `transaction`, which lacks another party's signature, until it expires. */
+  addProposal(transaction: Transaction): void {
+    this.#store.addTransaction(transaction, 'proposed');
   }
 
   /** Stores `transaction` before it returns, and resolves with its outcome. */
@@ -66,6 +79,18 @@ export class Outbox {
   dismissSubmission(submission: Submission): void {
     if (isUnresolved(submission)) this.#store.deleteSubmission(submission.id);
     else this.#store.storeSubmission({ ...submission, isDismissed: true });
+  }
+
+  dismissAppliedSubmissions(): void {
+    for (const submission of this.#store.loadSubmissions()) {
+      if (submission.outcome.status === 'applied') this.dismissSubmission(submission);
+    }
+  }
+
+  #deleteExpiredProposals(height: number): void {
+    for (const { id, transaction } of this.proposals.peek()) {
+      if (transaction.body.expiry <= height) this.#store.deleteSubmission(id);
+    }
   }
 
   #adoptSubmissions(): void {
@@ -97,4 +122,14 @@ export class Outbox {
       await waitForDelay(RESEND_DELAY_MS);
     }
   }
+}
+
+/** A form derives the close time from the current time, so its repeat has another one. */
+function formatSteps(body: TransactionBody): string {
+  return formatValue(
+    describeBody(body).steps.map(({ signer, operation }) => [
+      signer,
+      { ...operation, closeTimeMs: undefined },
+    ]),
+  );
 }

@@ -1,13 +1,16 @@
 import { computeTransactionId, type Hex, type SendOutcome, type Transaction } from '@dervanta/sdk';
 import { signal } from '@preact/signals';
 
-/** A signed transaction. It is `unknown` once an attempt has timed out, and is then sent again. */
+/**
+ * A signed transaction. It is `unknown` once an attempt has timed out, and is then sent again. It is
+ * `proposed` if another party must sign and send it.
+ */
 export interface Submission {
   id: Hex;
   /** Orders the submissions. */
   sequence: number;
   transaction: Transaction;
-  outcome: SendOutcome | { status: 'pending' };
+  outcome: SendOutcome | { status: 'pending' } | { status: 'proposed' };
   /** A dismissed submission is hidden, but a repeat of it still needs confirmation. */
   isDismissed: boolean;
 }
@@ -49,18 +52,19 @@ export class SubmissionStore {
     return submissions;
   }
 
-  /** Stores `transaction` as pending, and deletes the resolved submissions. */
-  addTransaction(transaction: Transaction): Submission {
+  /** Stores `transaction` as pending or proposed, and deletes the resolved submissions. */
+  addTransaction(transaction: Transaction, status: 'pending' | 'proposed' = 'pending'): Submission {
     const submissions = this.loadSubmissions();
     for (const other of submissions) {
-      if (!isUnresolved(other)) localStorage.removeItem(this.#keyPrefix + other.id);
+      if (!isUnresolved(other) && other.outcome.status !== 'proposed')
+        localStorage.removeItem(this.#keyPrefix + other.id);
     }
     const submission: Submission = {
       id: computeTransactionId(this.chainId, transaction.body),
       sequence: (submissions.at(-1)?.sequence ?? 0) + 1,
       transaction,
-      outcome: { status: 'pending' },
-      isDismissed: false,
+      outcome: { status },
+      isDismissed: status === 'proposed',
     };
     this.storeSubmission(submission);
     return submission;

@@ -1,6 +1,7 @@
 /** Starts Chromium, and opens pages that record everything which a test must not see. */
 
 import { existsSync } from 'node:fs';
+import { readFile } from 'node:fs/promises';
 import { delimiter, join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 
@@ -46,7 +47,7 @@ export function launchBrowser(): Promise<Browser> {
 }
 
 /** Runs a site for the tests of the calling file. Its fields are set before the first test. */
-export function registerSite(): Site {
+export function registerSite(flags: Parameters<typeof startDevnet>[0] = {}): Site {
   const site: Partial<Site> = {};
   beforeAll(async () => {
     site.browser = await launchBrowser();
@@ -54,6 +55,7 @@ export function registerSite(): Site {
       'explorer-directory': EXPLORER_DIRECTORY,
       'round-interval': '700ms',
       'retained-blocks': 100_000,
+      ...flags,
     });
     site.url = site.devnet.manifest.explorer_url;
   });
@@ -119,6 +121,23 @@ export class Visitor {
 
   async clickButton(name: string): Promise<void> {
     await this.page.getByRole('button', { name, exact: true }).click();
+  }
+
+  /** Clicks the button `name`, and returns the content of the file that the browser saves. */
+  async downloadFile(name: string): Promise<string> {
+    const [download] = await Promise.all([
+      this.page.waitForEvent('download'),
+      this.clickButton(name),
+    ]);
+    return readFile(await download.path(), 'utf8');
+  }
+
+  async chooseFile(label: string, content: string): Promise<void> {
+    await this.page.getByLabel(label, { exact: true }).setInputFiles({
+      name: 'file.json',
+      mimeType: 'application/json',
+      buffer: Buffer.from(content),
+    });
   }
 
   /** Fills the fields with the labels in `values`, and clicks the button `submitLabel`. */

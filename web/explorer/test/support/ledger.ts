@@ -1,8 +1,15 @@
 /** Creates the records that tests look at, through the SDK. */
 
-import { readFile } from 'node:fs/promises';
+import { createHash } from 'node:crypto';
 
-import { Client, type DrawTerms, type Operation, type SendResult, Wallet } from '@dervanta/sdk';
+import {
+  Client,
+  type DrawRule,
+  type DrawTerms,
+  type Operation,
+  type SendResult,
+  Wallet,
+} from '@dervanta/sdk';
 
 import type { Devnet } from '../../../sdk/test/support/devnet.js';
 
@@ -12,12 +19,19 @@ export function connectClient({ chainId, endpoints }: Devnet): Promise<Client> {
   return Client.connect({ chainId, endpoints, checkpointStore: null });
 }
 
-/** Executes `operations` for `account`, from 0 to 3, and fails unless all are applied. */
+/** Returns the signer of a genesis `account`, whose key follows from the devnet's seed. */
+export function deriveSigner({ manifest }: Devnet, account: number) {
+  const seed = createHash('sha256')
+    .update('\x17dervanta/devnet-account')
+    .update(manifest.account_seed + account.toString(16).padStart(8, '0'), 'hex')
+    .digest('hex');
+  return Wallet.importSeed(seed, account).createSigner();
+}
+
+/** Executes `operations` for a genesis `account`, and fails unless all are applied. */
 export async function applyOperations(devnet: Devnet, account: number, operations: Operation[]) {
   const client = await connectClient(devnet);
-  const signer = (
-    await Wallet.importFile(await readFile(devnet.getWalletPath(account), 'utf8'))
-  ).createSigner();
+  const signer = deriveSigner(devnet, account);
   const transactions = [];
   for (const operation of operations)
     transactions.push(await client.signOperation(signer, operation));
@@ -32,7 +46,7 @@ export async function createRecord(devnet: Devnet, account: number, operation: O
 }
 
 /** Returns the operation that creates a draw of one hour, with defaults for the omitted `terms`. */
-export function defineDraw(terms: Partial<DrawTerms>): Operation {
+export function defineDraw(terms: Partial<DrawTerms> & { rules?: DrawRule[] }): Operation {
   return {
     type: 'create_draw',
     name: 'Weekend draw',

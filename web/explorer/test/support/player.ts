@@ -1,9 +1,12 @@
 /** Visitors who have an account. */
 
+import { formatAddress } from '@dervanta/sdk';
+
 import { DESKTOP, expectText, type Site, type Viewport, Visitor } from './browser.js';
 
-/** The forms whose fee exceeds the base fee, and needs a confirmation. */
-const STATE_CREATING_LABELS = ['Mint', 'Create the draw'];
+export function getAddress({ devnet }: Site, account: number): string {
+  return formatAddress(devnet.chainId, account);
+}
 
 /** Returns a visitor whom the faucet has funded, on the wallet's page. */
 export async function createPlayer(site: Site, viewport: Viewport = DESKTOP) {
@@ -19,16 +22,30 @@ export function getActivity({ page }: Pick<Visitor, 'page'>) {
   return page.getByRole('complementary', { name: 'Your transactions' });
 }
 
-/** Submits a form, and waits for the verified receipt of the operation with `summary`. */
+export function getConfirmation({ page }: Pick<Visitor, 'page'>) {
+  return page.getByRole('group', { name: 'Confirmation' });
+}
+
+/** Waits for the verified receipt of the operation with `summary`. */
+export async function expectReceipt(visitor: Visitor, summary: string) {
+  await expectText(
+    getActivity(visitor),
+    new RegExp(`Final ${summary}.* Receipt in block [\\d,]+ Verified`),
+  );
+}
+
+/** Confirms the operation with `summary`, and waits for its receipt. */
+export async function confirmTransaction(visitor: Visitor, summary: string, label = 'Confirm') {
+  await visitor.clickButton(label);
+  await expectReceipt(visitor, summary);
+}
+
+/** Submits a form, and performs {@link confirmTransaction}. */
 export async function executeForm(
   visitor: Visitor,
   summary: string,
   ...form: Parameters<Visitor['submitForm']>
 ) {
   await visitor.submitForm(...form);
-  if (STATE_CREATING_LABELS.includes(form[0])) await visitor.clickButton('Pay the fee');
-  await expectText(
-    getActivity(visitor),
-    new RegExp(`Final ${summary}.* Receipt in block [\\d,]+ Verified`),
-  );
+  await confirmTransaction(visitor, summary);
 }

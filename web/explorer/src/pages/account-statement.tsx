@@ -1,0 +1,109 @@
+import type { BalanceCause, Statement, StatementRow } from '@dervanta/sdk';
+import { useState } from 'preact/hooks';
+
+import { Form } from '../components/form.js';
+import { PagedView } from '../components/paged-view.js';
+import { Notice } from '../components/status.js';
+import { IndexLink, Name } from '../components/values.js';
+import { useExplorer } from '../context.js';
+import { formatCoins, formatCount, formatNumber, formatTimestamp } from '../text/format.js';
+
+const LABEL_BY_CAUSE: Record<BalanceCause, string> = {
+  genesis: 'Initial balance',
+  opening_balance: 'Earlier balance',
+  fee: 'Fee',
+  transfer: 'Transfer',
+  account_creation: 'New account',
+  item_sale: 'Item sale',
+  royalty: 'Royalty',
+  ticket_purchase: 'Tickets',
+  ticket_refund: 'Ticket refund',
+  prize: 'Prize',
+  draw_escrow: 'Prizes held by a draw',
+  draw_deposit: 'Draw deposit',
+  draw_revenue: 'Ticket revenue',
+  bond: 'Validator bond',
+  proposer_reward: 'Block reward',
+};
+
+/** Every change of the balance of `account`, oldest first. Reconciling reads all pages, so it is on request. */
+export function AccountStatement({ account }: { account: number }) {
+  const { client } = useExplorer();
+  const [statement, setStatement] = useState<Statement>();
+  async function reconcileStatement() {
+    setStatement(undefined);
+    setStatement((await client.getStatements([account]))[0]);
+  }
+  return (
+    <>
+      <PagedView
+        listKey={`${account}/statement`}
+        openList={(options) => client.unverified.listStatementRows(account, options)}
+        renderEntry={renderStatementRow}
+        layout="entries"
+        emptyText="The balance has never changed."
+      />
+      <Form submitLabel="Check the sum" isPrimary={false} onSubmit={reconcileStatement} />
+      {statement && (
+        <div role="status">
+          <Notice tone="success" title="The sum is correct">
+            <p>
+              The total of {formatCount(statement.rows.length, 'row')} is{' '}
+              {formatCoins(statement.closingBalance)}, the verified balance after{' '}
+              <IndexLink kind="block" index={statement.toHeight} />. A single row has no proof.
+            </p>
+          </Notice>
+        </div>
+      )}
+    </>
+  );
+}
+
+function renderStatementRow(row: StatementRow) {
+  const { amount, fee, counterparty, item, draw, transactionId, memo } = row;
+  return (
+    <li key={`${row.height}/${row.index}`}>
+      <div>
+        <p>
+          {LABEL_BY_CAUSE[row.cause]}
+          {item !== null && (
+            <>
+              , <IndexLink kind="item" index={item} />
+            </>
+          )}
+          {draw !== null && (
+            <>
+              , <IndexLink kind="draw" index={draw} />
+            </>
+          )}
+          {counterparty !== null && (
+            <>
+              , {amount + fee > 0n ? 'from' : 'to'}{' '}
+              <IndexLink kind="address" index={counterparty} />
+            </>
+          )}
+        </p>
+        {memo !== null && (
+          <p class="small">
+            Memo:{' '}
+            <q>
+              <Name name={memo} />
+            </q>
+          </p>
+        )}
+        <p class="muted small">
+          {formatTimestamp(row.timestampMs)}
+          {fee > 0n && row.cause !== 'fee' && `, including a fee of ${formatCoins(fee)}`}{' '}
+          {transactionId !== null && <a href={`/tx/${transactionId}`}>Receipt</a>}
+        </p>
+      </div>
+      <div class="statement-amount">
+        <strong>
+          {amount > 0n && '+'}
+          {formatNumber(amount)}
+        </strong>
+        <p class="muted small">Balance {formatNumber(row.balance)}</p>
+      </div>
+    </li>
+  );
+}

@@ -1,0 +1,59 @@
+/** Transactions that pass between their signers, and what the explorer signs for another party. */
+
+import {
+  type BodyDescription,
+  encodeTransaction,
+  type StepOperation,
+  type Transaction,
+} from '@dervanta/sdk';
+
+/** Time that the other parties have to sign. */
+export const PROPOSAL_VALIDITY_MS = 3_600_000;
+
+/** The operations whose whole effect is in their one-line summary. */
+const TRADE_OPERATIONS: StepOperation['type'][] = [
+  'transfer',
+  'transfer_item',
+  'list_item',
+  'cancel_listing',
+  'buy_item',
+  'buy_tickets',
+];
+
+/** Returns the path of the page that shows and signs `transaction`. */
+export function getProposalPath(transaction: Transaction): string {
+  return `/sign?transaction=${encodeTransaction(transaction)}`;
+}
+
+export function listOwnOperations({ steps }: BodyDescription, account: number): StepOperation[] {
+  return steps
+    .filter(({ signer }) => signer.type === 'account' && signer.id === account)
+    .map(({ operation }) => operation);
+}
+
+/** Returns why `account`, or its key by itself, must not sign what another party has composed. */
+export function findRefusalReason(
+  description: BodyDescription,
+  account: number,
+  role: 'account' | 'key',
+): string | undefined {
+  if (role === 'key') {
+    const isAdmission = description.steps.every(
+      ({ operation }) => operation.type === 'buy_tickets',
+    );
+    return isAdmission
+      ? undefined
+      : 'It asks your key to approve something other than a ticket purchase.';
+  }
+  for (const operation of listOwnOperations(description, account)) {
+    if (operation.type === 'change_key' || operation.type === 'set_recovery_key') {
+      return 'It would give somebody else control of your account.';
+    }
+    if (!TRADE_OPERATIONS.includes(operation.type))
+      return 'It does something in your name that is not a trade.';
+    if (operation.type === 'buy_tickets' && operation.total === undefined) {
+      return 'It buys tickets in your name without stating their total price.';
+    }
+  }
+  return undefined;
+}

@@ -1,0 +1,254 @@
+/** Draws with rules, and a player's tickets and their proof. */
+
+import { createHash } from 'node:crypto';
+
+import { verifyPlayerProof } from '@dervanta/sdk';
+import { expect, test } from 'vitest';
+
+import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
+import { applyOperations, connectClient, createRecord, defineDraw } from './support/ledger.js';
+import {
+  confirmTransaction,
+  createPlayer,
+  executeForm,
+  expectReceipt,
+  getActivity,
+  getAddress,
+  getConfirmation,
+} from './support/player.js';
+
+const MARKUP_URI = 'javascript:alert(1)//<img src=x>\u202e';
+const RULES_TEXT = 'Adults only.';
+/** Covers the creation of a draw, the first load of its page and one purchase. */
+const SHORT_DRAW_DURATION_MS = 20_000;
+
+const site = registerSite();
+
+test.each([DESKTOP, PHONE])(
+  'a draw with rules is created, shown and limited on a $name',
+  async (viewport) => {
+    const player = await createPlayer(site, viewport);
+    const { page, account } = player;
+    const item = viewport === PHONE ? 0 : 100;
+    await applyOperations(site.devnet, 0, [{ type: 'transfer_item', item, recipient: account }]);
+    await page.goto('/draws/new');
+    await page.getByRole('checkbox', { name: `Item ${item} by` }).check();
+    await page.getByLabel('Wait for the full duration').check();
+    await player.clickButton('Add a tier');
+    await page.getByText('Limits and rules').click();
+    await player.chooseFile('Rules file', RULES_TEXT);
+    await player.submitForm('Create the draw', {
+      'Draw name': 'Harvest lottery',
+      'Number of tickets': 1000,
+      'Percent of sales': '12.5',
+      'Tier 2 prizes': 248,
+      'Tier 2 coins each': 20,
+      'Tickets per account': 3,
+      'Minimum tickets sold': 50,
+      'Rules URI': MARKUP_URI,
+    });
+    await expectText(
+      getConfirmation(player),
+      'in 250 prizes',
+      'Prizes 5,060 coins Deposit 34,000 coins',
+    );
+    await player.checkPage('create-tiered-draw');
+    const [, total = ''] = /Total\s+([\d,]+)/.exec(await getConfirmation(player).innerText()) ?? [];
+    await confirmTransaction(player, 'Create the draw');
+    const client = await connectClient(site.devnet);
+    await expect
+      .poll(async () => (await client.getAccount(account)).value.balance)
+      .toBe(100_000n - BigInt(total.replace(',', '')));
+
+    await player.expectSection(
+      'Prizes',
+      `item ${item}`,
+      '100 coins, plus 12.5% of the sales 1 winner',
+      '20 coins each 248 winners',
+    );
+    await player.expectSection(
+      'Terms',
+      'even if sold out earlier Fixed date',
+      'Limit 3 tickets',
+      'Minimum 50 tickets',
+    );
+    await player.expectSection('Odds', '1 in 4', '6.31 coins for 10 paid');
+    await player.expectSection(
+      'Rules document',
+      MARKUP_URI.replace('\u202e', '\ufffd'),
+      createHash('sha256').update(RULES_TEXT).digest('hex'),
+    );
+    expect(await player.getSection('Rules document').locator('a, img').count()).toBe(0);
+    await page.getByText('Check a copy').click();
+    for (const [content, message] of [
+      ['Anybody.', 'The file differs'],
+      [RULES_TEXT, 'The file is the original'],
+    ] as const) {
+      await player.chooseFile('Your copy', content);
+      await player.clickButton('Compare');
+      await player.expectSection('Rules document', message);
+    }
+
+    await player.clickButton('Dismiss');
+    await player.submitForm('Buy tickets', { 'Number of tickets': 2 });
+    await expectText(getConfirmation(player), '1 in 2.28', 'Payment 20 coins', 'Total 21 coins');
+    await player.checkPage('draw-rules');
+    await confirmTransaction(player, 'Buy 2 tickets');
+    await player.expectSection('Your tickets', 'Reported', 'Tickets 0 to 1');
+    const receiptPath = await getActivity(player)
+      .getByRole('link', { name: 'Receipt' })
+      .getAttribute('href');
+    expect(
+      (await client.getTransactionBody(receiptPath?.slice(-64) ?? '')).operation,
+    ).toMatchObject({ total: 20n });
+    await player.clickButton('Buy tickets');
+    await player.expectSection(
+      'Buy tickets',
+      'at most 3 tickets, and a node reports that you have 2',
+    );
+  },
+);
+
+test('a winner and a loser see their results, and the proof of the loss verifies', async () => {
+  const [{ index }, ...players] = await Promise.all([
+    createRecord(site.devnet, 0, defineDraw({ ticketCap: 2 })),
+    createPlayer(site),
+    createPlayer(site, PHONE),
+  ]);
+  await Promise.all(
+    players.map(async (player) => {
+      await player.page.goto(`/draw/${index}`);
+      await executeForm(player, 'Buy 1 ticket', 'Buy tickets');
+      await player.clickButton('Dismiss');
+    }),
+  );
+  const client = await connectClient(site.devnet);
+  await client.waitForDraw(index);
+  const { result } = await client.verifyTickets(index, players[0].account);
+  const [winner, loser] = result === 'won' ? players : [players[1], players[0]];
+  await winner.expectSection('Your tickets', 'Verified You won 500 coins');
+  await winner.checkPage('draw-won');
+  await loser.expectSection('Your tickets', 'Verified You did not win');
+  const proof = await loser.downloadFile('Download the proof');
+  expect(await verifyPlayerProof(proof, { chainId: client.chainId })).toMatchObject({
+    account: loser.account,
+    result: 'lost',
+  });
+  await loser.page.goto('/wallet?list=tickets');
+  await loser.expectSection(
+    'Items and activity',
+    `of draw ${index} Receipt Verify the result Lost`,
+  );
+
+  await winner.page.goto('/proof');
+  await winner.chooseFile(
+    'Proof file',
+    proof.replace(`"buyer":${winner.account}`, `"buyer":${loser.account}`),
+  );
+  await winner.clickButton('Check the proof');
+  await winner.expectSection('File', 'Merkle path');
+  await winner.chooseFile('Proof file', proof);
+  await winner.clickButton('Check the proof');
+  await winner.expectSection('Result', 'Verified', `Account ${loser.account} did not win`);
+  await winner.checkPage('player-proof');
+
+  // Every node omits the winning ticket.
+  await winner.page.route('**/ticket-proof?*', async (route) => {
+    const json = (await (await route.fetch()).json()) as { proof: object };
+    await route.fulfill({ json: { ...json, proof: { ...json.proof, leaves: [] } } });
+  });
+  await winner.page.goto(`/draw/${index}`);
+  await winner.expectSection('Your tickets', 'Verification failed', 'omits a winning ticket');
+});
+
+test('a draw below its minimum shows the refund', async () => {
+  const player = await createPlayer(site, PHONE);
+  const closeTimeMs = BigInt(Date.now() + SHORT_DRAW_DURATION_MS);
+  const { index } = await createRecord(
+    site.devnet,
+    0,
+    defineDraw({ closeTimeMs, rules: [{ type: 'min_ticket_count', ticketCount: 5 }] }),
+  );
+  await player.page.goto(`/draw/${index}`);
+  await executeForm(player, 'Buy 3 tickets', 'Buy tickets', { 'Number of tickets': 3 });
+  await player.expectSection('Your tickets', 'Verified You got a refund', '30 coins');
+  await player.checkPage('draw-refunded');
+  await player.page.goto('/wallet?list=tickets');
+  await player.expectContent('99,999 coins', 'Refunded');
+});
+
+test('a purchase passes from the player to the promoter and to a sponsor', async () => {
+  const [player, promoter, sponsor] = await Promise.all([
+    createPlayer(site),
+    createPlayer(site),
+    createPlayer(site, PHONE),
+  ]);
+  const client = await connectClient(site.devnet);
+  const publicKey = await promoter.page.getByText(/^[0-9a-f]{64}$/).innerText();
+  const [{ index }] = await Promise.all([
+    createRecord(
+      site.devnet,
+      0,
+      defineDraw({ ticketPrice: 0n, rules: [{ type: 'admission_key', publicKey }] }),
+    ),
+    executeForm(player, 'Send', 'Send', {
+      'Recipient address': getAddress(site, 0),
+      Amount: 99_999,
+    }),
+  ]);
+  await player.page.goto(`/draw/${index}`);
+  await player.expectSection('Terms', `Admission key ${publicKey}`);
+  await player.page.getByText('Let a sponsor pay the fee').click();
+  await player.submitForm('Buy tickets', { 'Sponsor address': getAddress(site, sponsor.account) });
+  await expectText(getConfirmation(player), `Paid by account ${sponsor.account} Total 0 coins`);
+  await player.clickButton('Confirm');
+  await player.expectSection('Pass it on', `account ${sponsor.account}, key`);
+
+  await promoter.page.goto(player.page.url());
+  await promoter.page.getByLabel('I have checked').check();
+  await promoter.clickButton('Sign');
+  await sponsor.page.goto('/sign');
+  await sponsor.chooseFile('Request file', await promoter.downloadFile('Download the request'));
+  await sponsor.clickButton('Inspect the request');
+  await sponsor.expectSection('Your signature', 'You are the sponsor');
+  await sponsor.checkPage('sign-sponsor');
+  await sponsor.page.getByLabel('I have checked').check();
+  await sponsor.clickButton('Sign and send');
+  await expectReceipt(sponsor, 'Buy 1 ticket');
+  await player.expectContent('The request is complete');
+  expect(await client.unverified.getPurchases(index, 0, 2)).toEqual([
+    { buyer: player.account, ticketCount: 1 },
+  ]);
+});
+
+test('a draw with 10,000 winners has a small document, and reaches each winner', async () => {
+  const ticketCount = 20_000;
+  const { index } = await createRecord(
+    site.devnet,
+    0,
+    defineDraw({
+      ticketCap: ticketCount,
+      prizes: [],
+      rules: [{ type: 'prize_tier', winnerCount: 10_000, amount: 1n, revenueSharePpm: 500_000 }],
+    }),
+  );
+  await applyOperations(site.devnet, 1, [{ type: 'buy_tickets', draw: index, ticketCount }]);
+  const client = await connectClient(site.devnet);
+  await client.waitForDraw(index);
+  const { ticket } = (await client.verifyDraw(index)).winners.at(-1) ?? expect.unreachable();
+  const visitor = await Visitor.create(site, PHONE);
+  await visitor.page.goto(`/draw/${index}?account=1`);
+  await visitor.expectContent('Account 1 won 110,000 coins', 'The winners are correct');
+  await visitor.page.getByLabel('Page of winners').fill('1000');
+  await visitor.page.getByLabel('Prize to explain').fill('10000');
+  await visitor.expectSection(
+    'Winners',
+    `11 coins account 1 with ticket ${ticket.toLocaleString('en-US')} Prize 10,000`,
+  );
+  await visitor.expectSection(
+    'Proof of the result',
+    `holds ticket ${ticket.toLocaleString('en-US')}`,
+  );
+  expect(await visitor.page.locator('main *').count()).toBeLessThan(1000);
+  await visitor.checkPage('draw-large');
+});
