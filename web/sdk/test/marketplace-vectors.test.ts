@@ -3,14 +3,17 @@
 import { expect, test } from 'vitest';
 import { hashLeaf } from '../src/crypto/merkle.js';
 import {
+  computeOddsAtCap,
   computeTransactionId,
   decodeTransaction,
   describeBody,
   encodeTransaction,
   formatAddress,
   FormatError,
+  formatTransaction,
   listAwardedPrizes,
   parseAddress,
+  parseTransaction,
   type TransactionBody,
   Wallet,
 } from '../src/index.js';
@@ -66,6 +69,19 @@ test.each(vectors.transactions)(
   },
 );
 
+test('reads the transaction files of the Rust SDK, and writes the same bytes', async () => {
+  const texts = vectors.transaction_files.slice(0, 1);
+  for (const [index, account] of [2, 1].entries()) {
+    const signer = Wallet.importSeed(
+      Buffer.alloc(32, account).toString('hex'),
+      account,
+    ).createSigner();
+    const transaction = parseTransaction(chainId, vectors.transaction_files[index] ?? '');
+    texts.push(formatTransaction(chainId, await signer.signTransaction(chainId, transaction)));
+  }
+  expect(texts).toEqual(vectors.transaction_files);
+});
+
 // The SDK cannot express a repeated signer, since it assigns the indices itself.
 test.each(
   vectors.malformed_bodies.filter(({ error }) => !error.includes('equals an earlier signer')),
@@ -89,6 +105,11 @@ test('verifies each kind of record, the prizes of tiers, and a ticket proof', ()
   expect(listAwardedPrizes(draw, draw.ticketCount)).toEqual(
     vectors.awarded_prizes.map((json) => PRIZE.parse(json)),
   );
+  expect(computeOddsAtCap(draw, 2)).toEqual({
+    winProbability: vectors.odds_of_two_tickets.win_probability,
+    totalPrizeCoins: BigInt(vectors.odds_of_two_tickets.total_prize_coins),
+    expectedCoins: vectors.odds_of_two_tickets.expected_coins,
+  });
   const leaves = vectors.ticket_proof.map((json) => defineLeafProof(TICKET_LEAF).parse(json));
   expect(verifyAccountPurchases(draw, 20, leaves)).toMatchObject([
     { firstTicket: 0, ticketCount: 6 },

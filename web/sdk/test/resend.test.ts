@@ -174,6 +174,16 @@ test.each<Fault>(['overloaded', 'proxy_delay', 'proxy_date'])(
   },
 );
 
+test('adds jitter to Retry-After and to the backoff', async () => {
+  vi.spyOn(Math, 'random').mockReturnValue(0.8);
+  const overloaded = simulateNetwork(['overloaded'], 1);
+  await overloaded.sendUntilTimeout(2500);
+  expect(overloaded.listTimes()).toEqual([0, 1200, 2400]);
+  const lagging = simulateNetwork(['lagging'], 1);
+  await lagging.sendUntilTimeout(50);
+  expect(lagging.listTimes()).toEqual([0, 12, 36]);
+});
+
 test('does not believe a refusal from below the verified height', async () => {
   expect(await simulateNetwork(['refusing_behind'], 1).sendUntilTimeout(9000)).toBe('unknown');
 });

@@ -116,7 +116,7 @@ async fn activates_version_3_while_nodes_are_replaced_one_by_one() {
     let outcomes = load.await.unwrap();
     let mut counts_by_version = [0; 2];
     for outcome in &outcomes {
-        let &SendOutcome::Final { height, outcome: Outcome::Applied(_), fee } = outcome else {
+        let &SendOutcome::Final { height, outcome: Outcome::Applied(_), fee, .. } = outcome else {
             panic!("expected an applied transaction, got {outcome:?}");
         };
         // A block charges the prices in its parent's state.

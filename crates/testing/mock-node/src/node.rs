@@ -107,6 +107,7 @@ pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
         .route("/v1/accounts", get(list_accounts))
         .route("/v1/accounts/{index}", get(get_account))
         .route("/v1/items/{index}", get(get_item))
+        .route("/v1/collections/{index}", get(get_collection))
         .route("/v1/draws/{index}", get(get_draw))
         .route("/v1/draws/{index}/tickets", get(get_tickets))
         .route("/v1/beacons/{height}", get(get_beacon))
@@ -379,6 +380,13 @@ async fn get_item(
     Path(id): Path<ItemId>,
 ) -> NodeResult<RecordResponse<Item>> {
     node.read_record(|chain| chain.ledger.prove_item(id))
+}
+
+async fn get_collection(
+    State(node): State<Node>,
+    Path(id): Path<CollectionId>,
+) -> NodeResult<RecordResponse<Collection>> {
+    node.read_record(|chain| chain.ledger.prove_collection(id))
 }
 
 async fn get_draw(

@@ -3,11 +3,16 @@
 use anyhow::Result;
 use dervanta_client::List;
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_types::{AccountId, Amount, Operation};
+use dervanta_types::{Amount, Operation};
+use serde_json::json;
 
+use crate::account_keys::KeyCommand;
+use crate::address::AccountArgument;
+use crate::confirmation::{confirm_recipient, get_max_unconfirmed_amount};
 use crate::lists::{AccountListArguments, PageArguments};
 use crate::options::GlobalOptions;
-use crate::send::TransactionOptions;
+use crate::output::merge_objects;
+use crate::signing::TransactionOptions;
 use crate::statement::{BalanceArguments, StatementArguments};
 use crate::wallet::select_account;
 
@@ -23,10 +28,12 @@ pub enum AccountCommand {
         #[command(flatten)]
         transaction: TransactionOptions,
     },
-    /// Show an account's key and balance
+    #[command(flatten)]
+    Keys(KeyCommand),
+    /// Show an account's address, keys and balance
     Show {
-        /// Index of the account; the default is the wallet's
-        account: Option<AccountId>,
+        /// Index or address of the account; the default is the wallet's
+        account: Option<AccountArgument>,
     },
     /// List an account's items, as a node with an index reports them
     Items(AccountListArguments),
@@ -58,6 +65,7 @@ impl AccountCommand {
                     .execute_operation(options, Operation::CreateAccount { public_key, amount })
                     .await
             }
+            Self::Keys(command) => command.run_command(options).await,
             Self::Items(arguments) => arguments.print_list(options, List::for_items).await,
             Self::Tickets(arguments) => arguments.print_list(options, List::for_tickets).await,
             Self::History(arguments) => arguments.print_list(options, List::for_history).await,
@@ -71,11 +79,11 @@ impl AccountCommand {
             Self::Show { account } => {
                 let client = options.connect_client().await?;
                 let account = select_account(options, &client, account).await?;
-                options.print_record(
-                    "account",
-                    account.0.into(),
-                    &client.get_account(account).await?,
-                )
+                let record = client.get_account(account).await?;
+                let address = account.format_address(&client.get_chain_id());
+                let key =
+                    json!({ "account": account, "address": address, "height": record.height });
+                options.print_result(&merge_objects(key, json!(record.value)))
             }
         }
     }
@@ -83,8 +91,8 @@ impl AccountCommand {
 
 #[derive(clap::Args)]
 pub struct TransferOptions {
-    /// Index of the receiving account
-    recipient: AccountId,
+    /// Address or index of the receiving account
+    recipient: AccountArgument,
     /// Number of coins
     amount: Amount,
     #[command(flatten)]
@@ -94,6 +102,12 @@ pub struct TransferOptions {
 impl TransferOptions {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         let Self { recipient, amount, transaction } = self;
-        transaction.execute_operation(options, Operation::Transfer { recipient, amount }).await
+        let operation =
+            Operation::Transfer { recipient: options.resolve_account(&recipient)?, amount };
+        let client = options.connect_client().await?;
+        if amount > get_max_unconfirmed_amount(&client) {
+            confirm_recipient(options, &recipient)?;
+        }
+        transaction.execute_with_client(options, &client, operation).await
     }
 }

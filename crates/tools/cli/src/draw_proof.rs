@@ -7,12 +7,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result};
 use dervanta_client::{
-    CheckpointStore, ClientError, DrawProgress, DrawProof, DrawStage, RootOfTrust,
+    CheckpointStore, ClientError, DrawProgress, DrawProof, DrawStage, PlayerProof, RootOfTrust,
     VerificationError, VerifiedDraw,
 };
 use dervanta_node::json_file::read_json_file_within;
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{ChainId, Checkpoint, DrawId, DrawStatus};
+use dervanta_types::{AccountId, ChainId, Checkpoint, DrawId, DrawStatus};
 use serde_json::{Value, json};
 
 use crate::options::GlobalOptions;
@@ -40,14 +40,8 @@ async fn verify_proof(
     options: &GlobalOptions,
     proof: &DrawProof,
 ) -> Result<(VerifiedDraw, RootOfTrust)> {
-    // Anybody can create a chain, so the file's own genesis header is no root of trust.
-    let chain_id = (options.resolve_chain_id()?.ok_or(VerificationError::NotAnchored))
-        .context("pass the --chain-id that you expect")?;
-    let load_stored = || {
-        CheckpointStore::new(&options.resolve_checkpoint_directory()?, &chain_id).load_checkpoint()
-    };
-    let (checkpoint, on_progress) =
-        (options.read_checkpoint()?.or_else(load_stored), create_progress_printer());
+    let ((chain_id, checkpoint), on_progress) =
+        (read_roots_of_trust(options)?, create_progress_printer());
     match proof.verify_offline(chain_id, checkpoint, get_unix_time_ms(), &on_progress) {
         Err(VerificationError::NotAnchored) if options.has_endpoints() => {}
         result => return Ok(result?),
@@ -66,6 +60,24 @@ async fn verify_proof(
     Err(VerificationError::NotAnchored).context(format!("{cause:#}"))
 }
 
+pub fn verify_player_proof(options: &GlobalOptions, path: &Path) -> Result<()> {
+    let proof: PlayerProof = read_json_file_within(path, DrawProof::MAX_FILE_BYTES)?;
+    let (chain_id, checkpoint) = read_roots_of_trust(options)?;
+    let tickets = (proof.verify_offline(chain_id, checkpoint, get_unix_time_ms()))
+        .with_context(|| format!("the proof in {path:?} is not verified"))?;
+    options.print_result(&tickets)
+}
+
+/// Anybody can create a chain, so a file's own genesis header is no root of trust.
+fn read_roots_of_trust(options: &GlobalOptions) -> Result<(ChainId, Option<Checkpoint>)> {
+    let chain_id = (options.resolve_chain_id()?.ok_or(VerificationError::NotAnchored))
+        .context("pass the --chain-id that you expect")?;
+    let load_stored = || {
+        CheckpointStore::new(&options.resolve_checkpoint_directory()?, &chain_id).load_checkpoint()
+    };
+    Ok((chain_id, options.read_checkpoint()?.or_else(load_stored)))
+}
+
 /// Links the proof at `input_path` to the given checkpoint, or else to a current one.
 pub async fn anchor_proof_file(
     options: &GlobalOptions,
@@ -79,32 +91,45 @@ pub async fn anchor_proof_file(
         None => client.export_checkpoint().await?,
     };
     let proof = client.anchor_draw_proof(&proof, &checkpoint, &create_progress_printer()).await?;
-    let description = write_proof(&proof, output_path, RootOfTrust::Checkpoint)?;
+    let description =
+        write_proof(&proof, format_json(&proof), output_path, RootOfTrust::Checkpoint)?;
     options
         .print_result(&merge_objects(description, json!({ "checkpoint": checkpoint.to_string() })))
 }
 
-/// Writes the proof to `output_path`, or else to stdout.
+/// Writes the proof, or its part for `account`, to `output_path`, or else to stdout.
 pub async fn export_draw(
     options: &GlobalOptions,
     draw_id: DrawId,
+    account: Option<AccountId>,
     output_path: Option<&Path>,
 ) -> Result<()> {
     let client = options.connect_client().await?;
     let proof = client.export_draw(draw_id, &create_progress_printer()).await?;
+    let text = match account {
+        Some(account) => format_json(&proof.create_player_proof(account).with_context(|| {
+            format!("draw {draw_id} has protocol version 1, so its proof needs every ticket; omit --account")
+        })?),
+        None => format_json(&proof),
+    };
     let Some(path) = output_path else {
-        return Ok(writeln!(std::io::stdout(), "{}", format_json(&proof))?);
+        return Ok(writeln!(std::io::stdout(), "{text}")?);
     };
     let is_genesis_expired =
         Checkpoint::from_genesis(&proof.genesis).is_expired(&proof.genesis, get_unix_time_ms());
     let root_of_trust =
         if is_genesis_expired { RootOfTrust::Checkpoint } else { RootOfTrust::ChainId };
-    options.print_result(&write_proof(&proof, path, root_of_trust)?)
+    options.print_result(&write_proof(&proof, text, path, root_of_trust)?)
 }
 
-/// Writes `proof` to `path`, and describes the file.
-fn write_proof(proof: &DrawProof, path: &Path, root_of_trust: RootOfTrust) -> Result<Value> {
-    let text = format_json(proof) + "\n";
+/// Writes `text`, which is all or a part of `proof`, to `path`, and describes the file.
+fn write_proof(
+    proof: &DrawProof,
+    mut text: String,
+    path: &Path,
+    root_of_trust: RootOfTrust,
+) -> Result<Value> {
+    text.push('\n');
     fs::write(path, &text).with_context(|| format!("cannot write {path:?}"))?;
     Ok(json!({
         "draw": proof.draw_id,
@@ -116,7 +141,7 @@ fn write_proof(proof: &DrawProof, path: &Path, root_of_trust: RootOfTrust) -> Re
 }
 
 fn describe_draw(chain_id: ChainId, draw_id: DrawId, result: &VerifiedDraw) -> Value {
-    let winners: Vec<_> = (result.winners.iter().zip(&result.draw.terms.prizes))
+    let winners: Vec<_> = (result.winners.iter().zip(result.draw.iter_awarded_prizes()))
         .map(|(winner, prize)| {
             json!({ "ticket": winner.ticket, "account": winner.account, "prize": prize })
         })

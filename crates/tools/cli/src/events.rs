@@ -4,9 +4,10 @@ use std::io::Write;
 
 use anyhow::Result;
 use dervanta_client::{Event, EventFilter};
-use dervanta_types::{AccountId, EventId, EventTopic, Height};
+use dervanta_types::{EventId, EventTopic, Height};
 use serde_json::json;
 
+use crate::address::AccountArgument;
 use crate::options::GlobalOptions;
 use crate::output::format_json;
 
@@ -17,7 +18,7 @@ pub struct EventArguments {
     topics: Vec<EventTopic>,
     /// Print only the draws, transactions and balances of these accounts, separated by commas
     #[arg(long = "account", value_name = "ACCOUNT", value_delimiter = ',')]
-    accounts: Vec<AccountId>,
+    accounts: Vec<AccountArgument>,
     /// Start after this height; the default is the newest final height
     #[arg(long, value_name = "HEIGHT")]
     after: Option<Height>,
@@ -32,6 +33,7 @@ pub struct EventArguments {
 impl EventArguments {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         let Self { topics, accounts, after, last_event_id, count } = self;
+        let accounts = options.resolve_accounts(&accounts)?;
         let (client, last_id) =
             (options.connect_client().await?, last_event_id.or(after.map(EventId::create_end)));
         let mut events = client.subscribe_events(EventFilter { topics, accounts }, last_id).await?;

@@ -3,8 +3,8 @@
 use std::process::ExitCode;
 
 use dervanta_client::{ClientError, EndpointError, VerificationError};
-use dervanta_types::TrustError;
 use dervanta_types::api::ApiError;
+use dervanta_types::{AddressError, TrustError};
 use serde_json::json;
 
 use crate::output::{escape_text, format_json};
@@ -61,7 +61,7 @@ fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
     let verification_error = (error.downcast_ref::<VerificationError>())
         .or(client_error.and_then(ClientError::get_verification_error));
     match (error.downcast_ref::<Failure>(), client_error) {
-        _ if error.is::<EndpointError>() => (2, "invalid_arguments"),
+        _ if error.is::<EndpointError>() || error.is::<AddressError>() => (2, "invalid_arguments"),
         (Some(Failure::Receipt(_)), _) => (3, "failed"),
         (Some(Failure::Timeout(_)), _)
         | (_, Some(ClientError::Timeout(_) | ClientError::BeaconTimeout { .. })) => (4, "timeout"),
@@ -73,9 +73,8 @@ fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
         (_, Some(ClientError::CheckpointUrl(_) | ClientError::CheckpointPrecedesDraw(_))) => {
             (11, "checkpoint_required")
         }
-        (Some(Failure::Refused(_)), _) | (_, Some(ClientError::InvalidOperation(_))) => {
-            (6, "refused")
-        }
+        (Some(Failure::Refused(_)), _)
+        | (_, Some(ClientError::InvalidOperation(_) | ClientError::WouldFail(_))) => (6, "refused"),
         (Some(Failure::Expired), _) => (7, "expired"),
         (_, Some(ClientError::NotFound { .. })) => (8, "not_found"),
         (Some(Failure::Violations(_) | Failure::Schedules(_)), _) => (9, "violations"),

@@ -1,12 +1,14 @@
 //! The `item` commands.
 
-use anyhow::Result;
-use dervanta_client::List;
-use dervanta_types::{AccountId, Amount, ItemId, Operation};
+use anyhow::{Context, Result};
+use dervanta_client::{List, TransactionBuilder};
+use dervanta_types::{Amount, ItemId, Operation};
 
+use crate::address::AccountArgument;
+use crate::confirmation::confirm_recipient;
 use crate::lists::{ListingArguments, PageArguments};
 use crate::options::GlobalOptions;
-use crate::send::TransactionOptions;
+use crate::signing::TransactionOptions;
 
 #[derive(clap::Subcommand)]
 pub enum ItemCommand {
@@ -21,8 +23,17 @@ pub enum ItemCommand {
     Transfer {
         /// Index of the item
         item: ItemId,
-        /// Index of the receiving account
-        recipient: AccountId,
+        /// Address or index of the receiving account
+        recipient: AccountArgument,
+        #[command(flatten)]
+        transaction: TransactionOptions,
+    },
+    /// Exchange two items atomically; the other item's owner must sign too
+    Swap {
+        /// Index of the item to give
+        item: ItemId,
+        /// Index of the item to receive
+        other_item: ItemId,
         #[command(flatten)]
         transaction: TransactionOptions,
     },
@@ -81,7 +92,12 @@ impl ItemCommand {
         let (transaction, operation) = match self {
             Self::Mint { name, transaction } => (transaction, Operation::MintItem { name }),
             Self::Transfer { item, recipient, transaction } => {
+                confirm_recipient(options, &recipient)?;
+                let recipient = options.resolve_account(&recipient)?;
                 (transaction, Operation::TransferItem { item, recipient })
+            }
+            Self::Swap { item, other_item, transaction } => {
+                return swap_items(options, item, other_item, &transaction).await;
             }
             Self::List { item, price, transaction } => {
                 (transaction, Operation::ListItem { item, price })
@@ -102,4 +118,22 @@ impl ItemCommand {
         };
         transaction.execute_operation(options, operation).await
     }
+}
+
+async fn swap_items(
+    options: &GlobalOptions,
+    item: ItemId,
+    other_item: ItemId,
+    transaction: &TransactionOptions,
+) -> Result<()> {
+    let client = options.connect_client().await?;
+    let sender = transaction.select_sender(options, &client).await?;
+    client.wait_for_current_state().await?;
+    let owner = client.get_item(other_item).await?.value.owner.get_account();
+    let owner = (owner.filter(|&owner| owner != sender))
+        .with_context(|| format!("no account other than {sender} owns item {other_item}"))?;
+    let builder =
+        TransactionBuilder::new(sender, Operation::TransferItem { item, recipient: owner })
+            .add_operation(owner, Operation::TransferItem { item: other_item, recipient: sender });
+    transaction.execute_builder(options, &client, builder).await
 }

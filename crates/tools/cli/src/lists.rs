@@ -10,8 +10,9 @@ use dervanta_types::{AccountId, Amount, CollectionId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::address::AccountArgument;
 use crate::options::GlobalOptions;
-use crate::wallet::resolve_account;
+use crate::wallet::resolve_wallet_account;
 
 #[derive(clap::Args)]
 pub struct PageArguments {
@@ -43,8 +44,8 @@ impl From<PageArguments> for ListOptions {
 
 #[derive(clap::Args)]
 pub struct AccountListArguments {
-    /// Index of the account; the default is the wallet's
-    account: Option<AccountId>,
+    /// Index or address of the account; the default is the wallet's
+    account: Option<AccountArgument>,
     #[command(flatten)]
     page: PageArguments,
 }
@@ -56,8 +57,10 @@ impl AccountListArguments {
         select_list: fn(AccountId) -> List<T>,
     ) -> Result<()> {
         let account = match self.account {
-            Some(account) => account,
-            None => resolve_account(options, &options.connect_client().await?).await?,
+            Some(account) => options.resolve_account(&account)?,
+            None => {
+                resolve_wallet_account(&options.wallet, &options.connect_client().await?).await?
+            }
         };
         self.page.print_list(options, select_list(account)).await
     }

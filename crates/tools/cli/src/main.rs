@@ -1,12 +1,17 @@
 //! The dervanta command.
 
 mod account;
+mod account_keys;
+mod address;
 mod bench;
 mod chain;
 mod checkpoint;
 mod collection;
+mod confirmation;
 mod draw;
+mod draw_creation;
 mod draw_proof;
+mod draw_purchase;
 mod events;
 mod exit;
 mod genesis;
@@ -20,9 +25,12 @@ mod output;
 mod recover;
 mod runtime;
 mod send;
+mod signing;
 mod statement;
 mod status;
 mod testnet;
+mod transaction;
+mod transaction_description;
 mod wallet;
 
 use std::io::Write;
@@ -65,12 +73,15 @@ enum Command {
     /// Mint, trade and inspect items
     #[command(subcommand)]
     Item(item::ItemCommand),
-    /// Inspect collections of items
+    /// Create, mint and inspect collections of items
     #[command(subcommand)]
     Collection(collection::CollectionCommand),
     /// Run, enter and verify prize draws
     #[command(subcommand)]
     Draw(draw::DrawCommand),
+    /// Execute atomic groups; inspect, sign and send transaction files
+    #[command(subcommand)]
+    Transaction(transaction::TransactionCommand),
     /// Show and verify random beacons
     #[command(subcommand)]
     Beacon(chain::BeaconCommand),
@@ -156,6 +167,7 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
         Command::Item(command) => run_async(command.run_command(options)),
         Command::Collection(command) => run_async(command.run_command(options)),
         Command::Draw(command) => run_async(command.run_command(options)),
+        Command::Transaction(command) => run_async(command.run_command(options)),
         Command::Beacon(command) => run_async(command.run_command(options)),
         Command::Block(command) => run_async(command.run_command(options)),
         Command::Events(arguments) => run_async(arguments.run_command(options)),

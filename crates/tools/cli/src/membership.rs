@@ -8,7 +8,7 @@ use dervanta_types::*;
 
 use crate::lists::build_name_parser;
 use crate::options::GlobalOptions;
-use crate::send::TransactionOptions;
+use crate::signing::TransactionOptions;
 
 #[derive(clap::Subcommand)]
 pub enum ValidatorCommand {

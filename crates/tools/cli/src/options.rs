@@ -79,10 +79,14 @@ impl GlobalOptions {
         }
     }
 
+    pub fn require_chain_id(&self) -> Result<ChainId> {
+        self.resolve_chain_id()?
+            .context("no chain ID to verify answers against: pass --chain-id or --devnet")
+    }
+
     pub async fn connect_client(&self) -> Result<Client> {
         let endpoints = self.resolve_endpoints()?;
-        let chain_id = (self.resolve_chain_id()?)
-            .context("no chain ID to verify answers against: pass --chain-id or --devnet")?;
+        let chain_id = self.require_chain_id()?;
         let checkpoint_urls = match self.read_manifest()? {
             Some(manifest) if self.checkpoint_urls.is_empty() => manifest.list_checkpoint_urls(),
             _ => self.checkpoint_urls.clone(),

@@ -3,9 +3,10 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
-use dervanta_types::{AccountId, Height, StatementPeriod, StatementRow};
+use dervanta_types::{Height, StatementPeriod, StatementRow};
 use serde_json::json;
 
+use crate::address::AccountArgument;
 use crate::chain::resolve_height;
 use crate::options::GlobalOptions;
 use crate::output::escape_text;
@@ -34,8 +35,8 @@ const COLUMNS: [Column; 12] = [
 
 #[derive(clap::Args)]
 pub struct StatementArguments {
-    /// Index of the account; the default is the wallet's
-    account: Option<AccountId>,
+    /// Index or address of the account; the default is the wallet's
+    account: Option<AccountArgument>,
     /// First height; the default is the first that the answering node covers
     #[arg(long, value_name = "HEIGHT")]
     from_height: Option<Height>,
@@ -83,9 +84,9 @@ fn escape_cell(text: &str) -> String {
 
 #[derive(clap::Args)]
 pub struct BalanceArguments {
-    /// Indices of the accounts
+    /// Indices or addresses of the accounts
     #[arg(required = true, value_delimiter = ',')]
-    accounts: Vec<AccountId>,
+    accounts: Vec<AccountArgument>,
     /// The height; the default is the newest final height
     #[arg(long)]
     height: Option<Height>,
@@ -95,8 +96,9 @@ impl BalanceArguments {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         let client = options.connect_client().await?;
         let height = resolve_height(&client, self.height).await?;
-        let accounts = client.get_past_accounts(height, &self.accounts).await?;
-        let balances: Vec<_> = (self.accounts.iter().zip(accounts))
+        let ids = options.resolve_accounts(&self.accounts)?;
+        let accounts = client.get_past_accounts(height, &ids).await?;
+        let balances: Vec<_> = (ids.iter().zip(accounts))
             .map(|(id, account)| json!({ "account": id, "balance": account.balance }))
             .collect();
         options.print_result(&json!({ "height": height, "balances": balances }))

@@ -2,15 +2,17 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use dervanta_client::{Client, ClientError, Signer, Wallet, WalletError, WalletFile};
+use dervanta_client::{Client, ClientError, Wallet, WalletError, WalletFile};
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_devnet::derive_account_seed;
 use dervanta_types::AccountId;
 use serde_json::json;
 use zeroize::Zeroizing;
 
+use crate::address::AccountArgument;
 use crate::options::GlobalOptions;
 use crate::runtime::run_async;
 
@@ -29,12 +31,13 @@ pub enum WalletCommand {
         #[arg(long, value_name = "INDEX")]
         devnet_account: Option<AccountId>,
     },
-    /// Show the wallet's public key and account index
+    /// Show the wallet's public key, account index and address
     Show,
     /// Record the index of the account that has the wallet's key
     Link {
-        /// Index of the account; the default is to search an index, then the newest 4096 accounts
-        account: Option<AccountId>,
+        /// Index or address of the account; the default is to search an index, then the newest 4096
+        /// accounts
+        account: Option<AccountArgument>,
     },
 }
 
@@ -46,18 +49,23 @@ impl WalletCommand {
             }
             Self::Show => {}
             Self::Link { account } => {
-                let mut file = WalletFile::read(&options.wallet)?;
+                let file = WalletFile::read(&options.wallet)?;
+                let account =
+                    account.map(|account| options.resolve_account(&account)).transpose()?;
                 run_async(async {
-                    link_account(options, &options.connect_client().await?, &mut file, account)
+                    link_account(&options.wallet, &options.connect_client().await?, file, account)
                         .await
                 })?;
             }
         }
         let file = WalletFile::read(&options.wallet)?;
+        // The devnet of an exported DERVANTA_DEVNET may not exist yet.
+        let chain_id = options.resolve_chain_id().ok().flatten();
         options.print_result(&json!({
             "path": options.wallet.to_string_lossy(),
             "public_key": file.get_public_key(),
             "account": file.account,
+            "address": file.account.zip(chain_id).map(|(id, chain_id)| id.format_address(&chain_id)),
             "encrypted": file.is_encrypted(),
         }))
     }
@@ -65,20 +73,19 @@ impl WalletCommand {
 
 /// Returns the account that has the wallet's key on this chain. It searches for one and records it
 /// if the file has none.
-pub async fn resolve_account(options: &GlobalOptions, client: &Client) -> Result<AccountId> {
-    let mut file = WalletFile::read(&options.wallet)?;
+pub async fn resolve_wallet_account(path: &Path, client: &Client) -> Result<AccountId> {
+    let file = WalletFile::read(path)?;
     match file.account {
         Some(account) => check_account_key(client, &file, account).await.map(|()| account),
-        None => link_account(options, client, &mut file, None).await,
+        None => link_account(path, client, file, None).await,
     }
 }
 
-/// Unlocks the wallet, after checking that its account has its key on this chain.
-pub async fn load_signer(options: &GlobalOptions, client: &Client) -> Result<Signer> {
-    resolve_account(options, client).await?;
-    let file = WalletFile::read(&options.wallet)?;
-    let password = file.is_encrypted().then(|| read_password(options, "Password: ")).transpose()?;
-    Ok(file.unlock(password.as_ref().map(|password| password.as_str()))?.create_signer()?)
+pub fn unlock_wallet(options: &GlobalOptions, path: &Path) -> Result<Wallet> {
+    let (file, prompt) = (WalletFile::read(path)?, format!("Password of {path:?}: "));
+    let password = file.is_encrypted().then(|| read_password(options, &prompt)).transpose()?;
+    (file.unlock(password.as_ref().map(|password| password.as_str())))
+        .with_context(|| format!("cannot unlock {path:?}"))
 }
 
 fn create_wallet(
@@ -115,14 +122,14 @@ fn create_wallet(
 }
 
 async fn link_account(
-    options: &GlobalOptions,
+    path: &Path,
     client: &Client,
-    file: &mut WalletFile,
+    mut file: WalletFile,
     account: Option<AccountId>,
 ) -> Result<AccountId> {
     let key = file.get_public_key();
     let account = match account {
-        Some(account) => check_account_key(client, file, account).await.map(|()| account)?,
+        Some(account) => check_account_key(client, &file, account).await.map(|()| account)?,
         None => find_account(client, &key).await?.with_context(|| {
             format!(
                 "none of the newest {MAX_SEARCHED_ACCOUNT_COUNT} accounts has the wallet's key. \
@@ -132,7 +139,7 @@ async fn link_account(
         })?,
     };
     file.account = Some(account);
-    file.write(&options.wallet)?;
+    file.write(path)?;
     Ok(account)
 }
 
@@ -152,14 +159,16 @@ async fn find_account(client: &Client, key: &Ed25519PublicKey) -> Result<Option<
 }
 
 async fn check_account_key(client: &Client, file: &WalletFile, account: AccountId) -> Result<()> {
-    let (actual, expected) =
-        (client.get_account(account).await?.value.public_key, file.get_public_key());
-    ensure!(
-        actual == expected,
-        "account {account} has key {actual}; the wallet has {expected}. If the wallet is from \
-         another chain, pass another --wallet, or run `dervanta wallet link`"
-    );
-    Ok(())
+    match client.check_account_key(account, file.get_public_key()).await {
+        Err(error @ ClientError::WrongAccount { .. }) => bail!(
+            "{error}. If the wallet is from another chain, pass another --wallet, or run \
+             `dervanta wallet link`"
+        ),
+        Err(error @ ClientError::KeyReplaced { .. }) => {
+            bail!("{error}. Pass the wallet of the current key")
+        }
+        result => Ok(result?),
+    }
 }
 
 fn read_password(options: &GlobalOptions, prompt: &str) -> Result<Zeroizing<String>> {
@@ -179,10 +188,10 @@ fn read_password(options: &GlobalOptions, prompt: &str) -> Result<Zeroizing<Stri
 pub async fn select_account(
     options: &GlobalOptions,
     client: &Client,
-    account: Option<AccountId>,
+    account: Option<AccountArgument>,
 ) -> Result<AccountId> {
     match account {
-        Some(account) => Ok(account),
-        None => resolve_account(options, client).await,
+        Some(account) => options.resolve_account(&account),
+        None => resolve_wallet_account(&options.wallet, client).await,
     }
 }

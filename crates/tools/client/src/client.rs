@@ -39,7 +39,7 @@ pub struct Client {
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) checkpoint_store: Option<Arc<CheckpointStore>>,
     pub(crate) pacing: Arc<Pacing>,
-    highest_state: Arc<Mutex<Option<VerifiedState>>>,
+    pub(crate) highest_state: Arc<Mutex<Option<VerifiedState>>>,
 }
 
 impl Client {

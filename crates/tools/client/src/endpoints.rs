@@ -21,6 +21,9 @@ const MAX_RETRY_AFTER: Duration = Duration::from_secs(2);
 /// Minimum time between the starts of an operation's first two attempts. It then doubles.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Largest relative increase of a delay, so that requests that an overloaded node rejects
+/// together do not return together.
+const MAX_JITTER: f64 = 0.25;
 /// Bounds on the number of attempts of one read, which is otherwise three for each endpoint.
 const MIN_READ_ATTEMPT_COUNT: usize = 6;
 const MAX_READ_ATTEMPT_COUNT: usize = 32;
@@ -325,10 +328,12 @@ impl Rotation<'_> {
             busy_indices.iter().for_each(|&index| self.is_tried[index] = true);
         }
         let (endpoint_index, retry_time) = self.sample_endpoint();
-        let start_time = Instant::now().max(self.next_attempt_time).max(retry_time);
+        let now = Instant::now();
+        let retry_delay = add_jitter(retry_time.saturating_duration_since(now));
+        let start_time = self.next_attempt_time.max(now + retry_delay);
         self.is_tried[endpoint_index] = true;
-        self.next_attempt_time = start_time
-            + compute_backoff(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL, self.attempt_count);
+        let backoff = compute_backoff(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL, self.attempt_count);
+        self.next_attempt_time = start_time + add_jitter(backoff);
         self.attempt_count = self.attempt_count.saturating_add(1);
         (endpoint_index, start_time)
     }
@@ -398,6 +403,10 @@ pub(crate) async fn wait_until(time: Instant) {
     }
 }
 
+fn add_jitter(delay: Duration) -> Duration {
+    delay.mul_f64(1.0 + rand::random_range(0.0..MAX_JITTER))
+}
+
 fn compute_backoff(minimum: Duration, maximum: Duration, exponent: u32) -> Duration {
     minimum.saturating_mul(2u32.saturating_pow(exponent)).min(maximum)
 }
@@ -409,5 +418,33 @@ fn rank_error(error: &NodeError) -> u8 {
         NodeError::Verification(_) => 2,
         NodeError::Api { error, .. } if error.code != ErrorCode::NotIndexed => 1,
         _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_types::ChainId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn spreads_retries_after_a_common_rejection() {
+        // The test only schedules attempts, and sends no request.
+        let config = ClientConfig::new(vec!["http://node.invalid".into()], ChainId([0; 32]));
+        let (endpoints, start_time) = (Endpoints::new(&config).unwrap(), Instant::now());
+        let error = NodeError::Http { status: 429, retry_after: Some(MAX_RETRY_AFTER) };
+        endpoints.record_failure(0, &error);
+        let (mut delays, mut intervals) = (Vec::new(), Vec::new());
+        for _ in 0..200 {
+            let mut rotation = endpoints.start_rotation(None);
+            let times: [_; 20] = std::array::from_fn(|_| rotation.schedule_attempt(&[]).1);
+            delays.push((times[0] - start_time).as_millis());
+            intervals.push((times[19] - times[18]).as_millis());
+        }
+        delays.sort_unstable();
+        intervals.sort_unstable();
+        assert!(delays[0] >= 2000 && delays[199] > delays[0] + 300, "{delays:?}");
+        assert!((1000..1100).contains(&intervals[0]), "{intervals:?}");
+        assert!((1150..=1250).contains(&intervals[199]), "{intervals:?}");
     }
 }

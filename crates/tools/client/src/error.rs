@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::{ApiError, ErrorCode};
 use dervanta_types::*;
 
@@ -139,6 +140,20 @@ impl NodeError {
     }
 }
 
+/// Reason that a transaction would fail in the block after `height`.
+#[derive(Debug, Clone, PartialEq, Eq, serde::Serialize, thiserror::Error)]
+#[error("{failure} ({message})")]
+pub struct PredictedFailure {
+    /// The failure that its receipt would have.
+    pub failure: Failure,
+    /// The values that cause it.
+    pub message: String,
+    /// The failing operation; `None` if a signer or the fee is the cause.
+    pub operation_index: Option<u8>,
+    /// Height of the newest state that was read.
+    pub height: Height,
+}
+
 /// Reason that an operation of [`Client`](crate::Client) failed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error message documents each variant")]
@@ -171,6 +186,21 @@ pub enum ClientError {
     CheckpointPrecedesDraw(DrawId),
     #[error("invalid operation: {0}")]
     InvalidOperation(#[from] FormError),
+    #[error("the validity is {round_count} rounds; expected 1 to {max_round_count}")]
+    InvalidValidity { round_count: u64, max_round_count: u64 },
+    #[error("the transaction would fail: {0}")]
+    WouldFail(PredictedFailure),
+    #[error("account {account} has key {actual}; the wallet has {expected}")]
+    WrongAccount { account: AccountId, actual: Ed25519PublicKey, expected: Ed25519PublicKey },
+    #[error(
+        "account {account} changed its key to {actual} at height {height}; the wallet has {expected}"
+    )]
+    KeyReplaced {
+        account: AccountId,
+        height: Height,
+        actual: Ed25519PublicKey,
+        expected: Ed25519PublicKey,
+    },
     /// Certified data contradicts itself, which no other endpoint can repair.
     #[error("verification failed: {0}")]
     Verification(#[from] VerificationError),

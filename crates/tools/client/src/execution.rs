@@ -1,9 +1,10 @@
-//! Signs and sends one operation.
+//! Builds, checks and sends one new transaction.
 
 use dervanta_types::*;
 
 use crate::client::Client;
-use crate::{ClientError, SendOptions, SendOutcome, Signer};
+use crate::precheck::needs_precheck;
+use crate::{ClientError, SendOptions, SendOutcome, Signer, TransactionBuilder};
 
 /// The result of [`Client::execute_operation`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -17,14 +18,35 @@ pub struct Execution {
 }
 
 impl Client {
-    /// Signs `operation` once, sends it and waits for its outcome. An error means that nothing
-    /// was sent.
+    /// Signs `operation` once, and performs [`Self::execute_transaction`].
     pub async fn execute_operation(
         &self,
         signer: &Signer,
         operation: Operation,
     ) -> Result<Execution, ClientError> {
-        let transaction = self.sign_operation(signer, operation).await?;
+        self.execute_transaction(self.sign_operation(signer, operation).await?).await
+    }
+
+    /// Returns the unsigned transaction of `builder` at the current prices.
+    pub async fn prepare_transaction(
+        &self,
+        builder: TransactionBuilder,
+    ) -> Result<Transaction, ClientError> {
+        builder.build_transaction(&self.get_quote().await?)
+    }
+
+    /// Sends a new `transaction` and waits for its outcome. An error means that nothing was sent.
+    ///
+    /// [`Self::precheck_body`] precedes the send, except for a plain purchase, trade or transfer. A
+    /// transaction that may have been sent before therefore needs [`Self::send_transaction`].
+    pub async fn execute_transaction(
+        &self,
+        transaction: Transaction,
+    ) -> Result<Execution, ClientError> {
+        let known_state = *self.highest_state.lock();
+        if known_state.is_none_or(|state| needs_precheck(&transaction.body, state.get_ledger())) {
+            self.precheck_body(&transaction.body).await?;
+        }
         let options = SendOptions { timeout: self.config.send_timeout, first_endpoint_index: None };
         let outcome = self.send_transaction(&transaction, options).await;
         let id = transaction.body.compute_id(&self.config.chain_id);

@@ -21,6 +21,7 @@
 mod account_search;
 mod beacon;
 mod beacon_sampler;
+mod builder;
 mod checkpoint;
 mod client;
 mod config;
@@ -30,16 +31,19 @@ mod endpoints;
 mod error;
 mod events;
 mod execution;
+mod files;
 mod history;
 mod keys;
 mod marketplace;
 mod node;
 mod pacing;
 mod past_accounts;
+mod precheck;
 mod read;
 mod send;
 mod signer;
 mod statement;
+mod transaction_file;
 mod trusted_keys;
 mod verifier;
 mod wallet;
@@ -48,6 +52,7 @@ pub use dervanta_http_client::create_http_client_builder;
 
 pub use beacon::{VerifiedBeacon, get_beacon_key_height};
 pub use beacon_sampler::BeaconSampler;
+pub use builder::TransactionBuilder;
 pub use checkpoint::{
     CheckpointStore, MAX_CHECKPOINT_BYTES, fetch_checkpoint, get_default_checkpoint_directory,
     parse_checkpoint,
@@ -55,17 +60,20 @@ pub use checkpoint::{
 pub use client::{Client, Verified};
 pub use config::ClientConfig;
 pub use draw::{
-    DrawAnchor, DrawProgress, DrawProof, DrawStage, PlayerProof, ProgressObserver, RootOfTrust,
-    VerifiedDraw, VerifiedTickets, Version1Draw, WonPrize,
+    DrawAnchor, DrawProgress, DrawProof, DrawStage, Odds, PlayerProof, ProgressObserver,
+    RootOfTrust, VerifiedDraw, VerifiedTickets, Version1Draw, WonPrize, compute_odds_at_cap,
 };
 pub use endpoint_url::{EndpointError, EndpointUrl};
-pub use error::{ClientError, NodeError, VerificationError};
+pub use error::{ClientError, NodeError, PredictedFailure, VerificationError};
 pub use events::{Event, EventFilter, EventSubscription};
 pub use execution::Execution;
 pub use marketplace::List;
 pub use node::{Exchange, NodeClient, Observer};
 pub use send::{SendEvent, SendOptions, SendOutcome};
-pub use signer::{Quote, Signer};
+pub use signer::{Quote, Signer, SigningError, list_missing_signers};
 pub use statement::{MAX_STATEMENT_ROW_COUNT, Statement};
+pub use transaction_file::{
+    TransactionFileError, format_transaction, load_transaction, parse_transaction, save_transaction,
+};
 pub use verifier::{VerifiedState, Verifier};
 pub use wallet::{Wallet, WalletError, WalletFile};

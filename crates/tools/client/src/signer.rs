@@ -3,6 +3,7 @@
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use dervanta_crypto::Ed25519Signature;
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
@@ -13,6 +14,47 @@ use parking_lot::Mutex;
 const SPACE_PRICE_MARGIN: u64 = 4;
 /// The default maximum fee covers this multiple of the price of state, which moves slowly.
 const STATE_PRICE_MARGIN: u64 = 2;
+/// Number of blocks for which a purchase stays valid after the last one that can apply it.
+const PURCHASE_MARGIN_BLOCK_COUNT: u64 = 2;
+
+/// Stands for the signature of a party that has yet to sign.
+pub(crate) const MISSING_SIGNATURE: Ed25519Signature = Ed25519Signature([0; 64]);
+
+/// Reason that a party does not sign a transaction.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error message documents each variant")]
+pub enum SigningError {
+    #[error("{0} is not a signer of the transaction")]
+    NotASigner(Cosigner),
+    #[error("the transaction requests an operation in the name of the sponsor, account {0}")]
+    OperationOfSponsor(AccountId),
+    #[error("the transaction has max_fee {actual}; expected at most {maximum}")]
+    FeeAboveMaximum { actual: Amount, maximum: Amount },
+}
+
+/// Returns the parties that have yet to sign `transaction`. It does not verify the other signatures.
+pub fn list_missing_signers(transaction: &Transaction) -> Vec<Cosigner> {
+    let signatures = std::iter::once(&transaction.signature).chain(&transaction.cosignatures);
+    (transaction.body.iter_signers().zip(signatures))
+        .filter_map(|(signer, signature)| (*signature == MISSING_SIGNATURE).then_some(signer))
+        .collect()
+}
+
+/// Signs `transaction` with `key` in the role of `signer`.
+pub(crate) fn add_signature(
+    chain_id: &ChainId,
+    transaction: &mut Transaction,
+    signer: Cosigner,
+    key: &SigningKey,
+) -> Result<(), SigningError> {
+    transaction.sign_as(chain_id, find_signer_index(&transaction.body, signer)?, key);
+    Ok(())
+}
+
+fn find_signer_index(body: &TransactionBody, signer: Cosigner) -> Result<u8, SigningError> {
+    let index = body.iter_signers().position(|other| other == signer);
+    index.and_then(|index| index.try_into().ok()).ok_or(SigningError::NotASigner(signer))
+}
 
 /// Returns a salt that no other transaction of this process has.
 ///
@@ -42,6 +84,23 @@ impl Quote {
         Height(self.height.0.saturating_add(self.parameters.get_default_expiry_distance()))
     }
 
+    /// Returns an expiry just after the last block that can sell tickets of a draw with
+    /// `close_time_ms`, so that a purchase that misses the close has its outcome soon.
+    ///
+    /// A block sells while its parent's timestamp is below the close time plus the tolerance, and
+    /// timestamps are at least a round interval apart. Slow or paused rounds only lower that height.
+    pub fn compute_purchase_expiry(&self, close_time_ms: u64) -> Height {
+        let end_time_ms = close_time_ms.saturating_add(self.parameters.get_close_tolerance_ms());
+        let round_count =
+            self.parameters.count_rounds(end_time_ms.saturating_sub(self.timestamp_ms));
+        Height((self.height.0 + PURCHASE_MARGIN_BLOCK_COUNT).saturating_add(round_count))
+    }
+
+    /// Returns the deposit of a new draw at the current price of state, which the draw itself raises.
+    pub fn compute_min_deposit(&self, terms: &DrawTerms, rules: &[DrawRule]) -> Amount {
+        Amount(terms.get_reserved_bytes(rules).saturating_mul(self.prices.state_byte.0))
+    }
+
     /// Returns the fee that `body` pays if the next block applies it.
     pub fn compute_fee(&self, body: &TransactionBody) -> Amount {
         self.prices.compute_fee(&self.measure_usage(body))
@@ -62,9 +121,22 @@ impl Quote {
         expiry: Height,
         operation: Operation,
     ) -> TransactionBody {
+        self.create_extended_body(sender, expiry, operation, Vec::new())
+    }
+
+    /// Performs [`Self::create_body`] with a memo, a group or both as `extensions`.
+    pub fn create_extended_body(
+        &self,
+        sender: AccountId,
+        expiry: Height,
+        operation: Operation,
+        extensions: Vec<TransactionExtension>,
+    ) -> TransactionBody {
         let mut body = TransactionBody::new(sender, expiry, 0, Amount(u64::MAX), operation);
-        if body.operation.is_listing_change() {
-            body.extensions.push(TransactionExtension::ListingSequence(self.generate_sequence()));
+        body.extensions = extensions;
+        if body.iter_operations().any(Operation::is_listing_change) {
+            body.extensions
+                .insert(0, TransactionExtension::ListingSequence(self.generate_sequence()));
         } else {
             body.salt = generate_salt();
         }
@@ -113,6 +185,35 @@ impl Signer {
     /// Signs `body`, whose sender is the signing account.
     pub fn sign_body(&self, chain_id: &ChainId, body: TransactionBody) -> Transaction {
         body.sign(chain_id, &self.key)
+    }
+
+    /// Adds the account's signature, which authorizes each of its operations, and the fee if it is
+    /// the payer. Check the body of another party's transaction first.
+    pub fn sign_transaction(
+        &self,
+        chain_id: &ChainId,
+        transaction: &mut Transaction,
+    ) -> Result<(), SigningError> {
+        add_signature(chain_id, transaction, Cosigner::Account(self.account), &self.key)
+    }
+
+    /// Signs `transaction` only if that can cost the account nothing but a fee of at most `max_fee`.
+    pub fn sponsor_transaction(
+        &self,
+        chain_id: &ChainId,
+        transaction: &mut Transaction,
+        max_fee: Amount,
+    ) -> Result<(), SigningError> {
+        let body = &transaction.body;
+        let index = find_signer_index(body, Cosigner::Account(self.account))?;
+        if index == 0 || body.get_group_operations().iter().any(|entry| entry.signer_index == index)
+        {
+            return Err(SigningError::OperationOfSponsor(self.account));
+        }
+        if let Some(actual) = body.max_fee.filter(|&actual| actual > max_fee) {
+            return Err(SigningError::FeeAboveMaximum { actual, maximum: max_fee });
+        }
+        self.sign_transaction(chain_id, transaction)
     }
 
     /// Signs `operation` without a [`Quote`]. Each call creates a distinct transaction, whose

@@ -1,7 +1,6 @@
 //! An account's key, and the file that stores it with optional password encryption.
 
-use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use argon2::{Algorithm, Argon2, Params, Version};
@@ -9,16 +8,16 @@ use chacha20poly1305::aead::{Aead, KeyInit};
 use chacha20poly1305::{ChaCha20Poly1305, Nonce};
 use dervanta_crypto::ed25519::SigningKey;
 use dervanta_crypto::{Ed25519PublicKey, serde_array};
-use dervanta_types::AccountId;
+use dervanta_types::{AccountId, ChainId, Cosigner, Transaction};
 use icu_normalizer::ComposingNormalizerBorrowed;
 use serde::{Deserialize, Serialize};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::Signer;
+use crate::files::{BYTE_ORDER_MARK, read_prefix, strip_byte_order_mark, write_json};
+use crate::signer::{Signer, SigningError, add_signature};
 
 const WALLET_VERSION: u32 = 1;
 const MAX_WALLET_BYTES: usize = 4096;
-const BYTE_ORDER_MARK: &str = "\u{feff}";
 /// Argon2id costs. They are fixed by [`WALLET_VERSION`], so a file cannot demand unbounded work.
 const ARGON2_MEMORY_KIB: u32 = 64 * 1024;
 const ARGON2_PASS_COUNT: u32 = 3;
@@ -113,6 +112,17 @@ impl Wallet {
         Ok(Signer::new(account, SigningKey::from_seed(&self.seed)))
     }
 
+    /// Signs as a new key, a recovery key or an admission key, and not for the wallet's account. That
+    /// approves every operation that needs the key, so check another party's transaction first.
+    pub fn cosign_transaction(
+        &self,
+        chain_id: &ChainId,
+        transaction: &mut Transaction,
+    ) -> Result<(), SigningError> {
+        let key = SigningKey::from_seed(&self.seed);
+        add_signature(chain_id, transaction, Cosigner::Key(key.get_public_key()), &key)
+    }
+
     fn build_file(&self, secret: Secret) -> WalletFile {
         let public_key = self.get_public_key();
         WalletFile { version: WALLET_VERSION, public_key, account: self.account, secret }
@@ -149,11 +159,9 @@ impl WalletFile {
         struct Versioned {
             version: u32,
         }
-        let mut bytes = Zeroizing::new(Vec::with_capacity(MAX_WALLET_BYTES));
-        File::open(path)
-            .and_then(|file| file.take(MAX_WALLET_BYTES as u64).read_to_end(&mut bytes))
+        let bytes = read_prefix(path, MAX_WALLET_BYTES)
             .map_err(|error| WalletError::Io { path: path.into(), error })?;
-        let bytes = bytes.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(&bytes);
+        let bytes = strip_byte_order_mark(&bytes);
         let convert_error = |error: serde_json::Error| WalletError::Malformed {
             path: path.into(),
             line: error.line(),
@@ -168,7 +176,7 @@ impl WalletFile {
     /// Writes the file atomically with mode 0600. It replaces only a wallet with the same key.
     pub fn write(&self, path: &Path) -> Result<(), WalletError> {
         let is_update = Self::read(path).is_ok_and(|old| old.public_key == self.public_key);
-        self.write_atomically(path, is_update).map_err(|error| match error.kind() {
+        write_json(path, self, is_update).map_err(|error| match error.kind() {
             io::ErrorKind::AlreadyExists => WalletError::WouldOverwrite(path.into()),
             _ => WalletError::Io { path: path.into(), error },
         })
@@ -205,18 +213,6 @@ impl WalletFile {
             return Err(WalletError::KeyMismatch(self.public_key));
         }
         Ok(wallet)
-    }
-
-    fn write_atomically(&self, path: &Path, is_update: bool) -> io::Result<()> {
-        let path = std::path::absolute(path)?;
-        let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        // A temporary file is created with mode 0600.
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        serde_json::to_writer_pretty(&mut file, self)?;
-        file.write_all(b"\n")?;
-        file.as_file().sync_all()?;
-        if is_update { file.persist(&path) } else { file.persist_noclobber(&path) }?;
-        File::open(directory)?.sync_all()
     }
 }
 

@@ -207,7 +207,7 @@ fn create_error(code: ErrorCode, message: String) -> HttpError {
 fn convert_client_error(error: ClientError) -> HttpError {
     let code = match error {
         ClientError::NotFound { .. } => ErrorCode::NotFound,
-        ClientError::InvalidOperation(_) => ErrorCode::InvalidRequest,
+        ClientError::InvalidOperation(_) | ClientError::WouldFail(_) => ErrorCode::InvalidRequest,
         _ => ErrorCode::Unavailable,
     };
     create_error(code, error.to_string())

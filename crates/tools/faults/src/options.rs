@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use clap::value_parser;
 use dervanta_devnet::command::resolve_byzantine_executable;
 use dervanta_devnet::{ChainFlags, DevnetOptions, find_free_base_port};
+use dervanta_load::Mix;
 use dervanta_plan::{GroupSize, count_tolerated_nodes};
 use dervanta_types::Parameters;
 
@@ -35,6 +36,9 @@ pub struct FaultOptions {
     /// Transactions to offer each second [default: the plan's rate, or 300]
     #[arg(long, value_parser = value_parser!(u32).range(1..=MAX_RATE))]
     pub rate: Option<u32>,
+    /// The kinds of transactions to offer, unless the plan has extended_mix
+    #[arg(long, value_enum, default_value_t)]
+    pub mix: Mix,
     /// The settings of each devnet. Without `base_port`, free ports are reserved.
     #[command(flatten)]
     pub chain: ChainFlags,
@@ -47,6 +51,9 @@ pub struct FaultOptions {
     /// The Byzantine node [default: dervanta-byzantine beside this program]
     #[arg(long, value_name = "PATH")]
     pub byzantine_executable: Option<PathBuf>,
+    /// The correct node, if it is not this program.
+    #[arg(skip)]
+    pub node_executable: Option<PathBuf>,
     /// Parent of each schedule's devnet directory, which is removed if the schedule passes
     #[arg(long, value_name = "D", default_value = "faults")]
     pub directory: PathBuf,
@@ -143,6 +150,7 @@ impl FaultOptions {
             snapshot_interval: self.snapshot_interval.or(retention),
             retained_blocks: self.retained_blocks.or(retention),
             has_partition_files: true,
+            node_executable: self.node_executable.clone(),
             spare_node_count,
             ..DevnetOptions::default()
         };

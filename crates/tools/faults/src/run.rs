@@ -7,7 +7,7 @@ use std::{fs, process};
 use anyhow::{Context, Result, bail, ensure};
 use dervanta_chain::genesis::Genesis;
 use dervanta_devnet::Devnet;
-use dervanta_load::{BenchControl, BenchOptions, BenchReport, run_controlled_bench};
+use dervanta_load::{BenchControl, BenchOptions, BenchReport, Mix, run_controlled_bench};
 use dervanta_plan::{GroupSize, NodeSets, ResumeLimit, Selector, Step};
 use dervanta_types::Height;
 use tokio::task::JoinSet;
@@ -153,6 +153,7 @@ impl Run<'_> {
             rate: self.options.get_rate(self.schedule),
             duration: self.schedule.plan.get_duration() + MAX_LOAD_DURATION,
             drain_timeout: runner.timing.get_resume_limit(ResumeLimit::MassRestart),
+            mix: if self.schedule.plan.extended_mix { Mix::Extended } else { self.options.mix },
             seed: Some(self.seed),
             history: self.options.keep.then(|| self.directory.join("history.jsonl")),
             trace: None,

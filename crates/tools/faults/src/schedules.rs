@@ -37,6 +37,7 @@ const SCHEDULES: &[(&str, &str)] = include_schedules![
     "small-groups",
     "group-at-threshold",
     "resubmit",
+    "marketplace",
     "turnover",
 ];
 /// Replaces `liars` if the behaviours include [`FALSE_SYNC`].

@@ -48,4 +48,4 @@ pub use statistics::{BlockSummary, LatencyPercentiles, NodeStatistic, OutcomeCou
 pub use trace::{TraceEntry, TraceError, parse_trace};
 pub use traffic::{KindTotals, KindTraffic, Traffic};
 pub use usage::{BlockUsage, create_flood_operation};
-pub use workload::Workload;
+pub use workload::{Mix, Workload};

@@ -9,8 +9,8 @@ use dervanta_history::History;
 use dervanta_types::AccountId;
 use tokio_util::sync::CancellationToken;
 
-use super::Rush;
 use super::rate::MAX_RATE;
+use super::{Mix, Rush};
 
 /// The setup and the checks get at least this time, however short `--drain-timeout` is.
 const MIN_STEP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -37,6 +37,9 @@ pub struct BenchOptions {
     /// Time to wait for outcomes after the last transaction
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     pub drain_timeout: Duration,
+    /// The kinds of transactions to offer
+    #[arg(long, value_enum, default_value_t, conflicts_with = "trace")]
+    pub mix: Mix,
     /// Seed of the workload [default: random]
     #[arg(long)]
     pub seed: Option<u64>,

@@ -94,7 +94,9 @@ impl Run {
         let Self { options, session, .. } = self;
         let Schedule::Trace(entries) = schedule else {
             let timeout = options.get_step_timeout();
-            return session.set_up_workload(&self.client, self.seed, options.rate, timeout).await;
+            return session
+                .set_up_workload(&self.client, options.mix, self.seed, options.rate, timeout)
+                .await;
         };
         let model = session.history.read_model();
         for TraceEntry { line_number, request: Request { sender, .. }, .. } in entries {

@@ -23,7 +23,7 @@ const FULL_BATCH_LENGTH: u64 = 112;
 
 /// The source of requests and of their send times.
 pub enum Schedule {
-    /// Requests of the default mix.
+    /// Requests of the workload.
     Generated(RateProfile),
     /// A trace in order of send time.
     Trace(Vec<TraceEntry>),
@@ -54,11 +54,7 @@ impl Schedule {
                 let workload = workload.as_mut().expect("the setup creates the workload");
                 let generate_request = |(_, offset): (_, Duration)| {
                     let request = workload.generate_request(get_unix_time_ms());
-                    let time_ms = start_ms + offset.as_millis() as u64;
-                    let is_closing_purchase =
-                        workload.is_closing_purchase(&request.operation, time_ms);
-                    let seed = workload.get_seed(request.sender);
-                    ScheduledRequest { offset, request, seed, is_closing_purchase }
+                    ScheduledRequest::from_workload(workload, start_ms, offset, request)
                 };
                 offsets.map(generate_request).collect()
             }
@@ -68,7 +64,7 @@ impl Schedule {
                     let request = entries[index].request.clone();
                     let seed = (view.keyring.find_seed(&model, request.sender))
                         .expect("the setup checks each sender");
-                    ScheduledRequest { offset, request, seed, is_closing_purchase: false }
+                    ScheduledRequest::new(offset, request, seed)
                 };
                 offsets.map(copy_request).collect()
             }

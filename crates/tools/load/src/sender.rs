@@ -7,14 +7,14 @@ use dervanta_client::{Client, Quote, SendEvent, SendOptions, SendOutcome};
 use dervanta_devnet::process::raise_open_file_limit;
 use dervanta_history::{Rejections, TransactionRecord, TransactionTags};
 use dervanta_types::clock::get_unix_time_ms;
-use dervanta_types::{Height, MAX_EXPIRY_DISTANCE};
+use dervanta_types::{Cosigner, Height, MAX_EXPIRY_DISTANCE, TransactionExtension};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::chain_view::ChainView;
 use crate::keyring::KeyCache;
-use crate::{PlayerOptions, RecordLog, Request};
+use crate::{PlayerOptions, RecordLog, Request, Workload};
 
 /// Greatest distance from the known height to the expiry, which bounds the wait for an outcome.
 pub const EXPIRY_DISTANCE: u64 = MAX_EXPIRY_DISTANCE - 10;
@@ -31,11 +31,41 @@ const PLAYER_DESCRIPTOR_PERCENT: u64 = 75;
 /// A request with all that is needed to sign it.
 pub(crate) struct ScheduledRequest {
     /// Send time after the sender's start.
-    pub offset: Duration,
-    pub request: Request,
+    offset: Duration,
+    request: Request,
     /// Seed of the sender's signing key.
-    pub seed: [u8; 32],
-    pub is_closing_purchase: bool,
+    seed: [u8; 32],
+    cosigner_seeds: Vec<[u8; 32]>,
+    /// For a purchase, the close time of its draw.
+    close_time_ms: Option<u64>,
+    is_closing_purchase: bool,
+}
+
+impl ScheduledRequest {
+    /// Takes a `request` without a group, and the `seed` of its sender.
+    pub fn new(offset: Duration, request: Request, seed: [u8; 32]) -> Self {
+        let (cosigner_seeds, close_time_ms, is_closing_purchase) = Default::default();
+        Self { offset, request, seed, cosigner_seeds, close_time_ms, is_closing_purchase }
+    }
+
+    /// Takes a `request` that `workload` has just generated. `start_ms` is the Unix time of offset 0.
+    pub fn from_workload(
+        workload: &Workload,
+        start_ms: u64,
+        offset: Duration,
+        request: Request,
+    ) -> Self {
+        let cosigners = request.group.iter().flat_map(|group| &group.cosigners);
+        let time_ms = start_ms + offset.as_millis() as u64;
+        Self {
+            offset,
+            seed: workload.get_seed(Cosigner::Account(request.sender)),
+            cosigner_seeds: cosigners.map(|&signer| workload.get_seed(signer)).collect(),
+            close_time_ms: workload.find_close_time_ms(&request.operation),
+            is_closing_purchase: workload.is_closing_purchase(&request.operation, time_ms),
+            request,
+        }
+    }
 }
 
 /// The sender of the setup or of the load.
@@ -120,9 +150,14 @@ impl<'a> Sender<'a> {
             .flatten();
         let is_diverted = self.players.new_players && permit.is_none();
         let (mut new_records, mut scheduled_times, mut bodies) = (vec![], vec![], vec![]);
-        for ScheduledRequest { offset, request, seed, is_closing_purchase } in requests {
+        for scheduled in requests {
+            let ScheduledRequest { offset, request, is_closing_purchase, .. } = scheduled;
             let is_tracked = self.players.tracked_sender == Some(request.sender);
-            let body = quote.create_body(request.sender, expiry, request.operation);
+            let expiry = (scheduled.close_time_ms)
+                .map_or(expiry, |time_ms| quote.compute_purchase_expiry(time_ms).min(expiry));
+            let extensions = Vec::from_iter(request.group.map(TransactionExtension::Group));
+            let body =
+                quote.create_extended_body(request.sender, expiry, request.operation, extensions);
             new_records.push(TransactionRecord {
                 id: body.compute_id(&chain_id),
                 scheduled_ms: origin_ms + offset.as_millis() as u64,
@@ -133,7 +168,7 @@ impl<'a> Sender<'a> {
                 rejections: Rejections::default(),
             });
             scheduled_times.push(origin + offset);
-            bodies.push((body, seed));
+            bodies.push((body, scheduled.seed, scheduled.cosigner_seeds));
         }
         let first_index = self.records.append_records(new_records);
 
@@ -142,7 +177,13 @@ impl<'a> Sender<'a> {
         self.batches.spawn(async move {
             let client = if permit.is_some() { client.reset_endpoints() } else { client };
             let transactions: Vec<_> = (bodies.into_iter())
-                .map(|(body, seed)| body.sign(&chain_id, &keys.get_key(&seed)))
+                .map(|(body, seed, cosigner_seeds)| {
+                    let mut transaction = body.sign(&chain_id, &keys.get_key(&seed));
+                    for (signer_index, seed) in (1..).zip(&cosigner_seeds) {
+                        transaction.sign_as(&chain_id, signer_index, &keys.get_key(seed));
+                    }
+                    transaction
+                })
                 .collect();
             records.set_send_lags(first_index, scheduled_times.iter().map(Instant::elapsed));
             // In an overload each transaction is rejected every second, mostly with the same code.

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::chain_view::ChainView;
 use super::sender::{ScheduledRequest, Sender};
-use super::{BlockUsage, Keyring, PlayerOptions, RecordLog, Schedule, Shard, Workload};
+use super::{BlockUsage, Keyring, Mix, PlayerOptions, RecordLog, Schedule, Shard, Workload};
 
 /// One generator's replay of a chain, and what it has sent. Dropping it aborts the replay.
 pub struct Session {
@@ -120,6 +120,7 @@ impl Session {
     pub async fn set_up_workload(
         &self,
         client: &Client,
+        mix: Mix,
         seed: u64,
         rate: u32,
         timeout: Duration,
@@ -127,14 +128,12 @@ impl Session {
         let requests: Vec<_> = {
             let model = self.history.read_model();
             let mut workload =
-                Workload::new(seed, self.view.keyring.clone(), &model, &self.parameters);
-            let requests = workload.generate_setup(rate, get_unix_time_ms()).into_iter();
-            let requests = requests
-                .map(|request| ScheduledRequest {
-                    offset: Duration::ZERO,
-                    seed: workload.get_seed(request.sender),
-                    request,
-                    is_closing_purchase: false,
+                Workload::new(seed, self.view.keyring.clone(), &model, &self.parameters)
+                    .with_mix(mix);
+            let now_ms = get_unix_time_ms();
+            let requests = (workload.generate_setup(rate, now_ms).into_iter())
+                .map(|request| {
+                    ScheduledRequest::from_workload(&workload, now_ms, Duration::ZERO, request)
                 })
                 .collect();
             *self.view.workload.lock() = Some(workload);

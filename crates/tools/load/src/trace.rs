@@ -59,7 +59,11 @@ pub fn parse_trace(trace: &[u8], rate: u32) -> Result<Vec<TraceEntry>, TraceErro
         }
         operation.check_form().map_err(|error| TraceError::InvalidOperation(line_number, error))?;
         let offset_ms = at_ms.map_or(entries.len() as u64 * 1000 / u64::from(rate), u64::from);
-        entries.push(TraceEntry { line_number, offset_ms, request: Request { sender, operation } });
+        entries.push(TraceEntry {
+            line_number,
+            offset_ms,
+            request: Request::new(sender, operation),
+        });
     }
     entries.sort_by_key(|entry| entry.offset_ms);
     if entries.is_empty() { Err(TraceError::Empty) } else { Ok(entries) }

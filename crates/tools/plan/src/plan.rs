@@ -31,6 +31,9 @@ pub struct Plan {
     /// Transactions a second over all load machines, in each phase that sets no other rate.
     #[serde(default)]
     pub rate: u32,
+    /// Whether the load also has groups, sponsors, key changes, collections and draw rules.
+    #[serde(default)]
+    pub extended_mix: bool,
     /// Seed of the node sets.
     #[serde(default)]
     pub seed: u64,

@@ -23,6 +23,8 @@ const MAX_RETRY_AFTER_MS = 2000;
 /** Minimum time between the starts of a call's first two attempts. It then doubles. */
 const MIN_RETRY_INTERVAL_MS = 10;
 const MAX_RETRY_INTERVAL_MS = 1000;
+/** Largest relative increase of a delay, so that rejected requests do not return together. */
+const MAX_JITTER = 0.25;
 /** Bounds on the number of attempts of one read, which is otherwise three for each endpoint. */
 const MIN_READ_ATTEMPT_COUNT = 6;
 const MAX_READ_ATTEMPT_COUNT = 32;
@@ -300,11 +302,15 @@ export class Rotation {
       this.#untriedNodes.some(isIdle) ? this.#untriedNodes : this.#nodes
     ).filter(isIdle);
     const node = this.#sampleNode(untriedNodes);
-    const startTimeMs = Math.max(performance.now(), this.#nextAttemptTimeMs, node.retryTimeMs);
+    const nowMs = performance.now();
+    const retryDelayMs = addJitter(Math.max(node.retryTimeMs - nowMs, 0));
+    const startTimeMs = Math.max(this.#nextAttemptTimeMs, nowMs + retryDelayMs);
     this.#untriedNodes = untriedNodes.filter((other) => other !== node);
-    this.#nextAttemptTimeMs =
-      startTimeMs +
-      Math.min(MIN_RETRY_INTERVAL_MS * 2 ** this.attemptCount++, MAX_RETRY_INTERVAL_MS);
+    const backoffMs = Math.min(
+      MIN_RETRY_INTERVAL_MS * 2 ** this.attemptCount++,
+      MAX_RETRY_INTERVAL_MS,
+    );
+    this.#nextAttemptTimeMs = startTimeMs + addJitter(backoffMs);
     return { node, startTimeMs };
   }
 
@@ -344,4 +350,8 @@ function sampleNode(nodes: readonly Endpoint[]): Endpoint | undefined {
 
 function clampNumber(value: number, minimum: number, maximum: number): number {
   return Math.min(Math.max(value, minimum), maximum);
+}
+
+function addJitter(delayMs: number): number {
+  return delayMs * (1 + MAX_JITTER * Math.random());
 }

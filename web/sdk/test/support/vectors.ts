@@ -66,6 +66,12 @@ interface Vectors {
       receipt: unknown;
       receipt_leaf_hash: string;
     }[];
+    transaction_files: string[];
+    odds_of_two_tickets: {
+      win_probability: number;
+      total_prize_coins: string;
+      expected_coins: number;
+    };
     malformed_bodies: { body: unknown; error: string }[];
     awarded_prizes: unknown[];
     ticket_proof: unknown[];

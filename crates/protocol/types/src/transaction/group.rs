@@ -1,5 +1,7 @@
 //! Atomic groups: the further signers and operations of a transaction.
 
+use std::fmt;
+
 use dervanta_crypto::Ed25519PublicKey;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -52,5 +54,14 @@ impl Cosigner {
     /// Returns the signer, if it is an account.
     pub fn get_account(self) -> Option<AccountId> {
         if let Self::Account(account) = self { Some(account) } else { None }
+    }
+}
+
+impl fmt::Display for Cosigner {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Account(account) => write!(formatter, "account {account}"),
+            Self::Key(key) => write!(formatter, "key {key}"),
+        }
     }
 }

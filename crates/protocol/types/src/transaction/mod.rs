@@ -16,6 +16,7 @@ pub use self::extension::*;
 pub use self::form::*;
 pub use self::group::*;
 pub use self::operation::*;
+pub use self::reference::RecordId;
 use crate::encoding::{get_encoded_size, hash_value};
 use crate::{
     AccountId, Amount, ChainId, Height, MAX_EXPIRY_DISTANCE, MAX_TRANSACTION_BYTES, Parameters,

@@ -5,6 +5,19 @@ use std::borrow::Cow;
 use super::{FormError, GroupOperation, Operation};
 use crate::{AccountId, CollectionId, Created, DrawId, ItemId, Prize};
 
+/// The ID of a record of any kind.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum RecordId {
+    /// An account.
+    Account(AccountId),
+    /// An item.
+    Item(ItemId),
+    /// A draw.
+    Draw(DrawId),
+    /// A collection.
+    Collection(CollectionId),
+}
+
 /// A field of an operation that can hold a reference.
 enum IdField<'a> {
     Account(&'a mut AccountId),
@@ -66,6 +79,19 @@ fn list_id_fields(operation: &mut Operation) -> Vec<IdField<'_>> {
             fields.collect()
         }
         _ => Vec::new(),
+    }
+}
+
+impl Operation {
+    /// Returns the IDs in the operation's fields, in the order of the bits of a reference mask.
+    pub fn list_record_ids(&self) -> Vec<RecordId> {
+        let copy_id = |field: IdField<'_>| match field {
+            IdField::Account(id) => RecordId::Account(*id),
+            IdField::Item(id) => RecordId::Item(*id),
+            IdField::Draw(id) => RecordId::Draw(*id),
+            IdField::Collection(id) => RecordId::Collection(*id),
+        };
+        list_id_fields(&mut self.clone()).into_iter().map(copy_id).collect()
     }
 }
 

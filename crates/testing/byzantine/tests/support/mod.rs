@@ -58,6 +58,7 @@ impl FaultyDevnet {
             rate,
             duration,
             drain_timeout: Duration::from_secs(90),
+            mix: Default::default(),
             seed: Some(1),
             history: None,
             trace: None,

@@ -78,7 +78,7 @@ fn trades_item_with_new_encrypted_wallet() {
     let created = fixture.run_json(&format!("account create {public_key} --amount 100"), 0);
     assert_eq!(fixture.run_json("item mint sword\u{1b}[2J", 0)["item"], 0);
     fixture.run_command("item list 0 --price 30", 0);
-    let receipt = fixture.run_json(&format!("item buy 0 --price 29 {buyer}"), 3);
+    let receipt = fixture.run_json(&format!("item buy 0 --price 29 --no-precheck {buyer}"), 3);
     assert_eq!(receipt["failure"], "price_mismatch");
     fixture.run_command(&format!("receipt {}", receipt["id"].as_str().unwrap()), 3);
     fixture.run_command(&format!("item buy 0 --price 30 {buyer}"), 0);
@@ -118,7 +118,7 @@ fn runs_and_verifies_draw() {
     fixture.run_command("draw verify 0", 1);
     assert_eq!(fixture.run_json("draw buy 0 --tickets 3", 0)["first_ticket"], 0);
     // This receipt is from a later block than the purchase's, so the draw is settled.
-    fixture.run_command("draw cancel 0", 3);
+    fixture.run_command("draw cancel 0 --no-precheck", 3);
     let result = fixture.run_json("draw verify 0", 0);
     let settled_winner = &fixture.run_json("draw show 0", 0)["status"]["settled"]["winners"][0];
     assert_eq!(result["winners"][0]["ticket"], settled_winner["ticket"]);

@@ -13,4 +13,5 @@ mod plan;
 mod relaunch;
 mod support;
 mod testnet;
+mod transactions;
 mod version1;

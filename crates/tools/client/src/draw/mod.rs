@@ -4,6 +4,7 @@
 
 mod anchor;
 mod fetch;
+mod odds;
 mod player_proof;
 mod proof;
 mod tickets;
@@ -11,6 +12,7 @@ mod tickets;
 use dervanta_types::*;
 use serde::Serialize;
 
+pub use self::odds::{Odds, compute_odds_at_cap};
 pub use self::player_proof::PlayerProof;
 pub use self::proof::{DrawAnchor, DrawProof, RootOfTrust, Version1Draw};
 pub use self::tickets::{VerifiedTickets, WonPrize};

@@ -72,7 +72,8 @@ impl<'a> Entry<'a> {
             Applied | Failed => {
                 let proof = result.receipt_proof.as_ref().ok_or(MissingField("receipt_proof"))?;
                 let (height, outcome) = verifier.verify_receipt(state?, &self.id, proof)?;
-                Ok(Some(SendOutcome::Final { height, outcome, fee: proof.receipt.leaf.fee }))
+                let Receipt { fee, group, .. } = proof.receipt.leaf.clone();
+                Ok(Some(SendOutcome::Final { height, outcome, fee, group }))
             }
             Expired => {
                 let proof = result.expiry_proof.as_ref().ok_or(MissingField("expiry_proof"))?;

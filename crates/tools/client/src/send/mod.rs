@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use self::chunk::Chunk;
 use self::entry::Entry;
-use crate::Client;
+use crate::{Client, list_missing_signers};
 
 /// Maximum number of transactions in one request. At [`MAX_TRANSACTION_BYTES`] each, their hex
 /// encoding takes 1 MiB.
@@ -43,6 +43,8 @@ pub enum SendOutcome {
         outcome: Outcome,
         /// The fee that was paid; `None` in a block of protocol version 1.
         fee: Option<Amount>,
+        /// The result of each operation, or the index of the failed one, if there are several.
+        group: Option<Box<GroupOutcome>>,
     },
     /// Proven: the transaction was never included and no longer can be. It is safe to sign again.
     Expired,
@@ -112,7 +114,7 @@ impl Client {
     ) {
         let mut entries = Vec::with_capacity(transactions.len());
         for (index, transaction) in transactions.iter().enumerate() {
-            match self.resolve_locally(&transaction.body) {
+            match self.resolve_locally(transaction) {
                 Some(outcome) => on_event(SendEvent::Resolved { index, outcome }),
                 None => entries.push(Entry::new(index, transaction, &self.config.chain_id)),
             }
@@ -128,13 +130,17 @@ impl Client {
     }
 
     /// Returns the outcome of a transaction that no block can include.
-    fn resolve_locally(&self, body: &TransactionBody) -> Option<SendOutcome> {
+    fn resolve_locally(&self, transaction: &Transaction) -> Option<SendOutcome> {
+        let body = &transaction.body;
+        let create_refusal = |code, message| {
+            SendOutcome::Refused(ApiError { code, message, height: self.get_highest_height() })
+        };
         if let Err(error) = body.check_form() {
-            return Some(SendOutcome::Refused(ApiError {
-                code: ErrorCode::MalformedTransaction,
-                message: error.to_string(),
-                height: self.get_highest_height(),
-            }));
+            return Some(create_refusal(ErrorCode::MalformedTransaction, error.to_string()));
+        }
+        if let Some(signer) = list_missing_signers(transaction).first() {
+            let message = format!("{signer} has not signed");
+            return Some(create_refusal(ErrorCode::InvalidSignature, message));
         }
         // Genesis holds no transactions, and has no history entry to prove that.
         (body.expiry == Height(0)).then_some(SendOutcome::Expired)

@@ -1,8 +1,10 @@
 //! Tests of the SDK against mock nodes on loopback.
 
+mod builder;
 mod checkpoints;
 mod draw_proof;
 mod marketplace;
+mod precheck;
 mod quote;
 mod read;
 mod resend;

@@ -192,11 +192,14 @@ async fn resends_large_batch_without_second_execution() {
 #[tokio::test]
 async fn executes_operation_and_finds_its_failure_receipt() {
     let client = connect_client(&start_chain(100), &[Honest]).await;
-    let operation = Operation::CancelDraw { draw: DrawId(7) };
+    let operation = Operation::Transfer { recipient: AccountId(2), amount: Amount(u64::MAX) };
     let execution = client.execute_operation(&create_signer(1), operation).await.unwrap();
     let Verified { height, value: outcome } = client.get_receipt(execution.id, None).await.unwrap();
-    assert_eq!(outcome, Outcome::Failed(Failure::UnknownDraw));
-    assert_eq!(execution.outcome, SendOutcome::Final { height, outcome, fee: Some(Amount(1)) });
+    assert_eq!(outcome, Outcome::Failed(Failure::InsufficientBalance));
+    assert_eq!(
+        execution.outcome,
+        SendOutcome::Final { height, outcome, fee: Some(Amount(1)), group: None }
+    );
     assert!(client.get_highest_height() >= height);
 }
 
@@ -205,5 +208,8 @@ async fn waits_for_state_certificate_of_final_receipt() {
     let client = connect_client(&start_chain(100), &[LateCertificate]).await;
     let execution = client.execute_operation(&create_signer(1), TRANSFER).await.unwrap();
     let Verified { height, value: outcome } = client.get_receipt(execution.id, None).await.unwrap();
-    assert_eq!(execution.outcome, SendOutcome::Final { height, outcome, fee: Some(Amount(1)) });
+    assert_eq!(
+        execution.outcome,
+        SendOutcome::Final { height, outcome, fee: Some(Amount(1)), group: None }
+    );
 }

@@ -171,7 +171,7 @@ fn accepts_correct_history() {
         history.replay_block(&history.create_second_header());
         history.record_outcome(
             1,
-            SendOutcome::Final { height: Height(1), outcome: APPLIED, fee: None },
+            SendOutcome::Final { height: Height(1), outcome: APPLIED, fee: None, group: None },
         );
         history.record_outcome(2, SendOutcome::Unknown);
         history.record_outcome(9, SendOutcome::Expired);
@@ -267,7 +267,8 @@ fn flags_stale_and_regressing_reads() {
 fn flags_wrong_outcomes() {
     let failed = Outcome::Failed(Failure::SoldOut);
     for (salt, height, outcome) in [(1, 2, APPLIED), (1, 1, failed), (9, 1, APPLIED)] {
-        let outcome = SendOutcome::Final { height: Height(height), outcome, fee: None };
+        let outcome =
+            SendOutcome::Final { height: Height(height), outcome, fee: None, group: None };
         assert_violations(&[ReceiptMismatch], |history| history.record_outcome(salt, outcome));
     }
     let error = ApiError { code: ErrorCode::Overloaded, message: String::new(), height: Height(1) };

@@ -69,8 +69,8 @@ pub(super) struct DrawPool {
     on_sale: Vec<DrawOnSale>,
     /// Each with its creator.
     cancellable: Vec<(DrawId, AccountId)>,
-    /// The close time of each draw that was on sale and is still open.
-    close_times_ms: HashMap<DrawId, u64>,
+    /// The close time and the ticket price of each draw that was on sale and is still open.
+    open_draws: HashMap<DrawId, (u64, Amount)>,
 }
 
 impl DrawPool {
@@ -80,7 +80,7 @@ impl DrawPool {
             time_unit_ms,
             on_sale: Vec::new(),
             cancellable: Vec::new(),
-            close_times_ms: HashMap::new(),
+            open_draws: HashMap::new(),
         }
     }
 
@@ -115,7 +115,7 @@ impl DrawPool {
             return self.cancellable.push((id, *creator));
         }
         let (close_time_ms, unreserved_ticket_count) = (terms.close_time_ms, terms.ticket_cap);
-        self.close_times_ms.insert(id, close_time_ms);
+        self.open_draws.insert(id, (close_time_ms, terms.ticket_price));
         let index = self.on_sale.partition_point(|draw| draw.close_time_ms <= close_time_ms);
         self.on_sale.insert(index, DrawOnSale { id, close_time_ms, unreserved_ticket_count });
     }
@@ -124,17 +124,21 @@ impl DrawPool {
         let is_open =
             |id: DrawId| model.draws.get_records()[id.to_index()].status == DrawStatus::Open;
         self.on_sale.retain(|draw| is_open(draw.id));
-        self.close_times_ms.retain(|&id, _| is_open(id));
+        self.open_draws.retain(|&id, _| is_open(id));
         self.cancellable.retain(|&(id, _)| is_open(id));
     }
 
     pub fn get_close_time_ms(&self, id: DrawId) -> Option<u64> {
-        self.close_times_ms.get(&id).copied()
+        Some(self.open_draws.get(&id)?.0)
+    }
+
+    pub fn get_ticket_price(&self, id: DrawId) -> Option<Amount> {
+        Some(self.open_draws.get(&id)?.1)
     }
 
     pub fn take_cancellation(&mut self) -> Option<Request> {
         let (draw, sender) = self.cancellable.pop()?;
-        Some(Request { sender, operation: Operation::CancelDraw { draw } })
+        Some(Request::new(sender, Operation::CancelDraw { draw }))
     }
 
     /// Returns a purchase, or `None` if no draw is on sale at `now_ms`.

@@ -7,14 +7,19 @@
 
 mod accounts;
 mod draws;
+mod extended;
 mod items;
+mod players;
 mod zipf;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use dervanta_history::replay::{Model, ReplayedBlock};
-use dervanta_types::{AccountId, Amount, Created, Operation, Outcome, Parameters, Prize};
+use dervanta_types::{
+    AccountId, Amount, CollectionId, Cosigner, Created, DrawTerms, Operation, Outcome, Parameters,
+    Prize,
+};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -22,6 +27,7 @@ use rand_chacha::ChaCha8Rng;
 use self::accounts::AccountPool;
 use self::draws::{DrawKind, DrawPool, MIN_TICKET_CAP};
 use self::items::ItemPools;
+use self::players::PlayerPool;
 use crate::{Keyring, Request};
 
 /// Time from a closing purchase to its draw's close.
@@ -34,6 +40,18 @@ const MAX_SETUP_ITEM_COUNT: usize = 5000;
 const MIN_SETUP_DRAW_COUNT: usize = 12;
 /// Coins that a creator holds for each ticket of a draw, so that deposits do not exhaust its balance.
 const BALANCE_PER_TICKET: u64 = 500;
+/// Share of the requests of the extended mix that the default mix does not have.
+const EXTENDED_SHARE: f64 = 0.4;
+
+/// The kinds of transactions that a workload generates.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mix {
+    /// Plain purchases, trades and transfers
+    #[default]
+    Default,
+    /// Also groups, sponsors, key changes, collections and draw rules
+    Extended,
+}
 
 /// The seeded marketplace workload.
 pub struct Workload {
@@ -42,6 +60,10 @@ pub struct Workload {
     accounts: AccountPool,
     items: ItemPools,
     draws: DrawPool,
+    mix: Mix,
+    players: PlayerPool,
+    /// Each with its issuer.
+    collections: Vec<(CollectionId, AccountId)>,
     /// A purchase that competes with the previous request for the same item.
     competing_purchase: Option<Operation>,
 }
@@ -54,9 +76,18 @@ impl Workload {
             accounts: AccountPool::new(&keyring, model),
             items: ItemPools::new(&keyring, model),
             draws: DrawPool::new(parameters.round_interval_ms),
+            mix: Mix::Default,
+            players: PlayerPool::default(),
+            collections: Vec::new(),
             competing_purchase: None,
             keyring,
         }
+    }
+
+    /// Replaces the default mix.
+    #[must_use]
+    pub fn with_mix(self, mix: Mix) -> Self {
+        Self { mix, ..self }
     }
 
     /// Returns the draws, listings and items that must be final before a load of `rate` starts.
@@ -80,6 +111,12 @@ impl Workload {
     pub fn generate_request(&mut self, now_ms: u64) -> Request {
         if let Some(operation) = self.competing_purchase.take() {
             return self.add_sender(operation);
+        }
+        if self.mix == Mix::Extended
+            && self.rng.random_bool(EXTENDED_SHARE)
+            && let Some(request) = self.generate_extended_request(now_ms)
+        {
+            return request;
         }
         let request = match self.rng.random_range(0..1000) {
             0..605 => self.buy_tickets(now_ms),
@@ -109,19 +146,30 @@ impl Workload {
             }
         }
         self.draws.remove_closed_draws(model);
+        if self.mix == Mix::Extended {
+            self.observe_extended_requests(model, block);
+        }
     }
 
     /// Returns whether `operation` buys tickets of a draw that closes 10 to 15 s after `now_ms`.
     pub fn is_closing_purchase(&self, operation: &Operation, now_ms: u64) -> bool {
-        let Operation::BuyTickets { draw, .. } = operation else { return false };
-        (self.draws.get_close_time_ms(*draw))
+        self.find_close_time_ms(operation)
             .is_some_and(|time_ms| CLOSING_LEAD_MS.contains(&time_ms.saturating_sub(now_ms)))
     }
 
-    /// Returns the seed of the signing key of `sender`, which is from a generated request.
-    pub fn get_seed(&self, sender: AccountId) -> [u8; 32] {
-        (self.accounts.find_created_seed(sender))
-            .unwrap_or_else(|| self.keyring.derive_genesis_seed(sender))
+    /// Returns the close time of the open draw whose tickets `operation` buys.
+    pub fn find_close_time_ms(&self, operation: &Operation) -> Option<u64> {
+        self.draws.get_close_time_ms(operation.get_purchase()?.0)
+    }
+
+    /// Returns the seed of the signing key of `signer`, which is from the last generated requests.
+    pub fn get_seed(&self, signer: Cosigner) -> [u8; 32] {
+        match signer {
+            Cosigner::Key(key) => self.players.get_seed(&key),
+            Cosigner::Account(account) => (self.accounts.find_created_seed(account))
+                .or_else(|| self.players.find_account_seed(account))
+                .unwrap_or_else(|| self.keyring.derive_genesis_seed(account)),
+        }
     }
 
     /// Falls back from a purchase to a listing to a mint when a pool is empty, which refills it.
@@ -142,6 +190,12 @@ impl Workload {
     }
 
     fn create_draw(&mut self, kind: DrawKind, now_ms: u64) -> Request {
+        let (sender, terms) = self.generate_draw(kind, now_ms);
+        Request::new(sender, Operation::CreateDraw(terms))
+    }
+
+    /// Returns the creator and the terms of a new draw.
+    fn generate_draw(&mut self, kind: DrawKind, now_ms: u64) -> (AccountId, Box<DrawTerms>) {
         let has_item_prize = self.rng.random_bool(0.3);
         let item = has_item_prize.then(|| self.items.take_unlisted(&mut self.rng)).flatten();
         let mut prizes: Vec<Prize> = item.iter().map(|item| Prize::Item(item.id)).collect();
@@ -156,7 +210,7 @@ impl Workload {
         let max_ticket_cap = u32::try_from(balance / BALANCE_PER_TICKET).unwrap_or(u32::MAX);
         let mut terms = self.draws.generate_terms(&mut self.rng, kind, prizes, now_ms);
         terms.ticket_cap = terms.ticket_cap.min(max_ticket_cap).max(MIN_TICKET_CAP);
-        Request { sender, operation: Operation::CreateDraw(Box::new(terms)) }
+        (sender, Box::new(terms))
     }
 
     fn buy_item(&mut self) -> Option<Request> {
@@ -168,20 +222,20 @@ impl Workload {
 
     fn cancel_listing(&mut self) -> Option<Request> {
         let item = self.items.take_listed(&mut self.rng)?;
-        Some(Request { sender: item.owner, operation: Operation::CancelListing { item: item.id } })
+        Some(Request::new(item.owner, Operation::CancelListing { item: item.id }))
     }
 
     fn list_item(&mut self) -> Option<Request> {
         let item = self.items.take_unlisted(&mut self.rng)?;
         let operation = Operation::ListItem { item: item.id, price: self.sample_amount() };
-        Some(Request { sender: item.owner, operation })
+        Some(Request::new(item.owner, operation))
     }
 
     fn transfer_item(&mut self) -> Option<Request> {
         let item = self.items.take_unlisted(&mut self.rng)?;
         let recipient = self.accounts.sample_account(&mut self.rng);
         let operation = Operation::TransferItem { item: item.id, recipient };
-        Some(Request { sender: item.owner, operation })
+        Some(Request::new(item.owner, operation))
     }
 
     fn mint_item(&mut self) -> Request {
@@ -199,11 +253,11 @@ impl Workload {
         let keys = self.keyring.get_created_keys();
         let public_key = *keys.choose(&mut self.rng).expect("the keyring has created keys");
         let (sender, amount) = self.accounts.sample_funding(&mut self.rng);
-        Request { sender, operation: Operation::CreateAccount { public_key, amount } }
+        Request::new(sender, Operation::CreateAccount { public_key, amount })
     }
 
     fn add_sender(&mut self, operation: Operation) -> Request {
-        Request { sender: self.accounts.sample_account(&mut self.rng), operation }
+        Request::new(self.accounts.sample_account(&mut self.rng), operation)
     }
 
     fn sample_amount(&mut self) -> Amount {

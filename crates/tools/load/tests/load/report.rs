@@ -41,6 +41,7 @@ fn create_final_record(scheduled_ms: u64, height: u64, latency_ms: u64) -> Trans
             fee: Some(dervanta_types::Amount(1)),
             height: Height(height),
             outcome: Outcome::Applied(Created::Nothing),
+            group: None,
         },
         latency: Some(Duration::from_millis(latency_ms)),
     }

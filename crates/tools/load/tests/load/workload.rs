@@ -1,4 +1,4 @@
-//! The default mix in virtual time. Every block also compares the model with the ledger.
+//! The mixes in virtual time. Every block also compares the model with the ledger.
 
 use std::collections::{HashMap, HashSet};
 use std::mem::discriminant;
@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_history::fixture::{GENESIS_TIME_MS, TestChain};
-use dervanta_load::{Keyring, Request, Shard, Workload};
+use dervanta_load::{Keyring, Mix, Request, Shard, Workload};
 use dervanta_types::*;
 
 const ROUND_MS: u64 = 5000;
@@ -20,6 +20,7 @@ struct Simulation {
     chain: TestChain,
     /// One for each shard.
     keyrings: Vec<Arc<Keyring>>,
+    mix: Mix,
     now_ms: u64,
     next_salt: u64,
 }
@@ -38,23 +39,26 @@ impl Simulation {
             Arc::new(Keyring::new(Hash::ZERO, account_count).restrict_to_shard(shard))
         };
         let keyrings = (0..shard_count).map(create_keyring).collect();
-        Self { chain, keyrings, now_ms: GENESIS_TIME_MS, next_salt: 0 }
+        Self { chain, keyrings, mix: Mix::Default, now_ms: GENESIS_TIME_MS, next_salt: 0 }
     }
 
     fn create_body(
         &mut self,
         shard_index: usize,
-        Request { sender, operation }: Request,
+        Request { sender, operation, group }: Request,
     ) -> TransactionBody {
+        self.next_salt += 1;
+        let expiry = Height(self.chain.model.get_height().0 + 50);
+        let mut body =
+            TransactionBody::new(sender, expiry, self.next_salt, Amount(10_000), operation);
+        body.extensions.extend(group.map(TransactionExtension::Group));
         for (index, keyring) in self.keyrings.iter().enumerate() {
             assert_eq!(
-                keyring.find_seed(&self.chain.model, sender).is_some(),
+                keyring.find_seed(&self.chain.model, body.get_payer()).is_some(),
                 index == shard_index
             );
         }
-        self.next_salt += 1;
-        let expiry = Height(self.chain.model.get_height().0 + 50);
-        TransactionBody::new(sender, expiry, self.next_salt, Amount(10_000), operation)
+        body
     }
 
     /// Executes the block that becomes visible now.
@@ -81,7 +85,8 @@ impl Simulation {
             let TestChain { model, header, .. } = &self.chain;
             let shard_rate = keyring.get_shard().compute_share(rate);
             let mut workload =
-                Workload::new(seed + index as u64, keyring, model, &header.parameters);
+                Workload::new(seed + index as u64, keyring, model, &header.parameters)
+                    .with_mix(self.mix);
             let requests = workload.generate_setup(shard_rate, self.now_ms);
             setup.extend(requests.into_iter().map(|request| self.create_body(index, request)));
             workloads.push(workload);
@@ -228,4 +233,26 @@ fn covers_every_operation_and_draw_ending() {
     let mut sender_counts = HashMap::<_, usize>::new();
     applied.for_each(|(body, _)| *sender_counts.entry(body.sender).or_default() += 1);
     assert!(sender_counts[&AccountId(0)] > 50 * executions.len() / 1000, "traffic is uniform");
+}
+
+#[test]
+fn covers_groups_keys_royalties_tiers_and_refunds_in_the_extended_mix() {
+    let mut simulation =
+        Simulation { mix: Mix::Extended, ..Simulation::with_shards(1000, 1000, 2) };
+    let executions = simulation.run_load(8, 300, 12, 0..0);
+    let success_rate = get_success_rate(&executions);
+    assert!(success_rate > 0.95, "success rate {success_rate}");
+    let applied = executions.iter().filter(|(_, outcome)| matches!(outcome, Outcome::Applied(_)));
+    let operations = || applied.clone().flat_map(|(body, _)| body.iter_operations());
+    // All but the four of validators, and `BurnItem`.
+    assert_eq!(operations().map(discriminant).collect::<HashSet<_>>().len(), 17);
+    let sponsored = applied.clone().filter(|(body, _)| body.get_payer() != body.sender);
+    assert!(sponsored.count() > executions.len() / 10);
+
+    let model = &simulation.chain.model;
+    assert!(operations().any(|operation| matches!(operation, Operation::BuyItem { item, .. }
+        if model.items.get_records()[item.to_index()].edition.is_some())));
+    let draws = || model.draws.get_records().iter().filter(|draw| draw.sum_revenue_shares().0 > 0);
+    assert!(draws().any(|draw| matches!(draw.status, DrawStatus::Settled { .. })));
+    assert!(draws().any(|draw| matches!(draw.status, DrawStatus::Refunded { .. })));
 }

@@ -16,8 +16,8 @@ use dervanta_devnet::layout::Layout;
 use dervanta_devnet::run_until_signal;
 use dervanta_history::History;
 use dervanta_load::{
-    LatencyPercentiles, MAX_OFFERED_COUNT, MAX_RATE, OutcomeCounts, PlayerOptions, RateProfile,
-    Schedule, Session, Shard,
+    LatencyPercentiles, MAX_OFFERED_COUNT, MAX_RATE, Mix, OutcomeCounts, PlayerOptions,
+    RateProfile, Schedule, Session, Shard,
 };
 use serde::Serialize;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -189,8 +189,9 @@ async fn execute_steps(
     timeline.sleep_until(-lead_ms.cast_signed()).await;
 
     let seed = options.start_time * u64::from(Shard::MAX_COUNT) + u64::from(options.load_index);
+    let mix = if plan.extended_mix { Mix::Extended } else { Mix::Default };
     let setup = async {
-        if let Err(error) = session.set_up_workload(&client, seed, rate, STEP_TIMEOUT).await {
+        if let Err(error) = session.set_up_workload(&client, mix, seed, rate, STEP_TIMEOUT).await {
             print_progress(timeline.get_offset_ms(), format!("warning: {error:#}"));
         }
     };

@@ -1,7 +1,8 @@
 //! Vectors of groups, keys, collections, draw rules, ticket proofs and addresses.
 
-use dervanta_crypto::Hash;
+use dervanta_client::{compute_odds_at_cap, format_transaction, parse_transaction};
 use dervanta_crypto::ed25519::SigningKey;
+use dervanta_crypto::{Ed25519Signature, Hash};
 use dervanta_types::api::EncodedTransaction;
 use dervanta_types::*;
 use serde_json::{Value, from_value, json};
@@ -142,6 +143,19 @@ fn list_malformed_bodies() -> Value {
     }))
 }
 
+/// Returns the file of a sponsored transaction: unsigned, signed by account 2, and also by account 1.
+fn list_transaction_files(chain_id: &ChainId) -> Vec<String> {
+    let body = build_body(describe_mint(1), describe_group(json!([{"account": 2}]), 1, &[]));
+    let mut texts =
+        vec![format_transaction(chain_id, &Transaction::new(body, Ed25519Signature([0; 64])))];
+    for account in [2, 1] {
+        let mut transaction = parse_transaction(chain_id, texts.last().unwrap()).unwrap();
+        create_signer(account).sign_transaction(chain_id, &mut transaction).unwrap();
+        texts.push(format_transaction(chain_id, &transaction));
+    }
+    texts
+}
+
 pub fn list_vectors() -> Value {
     let mut chain = create_chain_from_genesis(Parameters::default(), TIME_MS);
     let (chain_id, cases) = (chain.chain_id, list_transactions());
@@ -180,6 +194,8 @@ pub fn list_vectors() -> Value {
         "chain_id": chain_id,
         "addresses": addresses,
         "transactions": Value::from_iter(transactions),
+        "transaction_files": list_transaction_files(&chain_id),
+        "odds_of_two_tickets": compute_odds_at_cap(&ledger.get_draw(DrawId(0)).unwrap(), 2),
         "malformed_bodies": list_malformed_bodies(),
         "ledger": ledger.get_summary(),
         "account": ledger.prove_account(AccountId(1)),

@@ -1,0 +1,105 @@
+//! The `account` commands that change keys. None of them overwrites or deletes a key.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use dervanta_client::{Client, TransactionBuilder, WalletFile};
+use dervanta_crypto::Ed25519PublicKey;
+use dervanta_types::{AccountId, Operation};
+
+use crate::address::AccountArgument;
+use crate::options::GlobalOptions;
+use crate::signing::TransactionOptions;
+
+#[derive(clap::Subcommand)]
+pub enum KeyCommand {
+    /// Replace the key of the wallet's account
+    ChangeKey {
+        /// The new key's wallet file, from `dervanta wallet new`; with --output, also a public key
+        new_wallet: PathBuf,
+        #[command(flatten)]
+        transaction: TransactionOptions,
+    },
+    /// Name a key that may replace the account's key; an existing one must sign too
+    SetRecoveryKey {
+        /// The public key; it outranks the account's own, so keep its wallet offline
+        #[arg(required_unless_present = "remove")]
+        recovery_key: Option<Ed25519PublicKey>,
+        /// Remove the recovery key
+        #[arg(long, conflicts_with = "recovery_key")]
+        remove: bool,
+        #[command(flatten)]
+        transaction: TransactionOptions,
+    },
+    /// Replace an account's lost key; the wallet pays, and the recovery key must sign too
+    Recover {
+        /// Index or address of the account
+        account: AccountArgument,
+        /// The new key's wallet file, from `dervanta wallet new`; with --output, also a public key
+        new_wallet: PathBuf,
+        #[command(flatten)]
+        transaction: TransactionOptions,
+    },
+}
+
+impl KeyCommand {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        let (Self::ChangeKey { transaction, .. }
+        | Self::SetRecoveryKey { transaction, .. }
+        | Self::Recover { transaction, .. }) = &self;
+        let client = options.connect_client().await?;
+        let sender = transaction.select_sender(options, &client).await?;
+        let (transaction, operation, cosigning_key) = match self {
+            Self::ChangeKey { new_wallet, mut transaction } => {
+                let public_key = prepare_new_key(&new_wallet, sender, &mut transaction)?;
+                (transaction, Operation::ChangeKey { public_key }, None)
+            }
+            Self::SetRecoveryKey { recovery_key, transaction, .. } => {
+                let old_key = read_recovery_key(&client, sender).await?;
+                (transaction, Operation::SetRecoveryKey { recovery_key }, old_key)
+            }
+            Self::Recover { account, new_wallet, mut transaction } => {
+                let account = options.resolve_account(&account)?;
+                let recovery_key = (read_recovery_key(&client, account).await?)
+                    .with_context(|| format!("account {account} has no recovery key"))?;
+                let public_key = prepare_new_key(&new_wallet, account, &mut transaction)?;
+                (transaction, Operation::RecoverAccount { account, public_key }, Some(recovery_key))
+            }
+        };
+        let builder = (cosigning_key.into_iter()).fold(
+            TransactionBuilder::new(sender, operation),
+            TransactionBuilder::add_cosigning_key,
+        );
+        transaction.execute_builder(options, &client, builder).await
+    }
+}
+
+/// Returns the key of `new_wallet`. A file becomes a cosigner, and records `account` before the
+/// change is sent, so that one of the two wallets works after a crash at any point.
+fn prepare_new_key(
+    new_wallet: &Path,
+    account: AccountId,
+    transaction: &mut TransactionOptions,
+) -> Result<Ed25519PublicKey> {
+    if let Some(public_key) = new_wallet.to_str().and_then(|text| text.parse().ok()) {
+        return Ok(public_key);
+    }
+    let mut file = WalletFile::read(new_wallet)?;
+    let linked_account = *file.account.get_or_insert(account);
+    ensure!(
+        linked_account == account,
+        "{new_wallet:?} is the wallet of account {linked_account}; create another with \
+         `dervanta wallet new --wallet FILE`"
+    );
+    file.write(new_wallet)?;
+    transaction.cosigner_paths.push(new_wallet.into());
+    Ok(file.get_public_key())
+}
+
+async fn read_recovery_key(
+    client: &Client,
+    account: AccountId,
+) -> Result<Option<Ed25519PublicKey>> {
+    client.wait_for_current_state().await?;
+    Ok(client.get_account(account).await?.value.key_change.and_then(|keys| keys.recovery_key))
+}

@@ -1,0 +1,163 @@
+//! The steps of every command that creates a transaction: build, check, sign, and send or store.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use dervanta_client::{
+    Client, ClientError, TransactionBuilder, list_missing_signers, save_transaction,
+};
+use dervanta_types::{AccountId, Amount, Cosigner, Operation, Transaction};
+
+use crate::address::AccountArgument;
+use crate::options::GlobalOptions;
+use crate::send::{WaitOptions, report_precheck};
+use crate::transaction_description::describe_transaction;
+use crate::wallet::{resolve_wallet_account, select_account, unlock_wallet};
+
+#[derive(clap::Args)]
+pub struct TransactionOptions {
+    /// Most coins to pay as the fee [default: 4 times the current price of space, and twice that of
+    /// new state]
+    #[arg(long, value_name = "COINS")]
+    max_fee: Option<Amount>,
+    /// Time for which the transaction can be included, up to a day [default: about a minute]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    valid_for: Option<Duration>,
+    /// Text for the recipient, of at most 256 bytes
+    #[arg(long)]
+    memo: Option<String>,
+    /// The account that pays the fee; it must sign too
+    #[arg(long, value_name = "ACCOUNT")]
+    sponsor: Option<AccountArgument>,
+    /// The wallet file of a further signer; may be repeated
+    #[arg(long = "cosigner", value_name = "WALLET")]
+    pub cosigner_paths: Vec<PathBuf>,
+    /// Write the transaction to this file for `dervanta transaction`, and do not send it
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Prepare the transaction for this account without --wallet, to be signed elsewhere
+    #[arg(long, value_name = "ACCOUNT", requires = "output")]
+    from: Option<AccountArgument>,
+    /// Do not check against the current state whether the transaction would fail
+    #[arg(long)]
+    no_precheck: bool,
+    #[command(flatten)]
+    wait: WaitOptions,
+}
+
+impl TransactionOptions {
+    /// Performs [`Self::execute_builder`] for one `operation`.
+    pub async fn execute_operation(
+        &self,
+        options: &GlobalOptions,
+        operation: Operation,
+    ) -> Result<()> {
+        self.execute_with_client(options, &options.connect_client().await?, operation).await
+    }
+
+    /// Performs [`Self::execute_operation`] with a connected `client`.
+    pub async fn execute_with_client(
+        &self,
+        options: &GlobalOptions,
+        client: &Client,
+        operation: Operation,
+    ) -> Result<()> {
+        let builder =
+            TransactionBuilder::new(self.select_sender(options, client).await?, operation);
+        self.execute_builder(options, client, builder).await
+    }
+
+    /// Returns the account of --from, or else the wallet's.
+    pub async fn select_sender(
+        &self,
+        options: &GlobalOptions,
+        client: &Client,
+    ) -> Result<AccountId> {
+        select_account(options, client, self.from.clone()).await
+    }
+
+    /// Checks and signs the transaction of `builder`, whose sender is [`Self::select_sender`]. It then
+    /// stores the transaction, or sends it and prints its outcome.
+    pub async fn execute_builder(
+        &self,
+        options: &GlobalOptions,
+        client: &Client,
+        builder: TransactionBuilder,
+    ) -> Result<()> {
+        // A password prompt must not consume the transaction's validity.
+        let wallet =
+            self.from.is_none().then(|| unlock_wallet(options, &options.wallet)).transpose()?;
+        let cosigners = self.cosigner_paths.iter().map(|path| unlock_wallet(options, path));
+        let cosigners = cosigners.collect::<Result<Vec<_>>>()?;
+
+        let chain_id = client.get_chain_id();
+        let mut transaction = self.build_transaction(options, client, builder).await?;
+        if !self.no_precheck {
+            report_precheck(options, client.precheck_body(&transaction.body).await)?;
+        }
+        if let Some(wallet) = wallet {
+            wallet.create_signer()?.sign_transaction(&chain_id, &mut transaction)?;
+        }
+        for (mut wallet, path) in cosigners.into_iter().zip(&self.cosigner_paths) {
+            let is_key = wallet.cosign_transaction(&chain_id, &mut transaction).is_ok();
+            let account = wallet.get_account().map(Cosigner::Account);
+            if !is_key
+                || list_missing_signers(&transaction).iter().any(|&signer| Some(signer) == account)
+            {
+                wallet.set_account(resolve_wallet_account(path, client).await?);
+                (wallet.create_signer()?.sign_transaction(&chain_id, &mut transaction))
+                    .with_context(|| format!("--cosigner {path:?}"))?;
+            }
+        }
+
+        if let Some(path) = &self.output {
+            save_transaction(path, &chain_id, &transaction)?;
+            return options.print_result(&describe_transaction(&chain_id, &transaction));
+        }
+        if let Some(signer) = list_missing_signers(&transaction).first() {
+            bail!(
+                "{signer} must sign too; pass its wallet as --cosigner, or pass --output to write a \
+                 file for `dervanta transaction sign`"
+            );
+        }
+        self.wait.send_transaction(options, client, &transaction).await
+    }
+
+    async fn build_transaction(
+        &self,
+        options: &GlobalOptions,
+        client: &Client,
+        mut builder: TransactionBuilder,
+    ) -> Result<Transaction> {
+        if let Some(sponsor) = &self.sponsor {
+            builder = builder.with_sponsor(options.resolve_account(sponsor)?);
+        }
+        if let Some(memo) = &self.memo {
+            builder = builder.with_memo(memo);
+        }
+        if let Some(max_fee) = self.max_fee {
+            builder = builder.with_max_fee(max_fee);
+        }
+        if let Some(validity) = self.valid_for {
+            builder = builder.with_validity(validity);
+        }
+        let quote = client.get_quote().await?;
+        let transaction = match builder.build_transaction(&quote) {
+            Err(ClientError::InvalidValidity { round_count, max_round_count }) => {
+                bail!("--valid-for is {round_count} rounds; expected 1 to {max_round_count}")
+            }
+            result => result?,
+        };
+        if !options.json {
+            let body = &transaction.body;
+            let (fee, max_fee) = (quote.compute_fee(body), body.max_fee.unwrap_or_default());
+            eprintln!("Fee: {fee} at the current prices, at most {max_fee}");
+            for (terms, rules) in body.iter_operations().filter_map(Operation::get_draw_terms) {
+                let deposit = quote.compute_min_deposit(terms, rules);
+                eprintln!("Deposit: at least {deposit}, returned when the draw finishes");
+            }
+        }
+        Ok(transaction)
+    }
+}

@@ -1,0 +1,168 @@
+//! The `transaction` commands.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use dervanta_client::{ClientError, TransactionBuilder, load_transaction, save_transaction};
+use dervanta_crypto::Ed25519PublicKey;
+use dervanta_node::json_file::read_json_file;
+use dervanta_types::{Amount, Cosigner, MAX_GROUP_LENGTH, Operation};
+
+use crate::address::AccountArgument;
+use crate::confirmation::{is_interactive, prompt_confirmation};
+use crate::options::GlobalOptions;
+use crate::send::WaitOptions;
+use crate::signing::TransactionOptions;
+use crate::transaction_description::describe_transaction;
+use crate::wallet::unlock_wallet;
+
+#[derive(clap::Subcommand)]
+pub enum TransactionCommand {
+    /// Execute up to 16 operations of several signers, together or not at all
+    Group {
+        /// A JSON list of steps, each with an operation, and optionally a signer and a reference_mask
+        file: PathBuf,
+        /// A recovery key or an admission key that must sign too; may be repeated
+        #[arg(long = "cosigning-key", value_name = "KEY")]
+        cosigning_keys: Vec<Ed25519PublicKey>,
+        #[command(flatten)]
+        transaction: TransactionOptions,
+    },
+    /// Show what a transaction file requests, and who has yet to sign; needs no node
+    Inspect {
+        /// The transaction file
+        file: PathBuf,
+    },
+    /// Add the wallet's signature to a transaction file; needs no node
+    Sign(SignArguments),
+    /// Send a transaction file; it executes at most once, however often it is sent
+    Send {
+        /// The transaction file
+        file: PathBuf,
+        /// Do not check against the current state whether the transaction would fail
+        #[arg(long)]
+        no_precheck: bool,
+        #[command(flatten)]
+        wait: WaitOptions,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct SignArguments {
+    /// The transaction file, which is updated
+    file: PathBuf,
+    /// The account to sign for; the default is the one that the wallet records
+    #[arg(long)]
+    account: Option<AccountArgument>,
+    /// Sign only if the account pays nothing but a fee of at most this many coins
+    #[arg(long, value_name = "COINS")]
+    sponsor_up_to: Option<Amount>,
+    /// Sign as a new key, a recovery key or an admission key, and not for an account
+    #[arg(long, conflicts_with_all = ["account", "sponsor_up_to"])]
+    as_key: bool,
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GroupStep {
+    /// The default is the sender.
+    signer: Option<Cosigner>,
+    operation: Operation,
+    #[serde(default)]
+    reference_mask: u32,
+}
+
+impl TransactionCommand {
+    pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
+        match self {
+            Self::Group { file, cosigning_keys, transaction } => {
+                execute_group(options, &file, cosigning_keys, &transaction).await
+            }
+            Self::Inspect { file } => {
+                let chain_id = options.require_chain_id()?;
+                let transaction = load_transaction(&file, &chain_id)?;
+                options.print_result(&describe_transaction(&chain_id, &transaction))
+            }
+            Self::Sign(arguments) => arguments.sign_file(options),
+            Self::Send { file, no_precheck, wait } => {
+                send_file(options, &file, !no_precheck, &wait).await
+            }
+        }
+    }
+}
+
+impl SignArguments {
+    fn sign_file(&self, options: &GlobalOptions) -> Result<()> {
+        let chain_id = options.require_chain_id()?;
+        let mut transaction = load_transaction(&self.file, &chain_id)?;
+        let mut wallet = unlock_wallet(options, &options.wallet)?;
+        if let Some(account) = &self.account {
+            wallet.set_account(options.resolve_account(account)?);
+        }
+        let create_signer = || wallet.create_signer().context("pass --account or --as-key");
+        match self.sponsor_up_to {
+            _ if self.as_key => wallet.cosign_transaction(&chain_id, &mut transaction),
+            Some(fee) => create_signer()?.sponsor_transaction(&chain_id, &mut transaction, fee),
+            None => create_signer()?.sign_transaction(&chain_id, &mut transaction),
+        }?;
+        options.print_result(&describe_transaction(&chain_id, &transaction))?;
+        if is_interactive(options) {
+            prompt_confirmation("Sign this transaction?")?;
+        }
+        Ok(save_transaction(&self.file, &chain_id, &transaction)?)
+    }
+}
+
+async fn execute_group(
+    options: &GlobalOptions,
+    path: &Path,
+    cosigning_keys: Vec<Ed25519PublicKey>,
+    transaction: &TransactionOptions,
+) -> Result<()> {
+    let mut steps: Vec<GroupStep> = read_json_file(path)?;
+    let (step_count, max_count) = (steps.len(), 1 + MAX_GROUP_LENGTH);
+    ensure!(
+        (1..=max_count).contains(&step_count),
+        "{path:?} has {step_count} steps; expected 1 to {max_count}"
+    );
+    let client = options.connect_client().await?;
+    let account = transaction.select_sender(options, &client).await?;
+    let (first_step, sender) = (steps.remove(0), Cosigner::Account(account));
+    ensure!(
+        first_step.signer.unwrap_or(sender) == sender && first_step.reference_mask == 0,
+        "step 0 must have the sender, {sender}, as its signer, and no reference_mask"
+    );
+    let mut builder = TransactionBuilder::new(account, first_step.operation);
+    for GroupStep { signer, operation, reference_mask } in steps {
+        builder =
+            builder.add_dependent_operation(signer.unwrap_or(sender), operation, reference_mask);
+    }
+    let builder = cosigning_keys.into_iter().fold(builder, TransactionBuilder::add_cosigning_key);
+    transaction.execute_builder(options, &client, builder).await
+}
+
+/// A file may have been sent before, and its own effect can cause a predicted failure. So a
+/// prediction withholds only a transaction that is still valid and has no known receipt.
+async fn send_file(
+    options: &GlobalOptions,
+    path: &Path,
+    is_prechecked: bool,
+    wait: &WaitOptions,
+) -> Result<()> {
+    let transaction = load_transaction(path, &options.require_chain_id()?)?;
+    let client = options.connect_client().await?;
+    let (id, expiry) =
+        (transaction.body.compute_id(&client.get_chain_id()), transaction.body.expiry);
+    if is_prechecked
+        && let Err(error @ ClientError::WouldFail(_)) =
+            client.precheck_body(&transaction.body).await
+        && client.get_highest_height() < expiry
+        && client.get_receipt(id, Some(expiry)).await.is_err()
+    {
+        bail!(
+            "{error}. This command has not sent it, but it stays valid until height {expiry}; \
+             --no-precheck sends it and proves its outcome"
+        );
+    }
+    wait.send_transaction(options, &client, &transaction).await
+}

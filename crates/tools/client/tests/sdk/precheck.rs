@@ -1,0 +1,163 @@
+//! Predicted failures, compared with the ledger's receipts.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use dervanta_client::*;
+use dervanta_crypto::Hash;
+use dervanta_types::*;
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::mock::Fault::Honest;
+use crate::mock::*;
+
+const SIGNER_COUNT: u32 = 2;
+
+fn create_key_wallet() -> Wallet {
+    Wallet::from_seed([100; 32], None)
+}
+
+/// Returns an operation on the newest records of `ledger`, or on IDs that no group can reach.
+fn sample_operation(rng: &mut StdRng, ledger: &LedgerSummary) -> Operation {
+    use Operation::*;
+
+    let mut sample_id = |count: u64| match count.checked_sub(rng.random_range(1..=2)) {
+        Some(index) if rng.random_bool(0.95) => index,
+        _ => 1 << 20,
+    };
+    let (item, draw) = (ItemId(sample_id(ledger.item_count)), DrawId(sample_id(ledger.draw_count)));
+    let collection = CollectionId(sample_id(Collection::get_record_count(ledger)));
+    let recipient = AccountId(sample_id(SIGNER_COUNT.into()) as u32);
+    let amount = Amount([1, 1, 1, 2, 10 * INITIAL_BALANCE][rng.random_range(0..5)]);
+    let (count, key) = (rng.random_range(1..=3), create_key_wallet().get_public_key());
+    match rng.random_range(0..40) {
+        0..7 => Transfer { recipient, amount },
+        7..14 => TransferItem { item, recipient },
+        14..18 => ListItem { item, price: amount },
+        18..22 => BuyItem { item, price: amount },
+        22 => CancelListing { item },
+        23 => BurnItem { item },
+        24..27 => BuyTickets { draw, ticket_count: count },
+        27..29 => BuyTicketsWithTotal { draw, ticket_count: count, total: amount },
+        29..31 => CancelDraw { draw },
+        31 => SetRecoveryKey { recovery_key: (count > 1).then_some(key) },
+        32..37 => MintEditions { collection, count: 1, recipient },
+        37 => {
+            let (name, metadata) =
+                (String::new(), Document { uri: String::new(), hash: Hash::ZERO });
+            CreateCollection(
+                CollectionTerms { name, supply_cap: 2, metadata, royalty_ppm: 500_000 }.into(),
+            )
+        }
+        _ => {
+            let prizes = vec![if count == 1 { Prize::Item(item) } else { Prize::Coins(amount) }];
+            let (name, close_time_ms) = (String::new(), u64::from(rng.random_bool(0.9)) << 50);
+            let terms =
+                DrawTerms { name, ticket_price: Amount(1), ticket_cap: 3, close_time_ms, prizes };
+            let rules = Vec::from_iter(rng.random_bool(0.3).then_some(DrawRule::AdmissionKey(key)));
+            CreateDrawWithRules { terms: terms.into(), rules }
+        }
+    }
+}
+
+#[tokio::test]
+async fn predicts_the_receipts_of_random_groups() {
+    let chain = create_chain(600_000);
+    let client = connect_client(&chain, &[Honest]).await;
+    let (chain_id, mut rng) = (client.get_chain_id(), StdRng::seed_from_u64(1));
+    let mut failures = HashSet::new();
+    for _ in 0..1000 {
+        let ledger = chain.lock().ledger.get_summary();
+        let (operation_count, has_key) = (rng.random_range(1..=3), rng.random_bool(0.5));
+        let mut steps = (0..operation_count).map(|_| {
+            (AccountId(rng.random_range(0..SIGNER_COUNT)), sample_operation(&mut rng, &ledger))
+        });
+        let (sender, operation) = steps.next().unwrap();
+        let mut builder = TransactionBuilder::new(sender, operation);
+        for (signer, operation) in steps {
+            builder = builder.add_operation(signer, operation);
+        }
+        if has_key {
+            builder = builder.add_cosigning_key(create_key_wallet().get_public_key());
+        }
+        let Ok(mut transaction) = client.prepare_transaction(builder).await else { continue };
+        for signer in list_missing_signers(&transaction) {
+            match signer {
+                Cosigner::Account(id) => {
+                    create_signer(id.0 as u8).sign_transaction(&chain_id, &mut transaction)
+                }
+                Cosigner::Key(_) => {
+                    create_key_wallet().cosign_transaction(&chain_id, &mut transaction)
+                }
+            }
+            .unwrap();
+        }
+        let prediction = client.predict_failure(&transaction.body).await.unwrap();
+        let mut chain = chain.lock();
+        chain.produce_block(std::slice::from_ref(&transaction));
+        let receipt =
+            chain.prove_receipt(&transaction.body.compute_id(&chain_id)).unwrap().receipt.leaf;
+        let expected = match (receipt.outcome, receipt.group.as_deref()) {
+            (Outcome::Applied(_), _) => None,
+            (Outcome::Failed(failure), Some(&GroupOutcome::Failed { operation_index })) => {
+                Some((failure, Some(operation_index)))
+            }
+            (Outcome::Failed(failure), _) => Some((failure, Some(0))),
+        };
+        let actual = prediction.map(|prediction| (prediction.failure, prediction.operation_index));
+        assert_eq!(actual, expected, "{:?}", transaction.body);
+        failures.extend(expected.map(|(failure, _)| failure));
+    }
+    assert_eq!(failures.len(), 18, "{failures:?}");
+}
+
+#[tokio::test]
+async fn reads_nothing_before_a_plain_purchase_and_sends_nothing_that_would_fail() {
+    let (chain, paths) = (start_chain(1000), Arc::new(Mutex::new(Vec::new())));
+    let (mut config, recorded_paths) = (create_config(&chain, &[Honest]).await, paths.clone());
+    config.observer = Some(Arc::new(move |exchange: &Exchange| {
+        recorded_paths.lock().push(exchange.path.to_string());
+    }));
+    let (client, signer) = (Client::connect(config).await.unwrap(), create_signer(1));
+    let purchase =
+        Operation::BuyTicketsWithTotal { draw: DrawId(0), ticket_count: 1, total: Amount(1) };
+    let error = client.execute_operation(&signer, purchase.clone()).await.unwrap_err();
+    assert!(error.to_string().contains("no draw has index 0"), "{error}");
+    assert!(!paths.lock().iter().any(|path| path == "/v1/transactions"));
+
+    let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(1))]);
+    let terms =
+        DrawTerms { name, ticket_price: Amount(1), ticket_cap: 3, close_time_ms: 1 << 50, prizes };
+    client.execute_operation(&signer, Operation::CreateDraw(terms.into())).await.unwrap();
+    paths.lock().clear();
+    client.execute_operation(&signer, purchase).await.unwrap();
+    assert_eq!(paths.lock()[0], "/v1/transactions");
+}
+
+#[tokio::test]
+async fn accepts_a_new_key_that_the_first_read_does_not_show() {
+    let (chain, new_wallet) = (create_chain(60_000), create_key_wallet());
+    let (account, public_key) = (AccountId(1), new_wallet.get_public_key());
+    let client = connect_client(&chain, &[Honest]).await;
+    let builder = TransactionBuilder::new(account, Operation::ChangeKey { public_key });
+    let mut change = client.prepare_transaction(builder).await.unwrap();
+    create_signer(1).sign_transaction(&client.get_chain_id(), &mut change).unwrap();
+    new_wallet.cosign_transaction(&client.get_chain_id(), &mut change).unwrap();
+
+    let mut config = create_config(&chain, &[Honest]).await;
+    config.observer = Some(Arc::new(move |exchange: &Exchange| {
+        if exchange.path.starts_with("/v1/accounts") {
+            chain.lock().produce_block(std::slice::from_ref(&change));
+        }
+    }));
+    let client = Client::connect(config).await.unwrap();
+    client.check_account_key(account, public_key).await.unwrap();
+    let old_key = Wallet::from_seed([1; 32], None).get_public_key();
+    let result = client.check_account_key(account, old_key).await;
+    assert!(
+        matches!(result, Err(ClientError::KeyReplaced { height: Height(2), .. })),
+        "{result:?}"
+    );
+}
