@@ -16,7 +16,7 @@ staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 
 mkdir "$staging_directory/$name"
-cp -R README.md CHANGELOG.md deploy docs journal "$staging_directory/$name"
+cp -R README.md CHANGELOG.md CONTRIBUTING.md deploy docs journal "$staging_directory/$name"
 cp "$executable" "$staging_directory/$name/dervanta"
 # The devnet looks for this name beside its executable.
 cp -R "$explorer_directory" "$staging_directory/$name/explorer"

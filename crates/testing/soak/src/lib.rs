@@ -1,4 +1,4 @@
-//! An accelerated run of a long chain; see `docs/operators/growth.md`.
+//! An accelerated run of a long chain; see `docs/testing/soak.md`.
 //!
 //! This process holds every key, and produces final blocks with past timestamps as fast as one
 //! validator process executes them. Afterwards ordinary nodes continue that chain with consensus.

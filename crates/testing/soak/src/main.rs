@@ -1,5 +1,5 @@
 //! Checks that a validator's resource use does not depend on the chain's age; see
-//! `docs/operators/growth.md`.
+//! `docs/testing/soak.md`.
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -165,7 +165,7 @@ pub struct ChainFlags {
     #[arg(long, value_name = "N")]
     pub max_key_setup_bytes: Option<u32>,
 
-    /// Coins that each validator bonds; an ejection costs 1% of them [default: 1000000000]
+    /// Coins that each validator bonds; an ejection costs 0.005% of them [default: 1000000000]
     #[arg(long, value_name = "COINS")]
     pub bond: Option<Amount>,
 
