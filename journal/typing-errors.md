@@ -33,6 +33,8 @@ records the account first, and the chain says which is current.
 
 A purchase that a producer drops as late has no receipt, so its buyer waited a minute for the expiry. Timestamps are at least a round
 apart, which gives an exact upper bound on the last height that sells. Slow rounds and pauses only lower that height.
+The first version added a fixed two blocks. All purchases of a draw's last minute then had one expiry, so one block would retire up to
+180,000 IDs instead of 15,000. The margin is now random, from 3 to 6 blocks.
 
 ## The extended load mix
 

@@ -1,7 +1,7 @@
 //! The `draw odds` and `draw buy` commands.
 
 use anyhow::{Context, Result, ensure};
-use dervanta_client::{Client, TransactionBuilder, compute_odds_at_cap};
+use dervanta_client::{Client, ClientError, TransactionBuilder, compute_odds_at_cap};
 use dervanta_types::{Amount, Draw, DrawId, Operation};
 use serde_json::json;
 
@@ -49,6 +49,8 @@ impl TicketArguments {
 
     /// Returns the draw and the price of the tickets.
     async fn read_offer(&self, client: &Client) -> Result<(Draw, Amount)> {
+        let purchase = Operation::BuyTickets { draw: self.draw, ticket_count: self.ticket_count };
+        purchase.check_form().map_err(ClientError::from)?;
         let draw = client.retry_lagging_read(|| client.get_draw(self.draw)).await?.value;
         let cost = draw.terms.compute_ticket_cost(self.ticket_count);
         let cost = (u64::try_from(cost).ok())
@@ -94,8 +96,9 @@ impl PurchaseArguments {
         cost: Amount,
     ) -> Result<()> {
         let TicketArguments { draw: id, ticket_count } = self.tickets;
+        let noun = if ticket_count == 1 { "ticket" } else { "tickets" };
         let offer =
-            format!("{ticket_count} tickets of draw {id} ({}) cost {cost} coins", draw.terms.name);
+            format!("{cost} coins for {ticket_count} {noun} of draw {id} ({})", draw.terms.name);
         if !options.json {
             let odds = compute_odds_at_cap(draw, ticket_count);
             eprintln!("Total: {}", escape_text(&offer));
@@ -112,7 +115,7 @@ impl PurchaseArguments {
         }
         ensure!(
             is_interactive(options),
-            "{offer}; a purchase above {max_amount} coins needs its price as --total. Nothing was sent"
+            "the price is {offer}; above {max_amount} coins, pass it as --total. Nothing was sent"
         );
         prompt_confirmation(&format!("Pay {cost} coins?"))
     }

@@ -184,7 +184,7 @@ pub enum ClientError {
     CheckpointUrl(NodeError),
     #[error("the checkpoint's history does not include draw {0}; supply a newer checkpoint")]
     CheckpointPrecedesDraw(DrawId),
-    #[error("invalid operation: {0}")]
+    #[error(transparent)]
     InvalidOperation(#[from] FormError),
     #[error("the validity is {round_count} rounds; expected 1 to {max_round_count}")]
     InvalidValidity { round_count: u64, max_round_count: u64 },

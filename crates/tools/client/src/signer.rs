@@ -1,5 +1,6 @@
 //! Construction and signing of transactions: their salt, maximum fee and sequence number.
 
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -14,8 +15,9 @@ use parking_lot::Mutex;
 const SPACE_PRICE_MARGIN: u64 = 4;
 /// The default maximum fee covers this multiple of the price of state, which moves slowly.
 const STATE_PRICE_MARGIN: u64 = 2;
-/// Number of blocks for which a purchase stays valid after the last one that can apply it.
-const PURCHASE_MARGIN_BLOCK_COUNT: u64 = 2;
+/// Number of blocks for which a purchase stays valid after the last one that can apply it. One block
+/// retires all IDs with one expiry, so a random choice spreads the purchases of a popular draw.
+const PURCHASE_MARGINS: RangeInclusive<u64> = 3..=6;
 
 /// Stands for the signature of a party that has yet to sign.
 pub(crate) const MISSING_SIGNATURE: Ed25519Signature = Ed25519Signature([0; 64]);
@@ -93,7 +95,7 @@ impl Quote {
         let end_time_ms = close_time_ms.saturating_add(self.parameters.get_close_tolerance_ms());
         let round_count =
             self.parameters.count_rounds(end_time_ms.saturating_sub(self.timestamp_ms));
-        Height((self.height.0 + PURCHASE_MARGIN_BLOCK_COUNT).saturating_add(round_count))
+        Height((self.height.0 + rand::random_range(PURCHASE_MARGINS)).saturating_add(round_count))
     }
 
     /// Returns the deposit of a new draw at the current price of state, which the draw itself raises.

@@ -128,7 +128,10 @@ fn check_key_changes(market: &Market) {
     market.assert_refusal("5", "account recover 4 third.json", "account 4 has no recovery key");
     market.assert_refusal("4", "account change-key 5.json", "is the wallet of account 5");
     market.run_online("4", &format!("account set-recovery-key {recovery_key}"));
-    market.run_online("4", "account change-key second.json");
+    market.run_online("4", "account change-key second.json --output change.json");
+    // The file has the signature of the key that it replaces.
+    let receipt = market.run_online("4", "transaction send change.json");
+    assert_eq!(market.run_online("4", "transaction send change.json"), receipt);
     market.workspace.assert_failure(&add_devnet("4", "transfer 5 1"), "account 4 changed its key");
     market.run_online("second", "transfer 5 1");
     let expected_text = format!("key {recovery_key} must sign too");
@@ -155,7 +158,7 @@ fn check_draws(market: &Market) {
         &format!("draw create Costly --ticket-price 4999 {terms} --tier 1:0:500000 --fixed-date"),
     );
 
-    market.assert_refusal("7", "draw buy 1", "(Costly) cost 4999 coins");
+    market.assert_refusal("7", "draw buy 1", "4999 coins for 1 ticket of draw 1 (Costly)");
     market.assert_refusal("7", "draw buy 1 --total 2", "cost 4999; total is 2");
     let odds = market.run_online("7", "draw odds 1");
     assert!((odds["win_probability"].as_f64().unwrap() - 2.0 / 3.0).abs() < 1e-9, "{odds}");

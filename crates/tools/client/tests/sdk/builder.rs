@@ -1,5 +1,6 @@
 //! Groups, sponsors, the expiry of purchases, and stored transactions.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use dervanta_client::*;
@@ -68,7 +69,7 @@ async fn sponsors_only_a_bounded_fee() {
 
 /// Blocks at the minimum interval give the highest height that can still sell a ticket.
 #[tokio::test]
-async fn expires_a_purchase_two_blocks_after_the_last_that_can_apply_it() {
+async fn expires_a_purchase_3_to_6_blocks_after_the_last_that_can_apply_it() {
     for lead_ms in [1, 799, 800, 801, 4_321] {
         let chain = create_chain(1_000);
         let client = connect_client(&chain, &[Honest]).await;
@@ -89,16 +90,16 @@ async fn expires_a_purchase_two_blocks_after_the_last_that_can_apply_it() {
         client.get_state().await.unwrap();
         let purchase = Operation::BuyTickets { draw: DrawId(0), ticket_count: 1 };
         let builder = TransactionBuilder::new(AccountId(1), purchase.clone());
-        let transaction = client.prepare_transaction(builder.with_close_time(close_time_ms)).await;
+        let (builder, quote) =
+            (builder.with_close_time(close_time_ms), client.get_quote().await.unwrap());
+        let sample_expiry = |_| builder.clone().build_transaction(&quote).unwrap().body.expiry;
         let sale_heights = (1..).map_while(|round| {
             let (height, ticket_count) = execute_operation(round, purchase.clone());
             (u64::from(ticket_count) == round).then_some(height)
         });
-        assert_eq!(
-            transaction.unwrap().body.expiry.0,
-            sale_heights.last().unwrap().0 + 2,
-            "{lead_ms}"
-        );
+        let last_height = sale_heights.last().unwrap();
+        let margins = (0..200).map(sample_expiry).map(|expiry| expiry.0 - last_height.0);
+        assert_eq!(BTreeSet::from_iter(margins), [3, 4, 5, 6].into(), "{lead_ms}");
     }
 }
 
