@@ -92,6 +92,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [https](https.md): TLS in the Rust SDK.
 - [wallet-file](wallet-file.md): The format and encryption of wallets.
 - [command-line](command-line.md): The outcomes and output of commands.
+- [typing-errors](typing-errors.md): Protecting users of the command line from mistakes.
 - [typescript-sdk](typescript-sdk.md): The design and speed of the TypeScript SDK.
 - [marketplace-sdk](marketplace-sdk.md): The marketplace API of that SDK.
 - [explorer](explorer.md): The design and speed of the explorer.

@@ -118,7 +118,7 @@ Restarted nodes voted after 30 s at the median and 44 s at p99, with or without 
 | 40 processes share 8 cores, and a tunnel carries the machines' traffic at about 1 core for each. Processors can differ between machines by up to a factor of 2. | Execution takes 350 ms of the critical path instead of about 70 ms. |
 | Epochs, DKG phases, the activation delay and the group lifetime are shortened, and genesis groups have 4 dealers. | A DKG runs at all times, against 40% of the time with the defaults. |
 | No node wrote a snapshot, since 40 of them nearly fill a machine's disk. | On 160 processes, the simultaneous snapshots raised the p99 of execution to 10.7 s in a phase with liars. |
-| Each load machine [prefers](../docs/developers/rust-sdk.md#resending) up to 256 entry nodes that have delivered receipts. | Liars and dead nodes get less of the load than their share. |
+| Each load machine [prefers](../docs/spec/clients.md#sending) up to 256 entry nodes that have delivered receipts. | Liars and dead nodes get less of the load than their share. |
 | One machine stopped responding at some time after 300 s, for an unknown reason. | Its 40 nodes are missing from the later figures and add to the faults. Ten of them had been restarted and are not known to have voted. |
 
 Seven groups finished their DKG and became active, but no beacon selected one among the 200. Another run covers that.

@@ -6,7 +6,8 @@
 //!   grows. It executes each block again, so that the ledger itself reports every change.
 //!
 //! One thread for each follows a [`ChainSource`], so execution never waits for
-//! either. `docs/developers/marketplace.md` specifies the queries and the stored format.
+//! either. `docs/developers/marketplace.md` specifies the queries, and `docs/spec/storage.md` the
+//! stored format.
 
 mod block;
 mod history;

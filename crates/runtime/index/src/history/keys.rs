@@ -94,7 +94,7 @@ pub(super) fn encode_seller_key(item: ItemId) -> Vec<u8> {
     [&SELLER_PREFIX[..], &item.0.to_be_bytes()[start..]].concat()
 }
 
-/// Values that are ordered by position. `docs/developers/marketplace.md` lists their types.
+/// Values that are ordered by position. `docs/spec/storage.md` lists their types.
 #[derive(Debug, Clone, Copy)]
 pub(super) enum List {
     /// The end of each indexed block.
