@@ -1,4 +1,6 @@
-//! The lanes thread: feeds the data path and carries out its actions.
+//! Feeds the data path and carries out its actions.
+//!
+//! It is a task of the peers' runtime, so relaying a batch wakes no other thread.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -30,23 +32,22 @@ pub(crate) struct LaneDriver {
 
 impl LaneDriver {
     /// Runs a data path that starts at `tip`, for as long as the process lives.
-    pub fn start_thread(self, tip: ChainTip) -> std::io::Result<()> {
+    pub async fn run_data_path(self, tip: ChainTip) {
         let chain_id = self.chain.read_state().chain_id;
         self.peers.extension.start_data_path(chain_id, &tip);
         let mut data_path = DataPath::new(chain_id, tip, Hash(rand::random()));
-        let run_steps = move || loop {
-            self.run_step(&mut data_path);
-        };
-        std::thread::Builder::new().name("lanes".into()).spawn(run_steps).map(drop)
+        loop {
+            self.run_step(&mut data_path).await;
+        }
     }
 
-    fn run_step(&self, data_path: &mut DataPath) {
+    async fn run_step(&self, data_path: &mut DataPath) {
         let (extension, clock) = (&self.peers.extension, self.chain.get_clock());
         let (actions, deadline) = extension.poll_data_path(data_path, clock.read_now(self.origin));
         let tip_height = data_path.get_tip().height;
         actions.into_iter().for_each(|action| self.perform_action(action, tip_height));
         let deadline = deadline.map_or(Instant::now() + MAX_WAIT, |time| self.origin + time);
-        for event in self.mailbox.wait_for_events(deadline) {
+        for event in self.mailbox.receive_events(deadline).await {
             if let Some(input) = self.decode_event(event) {
                 data_path
                     .handle_input(clock.read_now(self.origin), extension.filter_lane_input(input));

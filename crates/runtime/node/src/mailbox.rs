@@ -11,6 +11,7 @@ use dervanta_lanes::{LaneEvent, LaneRequest};
 use dervanta_network::Priority;
 use dervanta_types::ValidatorId;
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::Notify;
 
 /// Upper bound on a wait, in case a state machine names no deadline.
 pub(crate) const MAX_WAIT: Duration = Duration::from_secs(1);
@@ -119,7 +120,10 @@ impl<I> Queues<I> {
 
 pub(crate) struct Mailbox<I = Input> {
     queues: Mutex<Queues<I>>,
+    /// Wakes a receiver that is a thread.
     is_not_empty: Condvar,
+    /// Wakes one that is a task.
+    notification: Notify,
 }
 
 impl<I> Mailbox<I> {
@@ -139,7 +143,11 @@ impl<I> Mailbox<I> {
                 FairQueue::new(Priority::Bulk, 0, 0),
             ],
         };
-        Self { queues: Mutex::new(queues), is_not_empty: Condvar::new() }
+        Self {
+            queues: Mutex::new(queues),
+            is_not_empty: Condvar::new(),
+            notification: Notify::new(),
+        }
     }
 
     pub fn post_input(&self, input: I) {
@@ -149,6 +157,7 @@ impl<I> Mailbox<I> {
     pub fn post_event(&self, event: Event<I>) {
         self.queues.lock().local_events.push(event);
         self.is_not_empty.notify_one();
+        self.notification.notify_waiters();
     }
 
     /// Returns the next events, or none if `deadline` passes first.
@@ -165,6 +174,19 @@ impl<I> Mailbox<I> {
         }
     }
 
+    /// Performs [`Self::wait_for_events`] in a task. The sockets are polled before each return, so
+    /// a backlog of events delays no other message.
+    pub async fn receive_events(&self, deadline: Instant) -> Vec<Event<I>> {
+        let notification = self.notification.notified();
+        let events = self.queues.lock().take_events();
+        if !events.is_empty() {
+            tokio::task::yield_now().await;
+            return events;
+        }
+        _ = tokio::time::timeout_at(deadline.into(), notification).await;
+        self.queues.lock().take_events()
+    }
+
     /// Queues a frame from `peer`, unless a limit is reached.
     pub fn post_frame(&self, peer: ValidatorId, priority: Priority, bytes: Bytes) {
         let mut queues = self.queues.lock();
@@ -172,6 +194,7 @@ impl<I> Mailbox<I> {
         frames[priority as usize].push_frame(peer, bytes);
         drop(queues);
         self.is_not_empty.notify_one();
+        self.notification.notify_waiters();
     }
 }
 
@@ -209,7 +232,7 @@ impl Mailbox {
     }
 }
 
-/// The input queue of the lanes thread.
+/// The input queue of the data path.
 pub(crate) type LaneMailbox = Mailbox<dervanta_lanes::Input>;
 
 impl LaneMailbox {

@@ -149,7 +149,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         workers: build_pool("verification", pool_sizes.consensus, 0)?,
         candidate_workers: build_pool("candidates", 1, CLIENT_NICE_INCREMENT)?,
     };
-    lane_driver.start_thread(tip)?;
+    peer_runtime.spawn(lane_driver.run_data_path(tip));
     let (block_sender, block_receiver) = mpsc::channel();
     let executor = Arc::new(Mutex::new(Executor {
         chain: chain.clone(),
