@@ -37,6 +37,8 @@ pub enum LaneRequest {
         /// Whether the block is notarized or has a certificate, so that the height may depend on it.
         is_chosen: bool,
     },
+    /// The replica holds the likely block of this height, and needs no batch during the votes.
+    DeferVerification(Height),
     /// Serves the batches of a prepared block from the safety log.
     RestoreBatches(Vec<Arc<LaneBatch>>),
     /// Names the validators that propose in the current view. They get the entries that no lane

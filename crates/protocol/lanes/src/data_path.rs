@@ -7,7 +7,7 @@ use dervanta_crypto::Hash;
 use dervanta_overlay::Now;
 use dervanta_types::{ChainId, ValidatorId};
 
-use crate::dissemination::{Dissemination, Report};
+use crate::dissemination::{Dissemination, Report, RoundPhase};
 use crate::environment::Environment;
 use crate::mempool::Mempool;
 use crate::{Action, ChainTip, Content, Input, LaneEvent, LaneRequest, Message};
@@ -62,7 +62,10 @@ impl DataPath {
             Input::BatchesVerified(verdicts) => dissemination.finish_verification(&verdicts),
             Input::EntriesChecked(verdicts) => mempool.finish_check(env, verdicts),
             Input::CandidateVerified { is_valid } => mempool.finish_verification(is_valid),
-            Input::ExecutionStarted(height) => mempool.set_execution_height(height),
+            Input::ExecutionStarted(height) => {
+                dissemination.verifier.phase = RoundPhase::Proposing;
+                mempool.set_execution_height(height);
+            }
             Input::Executed { tip, included_ids } => {
                 env.set_tip(*tip);
                 dissemination.follow_tip(env);
@@ -119,8 +122,14 @@ impl DataPath {
                     dissemination.fetch_segment(env, segment, &holders, is_chosen);
                 }
             }
+            LaneRequest::DeferVerification(height) => {
+                if height > env.tip.height {
+                    dissemination.verifier.phase = RoundPhase::Voting;
+                }
+            }
             LaneRequest::RestoreBatches(batches) => dissemination.restore_batches(env, batches),
             LaneRequest::SetProposers { height, proposers } => {
+                dissemination.verifier.end_votes();
                 mempool.set_proposers(env, height, proposers);
             }
             LaneRequest::SetFenceHeight(height) => mempool.set_fence_height(height),

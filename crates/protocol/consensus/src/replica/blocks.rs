@@ -189,6 +189,7 @@ impl Replica {
         {
             self.round.speculative_block_id = Some(block_id);
             self.env.actions.push(Action::PrepareExecution(block));
+            self.env.send_lane_request(LaneRequest::DeferVerification(self.round.height));
         }
     }
 

@@ -11,7 +11,7 @@ use dervanta_types::{
 };
 
 use super::term_log::{Link, Trace};
-use super::{Dissemination, Report};
+use super::{Dissemination, Report, RoundPhase};
 use crate::environment::Environment;
 use crate::{Action, Content};
 
@@ -37,7 +37,7 @@ impl Dissemination {
         if segment.batch_count as usize > MAX_LANE_BATCH_COUNT {
             return;
         }
-        self.verifier.is_urgent = true;
+        self.verifier.phase = RoundPhase::Proposing;
         let fetch = self.fetches.entry(segment).or_default();
         fetch.is_chosen |= is_chosen;
         for &holder in holders.iter().filter(|&&holder| holder != env.tip.local_id) {

@@ -25,6 +25,7 @@ use self::subscribers::Subscribers;
 use self::term_log::TermLog;
 use self::tree::Trees;
 use self::upload_budget::UploadBudget;
+pub(crate) use self::verifier::RoundPhase;
 use self::verifier::Verifier;
 use crate::environment::Environment;
 use crate::limits::INCLUSION_DELAY_COUNT;
@@ -68,7 +69,7 @@ pub(crate) struct Dissemination {
     stripes: StripeCollector,
     fetches: BTreeMap<LaneSegment, Fetch>,
     budget: UploadBudget,
-    verifier: Verifier,
+    pub verifier: Verifier,
     status_timer: Retry,
     /// Number of neighbours that get a status at the next poll.
     due_status_count: usize,
@@ -97,7 +98,7 @@ impl Dissemination {
     pub fn follow_tip(&mut self, env: &Environment) {
         self.logs.retain(|&id, _| env.tip.schedule.get_term(id).is_some());
         self.fetches.clear();
-        self.verifier.is_urgent = false;
+        self.verifier.phase = RoundPhase::Waiting;
         self.budget.follow_tip(env);
         self.subscribers.follow_tip(env);
         for &term in env.tip.schedule.get_terms() {

@@ -1,5 +1,5 @@
 //! Decides when the host verifies batches. A signature costs about half as much among thousands as
-//! in one batch, and most of a long round has no use for the verdict.
+//! in one batch, and most of a round has no use for the verdict.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,8 +14,20 @@ use crate::limits::INCLUSION_DELAY_COUNT;
 /// More signatures in one verification save nothing.
 const TARGET_ENTRY_COUNT: usize = 4096;
 
+/// How soon the replica needs verified batches.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum RoundPhase {
+    /// By the round's end.
+    #[default]
+    Waiting,
+    /// At once.
+    Proposing,
+    /// When the votes are over.
+    Voting,
+}
+
 #[derive(Default)]
-pub(super) struct Verifier {
+pub(crate) struct Verifier {
     /// The batches of the verification in progress.
     active_ids: Vec<(TermId, LaneBatchId)>,
     /// When the oldest of the batches that await a verification became due.
@@ -24,14 +36,13 @@ pub(super) struct Verifier {
     busy_time: Option<Duration>,
     /// Until when the verification in progress holds back the entries that the node forwards.
     blocking_deadline: Duration,
-    /// Whether a proposal of the next height has named a batch that was not verified.
-    pub is_urgent: bool,
+    pub phase: RoundPhase,
 }
 
 impl Verifier {
     /// Starts a verification if one is due. `awaits_entries` states that the node has entries that
     /// it sends or publishes unless a verified batch holds them.
-    pub fn start_verification(
+    pub(super) fn start_verification(
         &mut self,
         env: &mut Environment,
         logs: &BTreeMap<TermId, TermLog>,
@@ -52,10 +63,12 @@ impl Verifier {
         let due_time = *self.due_time.get_or_insert(now);
         let delay = if awaits_entries { short_delay } else { 2 * env.limits.delay };
         let entry_counts = due_batches.iter().map(|(_, (_, batch))| batch.payload.count_entries());
-        if !self.is_urgent
-            && entry_counts.sum::<usize>() < TARGET_ENTRY_COUNT
-            && !env.clock.has_reached(compute_deadline(env, due_time).min(due_time + delay))
-        {
+        let deadline = match self.phase {
+            RoundPhase::Waiting => compute_deadline(env, due_time).min(due_time + delay),
+            RoundPhase::Proposing => now,
+            RoundPhase::Voting => due_time + delay / 4,
+        };
+        if entry_counts.sum::<usize>() < TARGET_ENTRY_COUNT && !env.clock.has_reached(deadline) {
             return;
         }
         // Terms take turns, so that one term's backlog delays no other.
@@ -76,7 +89,18 @@ impl Verifier {
         env.actions.push(Action::VerifyBatches(batches));
     }
 
-    pub fn finish_verification(&mut self, logs: &mut BTreeMap<TermId, TermLog>, verdicts: &[bool]) {
+    /// Ends the deferral for the votes, because a view has started.
+    pub fn end_votes(&mut self) {
+        if self.phase == RoundPhase::Voting {
+            self.phase = RoundPhase::Proposing;
+        }
+    }
+
+    pub(super) fn finish_verification(
+        &mut self,
+        logs: &mut BTreeMap<TermId, TermLog>,
+        verdicts: &[bool],
+    ) {
         for ((term, id), &is_valid) in self.active_ids.drain(..).zip(verdicts) {
             if let Some(log) = logs.get_mut(&term) {
                 log.finish_verification(id, is_valid);
