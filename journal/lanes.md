@@ -29,7 +29,7 @@ One proposer collected, verified and pushed every transaction, over links that w
 | Peak upload of 189 Mbit/s at 30,000 tx/s | 28 subscriptions at any rate, also at a producer | A limit that follows the lanes' rate: 117 and 129 Mbit/s in two runs. Full lanes still peak at 208. |
 | p99 of 16.9 s while 1,000 accounts flood | An equal share among 1,000 senders is less than the busiest honest accounts send. Their p99 was 27.6 s. | Transactions of up to 128 bytes are a class of their own: 6.75 s. The review's changes landed between the two runs. |
 
-Verifying several lanes' batches together was not built. A signature costs about 15 µs in batches of 75 and 8 µs in large ones, so waiting 100 ms would save an estimated 8% of a node's CPU, and nothing with short rounds.
+Verifying several lanes' batches together was built later; see [data-path-cost.md](data-path-cost.md). A signature costs about 15 µs in batches of 75 and 8 µs in large ones, so waiting 100 ms would save an estimated 8% of a node's CPU, and nothing with short rounds.
 
 ## Simulated dissemination
 

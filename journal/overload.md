@@ -36,6 +36,12 @@ So duplicates in blocks were not the cause either. The old rule lies between the
 | **Limit the backlog to what the lanes took in 2.5 s** | It needs no message and no knowledge of the capacity. |
 | Free the window at the commit certificate | Not built. Larger blocks would only lengthen execution on a saturated core. |
 
+On 200 processes at `65aa26d`, 60,000 tx/s then gave a goodput of 37,000, with refusals. That commit also has a faster ledger.
+
+## When verification is the bottleneck
+
+40 emulated nodes with slow signature checks were offered 20,000 tx/s. The lanes never looked full, two of three runs had no 429, and nodes received 2.2 to 3.1 bytes for each block byte. Entries came back late, and their retries added to the work. A node now also counts as overloaded while its verifications take over one network delay. In the virtual network, at 1.8 times what nodes can verify, goodput is then 90% of that with 1.02 copies. The emulated run was not repeated.
+
 ## Floods
 
 One limit for all would let a flood take the players' allowance. At 10,000 nodes a flooding account rarely has two entries at one node, so the node counts each sender's bytes in the lanes, and only while they are full. 1,000 accounts flood with transactions of a purchase's size, in 5 MiB blocks:
