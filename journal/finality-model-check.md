@@ -47,6 +47,8 @@ The shortest counterexamples, with correct validators numbered from 0:
 - **Commit without its certificate.** Validators 0 and 1 prepare A, and 2 prepares B. Validator 0 alone receives the certificate for A, commits and restarts. It may not skip, 2 may not prepare A, and nobody holds a certificate, so no vote can reach 3.
 - **Timer on a notarization.** Nobody ever skips a view without a notarization. The counterexample has no steps because the model promises no notarization in a view in progress. That can really happen: each correct proposer logs its proposal and restarts before sending it.
 
+[latency-steps.md](latency-steps.md#step-6) adds prepare votes that precede the notarization.
+
 ## Mutations
 
 Each of these temporary edits of `finality.rs` failed the production test:

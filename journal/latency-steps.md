@@ -56,6 +56,6 @@ The step stays. A faulty rank 0 can now split its view alone, but with accomplic
 | A collector derives share keys only after it has seen an invalid share | 1.9 s at each of 8 collectors for each newly selected group |
 | It derives them by forward differences | 0.53 s instead of 1.9 s for 400 |
 | A certificate's key starts from sums of whole rows | With 67 full rows of 10,000 validators, 1.5 ms instead of 3.4 ms; a plain check takes 1.3 ms. There is no gain when absent voters are spread evenly. |
-| Copies of an artifact, and batches that no proposal lacks, do not wake the consensus thread | About 50 of 115 inputs for each height, counted at 500 processes. Their CPU time was not measured. |
+| Copies of an artifact, and batches that no proposal lacks, do not wake the consensus thread | About 50 of 105 inputs for each height, estimated from the messages of 500 processes. Their CPU time was not measured. |
 
 The times are single runs of `measure_costs` on a loaded machine. At 500 processes the consensus thread took about 0.04 core before the last change, over half of it in about seven pairings for each height. Batching the beacon with the state certificate, and the notarization with the prepare certificate, would save an estimated 0.005 core. It was not built, because each check would wait for the other.

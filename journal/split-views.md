@@ -30,6 +30,10 @@ A search over 26 mixes found none clearly worse than these two, except `split-vi
 
 Other seeds were much slower without any split. A node with mostly faulty neighbours missed broadcasts, and asked random ones for up to 3 s while the quorum needed its vote. Every other status now goes to the row peer that last delivered something. With `censor,withhold,drop-relay`, two of six seeds fell from 5.8 and 10.6 s to 4.0 and 3.9 s, and the other four moved by less than 0.3 s.
 
+## Result
+
+Four seeds shortly before `f11e100`, with its routing of entries, gave 4.2 to 5.8 s for `late-body`, 4.5 to 5.8 s for `split-ranks`, and 5.2 to 6.8 s for the mix with invalid shares and votes. They exclude the seed described below.
+
 ## What remains
 
 - **Faulty primary collectors.** In one seed all eight vote collectors of an epoch were faulty. Each vote then waited for its retry, a height took 4 s, and the p99 was 12 s. The probability is 0.3^8 for each role and epoch in a large set. Sending to backups at once after a retry would fix it, but would double the row sums and add dials exactly when machines are overloaded.
