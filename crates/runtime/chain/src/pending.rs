@@ -13,6 +13,9 @@ pub const MAX_PENDING_BYTES: usize = 16 << 20;
 /// A payer with at most this much pending may exceed both limits by a quarter, so that accounts
 /// which fill the set do not get others refused.
 const MAX_LIGHT_PAYER_BYTES: usize = 1024;
+/// A payer with at most this multiple of its recently included bytes more may exceed them by an
+/// eighth. An account can fill the set with transactions that never execute, which earn nothing.
+const INCLUDED_BYTES_FACTOR: usize = 3;
 
 /// The data path holds the transaction itself; this is only what admission accounts for.
 struct PendingEntry {
@@ -35,6 +38,8 @@ struct PayerTotal {
 pub(super) struct PendingSet {
     entries: HashMap<TransactionId, PendingEntry>,
     payers: HashMap<AccountId, PayerTotal>,
+    /// The size of each payer's entries that blocks have included. Each later block halves it.
+    included_bytes: HashMap<AccountId, usize>,
     size_bytes: usize,
 }
 
@@ -57,9 +62,14 @@ impl PendingSet {
     ) -> bool {
         let size_bytes = transaction.body.get_signed_size();
         let payer_bytes = self.payers.get(&payer).map_or(0, |total| total.size_bytes);
-        let quarter_count = if payer_bytes <= MAX_LIGHT_PAYER_BYTES { 5 } else { 4 };
-        if self.entries.len() >= MAX_PENDING_COUNT / 4 * quarter_count
-            || self.size_bytes + size_bytes > MAX_PENDING_BYTES / 4 * quarter_count
+        let earned_bytes = INCLUDED_BYTES_FACTOR * self.included_bytes.get(&payer).unwrap_or(&0);
+        let eighth_count = match payer_bytes.saturating_sub(MAX_LIGHT_PAYER_BYTES) {
+            0 => 10,
+            excess_bytes if excess_bytes <= earned_bytes => 9,
+            _ => 8,
+        };
+        if self.entries.len() >= MAX_PENDING_COUNT / 8 * eighth_count
+            || self.size_bytes + size_bytes > MAX_PENDING_BYTES / 8 * eighth_count
         {
             return false;
         }
@@ -79,6 +89,13 @@ impl PendingSet {
     pub fn remove_decided(&mut self, results: &BlockResults) {
         let included_ids = results.receipts.iter().map(|receipt| &receipt.transaction_id);
         let mut removed: Vec<_> = included_ids.filter_map(|id| self.entries.remove(id)).collect();
+        self.included_bytes.retain(|_, size_bytes| {
+            *size_bytes /= 2;
+            INCLUDED_BYTES_FACTOR * *size_bytes > MAX_LIGHT_PAYER_BYTES
+        });
+        for entry in &removed {
+            *self.included_bytes.entry(entry.payer).or_default() += entry.size_bytes as usize;
+        }
         let expired = self.entries.extract_if(|_, entry| entry.last_height <= results.height);
         removed.extend(expired.map(|(_, entry)| entry));
         self.release_entries(removed);
@@ -103,5 +120,43 @@ impl PendingSet {
                 self.payers.remove(&entry.payer);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::Ed25519Signature;
+    use dervanta_types::{Created, Operation, Outcome, Receipt, TransactionBody};
+
+    use super::*;
+
+    /// Offers `count` transactions of `payer`, and returns the IDs of those that `set` accepts.
+    fn insert_transactions(set: &mut PendingSet, payer: u32, count: usize) -> Vec<TransactionId> {
+        let (payer, fee, expiry) = (AccountId(payer), Amount(1), Height(60));
+        let operation = Operation::Transfer { recipient: payer, amount: fee };
+        let body = TransactionBody::new(payer, expiry, 0, fee, operation);
+        let transaction = Transaction::new(body, Ed25519Signature([0; 64]));
+        let charge = Charge { payer, fee, balance: Amount(u64::MAX) };
+        let ids = (0..count).map(|index| {
+            let mut id = [payer.0 as u8; 32];
+            id[..8].copy_from_slice(&(index as u64).to_le_bytes());
+            TransactionId(id)
+        });
+        ids.filter(|&id| set.insert_transaction(id, &transaction, charge, expiry)).collect()
+    }
+
+    #[test]
+    fn payer_that_fills_the_set_and_never_pays_starves_neither_a_sponsor_nor_a_player() {
+        let mut set = PendingSet::default();
+        assert_eq!(insert_transactions(&mut set, 0, 70_000).len(), MAX_PENDING_COUNT);
+        for height in (1..=8).map(Height) {
+            let outcome = Outcome::Applied(Created::Nothing);
+            let receipts = (insert_transactions(&mut set, 1, 20_000).into_iter())
+                .map(|transaction_id| Receipt { transaction_id, outcome, fee: None, group: None })
+                .collect();
+            set.remove_decided(&BlockResults { height, receipts, ..BlockResults::default() });
+        }
+        assert_eq!(insert_transactions(&mut set, 1, 20_000).len(), MAX_PENDING_COUNT / 8);
+        assert_eq!(insert_transactions(&mut set, 2, 1).len(), 1);
     }
 }
