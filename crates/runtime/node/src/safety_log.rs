@@ -70,7 +70,9 @@ impl SafetyJournal {
 
     /// Queues `record`. A later call reports a failure to write it.
     pub fn append_record(&mut self, record: &SafetyRecord) -> Result<()> {
-        if let SafetyRecord::Certificate(certificate) = record {
+        if let SafetyRecord::Certificate(certificate)
+        | SafetyRecord::NotarizedCertificate(certificate, _) = record
+        {
             self.certified_view = Some((certificate.vote.height, certificate.vote.view));
         }
         self.send_command(Command::Append(record.clone()))
@@ -185,6 +187,26 @@ mod tests {
         let batch = Arc::new(batch);
         let batches = vec![batch; MAX_BLOCK_BYTES as usize / MAX_BATCH_BYTES];
         Block { header: Arc::new(header), batches, lane_batches: Vec::new() }
+    }
+
+    #[test]
+    fn compacts_after_the_prepare_certificate_of_view_0() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("keys");
+        KeyDirectory::create(&path).unwrap();
+        let block = create_full_block();
+        let (signature, kind) = (block.header.beacon, VoteKind::Prepare(BlockId([1; 32])));
+        let vote = Vote { height: Height(3), view: View(0), kind };
+        let certificate = Certificate { vote, signers: Bitmap::default(), signature };
+        let record = SafetyRecord::NotarizedCertificate(certificate, signature);
+
+        let (mut journal, _) = SafetyJournal::open(&path).unwrap();
+        journal.append_record(&SafetyRecord::Block(View(0), block)).unwrap();
+        journal.append_record(&record).unwrap();
+        journal.compact_records(&SafetyState::from_records([record])).unwrap();
+        journal.sync_records().unwrap();
+        let log_path = KeyDirectory::open(&path).unwrap().get_safety_log_path();
+        assert!(log_path.metadata().unwrap().len() < MIN_COMPACTION_BYTES);
     }
 
     #[test]
