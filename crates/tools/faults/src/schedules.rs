@@ -54,10 +54,13 @@ pub(crate) const PRODUCER_BEHAVIOURS: [&str; 5] = [
     "equivocate-batches",
 ];
 const RELAY_BEHAVIOURS: [&str; 3] = ["delay-batches", "withhold-batches", "subscribe-all"];
-const OTHER_BEHAVIOURS: [&str; 24] = [
+const OTHER_BEHAVIOURS: [&str; 27] = [
     "censor",
     "equivocate",
     "split-view",
+    "split-ranks",
+    "split-prepares",
+    "late-body",
     "backdated-proposal",
     "borderline-proposal",
     "omit-lanes",
