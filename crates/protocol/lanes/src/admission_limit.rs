@@ -32,7 +32,7 @@ pub struct AdmissionLimit {
     /// Number of heavy senders with an entry in the backlog.
     pub(crate) waiting_sender_count: usize,
     /// For plain and for large transactions.
-    pub(crate) is_crowded: [bool; LIGHT_CLASS_COUNT],
+    pub(crate) has_sender_allowances: [bool; LIGHT_CLASS_COUNT],
 }
 
 impl AdmissionLimit {
@@ -51,7 +51,7 @@ impl AdmissionLimit {
             self.waiting_sender_count += 1;
             usize::from(self.waiting_sender_count <= MAX_WAITING_SENDER_COUNT)
         };
-        let has_sender_bytes = !self.is_crowded[class % LIGHT_CLASS_COUNT]
+        let has_sender_bytes = self.has_sender_allowances[class % LIGHT_CLASS_COUNT]
             && charge_bytes(
                 self.sender_free_bytes.entry(sender_index).or_insert_with(take_initial_bytes),
             );

@@ -213,7 +213,7 @@ impl Backlog {
             heavy_senders: self.heavy_senders.clone(),
             sender_free_bytes: sender_free_bytes.collect(),
             waiting_sender_count,
-            is_crowded: self.usage.find_crowded_classes(),
+            has_sender_allowances: self.usage.find_crowded_classes().map(|is_crowded| !is_crowded),
         }
     }
 
