@@ -23,6 +23,8 @@ Each entry records one decision as it was made, with its options, numbers and fa
 ## Network and transactions in transit
 
 - [lanes](lanes.md): The mempool and the dissemination of batches.
+- [lane-routing](lane-routing.md): How an entry node chooses a lane, and when it retries.
+- [data-path-cost](data-path-cost.md): The CPU time and upload of spreading batches.
 - [encoded-batches](encoded-batches.md): Holding batches in their encoded form.
 - [overload](overload.md): What a node refuses when the load exceeds capacity.
 - [grid-overlay](grid-overlay.md): Connecting validators in rows and columns.

@@ -17,7 +17,7 @@ dervanta devnet --wan --nodes 100 --accounts 2000000 --items 5000000
 dervanta bench --devnet devnet/devnet.json --rate 3000 --duration 120s
 ```
 
-[scale-testing.md](../docs/testing/scale-testing.md) has the commands for several machines.
+[scale-testing.md](../docs/testing/testnet.md#a-run-at-scale) has the commands for several machines.
 
 ## Delay and loss on packets
 

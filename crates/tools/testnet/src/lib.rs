@@ -4,8 +4,7 @@
 //! [`run_host`] runs the nodes of one host, and [`check_status`] compares all nodes.
 //! [`run_load`] and [`run_churn`] follow the same [`Plan`] as the hosts, and [`write_report`] merges
 //! the records of all three. `run_emulation` does all of that on one machine.
-//! `docs/testing/testnet.md`, `docs/testing/scale-testing.md` and `docs/testing/emulation.md`
-//! describe the commands.
+//! `docs/testing/testnet.md` and `docs/testing/emulation.md` describe the commands.
 
 mod churn;
 #[cfg(target_os = "linux")]
