@@ -154,16 +154,25 @@ install_chromium() {
   }
 }
 
-# Installs the package $2 unless the command $1 exists. Debian starts a new package's service, which
-# the tests do not use.
-install_server_package() {
-  PATH=$PATH:/usr/sbin has_command "$1" && return
+# Installs the package $2 unless the command $1 exists. Debian would start its service on all
+# interfaces and enable it at boot, but the tests run their own instances.
+install_server_package() (
+  local policy_path=/usr/sbin/policy-rc.d
+  PATH=$PATH:/usr/sbin
+  has_command "$1" && return
   echo "dev: installing $2" >&2
-  install_packages "$2" "$2" "$2" "$2"
-  if [[ -d /run/systemd/system ]]; then
-    run_as_root systemctl disable --now "$2"
+  if has_command apt-get && [[ ! -e $policy_path ]]; then
+    trap 'run_as_root rm -f "$policy_path"' EXIT
+    printf '#!/bin/sh\nexit 101\n' | run_as_root tee "$policy_path" >/dev/null
+    run_as_root chmod 755 "$policy_path"
   fi
-}
+  install_packages "$2" "$2" "$2" "$2"
+  if has_command apt-get && [[ -e /etc/init.d/$2 ]]; then
+    run_as_root update-rc.d "$2" disable
+  elif [[ -d /run/systemd/system ]]; then
+    run_as_root systemctl disable "$2"
+  fi
+)
 
 # Installs the programs against which the files in deploy/ and the metrics are tested.
 install_deployment_tools() {
