@@ -41,16 +41,18 @@ fn read_record(workspace: &Workspace, index: u32) -> Option<LoadRecord> {
     Some(LoadRecord::decode_record(&bytes).unwrap())
 }
 
-/// Counts the refusals at times when a nearby receipt also took [`REFUSAL_DELAY_MS`].
-fn count_delayed_refusals(record: &LoadRecord) -> u64 {
+/// Counts the refusals and expiries at times when a nearby receipt also took [`REFUSAL_DELAY_MS`].
+fn count_late_purchases(record: &LoadRecord) -> u64 {
     let is_slow_at = |time_ms: u64| {
         record.transactions.iter().any(|other| {
             other.scheduled_ms.abs_diff(time_ms) <= 100
                 && other.receipt.is_some_and(|receipt| receipt.latency_ms >= REFUSAL_DELAY_MS)
         })
     };
-    let refusals = record.transactions.iter().filter(|sent| sent.outcome == OutcomeKind::Refused);
-    refusals.filter(|sent| is_slow_at(sent.scheduled_ms)).count() as u64
+    (record.transactions.iter())
+        .filter(|sent| matches!(sent.outcome, OutcomeKind::Refused | OutcomeKind::Expired))
+        .filter(|sent| is_slow_at(sent.scheduled_ms))
+        .count() as u64
 }
 
 fn read_report(workspace: &Workspace) -> Value {
@@ -78,8 +80,12 @@ fn merges_two_shards_and_detects_planted_conflict() {
     let (phase, offered) =
         (&report["phases"][0], summaries.iter().map(|s| get_count(s, "offered")).sum::<u64>());
     assert_eq!((get_count(phase, "offered"), get_count(&report, "violations")), (offered, 0));
+    for outcome in ["refused", "expired"] {
+        let causes = phase["causes"][outcome].as_object().unwrap();
+        assert!(causes.keys().all(|cause| cause == "draw_closed"), "{phase}");
+    }
     let records = [0, 1].map(|index| read_record(&workspace, index).unwrap());
-    let expected_count = offered - records.iter().map(count_delayed_refusals).sum::<u64>();
+    let expected_count = offered - records.iter().map(count_late_purchases).sum::<u64>();
     assert_eq!(get_count(phase, "applied") + get_count(phase, "failed"), expected_count, "{phase}");
     assert!(get_count(phase, "applied") * 10 > expected_count * 9 && offered <= 1010, "{phase}");
     assert_eq!(report["gaps"][0], "hosts without a record: 0");
