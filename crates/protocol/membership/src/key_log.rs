@@ -184,6 +184,11 @@ impl KeyLog {
         Some(KeyPath { start_keys, steps, group_keys })
     }
 
+    /// Returns whether a change that no update covers yet activated `group_id`.
+    pub fn is_key_pending(&self, group_id: GroupId) -> bool {
+        self.pending_changes.iter().any(|change| find_key_index(&change.added, group_id).is_some())
+    }
+
     fn iter_newest_changes(&self) -> impl Iterator<Item = &KeyChange> {
         self.updates.iter().flat_map(|update| &update.changes).chain(&self.pending_changes).rev()
     }

@@ -25,4 +25,4 @@ pub use index_backend::{
 };
 pub use limits::ApiLimits;
 pub use proxies::TrustedProxy;
-pub use server::{serve_api, serve_api_with_limits, serve_router};
+pub use server::{serve_api, serve_router};

@@ -39,17 +39,8 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 128 * 1024;
 
-/// Serves the API with the default limits. Dropping the future closes every connection.
-pub async fn serve_api(
-    listener: TcpListener,
-    backend: Arc<dyn Backend>,
-    index: Option<Arc<dyn IndexBackend>>,
-) -> io::Result<()> {
-    serve_api_with_limits(listener, backend, index, ApiLimits::default()).await
-}
-
 /// Serves the API within `limits`. Dropping the future closes every connection.
-pub async fn serve_api_with_limits(
+pub async fn serve_api(
     listener: TcpListener,
     backend: Arc<dyn Backend>,
     index: Option<Arc<dyn IndexBackend>>,
@@ -93,27 +84,24 @@ async fn accept_connections(
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
-                    Some(result) = connections.join_next() => {
-                        if let Ok(Some(Err(error))) = result {
-                            tracing::debug!(%error, "an API connection failed");
-                        }
-                    }
-                    result = listener.accept(), if connections.len() < max_socket_count => {
-                        match result {
-                            Ok((stream, address)) => {
-                                if let Ok(connection) = quotas.admit_connection(address.ip()) {
-                                    let identify = create_client_hook(proxies.clone(), address.ip());
-        let serve = serve_connection(stream, router.clone(), identify, header_timeout);
-                                    connections.spawn(connection.run_until_evicted(serve));
-                                }
-                            }
-                            Err(error) => {
-                                tracing::warn!(%error, "cannot accept an API connection");
-                                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                            }
-                        }
-                    }
+            Some(result) = connections.join_next() => {
+                if let Ok(Some(Err(error))) = result {
+                    tracing::debug!(%error, "an API connection failed");
                 }
+            }
+            result = listener.accept(), if connections.len() < max_socket_count => match result {
+                Ok((stream, address)) => {
+                    let Ok(connection) = quotas.admit_connection(address.ip()) else { continue };
+                    let identify = create_client_hook(proxies.clone(), address.ip());
+                    let serve = serve_connection(stream, router.clone(), identify, header_timeout);
+                    connections.spawn(connection.run_until_evicted(serve));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept an API connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
+        }
     }
 }
 

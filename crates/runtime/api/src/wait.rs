@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_types::Height;
 use dervanta_types::api::*;
+use dervanta_types::{GroupId, Height, KeyPath};
 use tokio::time::{Instant, timeout_at};
 
 use crate::context::Context;
@@ -55,6 +55,27 @@ impl Context {
         self.read_when_ready(options, || self.run_long_proof(read.clone())).await
     }
 
+    /// Reads the path from `start_height` to `group_id`. A new group can certify a state before its
+    /// key is logged, so this waits for the block that logs it.
+    pub async fn read_key_path(
+        &self,
+        start_height: Height,
+        group_id: GroupId,
+    ) -> HttpResult<KeyPath> {
+        let deadline = Instant::now() + self.limits.read_wait_timeout;
+        self.wait_for_height(start_height, deadline).await?;
+        loop {
+            let read_height = self.get_progress().height;
+            let result = self
+                .run_read(move |backend, _| backend.read_key_path(start_height, group_id))
+                .await;
+            let has_advanced = |progress: &Progress| progress.height > read_height;
+            if !(is_unavailable(&result) && self.wait_for_progress(deadline, has_advanced).await?) {
+                return result;
+            }
+        }
+    }
+
     async fn read_when_ready<T, F: Future<Output = HttpResult<T>>>(
         &self,
         options: ReadOptions,
@@ -73,9 +94,7 @@ impl Context {
             // A block that arrives between the wait and the read has no certificate yet.
             let is_superseded =
                 !awaited_progress.is_certified || self.get_progress() != awaited_progress;
-            let is_unavailable =
-                result.as_ref().is_err_and(|error| error.0.code == ErrorCode::Unavailable);
-            if !(options.proof && is_ready && is_unavailable && is_superseded) {
+            if !(options.proof && is_ready && is_unavailable(&result) && is_superseded) {
                 return result;
             }
         }
@@ -132,4 +151,8 @@ impl Context {
         let _permit = self.reserve_quota(Resource::LongPolls, 1)?;
         Ok(matches!(timeout_at(deadline, receiver.wait_for(is_ready)).await, Ok(Ok(_))))
     }
+}
+
+fn is_unavailable<T>(result: &HttpResult<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.0.code == ErrorCode::Unavailable)
 }

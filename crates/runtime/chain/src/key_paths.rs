@@ -7,6 +7,8 @@ use super::Chain;
 
 impl Chain {
     /// Returns the path from the group keys of `start_height` towards `group_id`.
+    ///
+    /// It fails with [`ErrorCode::Unavailable`] if a later block may add the last step.
     pub fn find_key_path(
         &self,
         start_height: Height,
@@ -27,6 +29,11 @@ impl Chain {
             return Err(self.create_error(ErrorCode::Pruned, message));
         }
         log.find_path(&active_keys, start_height, group_id).ok_or_else(|| {
+            if log.is_key_pending(group_id) {
+                let message =
+                    format!("no older group has certified the key of group {group_id} yet");
+                return ApiError { code: ErrorCode::Unavailable, message, height };
+            }
             let message =
                 format!("no key path leads from height {start_height} to group {group_id}");
             self.create_error(ErrorCode::NotFound, message)

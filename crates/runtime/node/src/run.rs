@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use dervanta_api::{ApiLimits, serve_api_with_limits};
+use dervanta_api::{ApiLimits, serve_api};
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use dervanta_chain::{ChainOptions, SubmitCallback, open_chain};
@@ -118,7 +118,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let index = options.index.then(|| start_index(&chain, &options, &client_runtime));
     let limits =
         ApiLimits { trusted_proxies: options.trusted_proxies.clone(), ..ApiLimits::default() };
-    let server = serve_api_with_limits(listener, backend, index.transpose()?, limits);
+    let server = serve_api(listener, backend, index.transpose()?, limits);
     client_runtime.spawn(report_failure(server, &mailbox));
     if let Some(address) = options.metrics_listen {
         let listener = bind_listener(&client_runtime, address)?;

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use dervanta_types::api::{CheckpointResponse, ReadOptions};
+use dervanta_types::api::CheckpointResponse;
 use dervanta_types::{GroupId, Height, KeyPath};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -39,10 +39,7 @@ async fn get_key_path(
     State(context): ContextState,
     QueryValue(KeyPathOptions { from, group }): QueryValue<KeyPathOptions>,
 ) -> JsonResult<KeyPath> {
-    let options = ReadOptions { min_height: from, allow_stale: true, proof: false };
-    let path =
-        context.read_current_state(options, move |backend, _| backend.read_key_path(from, group));
-    path.await.map(Json)
+    context.read_key_path(from, group).await.map(Json)
 }
 
 /// Returns the checkpoint of the newest block. It is only as trustworthy as this node.

@@ -3,6 +3,7 @@
 mod admission;
 mod events;
 mod history;
+mod key_paths;
 mod leases;
 mod limits;
 mod marketplace;

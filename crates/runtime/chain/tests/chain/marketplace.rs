@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 use std::{iter, thread};
 
-use dervanta_api::{IndexBackend, serve_api_with_limits};
+use dervanta_api::{IndexBackend, serve_api};
 use dervanta_index::{ChainSource, Indexer};
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::{ApiError, HistoryResponse, StatusResponse, TicketProof};
@@ -25,7 +25,7 @@ pub async fn start_index(fixture: &Fixture, node: &Node) -> (Indexer, Api) {
     let mut api = node.api.clone();
     api.address = listener.local_addr().unwrap();
     let (backend, limits) = (node.chain.clone(), fixture.limits.clone());
-    tokio::spawn(serve_api_with_limits(listener, backend, Some(indexer.get_index()), limits));
+    tokio::spawn(serve_api(listener, backend, Some(indexer.get_index()), limits));
     (indexer, api)
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_api::{ApiLimits, serve_api_with_limits};
+use dervanta_api::{ApiLimits, serve_api};
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::*;
 use dervanta_crypto::BlsSignature;
@@ -99,8 +99,7 @@ impl Fixture {
         tokio::time::sleep(Duration::from_millis(3)).await;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        let server =
-            tokio::spawn(serve_api_with_limits(listener, chain.clone(), None, self.limits.clone()));
+        let server = tokio::spawn(serve_api(listener, chain.clone(), None, self.limits.clone()));
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         Node { chain, writer, api: Api { address, client }, submitted_ids, server }
     }
@@ -133,9 +132,13 @@ pub struct Node {
 
 impl Node {
     pub fn build_block(&self, transactions: &[Transaction], timestamp_ms: u64) -> FinalBlock {
+        let entries = Vec::from_iter(transactions.iter().cloned().map(Entry::Account));
+        self.build_block_from_entries(&entries, timestamp_ms)
+    }
+
+    pub fn build_block_from_entries(&self, entries: &[Entry], timestamp_ms: u64) -> FinalBlock {
         let tip = &self.chain.read_state().tip;
-        let batch =
-            Batch::from_entries(&Vec::from_iter(transactions.iter().cloned().map(Entry::Account)));
+        let batch = Batch::from_entries(entries);
         let height = tip.height.get_next();
         let header = Header {
             version: dervanta_types::PROTOCOL_VERSION,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_api::{ApiLimits, serve_api_with_limits};
+use dervanta_api::{ApiLimits, serve_api};
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{ChainOptions, open_chain};
 use dervanta_client::Wallet;
@@ -181,7 +181,7 @@ impl Scenario {
         let (chain, _) = open_chain(Arc::new(genesis.unwrap()), options, Box::new(drop)).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(serve_api_with_limits(listener, chain, None, limits));
+        tokio::spawn(serve_api(listener, chain, None, limits));
         (endpoint, directory)
     }
 }
