@@ -13,6 +13,7 @@ use nix::sys::{
     resource::{Resource, UsageWho, getrlimit, getrusage, setrlimit},
     time::TimeValLike,
 };
+use procfs_core::{FromRead, process::Status};
 use tokio::sync::Semaphore;
 
 const NODE_COUNT: u32 = 64;
@@ -85,9 +86,7 @@ fn get_cpu_microseconds() -> i64 {
 }
 
 fn get_resident_kibibytes() -> f64 {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let line = status.lines().find(|line| line.starts_with("VmRSS:")).unwrap();
-    line.split_whitespace().nth(1).unwrap().parse().unwrap()
+    Status::from_file("/proc/self/status").unwrap().vmrss.unwrap() as f64
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -58,15 +58,11 @@ fn release_free_pages() {}
 #[cfg(all(test, target_os = "linux", target_env = "gnu"))]
 mod tests {
     use super::*;
-    use crate::process_metrics::parse_size_bytes;
+    use crate::process_metrics::read_resident_bytes;
 
     /// Below the size from which glibc maps and unmaps an allocation separately.
     const BUFFER_BYTES: usize = 64 << 10;
     const BURST_BYTES: usize = 128 << 20;
-
-    fn read_resident_bytes() -> i64 {
-        parse_size_bytes(&std::fs::read_to_string("/proc/self/status").unwrap(), "VmRSS:").unwrap()
-    }
 
     /// The margin of half the burst covers the tests that run in other threads.
     #[test]
@@ -74,9 +70,9 @@ mod tests {
         let buffers: Vec<_> =
             (0..BURST_BYTES / BUFFER_BYTES).map(|_| vec![1_u8; BUFFER_BYTES]).collect();
         let live_buffers: Vec<_> = buffers.into_iter().step_by(32).collect();
-        let initial_bytes = read_resident_bytes();
+        let initial_bytes = read_resident_bytes().unwrap();
         release_free_pages();
-        let released_bytes = initial_bytes - read_resident_bytes();
+        let released_bytes = initial_bytes - read_resident_bytes().unwrap();
         assert!(released_bytes > BURST_BYTES as i64 / 2, "released_bytes is {released_bytes}");
         assert!(live_buffers.iter().flatten().all(|&byte| byte == 1));
     }

@@ -16,7 +16,7 @@ use tracing::{info, warn};
 
 use crate::duties::ValidatorDuties;
 use crate::executor::ExecutorJob;
-use crate::key_setup::KeySetup;
+use crate::key_setup::KeySetupHandle;
 use crate::mailbox::{Event, LaneMailbox, MAX_WAIT, Mailbox};
 use crate::peers::{LinkOwner, Peers};
 use crate::safety_log::SafetyJournal;
@@ -32,7 +32,7 @@ pub(crate) struct Driver {
     pub sync_inbox: Arc<Mailbox>,
     pub peers: Peers,
     pub duties: Arc<ValidatorDuties>,
-    pub key_setup: Arc<KeySetup>,
+    pub key_setup: Arc<KeySetupHandle>,
     pub chain: Arc<Chain>,
     pub monitor: Monitor,
     pub executor: Sender<ExecutorJob>,

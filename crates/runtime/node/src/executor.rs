@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tracing::info;
 
 use crate::duties::ValidatorDuties;
-use crate::key_setup::KeySetup;
+use crate::key_setup::KeySetupHandle;
 use crate::mailbox::{LaneMailbox, Mailbox};
 use crate::registry::RegistryFollower;
 
@@ -33,7 +33,7 @@ pub(crate) struct Executor {
     pub tips: TipBuilder,
     pub registry: RegistryFollower,
     pub duties: Arc<ValidatorDuties>,
-    pub key_setup: Arc<KeySetup>,
+    pub key_setup: Arc<KeySetupHandle>,
     pub mailbox: Arc<Mailbox>,
     pub pinned_block: Option<PinnedBlock>,
     pub required_checkpoints: Arc<RequiredCheckpoints>,

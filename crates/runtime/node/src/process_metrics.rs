@@ -5,6 +5,8 @@ use std::time::SystemTime;
 
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
+use procfs_core::FromRead;
+use procfs_core::process::{StatM, Status};
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
@@ -26,20 +28,23 @@ pub(crate) fn read_process_metrics() -> Registry {
         let seconds = (usage.user_time() + usage.system_time()).num_microseconds() as f64 / 1e6;
         registry.register("cpu_seconds", "User and system CPU time", ConstCounter::new(seconds));
     }
-    // The peak of `getrusage` survives `exec`, so it could be that of the parent process.
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    for (field, name, help) in [
-        ("VmRSS:", "resident_memory_bytes", "Resident memory"),
-        ("VmHWM:", "resident_memory_max_bytes", "Peak resident memory"),
+    for (size_bytes, name, help) in [
+        (read_resident_bytes(), "resident_memory_bytes", "Resident memory"),
+        (read_peak_resident_bytes(), "resident_memory_max_bytes", "Peak resident memory"),
     ] {
-        if let Some(size_bytes) = parse_size_bytes(&status, field) {
+        if let Some(size_bytes) = size_bytes {
             registry.register(name, help, ConstGauge::new(size_bytes));
         }
     }
     registry
 }
 
-pub(crate) fn parse_size_bytes(status: &str, field: &str) -> Option<i64> {
-    let value = status.lines().find_map(|line| line.strip_prefix(field))?;
-    Some(value.split_whitespace().next()?.parse::<i64>().ok()? * 1024)
+pub(crate) fn read_resident_bytes() -> Option<i64> {
+    let page_count = StatM::from_file("/proc/self/statm").ok()?.resident;
+    Some(page_count as i64 * rustix::param::page_size() as i64)
+}
+
+/// The peak of `getrusage` survives `exec`, so it could be that of the parent process.
+fn read_peak_resident_bytes() -> Option<i64> {
+    Some(Status::from_file("/proc/self/status").ok()?.vmhwm? as i64 * 1024)
 }

@@ -34,7 +34,7 @@ use crate::duties::ValidatorDuties;
 use crate::executor::{Executor, build_context};
 use crate::extension::{Extension, NoExtension};
 use crate::index::start_index;
-use crate::key_setup::KeySetup;
+use crate::key_setup::KeySetupHandle;
 use crate::keys::KeyDirectory;
 use crate::lanes::LaneDriver;
 use crate::mailbox::{Event, LaneMailbox, Mailbox};
@@ -87,7 +87,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     chain.check_protocol_support()?;
     let local_id = find_local_id(&chain.read_state().membership, &identity);
     let key_setup =
-        Arc::new(KeySetup::new(genesis.chain_id, identity.clone(), &options.data_directory));
+        Arc::new(KeySetupHandle::new(genesis.chain_id, identity.clone(), &options.data_directory));
     let mut contexts = ContextBuilder::new(identity.clone(), key_setup.member_keys.clone());
     let context = build_context(&mut contexts, &chain)?;
 

@@ -15,6 +15,9 @@ use dervanta_crypto::hash_bytes;
 use dervanta_ledger::{BlockContext, ExecutedBlock, Ledger};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{AccountId, ChainId, EmptyRegistry, ItemId, Outcome, Transaction};
+use procfs_core::FromRead;
+use procfs_core::process::Status;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::workload::{ROUND_INTERVAL_MS, Workload, build_genesis, build_parameters};
 
@@ -98,18 +101,17 @@ fn print_duration<T>(label: &str, run_step: impl FnOnce() -> T) -> T {
 }
 
 fn print_memory(label: &str) {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let fields = ["VmRSS", "VmHWM", "VmData"];
-    for line in status.lines().filter(|line| fields.iter().any(|field| line.starts_with(field))) {
-        println!("memory {label}: {line}");
+    let Ok(status) = Status::from_file("/proc/self/status") else { return };
+    for (name, size_kib) in
+        [("VmHWM", status.vmhwm), ("VmRSS", status.vmrss), ("VmData", status.vmdata)]
+    {
+        if let Some(size_kib) = size_kib {
+            println!("memory {label}: {name}: {size_kib} kB");
+        }
     }
 }
 
 /// Returns the CPU time of this thread, which other processes disturb less than the elapsed time.
 fn read_cpu_time() -> Duration {
-    // The kernel updates the counter when it schedules.
-    std::thread::yield_now();
-    let text = std::fs::read_to_string("/proc/thread-self/schedstat").expect("the system is Linux");
-    let nanoseconds = text.split(' ').next().and_then(|field| field.parse().ok());
-    Duration::from_nanos(nanoseconds.expect("schedstat starts with an integer"))
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }

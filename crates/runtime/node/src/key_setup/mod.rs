@@ -28,7 +28,7 @@ use crate::peers::Peers;
 use crate::wire::PeerMessage;
 
 /// What the key-setup thread shares with the other threads.
-pub(crate) struct KeySetup {
+pub(crate) struct KeySetupHandle {
     pub member_keys: Arc<MemberKeyCache>,
     pub store: FileStore,
     chain_id: ChainId,
@@ -36,7 +36,7 @@ pub(crate) struct KeySetup {
     inbox: Inbox,
 }
 
-impl KeySetup {
+impl KeySetupHandle {
     pub fn new(chain_id: ChainId, identity: Arc<Identity>, data_directory: &Path) -> Self {
         let member_keys = Arc::new(MemberKeyCache::new(identity.clone()));
         let store = FileStore::new(data_directory);

@@ -21,7 +21,7 @@ use tracing::{info, warn};
 use super::checkpoint_sources::CheckpointSources;
 use super::server::{DiskRequest, Server};
 use crate::executor::Executor;
-use crate::key_setup::KeySetup;
+use crate::key_setup::KeySetupHandle;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 use crate::wire::PeerMessage;
@@ -42,7 +42,7 @@ pub(super) struct Worker {
     pub download: Option<SnapshotDownload>,
     pub requests: RequestQueue<DiskRequest>,
     pub server: Server,
-    pub key_setup: Arc<KeySetup>,
+    pub key_setup: Arc<KeySetupHandle>,
 }
 
 impl Worker {

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use dervanta_client::{Client, ClientConfig, SendOptions};
 use dervanta_types::Height;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::mock::*;
 use crate::send::{TRANSFER, is_applied};
@@ -55,6 +56,5 @@ fn measure_send_throughput() {
 }
 
 fn read_thread_cpu_time() -> Duration {
-    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
-    Duration::from_nanos(text.split(' ').next().unwrap().parse().unwrap())
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
 }
