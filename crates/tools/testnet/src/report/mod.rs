@@ -8,6 +8,7 @@ mod economy;
 mod hosts;
 mod inputs;
 mod markdown;
+mod markup;
 mod membership;
 mod phase;
 mod plots;
