@@ -170,20 +170,7 @@ mod tests {
         let batch = Batch::from_entries(&[Entry::Validator(
             ValidatorTransaction { body, signature }.into(),
         )]);
-        let header = Header {
-            version: PROTOCOL_VERSION,
-            height: Height(1),
-            parent_id: BlockId([0; 32]),
-            timestamp_ms: 0,
-            proposer: ValidatorId(0),
-            beacon: dervanta_crypto::BlsSignature([0; 48]),
-            parent_certificate: None,
-            parent_state_root: dervanta_crypto::Hash::ZERO,
-            parent_state_signature: None,
-            parent_receipt_root: dervanta_crypto::merkle::MerkleTree::default().get_root(),
-            batches: Vec::new(),
-            lanes: Vec::new(),
-        };
+        let header = dervanta_block_fixture::create_header(Height(1));
         let batch = Arc::new(batch);
         let batches = vec![batch; MAX_BLOCK_BYTES as usize / MAX_BATCH_BYTES];
         Block { header: Arc::new(header), batches, lane_batches: Vec::new() }

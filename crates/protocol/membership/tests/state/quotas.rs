@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use dervanta_crypto::merkle::MerkleTree;
-use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
+use dervanta_block_fixture::create_header;
+use dervanta_crypto::{Ed25519Signature, Hash};
 use dervanta_membership::*;
 use dervanta_types::*;
 
@@ -27,20 +27,7 @@ fn create_block(lanes: &[Vec<(AccountId, Operation)>]) -> Block {
         };
         Arc::new(LaneBatch { header, signature: Ed25519Signature([0; 64]), payload })
     };
-    let header = Header {
-        version: PROTOCOL_VERSION,
-        height: Height(1),
-        parent_id: BlockId(CHAIN_ID.0),
-        timestamp_ms: 0,
-        proposer: ValidatorId(0),
-        beacon: BlsSignature([0; 48]),
-        parent_certificate: None,
-        parent_state_root: Hash::ZERO,
-        parent_state_signature: None,
-        parent_receipt_root: MerkleTree::default().get_root(),
-        batches: Vec::new(),
-        lanes: Vec::new(),
-    };
+    let header = create_header(Height(1));
     let lane_batches = (0..).zip(lanes).map(create_batch).collect();
     Block { header: Arc::new(header), batches: Vec::new(), lane_batches }
 }

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use dervanta_block_fixture::create_block;
 use dervanta_types::{BlockId, Height};
 
 use super::simulation::Behavior::*;
-use super::simulation::{Simulation, create_block};
+use super::simulation::Simulation;
 use crate::{CheckpointError, PinnedBlock};
 
 fn create_checkpoint(height: u64) -> PinnedBlock {

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use dervanta_crypto::merkle::MerkleTree;
+use dervanta_block_fixture::{PLACEHOLDER_SIGNATURE, create_block};
 use dervanta_crypto::{BlsSignature, Hash, Sampler, hash_bytes};
 use dervanta_overlay::UNREGISTERED_ID;
 use dervanta_transfer::{BlockPiece, BlockRequest, FinalityVerdict, answer_from_block};
@@ -22,7 +22,7 @@ const CHUNK_COUNT: usize = 12;
 /// 4.4 GB of chunks whose contents repeat.
 pub const LARGE_CHUNK_COUNT: usize = MAX_MINORITY_CHUNK_COUNT + 100;
 const STEP: Duration = Duration::from_millis(100);
-const VALID_SIGNATURE: BlsSignature = BlsSignature([1; 48]);
+const VALID_SIGNATURE: BlsSignature = PLACEHOLDER_SIGNATURE;
 /// Chunks are windows of these bytes, so that the tests allocate none.
 static PAYLOAD: [u8; SNAPSHOT_CHUNK_BYTES + 2 * CHUNK_COUNT] = {
     let mut bytes = [0; SNAPSHOT_CHUNK_BYTES + 2 * CHUNK_COUNT];
@@ -81,33 +81,6 @@ impl FinalityVerifier for StubVerifier {
 
     fn apply_certification(&mut self, _: &Certification) -> bool {
         false
-    }
-}
-
-pub fn create_block(height: Height) -> FinalBlock {
-    let header = Header {
-        version: dervanta_types::PROTOCOL_VERSION,
-        lanes: Vec::new(),
-        height,
-        parent_id: BlockId([0; 32]),
-        timestamp_ms: 0,
-        proposer: ValidatorId(0),
-        beacon: VALID_SIGNATURE,
-        parent_certificate: None,
-        parent_state_signature: None,
-        parent_state_root: Hash([0; 32]),
-        parent_receipt_root: MerkleTree::default().get_root(),
-        batches: vec![Batch::default().compute_reference()],
-    };
-    let vote = Vote { height, view: View(0), kind: VoteKind::Commit(header.compute_id()) };
-    let certificate = Certificate { vote, signers: Bitmap::default(), signature: VALID_SIGNATURE };
-    FinalBlock {
-        block: Block {
-            header: Arc::new(header),
-            batches: vec![Arc::default()],
-            lane_batches: Vec::new(),
-        },
-        certificate,
     }
 }
 

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use dervanta_crypto::merkle::MerkleTree;
-use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
+use dervanta_block_fixture::{PLACEHOLDER_SIGNATURE, attach_certificate, create_header};
+use dervanta_crypto::{BlsSignature, Ed25519Signature};
 use dervanta_types::*;
 
-pub const VALID_SIGNATURE: BlsSignature = BlsSignature([1; 48]);
+pub const VALID_SIGNATURE: BlsSignature = PLACEHOLDER_SIGNATURE;
 const BATCHES_PER_LANE: u32 = 25;
 const SIGNATURE: Ed25519Signature = Ed25519Signature([7; 64]);
 
@@ -37,22 +37,11 @@ pub fn create_block(height: Height, lane_bytes: usize) -> FinalBlock {
     let lanes = Vec::from_iter((0..lane_count).map(|lane| create_lane(height, lane, batch_bytes)));
     let batch = create_batch(height, 10);
     let header = Header {
-        version: PROTOCOL_VERSION,
-        height,
-        parent_id: BlockId([0; 32]),
-        timestamp_ms: 0,
-        proposer: ValidatorId(0),
-        beacon: VALID_SIGNATURE,
-        parent_certificate: None,
-        parent_state_signature: None,
-        parent_state_root: Hash([0; 32]),
-        parent_receipt_root: MerkleTree::default().get_root(),
         batches: vec![batch.compute_reference()],
         lanes: lanes.iter().map(|batches| LaneSegment::from_batches(batches).unwrap()).collect(),
+        ..create_header(height)
     };
-    let vote = Vote { height, view: View(0), kind: VoteKind::Commit(header.compute_id()) };
-    let certificate = Certificate { vote, signers: Bitmap::default(), signature: VALID_SIGNATURE };
     let block =
         Block { header: header.into(), batches: vec![batch.into()], lane_batches: lanes.concat() };
-    FinalBlock { block, certificate }
+    attach_certificate(block)
 }

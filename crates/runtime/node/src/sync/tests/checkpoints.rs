@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use dervanta_block_fixture::create_block;
 use dervanta_crypto::Hash;
 use dervanta_sync::{CheckpointError, FinalityVerifier, RequiredCheckpoints};
 use dervanta_types::{Checkpoint, Header, Height, ValidatorId};
 
-use super::trust::{Fixture, YEAR_MS, create_block, is_accepted};
+use super::trust::{Fixture, YEAR_MS, is_accepted};
 use crate::logging::capture::capture_events;
 use crate::sync::checkpoint_sources::CheckpointSources;
 

@@ -5,14 +5,14 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dervanta_block_fixture::create_block;
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{Chain, ChainOptions, ChainWriter, open_chain};
 use dervanta_consensus::ValidatorSigner;
 use dervanta_context::IdentitySigner;
+use dervanta_crypto::Hash;
 use dervanta_crypto::bls::aggregate_signatures;
-use dervanta_crypto::merkle::MerkleTree;
 use dervanta_crypto::threshold::recover_signature;
-use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_ledger::LedgerBuilder;
 use dervanta_membership::Identity;
 use dervanta_membership::ceremony::Ceremony;
@@ -215,34 +215,6 @@ pub fn is_accepted(sources: &mut CheckpointSources, offers: Offers) -> bool {
     fetcher.handle_response(now, &mut sources.trust_root, peer, SyncMessage::Offers(offers));
     let effects = fetcher.poll_effects(now, &mut sources.trust_root, create_state()).unwrap();
     effects.iter().any(|effect| matches!(effect, Effect::StartDownload(_)))
-}
-
-pub fn create_block(height: Height) -> FinalBlock {
-    let header = Header {
-        version: dervanta_types::PROTOCOL_VERSION,
-        lanes: Vec::new(),
-        height,
-        parent_id: BlockId([0; 32]),
-        timestamp_ms: 0,
-        proposer: ValidatorId(0),
-        beacon: BlsSignature([1; 48]),
-        parent_certificate: None,
-        parent_state_signature: None,
-        parent_state_root: Hash([0; 32]),
-        parent_receipt_root: MerkleTree::default().get_root(),
-        batches: vec![Batch::default().compute_reference()],
-    };
-    let vote = Vote { height, view: View(0), kind: VoteKind::Commit(header.compute_id()) };
-    let certificate =
-        Certificate { vote, signers: Bitmap::default(), signature: BlsSignature([1; 48]) };
-    FinalBlock {
-        block: Block {
-            header: Arc::new(header),
-            batches: vec![Arc::default()],
-            lane_batches: Vec::new(),
-        },
-        certificate,
-    }
 }
 
 #[test]
