@@ -11,7 +11,6 @@ use dervanta_types::{
 use crate::admission::Offer;
 use crate::balances::Counterparty;
 use crate::closing::{ClosingBudget, Queue};
-use crate::groups::count_budgeted_operations;
 use crate::prices::{BlockFees, compute_prices};
 use crate::{Ledger, Refusal, TraceEvent};
 
@@ -74,6 +73,13 @@ pub(crate) struct BlockScope<'a> {
     /// Sum of [`count_budgeted_operations`] over the groups that the block has run.
     group_operation_count: u64,
     fees: BlockFees,
+}
+
+/// Returns the number of further operations of `body` if it has more operations than signers, or else
+/// 0. An operation can take 4 bytes, so only signatures make a block's size bound their work.
+fn count_budgeted_operations(body: &TransactionBody) -> u64 {
+    let group = body.get_group().filter(|group| group.operations.len() > group.cosigners.len());
+    group.map_or(0, |group| group.operations.len() as u64)
 }
 
 impl Ledger {

@@ -5,13 +5,6 @@ use dervanta_types::*;
 use crate::Ledger;
 use crate::execution::BlockScope;
 
-/// Returns the number of further operations of `body` if it has more operations than signers, or else
-/// 0. An operation can take 4 bytes, so only signatures make a block's size bound their work.
-pub(crate) fn count_budgeted_operations(body: &TransactionBody) -> u64 {
-    let group = body.get_group().filter(|group| group.operations.len() > group.cosigners.len());
-    group.map_or(0, |group| group.operations.len() as u64)
-}
-
 /// Finds a sale that a group spells as a transfer of coins, which would pay no royalty.
 #[derive(Default)]
 struct RoyaltyGuard {
