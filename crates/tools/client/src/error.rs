@@ -203,7 +203,14 @@ pub enum ClientError {
     },
     /// Certified data contradicts itself, which no other endpoint can repair.
     #[error("verification failed: {0}")]
-    Verification(#[from] VerificationError),
+    Verification(VerificationError),
+}
+
+// `#[from]` would also make the cause a source, which a printed error chain then repeats.
+impl From<VerificationError> for ClientError {
+    fn from(error: VerificationError) -> Self {
+        Self::Verification(error)
+    }
 }
 
 impl ClientError {
