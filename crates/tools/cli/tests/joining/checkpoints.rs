@@ -10,6 +10,7 @@ use dervanta_client::{
 use dervanta_devnet::log::find_events;
 use dervanta_node::recover_safety_log;
 use dervanta_types::api::{ErrorCode, ReadOptions, ReceiptQuery, ReceiptsRequest};
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 use serde_json::Value;
 
@@ -18,6 +19,7 @@ use crate::rotation::{INSTALLATION_EVENT, start_network};
 use crate::support::*;
 
 const EVIDENCE_PERIOD: u64 = 50;
+const MAX_SETUP_ATTEMPT_COUNT: usize = 8;
 const EXPIRY_MESSAGE: &str = "pass a current --checkpoint";
 
 async fn fetch_checkpoint(node: &NodeClient) -> Checkpoint {
@@ -36,14 +38,29 @@ struct EarlyHistory {
 }
 
 impl EarlyHistory {
-    async fn settle_draw(network: TestNetwork) -> Self {
+    /// The draw must be exported before the genesis keys expire, 19 s after the genesis. A machine
+    /// that is too busy for that starts another chain.
+    async fn create() -> Self {
+        for _ in 0..MAX_SETUP_ATTEMPT_COUNT {
+            let network = start_network(EVIDENCE_PERIOD).await;
+            let genesis = network.get_genesis_node(0).get_genesis().await.unwrap();
+            let root = Checkpoint::from_genesis(&genesis);
+            match Self::settle_draw(network).await {
+                Ok(history) => return history,
+                Err(error) => assert!(root.is_expired(&genesis, get_unix_time_ms()), "{error}"),
+            }
+        }
+        panic!("the genesis keys expired in each of {MAX_SETUP_ATTEMPT_COUNT} attempts");
+    }
+
+    async fn settle_draw(network: TestNetwork) -> Result<Self, String> {
         let archive = network.get_genesis_node(0);
-        let run_command = |arguments| network.run_command(&archive, 0, arguments).unwrap();
+        let run_command = |arguments| network.run_command(&archive, 0, arguments);
         run_command(
             "draw create Raffle --ticket-price 1 --ticket-cap 1 --duration 1h --prize coins:5",
-        );
-        let result = run_command("draw buy 0");
-        let draw_proof = serde_json::from_value(run_command("draw export 0")).unwrap();
+        )?;
+        let result = run_command("draw buy 0")?;
+        let draw_proof = serde_json::from_value(run_command("draw export 0")?).unwrap();
         let (id, expiry) = (
             result["id"].as_str().unwrap().parse().unwrap(),
             result["expiry"].as_u64().map(Height),
@@ -52,7 +69,7 @@ impl EarlyHistory {
         let response =
             archive.get_receipts(&ReceiptsRequest { queries: vec![purchase], wait_ms: 0 }).await;
         let receipt = response.unwrap().results.remove(0).receipt_proof.unwrap().receipt.leaf;
-        Self { network, archive, draw_proof, purchase, receipt }
+        Ok(Self { network, archive, draw_proof, purchase, receipt })
     }
 
     /// Runs a command as a new client, whose only root of trust is a current checkpoint.
@@ -214,7 +231,7 @@ async fn check_forged_snapshots(network: &mut TestNetwork) {
 /// The commands block their thread, so the forger's server needs another.
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn current_checkpoint_proves_early_history_and_refuses_forgeries_by_a_retired_group() {
-    let mut history = EarlyHistory::settle_draw(start_network(EVIDENCE_PERIOD).await).await;
+    let mut history = EarlyHistory::create().await;
     let EarlyHistory { network, archive, draw_proof, receipt, .. } = &history;
     wait_for_status(archive, |status| status.height.0 >= 3 * EVIDENCE_PERIOD).await;
     let error = archive.get_key_path(Height(0), GroupId(0)).await.unwrap_err();
