@@ -79,3 +79,5 @@ A seed now selects other nodes.
 | Two unknown query parameters were renamed | The old names now exist. |
 | Dissemination is timed with immediate verification | It still times the arrival, and a new test bounds the added latency. |
 | The churn test failed after a change of the genesis | The forecast was changed, and the test was not. |
+| The load test excuses expired purchases (e72ea21) | Looser for that outcome, but only beside a slow receipt. It now also requires a closed draw as the cause. Kept. |
+| A checkpoint test repeats its setup up to 8 times (c1ec7e9) | Its assertions are unchanged. A rare hang of the setup would now pass, if it outlasts the genesis keys. Kept, since other tests run those commands once. |
