@@ -3,16 +3,18 @@
 import argparse
 import asyncio
 import logging
+import multiprocessing
 import random
 import shutil
 import signal
 import sys
 import tempfile
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from audit.record import load_record
-from audit.recorder import record_scenario
-from audit.report import Verdict, check_record
+from audit.recorder import RECORD_FILE, record_scenario
+from audit.report import Verdict, check_record_file
 from audit.scenarios import SCENARIOS
 
 
@@ -48,7 +50,8 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def audit_scenario(name: str, arguments: argparse.Namespace) -> Verdict:
+def run_scenario(name: str, arguments: argparse.Namespace) -> Path | None:
+    """Returns the directory that holds the record, or None if the recording failed."""
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     directory = Path(tempfile.mkdtemp(prefix=f"{name}-", dir=arguments.output_directory)).resolve()
     print(f"Scenario {name}, seed {arguments.seed}, in {directory}", flush=True)
@@ -60,14 +63,28 @@ def audit_scenario(name: str, arguments: argparse.Namespace) -> Verdict:
         arguments.liveness_timeout,
     )
     try:
-        verdict = check_record(asyncio.run(recording))
+        asyncio.run(recording)
     except Exception:
-        # Python's own exit code, 1, would mean a safety violation.
         logging.getLogger(__name__).exception("Scenario %s failed; see %s", name, directory)
-        return Verdict.INCOMPLETE
-    if verdict == Verdict.PASSED:
-        shutil.rmtree(directory / "devnet")
-    return verdict
+        return None
+    return directory
+
+
+def audit_scenarios(names: list[str], arguments: argparse.Namespace) -> Iterator[Verdict]:
+    """Checks each record in a second process, while the next scenario runs."""
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        checks = {}
+        for name in names:
+            if directory := run_scenario(name, arguments):
+                checks[directory] = pool.submit(check_record_file, directory / RECORD_FILE)
+            else:
+                yield Verdict.INCOMPLETE
+        for directory, check in checks.items():
+            verdict, report = check.result()
+            print(report, end="", flush=True)
+            if verdict == Verdict.PASSED:
+                shutil.rmtree(directory / "devnet")
+            yield verdict
 
 
 def main() -> Verdict:
@@ -75,10 +92,12 @@ def main() -> Verdict:
     # SIGTERM unwinds the stack as SIGINT does, so that the nodes are killed.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if arguments.record:
-        verdicts = [check_record(load_record(arguments.record))]
+        verdict, report = check_record_file(arguments.record)
+        print(report, end="")
+        verdicts = [verdict]
     else:
         names = [arguments.scenario] if arguments.scenario else list(SCENARIOS)
-        verdicts = [audit_scenario(name, arguments) for name in names]
+        verdicts = list(audit_scenarios(names, arguments))
     verdict = next(verdict for verdict in Verdict if verdict in verdicts)
     print(f"Verdict: {verdict.name}")
     return verdict

@@ -16,6 +16,7 @@ from audit.encoding import HEADER, Json, encode_integer, encode_text
 class Batch:
     id: bytes
     entries: bytes
+    check_height: int
     signature: bytes | None  # None in the proposer's own batch.
 
     def is_signed_by(self, chain_id: bytes, identity_key: str) -> bool:
@@ -46,6 +47,7 @@ def read_expected(stream: BytesIO, expected: bytes, field_name: str) -> None:
 
 
 def read_entries(stream: BytesIO, size_bytes: int, expected_hash: bytes) -> bytes:
+    read_expected(stream, encode_integer(size_bytes), "length of the entries")
     entries = stream.read(size_bytes)
     if hash_parts("dervanta/batch", entries) != expected_hash:
         raise ProofError(f"a batch's entries do not hash to {expected_hash.hex()}")
@@ -70,7 +72,8 @@ def read_segment(stream: BytesIO, segment: Json) -> list[Batch]:
             entries_hash + encode_integer(size_bytes),
         )
         signature = stream.read(64)
-        batches.append(Batch(batch_id, read_entries(stream, size_bytes, entries_hash), signature))
+        entries = read_entries(stream, size_bytes, entries_hash)
+        batches.append(Batch(batch_id, entries, check_height, signature))
     if batches[-1].id.hex() != segment["tip_id"]:
         raise ProofError(f"segment {segment} ends with batch {batches[-1].id.hex()}")
     return batches
@@ -85,7 +88,7 @@ def parse_body(header: Json, body: bytes) -> list[Batch]:
     for reference in header["batches"]:
         batch_id = bytes.fromhex(reference["id"])
         entries = read_entries(stream, reference["size_bytes"], batch_id)
-        proposer_batches.append(Batch(batch_id, entries, None))
+        proposer_batches.append(Batch(batch_id, entries, header["height"] - 1, None))
     batch_count = sum(segment["batch_count"] for segment in header["lanes"])
     read_expected(stream, encode_integer(batch_count), "count of lane batches")
     segments = deque(read_segment(stream, segment) for segment in header["lanes"])

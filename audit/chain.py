@@ -6,10 +6,12 @@ from audit import encoding
 from audit.blocks import parse_body
 from audit.crypto import Sampler, compute_root, hash_bytes, hash_parts, is_group_signature
 from audit.encoding import Json
-from audit.ledger import BURNED_ITEM, BlockResults, Ledger
+from audit.items import BURNED_ITEM
+from audit.ledger import Ledger
 from audit.proofs import index_keys, verify_history_entry, verify_key_path, verify_state
 from audit.record import Record
-from audit.transactions import find_transactions
+from audit.state import BlockResults
+from audit.transactions import find_transactions, index_by_salt
 
 
 class ViolationError(Exception):
@@ -49,7 +51,8 @@ def summarize_ledger(results: BlockResults) -> Json:
     for table, records in results.tables.items():
         leaf_count = -(-len(records) // encoding.RECORDS_PER_LEAF[table])
         leaves = (get_leaf(results, table, leaf_index) for leaf_index in range(leaf_count))
-        summary[f"{table.removesuffix('s')}_count"] = len(records)
+        if table != "collections":
+            summary[f"{table.removesuffix('s')}_count"] = len(records)
         summary[table] = compute_root(map(encoding.TABLE_LEAVES[table], leaves))
     return summary
 
@@ -83,7 +86,7 @@ class Chain:
     """The constructor raises ViolationError or ProofError if the reference chain is invalid."""
 
     def __init__(self, record: Record) -> None:
-        self._reference, self._transactions = record.reference, record.transactions
+        self._reference, self._transactions = record.reference, index_by_salt(record.transactions)
         genesis, tip_state = record.reference["genesis"], record.reference["state"]
         self.id = hash_parts("dervanta/genesis", encoding.GENESIS(genesis))
         require_equal("the hash of genesis", self.id.hex(), record.chain_id)
@@ -173,13 +176,13 @@ class Chain:
     def _execute_block(self, response: Json, beacon: Json, entry: Json) -> BlockResults:
         height = response["height"]
         body = bytes.fromhex(self._reference["bodies"][height - 1])
-        transactions = [
-            transaction
+        entries = [
+            (transaction, batch.check_height)
             for batch in parse_body(response["header"], body)
             for transaction in find_transactions(batch.entries, self._transactions)
         ]
         randomness = bytes.fromhex(beacon["randomness"])
-        results = self.ledger.execute_block(response, randomness, transactions)
+        results = self.ledger.execute_block(response, randomness, entries)
         expected_roots = {
             "receipt_root": compute_root(map(encoding.RECEIPT, results.receipts)),
             "retired_root": compute_root(map(encoding.BYTES, results.retired_ids)),

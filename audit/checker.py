@@ -4,11 +4,13 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from audit import history_checks
+from audit import history_checks, invariant_checks
 from audit.chain import Chain, UnknownHeightError, ViolationError
 from audit.crypto import ProofError
+from audit.lists import LIST_ROUTES
 from audit.record import Exchange, Record
-from audit.response_checks import LIST_ROUTES, RECORD_ROUTES, STATE_ROUTES, ResponseChecks
+from audit.response_checks import RECORD_ROUTES, STATE_ROUTES, ResponseChecks
+from audit.statement_checks import check_statements
 
 # Besides ProofError, these result from a response that lacks the documented structure.
 VERIFICATION_ERRORS = (ProofError, LookupError, TypeError, ValueError)
@@ -42,9 +44,15 @@ RESPONSE_RULES = {
     "records": ResponseRule(
         ResponseChecks.check_record, RECORD_ROUTES, includes_byzantine_nodes=True
     ),
+    "past balances": ResponseRule(
+        ResponseChecks.check_balances, ("balances",), includes_byzantine_nodes=True
+    ),
     "absent records": ResponseRule(ResponseChecks.check_absence, RECORD_ROUTES, status=404),
     "freshness": ResponseRule(ResponseChecks.check_freshness, ("status", *STATE_ROUTES)),
     "tickets": ResponseRule(ResponseChecks.check_tickets, ("draws/N/tickets",)),
+    "ticket proofs": ResponseRule(
+        ResponseChecks.check_ticket_proof, ("draws/N/ticket-proof",), includes_byzantine_nodes=True
+    ),
     "winners": ResponseRule(ResponseChecks.check_winners, ("draws/N/winners",)),
     "events": ResponseRule(ResponseChecks.check_events, ("events",)),
     "list pages": ResponseRule(ResponseChecks.check_list_page, LIST_ROUTES),
@@ -58,6 +66,14 @@ HISTORY_CHECKS: dict[str, Callable[[Record, Chain], Iterator[str]]] = {
     "pauses": history_checks.check_pauses,
     "process exits": history_checks.check_process_exits,
     "draw exports": history_checks.check_draw_exports,
+    "bans": history_checks.check_bans,
+    "signer keys": invariant_checks.check_signer_keys,
+    "recovery keys": invariant_checks.check_recovery_keys,
+    "supply caps": invariant_checks.check_supply_caps,
+    "draw rules": invariant_checks.check_draw_rules,
+    "coin conservation": invariant_checks.check_coin_conservation,
+    "item conservation": invariant_checks.check_item_conservation,
+    "statements": check_statements,
 }
 CHECK_NAMES = [CHAIN_CHECK, *RESPONSE_RULES, *HISTORY_CHECKS]
 

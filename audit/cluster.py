@@ -16,6 +16,9 @@ from audit.record import DiskState, Process, Record, get_time_ms
 
 BASE_PORTS = range(20_000, 30_000, 100)
 STARTUP_TIMEOUT = "120s"
+BEHAVIOUR_COUNTS_PATH = "keys/behaviour-counts.json"
+ARCHIVE_NODES = (0, 1)  # A devnet starts these with --archive and --index.
+INDEXED_NODES = (*ARCHIVE_NODES, 2, 3, 4, 5)
 
 
 def find_free_base_port(node_count: int) -> int:
@@ -62,6 +65,7 @@ class Cluster:
         self.process_indices: dict[int, int] = {}
         self.all_nodes = list(range(record.node_count))
         self.correct_nodes = sorted(set(self.all_nodes) - set(record.byzantine_nodes))
+        self.correct_indexed_nodes = [node for node in INDEXED_NODES if node in self.correct_nodes]
         self.set_partition([])
 
     def get_api_url(self, node: int) -> str:
@@ -91,6 +95,8 @@ class Cluster:
             "--partition-file",
             self._get_partition_path(node),
         ]
+        if node in INDEXED_NODES and node not in ARCHIVE_NODES:
+            command.append("--index")
         if node in self._record.byzantine_nodes:
             command[0] = self._byzantine_executable
         self.process_indices[node] = len(self._record.processes)
@@ -103,6 +109,13 @@ class Cluster:
         directory = self._get_directory(node)
         shutil.copytree(directory / "data", directory / "backup/data")
         shutil.copy(directory / "keys/safety.log", directory / "backup")
+
+    def replace_index(self, node: int, index: DiskState) -> None:
+        """Deletes the index of a killed node. "old" then restores that of `back_up_node`."""
+        directory = self._get_directory(node)
+        shutil.rmtree(directory / "data/index")
+        if index == "old":
+            shutil.copytree(directory / "backup/data/index", directory / "data/index")
 
     def signal_nodes(self, nodes: Iterable[int], signal_number: signal.Signals) -> None:
         for node in nodes:
@@ -117,13 +130,19 @@ class Cluster:
             child.wait()
             self._collect_behaviour_counts(node)
 
+    def _read_behaviour_counts(self, node: int) -> dict[str, int]:
+        path = self._get_directory(node) / BEHAVIOUR_COUNTS_PATH
+        return json.loads(path.read_text()) if path.exists() else {}
+
     def _collect_behaviour_counts(self, node: int) -> None:
-        path = self._get_directory(node) / "keys/behaviour-counts.json"
-        if path.exists():
-            totals = self._record.behaviour_counts
-            for name, count in json.loads(path.read_text()).items():
-                totals[name] = totals.get(name, 0) + count
-            path.unlink()
+        totals = self._record.behaviour_counts
+        for name, count in self._read_behaviour_counts(node).items():
+            totals[name] = totals.get(name, 0) + count
+        (self._get_directory(node) / BEHAVIOUR_COUNTS_PATH).unlink(missing_ok=True)
+
+    def count_actions(self, behaviour: str) -> int:
+        """Returns how often `behaviour` has acted in the running processes."""
+        return sum(self._read_behaviour_counts(node).get(behaviour, 0) for node in self.all_nodes)
 
     def set_partition(self, sides: list[list[int]]) -> None:
         """Disconnects the sides from each other. A node on no side reaches all."""

@@ -30,8 +30,12 @@ def encode_bitmap(value: str) -> bytes:
     return prefix_length(bytes.fromhex(value))
 
 
-def reject_reserved(value: Json) -> bytes:
-    raise ValueError(f"a reserved field has the value {value!r}")
+def encode_byte(value: int) -> bytes:
+    return bytes([value])
+
+
+def reject_operation(fields: Json) -> bytes:
+    raise ValueError(f"no encoder exists for the membership operation with fields {fields!r}")
 
 
 def define_list(element: Encoder) -> Encoder:
@@ -40,6 +44,10 @@ def define_list(element: Encoder) -> Encoder:
 
 def define_optional(element: Encoder) -> Encoder:
     return lambda value: b"\0" if value is None else b"\1" + element(value)
+
+
+def define_trailing_optional(element: Encoder) -> Encoder:
+    return lambda value: b"" if value is None else b"\1" + element(value)
 
 
 def define_record(**fields: Encoder) -> Encoder:
@@ -136,16 +144,28 @@ HEADER = define_record(
     ),
 )
 
-ACCOUNT = define_record(
-    public_key=BYTES, balance=INTEGER, key_change=define_optional(reject_reserved)
-)
+KEY_CHANGE = define_record(height=INTEGER, recovery_key=define_optional(BYTES))
+ACCOUNT = define_record(public_key=BYTES, balance=INTEGER, key_change=define_optional(KEY_CHANGE))
 ITEM = define_record(
     owner=define_variants(account=INTEGER, draw=INTEGER, burned=UNIT),
     issuer=INTEGER,
     price=define_optional(INTEGER),
     name=encode_text,
     listing_sequence=INTEGER,
-    edition=define_optional(reject_reserved),
+    edition=define_optional(define_record(collection=INTEGER, serial=INTEGER)),
+)
+DOCUMENT = define_record(uri=encode_text, hash=BYTES)
+COLLECTION_TERMS = define_record(
+    name=encode_text, supply_cap=INTEGER, metadata=DOCUMENT, royalty_ppm=INTEGER
+)
+COLLECTION = define_record(issuer=INTEGER, terms=COLLECTION_TERMS, minted_count=INTEGER)
+RULE = define_variants(
+    prize_tier=define_record(winner_count=INTEGER, amount=INTEGER, revenue_share_ppm=INTEGER),
+    account_limit=INTEGER,
+    min_ticket_count=INTEGER,
+    fixed_date=UNIT,
+    admission_key=BYTES,
+    document=DOCUMENT,
 )
 TERMS = define_record(
     name=encode_text,
@@ -168,21 +188,24 @@ DRAW = define_record(
             winners=define_list(define_record(ticket=INTEGER, account=INTEGER)),
         ),
         cancelled=UNIT,
+        refunded=define_record(closing_height=INTEGER),
     ),
     ticket_list_format=define_variants(chain=UNIT, tree=UNIT),
     status_height=INTEGER,
     open_time_ms=INTEGER,
     deposit=INTEGER,
-    rules=define_list(reject_reserved),
+    rules=define_list(RULE),
 )
 DRAW_RECORD = define_record(draw_id=INTEGER, draw=DRAW)
 PURCHASES = define_list(define_record(buyer=INTEGER, ticket_count=INTEGER))
+TICKET_LEAF = define_record(first_ticket=INTEGER, purchases=PURCHASES)
 TABLE_LEAVES = {
     "accounts": define_list(ACCOUNT),
     "items": define_list(ITEM),
+    "collections": define_list(COLLECTION),
     "draws": define_list(DRAW),
 }
-RECORDS_PER_LEAF = {"accounts": 8, "items": 16, "draws": 1}
+RECORDS_PER_LEAF = {"accounts": 8, "items": 16, "collections": 1, "draws": 1}
 
 HISTORY_ENTRY = define_record(
     block=define_variants(
@@ -208,21 +231,28 @@ FAILURE_NAMES = """
     unknown_validator not_validator_owner invalid_bond_request key_already_registered
     already_leaving bond_locked already_withdrawn already_slashed evidence_expired invalid_evidence
     verification_limit_exceeded fee_below_price stale_listing state_full block_limit_exceeded
+    recovery_key_required unknown_collection not_collection_issuer supply_cap_exceeded
+    royalty_bypassed admission_key_required account_limit_exceeded
 """
+CREATED = define_variants(
+    nothing=UNIT,
+    account=INTEGER,
+    item=INTEGER,
+    draw=INTEGER,
+    tickets=define_record(first_ticket=INTEGER),
+    validator=INTEGER,
+    collection=INTEGER,
+    items=define_record(first_item=INTEGER),
+)
+FAILURE = define_variants(**dict.fromkeys(FAILURE_NAMES.split(), UNIT))
+GROUP_OUTCOME = define_variants(
+    applied=define_list(CREATED), failed=define_record(operation_index=encode_byte)
+)
 RECEIPT = define_record(
     transaction_id=BYTES,
-    outcome=define_variants(
-        applied=define_variants(
-            nothing=UNIT,
-            account=INTEGER,
-            item=INTEGER,
-            draw=INTEGER,
-            tickets=define_record(first_ticket=INTEGER),
-            validator=INTEGER,
-        ),
-        failed=define_variants(**dict.fromkeys(FAILURE_NAMES.split(), UNIT)),
-    ),
-    fee=define_optional(INTEGER),
+    outcome=define_variants(applied=CREATED, failed=FAILURE),
+    fee=define_trailing_optional(INTEGER),
+    group=define_trailing_optional(GROUP_OUTCOME),
 )
 
 OPERATION = define_variants(
@@ -237,7 +267,21 @@ OPERATION = define_variants(
     buy_tickets=define_record(draw=INTEGER, ticket_count=INTEGER),
     cancel_draw=define_record(draw=INTEGER),
     # The audit sends no membership operation; these only occupy their indices.
-    **dict.fromkeys(["bond", "exit", "withdraw", "submit_evidence"], reject_reserved),
+    **dict.fromkeys(["bond", "exit", "withdraw", "submit_evidence"], reject_operation),
     burn_item=define_record(item=INTEGER),
+    change_key=define_record(public_key=BYTES),
+    set_recovery_key=define_record(recovery_key=define_optional(BYTES)),
+    recover_account=define_record(account=INTEGER, public_key=BYTES),
+    create_collection=COLLECTION_TERMS,
+    mint_editions=define_record(collection=INTEGER, count=INTEGER, recipient=INTEGER),
+    create_draw_with_rules=define_record(terms=TERMS, rules=define_list(RULE)),
+    buy_tickets_with_total=define_record(draw=INTEGER, ticket_count=INTEGER, total=INTEGER),
 )
-EXTENSIONS = define_list(define_variants(listing_sequence=INTEGER, memo=encode_text))
+GROUP = define_record(
+    cosigners=define_list(define_variants(account=INTEGER, key=BYTES)),
+    payer_index=encode_byte,
+    operations=define_list(
+        define_record(signer_index=encode_byte, operation=OPERATION, reference_mask=INTEGER)
+    ),
+)
+EXTENSIONS = define_list(define_variants(listing_sequence=INTEGER, memo=encode_text, group=GROUP))

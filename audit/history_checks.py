@@ -7,7 +7,7 @@ from audit import proofs
 from audit.chain import Chain, ViolationError, require_equal, require_fields
 from audit.crypto import ProofError
 from audit.encoding import Json
-from audit.record import Exchange, Record
+from audit.record import BAN_MESSAGE, Exchange, Record
 from audit.response_checks import STATE_ROUTES, is_current_read
 
 # A node polls its partition file, and can still process messages that it had received.
@@ -122,6 +122,12 @@ def check_process_exits(record: Record, _: Chain) -> Iterator[str]:
     for process in record.processes:
         if process.exit_code is not None and process.node not in record.byzantine_nodes:
             yield f"node {process.node} exited by itself with code {process.exit_code}"
+
+
+def check_bans(record: Record, _: Chain) -> Iterator[str]:
+    """No correct node bans another, although signatures become stale while they are relayed."""
+    if not record.byzantine_nodes and (ban_count := record.log_counts[BAN_MESSAGE]):
+        yield f"the correct nodes logged {ban_count} bans of each other"
 
 
 def check_draw_proof(proof: Json, genesis: Json, chain: Chain) -> None:

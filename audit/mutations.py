@@ -83,8 +83,19 @@ RESPONSE_CORRUPTIONS = [
     ("records", "draws/N", "ticket_count", "ticket_count of"),
     ("tickets", "draws/N/tickets", "purchases", "ticket list"),
     ("winners", "draws/N/winners", "winners.0.account", "winners of"),
-    ("events", "events", "0.data.height", "an event"),
     ("list pages", "listings", "entries", "the page"),
+    ("records", "collections/N", "minted_count", "minted_count of"),
+    ("records", "items/N", "edition.serial", "edition of"),
+    ("receipts", "receipts", "results.0.receipt_proof.receipt.leaf.group.applied", "does not lead"),
+    ("list pages", "collections/N/items", "entries", "the page"),
+    ("past balances", "balances", "summary.ledger.height", "does not hash"),
+    ("past balances", "balances", "proofs.0.leaf.0.balance", "does not lead"),
+    ("past balances", "balances", "proofs", "have 1 proofs"),
+    ("list pages", "accounts/N/tickets", "entries.0.won_coins", "the page"),
+    ("list pages", "items/N/trades", "entries.0.owner", "the page"),
+    ("ticket proofs", "draws/N/ticket-proof", "proof.leaves", "leaf indices"),
+    ("ticket proofs", "draws/N/ticket-proof", "proof.leaves.0.leaf.first_ticket", "does not lead"),
+    ("coin conservation", "state", "state.summary.ledger.bonds.forfeited", "the supply is"),
     ("bonds", "validators", "entries.0.bond", "bond of"),
 ]
 REFERENCE_CORRUPTIONS = [
@@ -170,8 +181,14 @@ def plant_exchanges(record: Record, chain: Chain) -> Iterator[Mutation]:
     stream = find_answer(
         record,
         "events",
-        lambda each: len(each.response) > 1 and all(event["data"] for event in each.response),
+        lambda each: (
+            len(each.response) > 1
+            and all(event["data"] for event in each.response)
+            and "account" not in each.query
+        ),
     )
+    changed = change_response(stream, "0.data.height", 0)
+    yield create_mutation("changed event", "events", "an event", changed)
     changed = replace(stream, response=stream.response[1:])
     yield create_mutation("omitted event", "events", "event IDs", changed)
     changed = replace(stream, response=stream.response[:1] + stream.response)

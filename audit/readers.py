@@ -2,11 +2,13 @@
 
 import asyncio
 from functools import partial
+from urllib.parse import urlencode
 
+from audit.cluster import INDEXED_NODES
 from audit.encoding import Json
-from audit.workload import UNKNOWN_ID, Workload, format_receipt_request
+from audit.workload import GENESIS_ACCOUNT_COUNT, UNKNOWN_ID, Workload, format_receipt_request
 
-INDEXED_NODES = (0, 1)
+MAX_PAGE_SIZE = 200
 EVENT_TOPIC_FILTERS = ("beacon,block,draw", "block", "draw")
 # The target, the request body, and the expected status and error code.
 MALFORMED_REQUESTS: list[tuple[str, Json, int, str]] = [
@@ -22,19 +24,38 @@ MALFORMED_REQUESTS: list[tuple[str, Json, int, str]] = [
 ]
 
 
+async def read_statement(
+    workload: Workload, nodes: list[int], account_id: int, query: Json
+) -> bool:
+    """Requests each page from a random one of `nodes`, and returns whether all pages arrived."""
+    while True:
+        target = f"accounts/{account_id}/statement?{urlencode(query)}"
+        page = await workload.client.fetch_json(workload.random.choice(nodes), target)
+        if not page or page["next_cursor"] is None:
+            return bool(page)
+        period = {name: page[name] for name in ("from_height", "to_height")}
+        query = query | period | {"cursor": page["next_cursor"]}
+
+
 class Readers:
     def __init__(self, workload: Workload) -> None:
         self._workload, self._client, self._random = workload, workload.client, workload.random
 
     def start_readers(self, tasks: asyncio.TaskGroup) -> None:
-        for node in self._client.cluster.all_nodes:
+        cluster = self._client.cluster
+        for node in cluster.all_nodes:
             self._workload.repeat_action(0.3, partial(self._read_tip, node))
             self._workload.repeat_action(0.2, partial(self._read_state, node))
             self._workload.repeat_action(0.4, partial(self._read_history, node))
             self._workload.repeat_action(1, partial(self._read_receipts, node))
+        self._workload.repeat_action(0.4, self._read_recent_statement)
+        self._workload.repeat_action(0.4, self._read_balances)
+        self._workload.repeat_action(0.2, self._read_list)
         self._workload.repeat_action(0.5, self._send_malformed_request)
         for topics in EVENT_TOPIC_FILTERS:
-            tasks.create_task(self._follow_events(topics))
+            tasks.create_task(self._follow_events(cluster.correct_nodes, f"topics={topics}"))
+        query = f"topics=balance&account={self._workload.funded_accounts[GENESIS_ACCOUNT_COUNT]}"
+        tasks.create_task(self._follow_events(cluster.correct_indexed_nodes, query))
 
     async def _read_tip(self, node: int) -> None:
         """Requests a beacon that may not exist yet, and then the status that must permit it."""
@@ -50,12 +71,14 @@ class Readers:
         workload, random = self._workload, self._random
         account, draw = f"accounts/{workload.choose_account()}", f"draws/{workload.choose_draw()}"
         record_paths = [account, draw, f"items/{workload.choose_item()}"]
+        collection = f"collections/{workload.choose_collection()}"
+        record_paths.append(collection)
         paths = [*record_paths, *record_paths, f"{draw}/tickets"]
         paths += ["state", "state", "validators", "groups"]
-        table = random.choice(["accounts", "items", "draws"])
+        table = random.choice(["accounts", "items", "collections", "draws"])
         paths.append(f"{table}/{random.choice([UNKNOWN_ID, 2**32 - 1])}")
         if node in INDEXED_NODES:
-            paths += ["listings", f"{account}/items"]
+            paths += ["listings", f"{account}/items", f"{collection}/items"]
         path = random.choice(paths)
         parameters = ["allow_stale=true", f"min_height={workload.height + random.randint(0, 1)}"]
         parameters = [parameter for parameter in parameters if random.random() < 0.3]
@@ -66,6 +89,36 @@ class Readers:
             ledger = response["state"]["summary"]["ledger"]
             workload.item_count = max(workload.item_count, ledger["item_count"])
             workload.draw_count = max(workload.draw_count, ledger["draw_count"])
+            workload.account_count = max(workload.account_count, ledger["account_count"])
+            collection_count = ledger["collections"]["leaf_count"]
+            workload.collection_count = max(workload.collection_count, collection_count)
+
+    async def _read_recent_statement(self) -> None:
+        workload, random = self._workload, self._random
+        account_id = random.randrange(workload.account_count)
+        query = {"limit": random.choice([20, MAX_PAGE_SIZE])}
+        # The genesis accounts send the bursts, so their whole statements are read only at the end.
+        if account_id < GENESIS_ACCOUNT_COUNT or random.random() < 0.8:
+            query["from_height"] = max(1, workload.height - random.randrange(20))
+        await read_statement(workload, workload.cluster.correct_indexed_nodes, account_id, query)
+
+    async def _read_list(self) -> None:
+        workload, random = self._workload, self._random
+        filters = [f"collection={workload.choose_collection()}", "min_price=10", "max_price=77"]
+        listings = f"listings?sort=price_{random.choice(['ascending', 'descending'])}"
+        targets = [
+            f"accounts/{random.randrange(workload.account_count)}/tickets",
+            f"items/{random.randrange(workload.item_count)}/trades",
+            "&".join([listings, *random.sample(filters, random.randint(0, 2))]),
+        ]
+        node = random.choice(workload.cluster.correct_indexed_nodes)
+        await self._client.fetch_json(node, random.choice(targets))
+
+    async def _read_balances(self) -> None:
+        workload, random = self._workload, self._random
+        accounts = [workload.choose_account(), random.randrange(workload.account_count)]
+        request = {"height": random.randint(0, workload.height), "accounts": accounts}
+        await self._client.fetch_json(random.choice(INDEXED_NODES), "balances", request)
 
     async def _read_history(self, node: int) -> None:
         tip_height = self._workload.height
@@ -73,6 +126,9 @@ class Readers:
         draw_id = max(0, self._workload.choose_draw() - 4)
         paths = [f"blocks/{height}", f"beacons/{height}", f"history/blocks/{height}"]
         paths += [f"draws/{draw_id}/winners", f"history/draws/{draw_id}", "diagnosis"]
+        paths.append(
+            f"draws/{max(0, draw_id - 8)}/ticket-proof?account={self._workload.choose_account()}"
+        )
         await self._client.fetch_json(node, self._random.choice(paths))
 
     async def _read_receipts(self, node: int) -> None:
@@ -88,11 +144,11 @@ class Readers:
         node = self._random.choice(self._client.cluster.correct_nodes)
         await self._client.send_request(node, target, request)
 
-    async def _follow_events(self, topics: str) -> None:
+    async def _follow_events(self, nodes: list[int], query: str) -> None:
         last_event_id = "1-0"
         while self._workload.is_running:
-            node = self._random.choice(self._client.cluster.correct_nodes)
-            target = f"events?topics={topics}&last_event_id={last_event_id}"
+            node = self._random.choice(nodes)
+            target = f"events?{query}&last_event_id={last_event_id}"
             if events := await self._client.fetch_events(node, target, self._random.randint(1, 20)):
                 last_event_id = events[-1]["id"]
             await asyncio.sleep(0.1)

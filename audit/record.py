@@ -15,6 +15,9 @@ from audit.transactions import Transaction
 
 DiskState: TypeAlias = Literal["current", "old", "empty"]
 INDEX_SEGMENT = re.compile(r"/(\d+)")
+BAN_MESSAGE = "banning a peer"
+DOUBLE_NOTARIZATION_MESSAGE = "two sides notarized different blocks"
+COUNTED_LOG_MESSAGES = ("installed a snapshot", BAN_MESSAGE, DOUBLE_NOTARIZATION_MESSAGE)
 
 
 def get_time_ms() -> float:
@@ -92,7 +95,10 @@ class Record:
     byzantine_nodes: list[int]
     reference: dict[str, Json] = field(default_factory=dict)  # Downloaded by reference.py.
     behaviour_counts: dict[str, int] = field(default_factory=dict)
+    log_counts: dict[str, int] = field(default_factory=dict)  # Of COUNTED_LOG_MESSAGES.
     transactions: list[Transaction] = field(default_factory=list)
+    # The rule that each violates, by its encoding. These are not in `transactions`.
+    malformed_transactions: dict[str, str] = field(default_factory=dict)
     exchanges: list[Exchange] = field(default_factory=list)
     processes: list[Process] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)

@@ -1,4 +1,4 @@
-"""Runs one scenario on a new devnet, and returns its record."""
+"""Runs one scenario on a new devnet, and saves its record."""
 
 import asyncio
 import json
@@ -11,13 +11,16 @@ from nacl.signing import SigningKey
 
 from audit.client import Client
 from audit.cluster import Cluster, create_devnet
+from audit.driver import NODE_COUNT, Driver, LivenessTimeoutError
 from audit.exports import export_draws, verify_exports
+from audit.marketplace_workload import MarketplaceWorkload
 from audit.readers import Readers
-from audit.record import Record, save_record
+from audit.record import COUNTED_LOG_MESSAGES, Record, save_record
 from audit.reference import ARCHIVE_NODE, download_chain, download_genesis
-from audit.scenarios import NODE_COUNT, Driver, LivenessTimeoutError, Scenario
+from audit.scenarios import Scenario
 from audit.workload import GENESIS_ACCOUNT_COUNT, GENESIS_ITEM_COUNT, Workload
 
+RECORD_FILE = "record.json.gz"
 DEVNET_FLAGS = [
     f"--accounts={GENESIS_ACCOUNT_COUNT}",
     f"--items={GENESIS_ITEM_COUNT}",
@@ -30,11 +33,6 @@ DEVNET_FLAGS = [
     "--snapshot-interval=10",
     "--retained-blocks=32",
 ]
-COUNTED_LOG_MESSAGES = (
-    "installed a snapshot",
-    "banning a peer",
-    "two sides notarized different blocks",
-)
 
 
 def load_wallet_keys(devnet_directory: Path) -> dict[int, SigningKey]:
@@ -48,11 +46,13 @@ async def run_clients(
     await download_genesis(client)
     async with asyncio.TaskGroup() as tasks:
         workload = Workload(client, keys, Random(seed), tasks)
-        driver = Driver(workload, timeout_s)
+        marketplace, driver = MarketplaceWorkload(workload), Driver(workload, timeout_s)
         with suppress(LivenessTimeoutError):
-            await driver.measure_wait("Start, until accounts exist", workload.create_accounts())
+            creations = asyncio.gather(workload.create_accounts(), marketplace.create_accounts())
+            await driver.measure_wait("Start, until accounts exist", creations)
             Readers(workload).start_readers(tasks)
             workload.start_writers()
+            marketplace.start_writers()
             await scenario.run_schedule(driver)
             # Evidence against a correct validator needs a few blocks to become final.
             await driver.wait_for_height(workload.height + 5)
@@ -60,13 +60,14 @@ async def run_clients(
     client.cluster.set_behaviours("none")
     with suppress(LivenessTimeoutError):
         await driver.recover_nodes("End of the load")
+        await driver.read_all_statements()
         await driver.wait_for_receipt("At the reference archive", [ARCHIVE_NODE])
     await download_chain(client)
 
 
 async def record_scenario(
     scenario: Scenario, executable_directory: Path, directory: Path, seed: int, timeout_s: float
-) -> Record:
+) -> None:
     executable, devnet_directory = executable_directory / "dervanta", directory / "devnet"
     flags = DEVNET_FLAGS + scenario.devnet_flags
     manifest = create_devnet(executable, devnet_directory, NODE_COUNT, flags)
@@ -83,7 +84,7 @@ async def record_scenario(
         verify_exports(executable, directory, record)
     finally:
         cluster.kill_nodes(cluster.all_nodes)
-        save_record(record, directory / "record.json.gz")
-    for message in COUNTED_LOG_MESSAGES:
-        print(f'  Log lines with "{message}": {cluster.count_log_messages(message)}')
-    return record
+        record.log_counts = {
+            each: cluster.count_log_messages(each) for each in COUNTED_LOG_MESSAGES
+        }
+        save_record(record, directory / RECORD_FILE)

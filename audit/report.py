@@ -1,19 +1,32 @@
 """Checks a record, and prints the coverage and the verdict."""
 
+import io
+import logging
 from collections import Counter
 from collections.abc import Mapping
+from contextlib import redirect_stdout
 from enum import IntEnum
+from pathlib import Path
 
 from audit.chain import Chain, ViolationError
 from audit.checker import CHAIN_CHECK, CHECK_NAMES, run_check
 from audit.crypto import ProofError
 from audit.encoding import split_variant
 from audit.history_checks import select_answers
+from audit.invariant_checks import find_operations, list_executed_transactions
+from audit.marketplace_mutations import generate_marketplace_mutations
 from audit.mutations import generate_mutations
-from audit.record import Record
+from audit.record import Record, load_record
 
 MAX_PRINTED_VIOLATIONS = 5
 MAX_MESSAGE_LENGTH = 600
+REQUIRED_FAILURES = (
+    "recovery_key_required",
+    "supply_cap_exceeded",
+    "royalty_bypassed",
+    "admission_key_required",
+    "account_limit_exceeded",
+)
 
 
 class Verdict(IntEnum):
@@ -27,6 +40,31 @@ class Verdict(IntEnum):
 
 def format_counts(counts: Mapping[str, int]) -> str:
     return ", ".join(f"{count:,} {name}" for name, count in counts.items()) or "none"
+
+
+def count_marketplace_cases(record: Record, chain: Chain) -> dict[str, int]:
+    """Counts the cases without which a check of the marketplace would pass vacuously."""
+    receipts = [receipt for _, _, receipt in chain.receipts.values()]
+    groups = [split_variant(receipt["group"]) for receipt in receipts if receipt["group"]]
+    failures = Counter(receipt["outcome"].get("failed") for receipt in receipts)
+    changes = (change for block in chain.blocks for change in block.results.balance_changes)
+    causes = Counter(change.cause for change in changes if change.amount)
+    executed = list_executed_transactions(record, chain)
+    pages = [each.response for each in select_answers(record, "accounts/N/statement")]
+    return {
+        "applied groups": sum(name == "applied" for name, _ in groups),
+        "rolled-back groups": sum(
+            name == "failed" and fields["operation_index"] > 0 for name, fields in groups
+        ),
+        "sponsored": sum(each.group["payer_index"] > 0 for each in executed),
+        "key changes": len(list(find_operations(record, chain, "change_key"))),
+        "recoveries": len(list(find_operations(record, chain, "recover_account"))),
+        "stale entries": sum(block.results.stale_entry_count for block in chain.blocks),
+        "royalties": causes["royalty"],
+        "refunded purchases": causes["ticket_refund"],
+        "statements": sum(page["next_cursor"] is None for page in pages),
+        "statement rows": sum(len(page["entries"]) for page in pages),
+    } | {name: failures[name] for name in REQUIRED_FAILURES}
 
 
 def print_coverage(record: Record, chain: Chain) -> None:
@@ -47,12 +85,14 @@ def print_coverage(record: Record, chain: Chain) -> None:
         "Outcomes": Counter(
             receipt["outcome"].get("failed", "applied") for _, _, receipt in chain.receipts.values()
         ),
+        "Marketplace": count_marketplace_cases(record, chain),
         "Draws": Counter(split_variant(draw["status"])[0] for draw in chain.ledger.draws),
         "Validators": Counter(
             entry["stage"]
             for exchange in select_answers(record, "validators")[-1:]
             for entry in exchange.response["entries"]
         ),
+        "Log lines": record.log_counts,
         "Byzantine actions": record.behaviour_counts,
     }
     for name, counts in coverage.items():
@@ -73,7 +113,10 @@ def count_violations(record: Record, chain: Chain) -> int:
 
 def detects_all_mutations(record: Record, chain: Chain) -> bool:
     try:
-        mutations = list(generate_mutations(record, chain))
+        mutations = [
+            *generate_mutations(record, chain),
+            *generate_marketplace_mutations(record, chain),
+        ]
     except LookupError as error:
         print(f"  INCOMPLETE {error}")
         return False
@@ -104,6 +147,22 @@ def check_record(record: Record) -> Verdict:
     if count_violations(record, chain):
         return Verdict.SAFETY_VIOLATION
     is_complete = detects_all_mutations(record, chain)
+    for name, count in count_marketplace_cases(record, chain).items():
+        if not count:
+            print(f"  INCOMPLETE the record has no case of {name}")
+            is_complete = False
     if record.has_timeout:
         return Verdict.LIVENESS_TIMEOUT
     return Verdict.PASSED if is_complete else Verdict.INCOMPLETE
+
+
+def check_record_file(path: Path) -> tuple[Verdict, str]:
+    """Returns the verdict and the text of the report."""
+    with redirect_stdout(io.StringIO()) as report:
+        try:
+            verdict = check_record(load_record(path))
+        except Exception:
+            # Python's own exit code, 1, would mean a safety violation.
+            logging.getLogger(__name__).exception("The check of %s failed", path)
+            verdict = Verdict.INCOMPLETE
+    return verdict, f"Record {path}: {verdict.name}\n{report.getvalue()}"

@@ -8,14 +8,15 @@ from collections.abc import Iterator
 
 from audit import encoding, proofs
 from audit.chain import Chain, get_leaf, require_equal, require_fields, require_true
-from audit.crypto import ProofError, verify_leaf
+from audit.crypto import ProofError, hash_parts, verify_leaf
 from audit.encoding import Json, split_variant
-from audit.ledger import BURNED_ITEM
+from audit.items import BURNED_ITEM
+from audit.lists import LIST_ROUTES, compute_list
 from audit.readers import MALFORMED_REQUESTS
 from audit.record import Exchange, Record
+from audit.winners import split_ticket_list
 
-RECORD_ROUTES = ("accounts/N", "items/N", "draws/N")
-LIST_ROUTES = ("listings", "accounts/N/items")
+RECORD_ROUTES = ("accounts/N", "items/N", "collections/N", "draws/N")
 STATE_ROUTES = (*RECORD_ROUTES, *LIST_ROUTES, "state", "draws/N/tickets", "validators", "groups")
 DEFAULT_PAGE_SIZE = 50
 CLOCK_ERROR_MS = 20  # Between the recorder's system clock and a node's own time.
@@ -97,6 +98,8 @@ class ResponseChecks:
             transaction = self._transactions[encoded]
             require_equal("the transaction ID", result["id"], transaction.id)
             self._check_outcome(transaction.id, transaction.expiry, result["status"], height)
+            is_malformed = result.get("error", {}).get("code") == "malformed_transaction"
+            require_true(not is_malformed, f"a well-formed transaction has the result {result}")
 
     def check_receipts(self, exchange: Exchange) -> None:
         response = exchange.response
@@ -113,17 +116,20 @@ class ResponseChecks:
             if self._is_correct(exchange):
                 self._check_outcome(transaction_id, expiry, status, response["height"])
 
+    def _check_leaf(self, proof: Json, ledger: Json, table: str, index: int) -> None:
+        leaf_index = verify_leaf(proof, encoding.TABLE_LEAVES[table], ledger[table])
+        if leaf_index != index // encoding.RECORDS_PER_LEAF[table]:
+            raise ProofError(f"leaf {leaf_index} does not hold record {index}")
+        leaf = get_leaf(self._chain.get_block(ledger["height"]).results, table, leaf_index)
+        require_equal("the proven leaf", proof["leaf"], leaf)
+
     def check_record(self, exchange: Exchange) -> None:
         response, table, index = exchange.response, exchange.route.split("/")[0], exchange.index
         if proof := response.get("proof"):
             ledger = self._check_state(proof["state"])["ledger"]
-            leaf_index = verify_leaf(proof["record"], encoding.TABLE_LEAVES[table], ledger[table])
-            if leaf_index != index // encoding.RECORDS_PER_LEAF[table]:
-                raise ProofError(f"leaf {leaf_index} does not hold record {index}")
             if ledger["height"] != response["height"]:
                 raise ProofError(f"the proof is of height {ledger['height']}")
-            leaf = get_leaf(self._chain.get_block(ledger["height"]).results, table, leaf_index)
-            require_equal("the proven leaf", proof["record"]["leaf"], leaf)
+            self._check_leaf(proof["record"], ledger, table, index)
         if self._is_correct(exchange):
             results = self._chain.get_block(response["height"]).results
             name = f"the record at height {response['height']}"
@@ -131,6 +137,17 @@ class ResponseChecks:
             require_fields(name, response, results.tables[table][index])
             is_removed = table == "draws" and index in results.removed_draws
             require_true(proof or is_removed or "proof" not in exchange.query, "proof is missing")
+
+    def check_balances(self, exchange: Exchange) -> None:
+        summary = exchange.response["summary"]
+        state_root = self._chain.get_block(exchange.request["height"]).state_root
+        if hash_parts("dervanta/state-summary", encoding.SUMMARY(summary)).hex() != state_root:
+            raise ProofError(f"the summary does not hash to state_root {state_root}")
+        accounts, account_proofs = exchange.request["accounts"], exchange.response["proofs"]
+        if len(account_proofs) != len(accounts):
+            raise ProofError(f"{len(accounts)} accounts have {len(account_proofs)} proofs")
+        for account_id, proof in zip(accounts, account_proofs, strict=True):
+            self._check_leaf(proof, summary["ledger"], "accounts", account_id)
 
     def check_absence(self, exchange: Exchange) -> None:
         height, table = exchange.response["height"], exchange.route.split("/")[0]
@@ -158,6 +175,23 @@ class ResponseChecks:
         expected = self._chain.ledger.purchases[exchange.index][:purchase_count]
         require_equal("the ticket list", exchange.response["purchases"], expected)
 
+    def check_ticket_proof(self, exchange: Exchange) -> None:
+        proof, draw_id = exchange.response["proof"], exchange.index
+        history_root = self._check_state(exchange.response["state"])["history"]
+        draw = proofs.verify_finished_draw(proof["draw"], history_root, draw_id)
+        require_fields("the finished draw", draw, self._chain.ledger.draws[draw_id])
+        leaves = split_ticket_list(self._chain.ledger.purchases[draw_id])
+        root = {"leaf_count": len(leaves), "hash": draw["ticket_list_hash"]}
+        indices = [verify_leaf(each, encoding.TICKET_LEAF, root) for each in proof["leaves"]]
+        if self._is_correct(exchange):
+            buyer = int(exchange.query["account"])
+            expected = [
+                index
+                for index, leaf in enumerate(leaves)
+                if any(purchase["buyer"] == buyer for purchase in leaf["purchases"])
+            ]
+            require_equal("the list of leaf indices", indices, expected)
+
     def check_winners(self, exchange: Exchange) -> None:
         results = self._chain.get_block(exchange.response["beacon_height"]).results
         status, fields = split_variant(results.tables["draws"][exchange.index]["status"])
@@ -174,7 +208,8 @@ class ResponseChecks:
                 yield {"id": f"{height}-{index}", "topic": topic, "data": data}
 
     def check_events(self, exchange: Exchange) -> None:
-        if not exchange.response:
+        # statement_checks.py checks the streams of accounts.
+        if not exchange.response or "account" in exchange.query:
             return
         start_id = parse_event_id(exchange.query["last_event_id"])
         end_id = parse_event_id(exchange.response[-1]["id"])
@@ -190,13 +225,7 @@ class ResponseChecks:
             require_equal("an event", event, expected[event["id"]])
 
     def check_list_page(self, exchange: Exchange) -> None:
-        items = self._chain.get_block(exchange.response["height"]).results.tables["items"]
-        entries = [item | {"id": item_id} for item_id, item in enumerate(items)]
-        if exchange.route == "listings":
-            entries = [entry for entry in entries if entry["price"] is not None]
-        else:
-            owner = {"account": exchange.index}
-            entries = [entry for entry in entries if entry["owner"] == owner]
+        entries = compute_list(exchange, self._chain)
         require_equal("the page", exchange.response["entries"], entries[:DEFAULT_PAGE_SIZE])
 
     def check_bonds(self, exchange: Exchange) -> None:
@@ -222,3 +251,7 @@ class ResponseChecks:
             if (exchange.target, exchange.request) == (target, request):
                 require_equal("the HTTP status", exchange.status, status)
                 require_equal("the error code", exchange.response["code"], code)
+        encoded = (exchange.request or {}).get("transaction")
+        if encoded in self._record.malformed_transactions and exchange.status != 429:
+            name = f"the error code for {self._record.malformed_transactions[encoded]}"
+            require_equal(name, exchange.response.get("code"), "malformed_transaction")

@@ -1,6 +1,7 @@
 """Signs transactions of formats 1 and 2, and locates them in a batch."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -12,6 +13,7 @@ from audit.encoding import EXTENSIONS, OPERATION, Json, encode_integer, encode_t
 # A salt is FIRST_SALT plus the transaction's index, so its last two encoded bytes are constant.
 FIRST_SALT = 0x0F << 28 | 0x55 << 21
 SALT_SUFFIX = re.compile(rb"\xd5\x0f")
+EMPTY_GROUP = {"cosigners": [], "payer_index": 0, "operations": []}
 
 
 @dataclass(frozen=True)
@@ -23,14 +25,32 @@ class Body:
     operation: Json
     extensions: list[Json]
 
+    def get_extension(self, name: str, default: Json) -> Json:
+        return next((each[name] for each in self.extensions if name in each), default)
+
+    @property
+    def group(self) -> Json:
+        return self.get_extension("group", EMPTY_GROUP)
+
+    @property
+    def signers(self) -> list[Json]:
+        return [{"account": self.sender}, *self.group["cosigners"]]
+
+    @property
+    def operations(self) -> list[Json]:
+        first = {"signer_index": 0, "operation": self.operation, "reference_mask": 0}
+        return [first, *self.group["operations"]]
+
 
 @dataclass(frozen=True)
 class Transaction(Body):
     id: str
     encoded: str
+    signer_keys: list[str]  # The public key that made each signature.
 
 
-def sign_transaction(chain_id: bytes, key: SigningKey, body: Body) -> Transaction:
+def sign_transaction(chain_id: bytes, keys: list[SigningKey], body: Body) -> Transaction:
+    """`keys` has one key for each of `body.signers`."""
     encoded = b"".join(map(encode_integer, (body.sender, body.expiry, body.salt)))
     if body.max_fee is None:
         format_byte, domain = b"\1", "dervanta/transaction-id"
@@ -40,14 +60,29 @@ def sign_transaction(chain_id: bytes, key: SigningKey, body: Body) -> Transactio
         encoded += encode_integer(body.max_fee) + OPERATION(body.operation)
         encoded += EXTENSIONS(body.extensions)
     transaction_id = hash_parts(domain, chain_id, encoded)
-    signature = key.sign(encode_text("dervanta/transaction") + transaction_id).signature
-    return Transaction(
-        **vars(body), id=transaction_id.hex(), encoded=(format_byte + encoded + signature).hex()
-    )
+    message = encode_text("dervanta/transaction") + transaction_id
+    for index, key in enumerate(keys):
+        encoded += key.sign(message + bytes([index]) if index else message).signature
+    signed_fields = {
+        "id": transaction_id.hex(),
+        "encoded": (format_byte + encoded).hex(),
+        "signer_keys": [bytes(key.verify_key).hex() for key in keys],
+    }
+    return Transaction(**{**vars(body), **signed_fields})
 
 
-def find_transactions(entries: bytes, transactions: list[Transaction]) -> Iterator[Transaction]:
-    """Yields each occurrence of one of `transactions` in a batch's entries, in order.
+def index_by_salt(transactions: list[Transaction]) -> dict[int, list[Transaction]]:
+    """Transactions share a salt if different keys signed the same body."""
+    transactions_by_salt = defaultdict(list)
+    for transaction in {each.encoded: each for each in transactions}.values():
+        transactions_by_salt[transaction.salt].append(transaction)
+    return transactions_by_salt
+
+
+def find_transactions(
+    entries: bytes, transactions_by_salt: dict[int, list[Transaction]]
+) -> Iterator[Transaction]:
+    """Yields each occurrence of a signed transaction in a batch's entries, in order.
 
     The docs do not specify the validators' entries, so a batch cannot be parsed sequentially.
     A transaction that this search misses would make the block's receipt root differ.
@@ -55,11 +90,9 @@ def find_transactions(entries: bytes, transactions: list[Transaction]) -> Iterat
     for match in SALT_SUFFIX.finditer(entries, 3):
         salt_offset = match.start() - 3
         index = sum((entries[salt_offset + digit] & 0x7F) << 7 * digit for digit in range(3))
-        if index >= len(transactions):
-            continue
-        transaction = transactions[index]
-        tag = b"\0" if transaction.max_fee is None else b"\2"
-        prefix = tag + encode_integer(transaction.sender) + encode_integer(transaction.expiry)
-        entry = tag + bytes.fromhex(transaction.encoded)[1:]
-        if entries.startswith(entry, salt_offset - len(prefix)):
-            yield transaction
+        for transaction in transactions_by_salt.get(FIRST_SALT + index, ()):
+            tag = b"\0" if transaction.max_fee is None else b"\2"
+            prefix = tag + encode_integer(transaction.sender) + encode_integer(transaction.expiry)
+            entry = tag + bytes.fromhex(transaction.encoded)[1:]
+            if entries.startswith(entry, salt_offset - len(prefix)):
+                yield transaction

@@ -1,19 +1,23 @@
 """The ticket list commitment and the selection of winners, from docs/spec/encoding.md."""
 
 from audit.crypto import Sampler, compute_root, hash_parts
-from audit.encoding import PURCHASES, Json, encode_integer
+from audit.encoding import TICKET_LEAF, Json, encode_integer
 
 PURCHASES_PER_LEAF = 64
 
 
-def hash_ticket_list(purchases: list[Json]) -> str:
+def split_ticket_list(purchases: list[Json]) -> list[Json]:
     leaves = []
     ticket_count = 0
     for start in range(0, len(purchases), PURCHASES_PER_LEAF):
         chunk = purchases[start : start + PURCHASES_PER_LEAF]
-        leaves.append(encode_integer(ticket_count) + PURCHASES(chunk))
+        leaves.append({"first_ticket": ticket_count, "purchases": chunk})
         ticket_count += sum(purchase["ticket_count"] for purchase in chunk)
-    return str(compute_root(leaves)["hash"])
+    return leaves
+
+
+def hash_ticket_list(purchases: list[Json]) -> str:
+    return str(compute_root(map(TICKET_LEAF, split_ticket_list(purchases)))["hash"])
 
 
 def select_winners(

@@ -8,8 +8,9 @@ from nacl.signing import SigningKey
 
 from audit.client import Client
 from audit.encoding import Json
+from audit.groups import Signer, Step, build_group
 from audit.record import get_time_ms
-from audit.transactions import FIRST_SALT, Body, Transaction, sign_transaction
+from audit.transactions import EMPTY_GROUP, FIRST_SALT, Body, Transaction, sign_transaction
 
 GENESIS_ACCOUNT_COUNT = 4  # A devnet writes the wallets of four accounts.
 GENESIS_ITEM_COUNT = 32
@@ -29,12 +30,26 @@ class Workload:
     def __init__(
         self, client: Client, keys: dict[int, SigningKey], random: Random, tasks: asyncio.TaskGroup
     ) -> None:
-        self.client, self.keys, self.random = client, keys, random
+        self.client, self.random = client, random
+        self._secret_keys: dict[str, SigningKey] = {}
+        # The last known public key of each account.
+        self.account_keys = {account: self._store_key(key) for account, key in keys.items()}
+        self.funded_accounts = list(keys)  # Their keys never change.
         self.cluster, self.transactions = client.cluster, client.record.transactions
         self._tasks = tasks
         self.is_running = True
         # The highest values that correct nodes have reported.
         self.height, self.item_count, self.draw_count = 0, GENESIS_ITEM_COUNT, 0
+        self.account_count, self.collection_count = GENESIS_ACCOUNT_COUNT, 0
+
+    def _store_key(self, key: SigningKey) -> str:
+        public_key = bytes(key.verify_key).hex()
+        self._secret_keys[public_key] = key
+        return public_key
+
+    def generate_key(self) -> str:
+        """Returns the public key of a new key pair."""
+        return self._store_key(SigningKey(self.random.randbytes(32)))
 
     def repeat_action(
         self, interval_s: float, action: Callable[[], Coroutine[None, None, None]]
@@ -76,15 +91,39 @@ class Workload:
             operation=operation,
             extensions=extensions or [],
         )
+        return self.sign_body(body)
+
+    def sign_group(
+        self, steps: list[Step], payer: int | None = None, cosigners: list[Signer] | None = None
+    ) -> Transaction:
+        """Signs in format 2, and omits a `group` extension that would add nothing."""
+        group = build_group(steps, payer, cosigners or [])
+        body = Body(
+            sender=int(steps[0].signer),
+            expiry=self.height + MAX_EXPIRY_DISTANCE,
+            salt=FIRST_SALT + len(self.transactions),
+            max_fee=MAX_FEE,
+            operation=steps[0].operation,
+            extensions=[] if group == EMPTY_GROUP else [{"group": group}],
+        )
+        return self.sign_body(body)
+
+    def sign_body(self, body: Body, public_keys: list[str] | None = None) -> Transaction:
+        """`public_keys` defaults to the last known key of each signer."""
+        if public_keys is None:
+            public_keys = [
+                each.get("key") or self.account_keys[each["account"]] for each in body.signers
+            ]
+        keys = [self._secret_keys[public_key] for public_key in public_keys]
         chain_id = bytes.fromhex(self.client.record.chain_id)
-        self.transactions.append(sign_transaction(chain_id, self.keys[sender], body))
+        self.transactions.append(sign_transaction(chain_id, keys, body))
         return self.transactions[-1]
 
     def submit_transactions(self, node: int, transactions: list[Transaction]) -> Awaitable[Json]:
         request = {"transactions": [transaction.encoded for transaction in transactions]}
         return self.client.fetch_json(node, "transactions", request)
 
-    async def _submit_to_random_nodes(self, transactions: list[Transaction]) -> None:
+    async def submit_to_random_nodes(self, transactions: list[Transaction]) -> None:
         (node_count,) = self.random.choices(range(4), weights=(1, 12, 4, 3))
         nodes = self.random.sample(self.cluster.all_nodes, node_count)
         await asyncio.gather(*(self.submit_transactions(node, transactions) for node in nodes))
@@ -104,18 +143,19 @@ class Workload:
                     transaction = self.sign_operation(sender, operation, expiry_distance=40)
             await asyncio.sleep(0.1)
 
-    async def create_accounts(self) -> None:
-        async def create_account(balance: int) -> None:
-            key = SigningKey(self.random.randbytes(32))
-            fields = {"public_key": bytes(key.verify_key).hex(), "amount": str(balance)}
-            nodes = self.cluster.correct_nodes
-            outcome = await self.execute_operation(nodes, 0, {"create_account": fields})
-            self.keys[outcome["applied"]["account"]] = key
+    async def create_account(self, balance: int) -> int:
+        key = self.generate_key()
+        operation = {"create_account": {"public_key": key, "amount": str(balance)}}
+        outcome = await self.execute_operation(self.cluster.correct_nodes, 0, operation)
+        account_id: int = outcome["applied"]["account"]
+        self.account_keys[account_id] = key
+        return account_id
 
-        await asyncio.gather(*map(create_account, CREATED_BALANCES))
+    async def create_accounts(self) -> None:
+        self.funded_accounts += await asyncio.gather(*map(self.create_account, CREATED_BALANCES))
 
     def choose_account(self) -> int:
-        return self.random.choice(list(self.keys))
+        return self.random.choice(self.funded_accounts)
 
     def choose_item(self) -> int:
         """Prefers a few contended items, and can return the first unused ID."""
@@ -125,6 +165,10 @@ class Workload:
         """Prefers the newest draws, and can return the first unused ID."""
         first_id = max(0, self.draw_count - 6) if self.random.random() < 0.9 else 0
         return self.random.randint(first_id, self.draw_count)
+
+    def choose_collection(self) -> int:
+        """Returns one of the newest collections, or the first unused ID."""
+        return self.random.randint(max(0, self.collection_count - 3), self.collection_count)
 
     def choose_transactions(self, count: int) -> list[Transaction]:
         """Samples from the newest transactions, or from all."""
@@ -139,7 +183,7 @@ class Workload:
             purchase = {"draw": self.choose_draw(), "ticket_count": self.random.randint(1, 4)}
             operations.append({"transfer": {"recipient": recipient, "amount": str(amount)}})
             operations.append({"buy_tickets": purchase})
-        await self._submit_to_random_nodes(
+        await self.submit_to_random_nodes(
             [self.sign_operation(self.choose_account(), operation) for operation in operations]
         )
 
@@ -164,7 +208,7 @@ class Workload:
         if draw := await self.client.fetch_json(node, f"draws/{draw_id}"):
             sender = draw["creator"] if self.random.random() < 0.9 else creator
             transactions.append(self.sign_operation(sender, {"cancel_draw": {"draw": draw_id}}))
-        await self._submit_to_random_nodes(transactions)
+        await self.submit_to_random_nodes(transactions)
 
     async def _create_and_finish_draw(self) -> None:
         """Predicts a new draw's ID, to cancel it or sell it out in the block that creates it."""
@@ -174,7 +218,7 @@ class Workload:
             purchase = {"buy_tickets": {"draw": draw_id, "ticket_count": TICKET_CAPS[0]}}
             operation = self.random.choice([purchase, {"cancel_draw": {"draw": draw_id}}])
             transactions.append(self.sign_operation(creator, operation))
-        await self._submit_to_random_nodes(transactions)
+        await self.submit_to_random_nodes(transactions)
 
     def _sign_owner_operation(self, owner: int, item_id: int) -> Transaction:
         (name,) = self.random.choices(
@@ -200,19 +244,21 @@ class Workload:
         item = await self.client.fetch_json(node, f"items/{item_id}?allow_stale=true")
         if not item or "account" not in item["owner"]:
             return
+        if item["owner"]["account"] not in self.account_keys:
+            return
         transactions = [self._sign_owner_operation(item["owner"]["account"], item_id)]
         if item["price"] is not None:
             purchase = {"buy_item": {"item": item_id, "price": item["price"]}}
             transactions += [self.sign_operation(self.choose_account(), purchase) for _ in range(3)]
-        await asyncio.gather(*(self._submit_to_random_nodes([each]) for each in transactions))
+        await asyncio.gather(*(self.submit_to_random_nodes([each]) for each in transactions))
 
     async def _resend_transactions(self) -> None:
-        await self._submit_to_random_nodes(self.choose_transactions(20))
+        await self.submit_to_random_nodes(self.choose_transactions(20))
 
     async def _send_burst(self) -> None:
         """Sends 70 kB from one account, so that its lane codes a batch into stripes."""
         sender = self.random.randrange(GENESIS_ACCOUNT_COUNT)
         transfer = {"transfer": {"recipient": self.choose_account(), "amount": "0"}}
-        await self._submit_to_random_nodes(
+        await self.submit_to_random_nodes(
             [self.sign_operation(sender, transfer, [{"memo": "m" * 256}]) for _ in range(200)]
         )

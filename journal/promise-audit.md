@@ -328,3 +328,59 @@ the check followed it. The later runs used 15 s, although their builds still pro
   3 s of notice. The proposers' batches carried this load meanwhile, but they hold only 128 KiB for each block.
 - Still unspecified: the encoding of validators' entries, and how `account_seed` gives keys. The audit uses the four wallet
   files and creates its other accounts. No route names a lane's producer, so it tries each identity key on a batch's signature.
+
+## Groups, keys, collections, draw rules and statements
+
+A further model, which had written none of the system and read none of its source, listed the promises of these features and
+extended the audit. [audit.md](../docs/testing/audit.md#checks) has the list. Its sources were the docs and `/v1/openapi.json`.
+
+### Method changes
+
+| Choice | Reason | Cost |
+| --- | --- | --- |
+| Direct checks of keys, caps, draw rules and conservation, beside the model | The model follows the documented rules, so it would agree with a node whose rule breaks a promise. It skips a stale entry by its check height; the direct check asks only which key signed. | The roots cover no signature, so the record stores the key of each. |
+| Most new planted violations change what a client is recorded to have signed. | A changed block fails its signature before any rule is checked. A cap that is one lower makes the true mints exceed it. | They test the checker, not the node. |
+| Statements are compared by their totals for each height, transaction, cause, item and draw. | The docs fix neither the order of a block's rows nor whether two prizes share one. | Order and `counterparty` are compared only between nodes and restarts. |
+| A run without a stale entry, a rollback, a refund, a royalty or one of five failures is incomplete. | A race that never happens passes every check. | One short run had only 4 royalties, so mints became twice as frequent. |
+| A second process checks a record while the next scenario runs. | In turn, the five scenarios would take about 555 s. The whole run took 453 s. | Reports appear at the end. |
+
+### Two steps restored
+
+`393e696` had dropped `split-view`, because it followed an equivocation and so reached nobody. It also replaced up to three partitions
+by one, and only printed whether both sides had notarized. Neither version had required that.
+
+Each now has a devnet whose faulty validators are still connected, and whose groups hold all 10. In a group of 7, a side of three correct
+nodes has a threshold only for some samples of members; in a group of 10 it always has. A wait that times out fails the run.
+
+| Step | Required |
+| --- | --- |
+| `split-view` | It acts, a height becomes final in a later view, and all three validators are slashed. |
+| Partition | Both sides notarize different blocks in one view; then recovery, and all three are slashed. |
+
+The notarizations are known from the Byzantine nodes' logs, since the API serves none. `split-ranks`, `split-prepares`, `late-body` and
+`late-votes` are new to the audit, and must act too.
+
+### Runs
+
+Release builds of `a56237c`, on 10 processes of one shared 32-core machine, without injected delay, at load averages of up to 430.
+Each row has no violation and no timeout, and detected 89 of 89 planted violations.
+
+| Scenario | Heights | Executed transactions | Groups applied; rolled back | Key changes; recoveries | Stale entries | Royalties | Refunded purchases | Statements; rows |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| crash, 74 restarts | 214 | 27,345 | 1,048; 412 | 90; 86 | 1,775 | 59 | 89 | 774; 183,922 |
+| byzantine | 126 | 18,852 | 840; 298 | 69; 72 | 1,255 | 31 | 122 | 581; 121,129 |
+| slashing | 82 | 7,822 | 338; 134 | 27; 14 | 237 | 15 | 32 | 337; 57,740 |
+| split-view | 72 | 6,421 | 296; 94 | 24; 16 | 237 | 13 | 49 | 317; 47,912 |
+| double-notarization | 69 | 7,619 | 356; 113 | 30; 22 | 390 | 4 | 35 | 347; 55,198 |
+
+### Findings
+
+- **One group can sell an item without its royalty, with the seller's own account.** The seller mints and lists a plain item, the
+  buyer buys it, and the seller transfers the collection's item. In one record a seller thus kept all 1,001 coins for an item with a royalty of 100%.
+  That follows the specified rule, which counts only `Transfer`. The docs named only a second account or a separate payment as ways around it.
+- **The audit could not parse a block since `2e011a9`**, which put a length before each batch's entries. The docs had the change, but the parser did not. CI only lints the audit.
+- After that correction, the model gave every root at the first attempt. It had to guess that a transfer of 0 does not cause `RoyaltyBypassed`, and took
+  the first serial number, the JSON of the rules and the fields of a statement's opening row from the OpenAPI document. The docs now state these.
+- The planted violations exposed two weak checks in the first draft. A false `fee` cancelled out in a row whose cause is `fee`. And the guess that
+  `/v1/balances` returns one proof for each leaf was wrong: it returns one for each account, so an omitted duplicate went undetected.
+- In the `slashing` run, `equivocate-batches` did not act, and only two validators were slashed. That scenario still does not wait for its behaviours.

@@ -1,0 +1,214 @@
+"""The model's operations on draws, and their closing, settlement and removal."""
+
+from audit.encoding import Json, split_variant
+from audit.items import get_owned_item, move_item, trade_item
+from audit.state import PPM, State, fail_unless
+from audit.winners import hash_ticket_list, select_winners
+
+
+def index_rules(rules: list[Json]) -> dict[str, Json]:
+    """Returns the fields of each rule by its name. Use `get_tiers` for `prize_tier`."""
+    return dict(map(split_variant, rules))
+
+
+def get_tiers(rules: list[Json]) -> list[Json]:
+    return [fields for name, fields in map(split_variant, rules) if name == "prize_tier"]
+
+
+def list_prizes(terms: Json, rules: list[Json]) -> list[Json]:
+    """Returns all prizes in the order of selection, without the revenue shares."""
+    prizes = list(terms["prizes"])
+    for tier in get_tiers(rules):
+        prizes += [{"coins": tier["amount"]}] * tier["winner_count"]
+    return prizes
+
+
+def sum_prize_coins(terms: Json, rules: list[Json]) -> int:
+    return sum(int(prize.get("coins", 0)) for prize in list_prizes(terms, rules))
+
+
+def compute_revenue(draw: Json) -> int:
+    return int(draw["terms"]["ticket_price"]) * int(draw["ticket_count"])
+
+
+def compute_awards(draw: Json, winner_count: int) -> list[Json]:
+    """Returns the prize of each of `winner_count` winners, including the revenue shares."""
+    awards: list[Json] = draw["terms"]["prizes"][:winner_count]
+    for tier in get_tiers(draw["rules"]):
+        if count := min(tier["winner_count"], winner_count - len(awards)):
+            share = compute_revenue(draw) * tier["revenue_share_ppm"] // PPM // count
+            awards += [{"coins": str(int(tier["amount"]) + share)}] * count
+    return awards
+
+
+def count_draw_bytes(terms: Json, rules: list[Json]) -> int:
+    uri = index_rules(rules).get("document", {"uri": ""})["uri"]
+    text_bytes = len((terms["name"] + uri).encode())
+    return 512 + text_bytes + 64 * len(rules) + 24 * len(list_prizes(terms, rules))
+
+
+def is_sold_out(draw: Json) -> bool:
+    return bool(draw["ticket_count"] == draw["terms"]["ticket_cap"])
+
+
+def is_active(state: State, draw: Json) -> bool:
+    is_late = state.timestamp_ms > draw["terms"]["close_time_ms"] + 60_000
+    return draw["status"] == "open" and not is_sold_out(draw) and not is_late
+
+
+def get_draw(state: State, draw_id: int) -> Json:
+    fail_unless(draw_id < len(state.draws), "unknown_draw")
+    fail_unless(draw_id not in state.removed_draws, "draw_not_open")
+    return state.draws[draw_id]
+
+
+def find_draws(state: State, *statuses: str) -> list[int]:
+    return [
+        draw_id
+        for draw_id, draw in enumerate(state.draws)
+        if draw_id not in state.removed_draws and split_variant(draw["status"])[0] in statuses
+    ]
+
+
+def set_status(state: State, draw_id: int, status: Json) -> None:
+    state.draws[draw_id] = state.draws[draw_id] | {"status": status, "status_height": state.height}
+    name, fields = split_variant(status)
+    change = {"height": state.height, "draw": draw_id, "status": name}
+    if name == "settled":
+        change["winners"] = fields["winners"]
+    state.results.draw_changes.append(change)
+
+
+def create_draw(state: State, creator: int, terms: Json, rules: list[Json]) -> int:
+    fail_unless(terms["close_time_ms"] > state.timestamp_ms, "close_time_passed")
+    item_ids = [prize["item"] for prize in terms["prizes"] if "item" in prize]
+    for index, item_id in enumerate(item_ids):
+        get_owned_item(state, item_id, creator)
+        fail_unless(item_id not in item_ids[:index], "not_item_owner")
+    ticket_bytes = 34 if "account_limit" in index_rules(rules) else 10
+    deposit = ticket_bytes * terms["ticket_cap"] * state.state_price
+    draw_id = len(state.draws)
+    state.change_balance(creator, -sum_prize_coins(terms, rules), "draw_escrow", draw=draw_id)
+    state.change_balance(creator, -deposit, "draw_deposit", draw=draw_id)
+    for item_id in item_ids:
+        state.items[item_id] = state.items[item_id] | {"owner": {"draw": draw_id}, "price": None}
+    state.purchases.append([])
+    state.draws.append(
+        {
+            "creator": creator,
+            "terms": terms,
+            "ticket_count": 0,
+            "purchase_count": 0,
+            "ticket_list_hash": hash_ticket_list([]),
+            "ticket_list_format": "tree",
+            "open_time_ms": state.timestamp_ms,
+            "deposit": str(deposit),
+            "rules": rules,
+        }
+    )
+    set_status(state, draw_id, "open")
+    return draw_id
+
+
+def buy_tickets(state: State, buyer: int, cosigners: list[Json], fields: Json) -> int:
+    """Returns the number of the first new ticket."""
+    draw_id, ticket_count = fields["draw"], fields["ticket_count"]
+    draw = get_draw(state, draw_id)
+    first_ticket: int = draw["ticket_count"]
+    rules, total = index_rules(draw["rules"]), int(draw["terms"]["ticket_price"]) * ticket_count
+    purchases = [*state.purchases[draw_id], {"buyer": buyer, "ticket_count": ticket_count}]
+    fail_unless(is_active(state, draw), "sold_out" if is_sold_out(draw) else "draw_not_open")
+    fail_unless(first_ticket + ticket_count <= draw["terms"]["ticket_cap"], "sold_out")
+    fail_unless(int(fields.get("total", total)) == total, "price_mismatch")
+    if "admission_key" in rules:
+        fail_unless({"key": rules["admission_key"]} in cosigners, "admission_key_required")
+    if "account_limit" in rules:
+        held_count = sum(each["ticket_count"] for each in purchases if each["buyer"] == buyer)
+        fail_unless(held_count <= rules["account_limit"], "account_limit_exceeded")
+    state.change_balance(buyer, -total, "ticket_purchase", draw=draw_id)
+    state.purchases[draw_id] = purchases
+    state.draws[draw_id] = draw | {
+        "ticket_count": first_ticket + ticket_count,
+        "purchase_count": len(purchases),
+        "ticket_list_hash": hash_ticket_list(purchases),
+    }
+    entry = {
+        "draw": draw_id,
+        "first_ticket": first_ticket,
+        "ticket_count": ticket_count,
+        "height": state.height,
+        "transaction_id": state.transaction_id,
+    }
+    state.results.tickets.append((buyer, entry))
+    return first_ticket
+
+
+def cancel_draw(state: State, sender: int, draw_id: int) -> None:
+    draw = get_draw(state, draw_id)
+    fail_unless(draw["creator"] == sender, "not_draw_creator")
+    fail_unless(is_active(state, draw), "draw_not_open")
+    fail_unless(draw["ticket_count"] == 0, "draw_has_tickets")
+    finish_draw(state, draw_id, "cancelled")
+
+
+def close_draws(state: State) -> None:
+    closing = {"closing_height": state.height}
+    for draw_id in find_draws(state, "open"):
+        if is_sold_out(state.draws[draw_id]) and "fixed_date" not in state.draws[draw_id]["rules"]:
+            set_status(state, draw_id, {"closed": closing})
+    for close_time_ms, draw_id in sorted(
+        (state.draws[draw_id]["terms"]["close_time_ms"], draw_id)
+        for draw_id in find_draws(state, "open")
+    ):
+        if close_time_ms + state.close_tolerance_ms > state.timestamp_ms:
+            break
+        draw = state.draws[draw_id]
+        if draw["ticket_count"] >= index_rules(draw["rules"]).get("min_ticket_count", 0):
+            set_status(state, draw_id, {"closed": closing})
+            continue
+        for purchase in state.purchases[draw_id]:
+            refund = int(draw["terms"]["ticket_price"]) * purchase["ticket_count"]
+            state.change_balance(purchase["buyer"], refund, "ticket_refund", draw=draw_id)
+        finish_draw(state, draw_id, {"refunded": closing})
+
+
+def settle_draw(state: State, draw_id: int, randomness: bytes) -> None:
+    draw = state.draws[draw_id]
+    prizes = list_prizes(draw["terms"], draw["rules"])
+    winners = select_winners(randomness, draw_id, state.purchases[draw_id], len(prizes))
+    creator, revenue = draw["creator"], compute_revenue(draw)
+    for index, award in enumerate(compute_awards(draw, len(winners))):
+        winner = winners[index]["account"]
+        if "item" in award:
+            trade_item(state, award["item"], creator, winner, kind="prize", draw=draw_id)
+        else:
+            state.change_balance(winner, int(award["coins"]), "prize", draw=draw_id)
+            revenue -= int(award["coins"]) - int(prizes[index]["coins"])
+    state.change_balance(creator, revenue, "draw_revenue", draw=draw_id)
+    status = {"settled": draw["status"]["closed"] | {"winners": winners}}
+    finish_draw(state, draw_id, status, len(winners))
+
+
+def finish_draw(state: State, draw_id: int, status: Json, winner_count: int = 0) -> None:
+    """Returns the deposit and the prizes beyond `winner_count` to the creator."""
+    draw = state.draws[draw_id]
+    creator = draw["creator"]
+    for prize in list_prizes(draw["terms"], draw["rules"])[winner_count:]:
+        if "item" in prize:
+            move_item(state, prize["item"], creator, creator)
+        else:
+            state.change_balance(creator, int(prize["coins"]), "draw_escrow", draw=draw_id)
+    state.change_balance(creator, int(draw["deposit"]), "draw_deposit", draw=draw_id)
+    set_status(state, draw_id, status)
+    state.results.finished_draws.append({"draw_id": draw_id, "draw": state.draws[draw_id]})
+
+
+def remove_finished_draws(state: State) -> None:
+    finished_ids = find_draws(state, "settled", "cancelled", "refunded")
+    finished_ids.sort(key=lambda draw_id: state.draws[draw_id]["status_height"])
+    total_bytes = 0
+    for draw_id in reversed(finished_ids):
+        draw = state.draws[draw_id]
+        total_bytes += count_draw_bytes(draw["terms"], draw["rules"])
+        if total_bytes > state.recent_draw_bytes:
+            state.removed_draws.add(draw_id)

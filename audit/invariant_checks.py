@@ -1,0 +1,178 @@
+"""Checks the ledger's promises on the signed transactions and their proven results.
+
+These use none of the model's rules of execution, so they also detect a documented rule that
+breaks a promise.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from audit.chain import Chain
+from audit.draws import compute_revenue, index_rules, sum_prize_coins
+from audit.encoding import Json, split_variant
+from audit.groups import KEY_OPERATIONS, get_key_holder, resolve_operation
+from audit.history_checks import select_answers
+from audit.record import Record
+from audit.transactions import Transaction
+
+
+class AppliedOperation(NamedTuple):
+    height: int
+    transaction: Transaction
+    sender: int
+    name: str
+    fields: Json
+    created: Json
+
+
+def list_executed_transactions(record: Record, chain: Chain) -> list[Transaction]:
+    transactions = {each.encoded: each for each in record.transactions}
+    return [transactions[encoded] for encoded in chain.ledger.executed_encodings]
+
+
+def resolve_operations(transaction: Transaction, chain: Chain) -> Iterator[AppliedOperation]:
+    """Yields nothing if `transaction` failed."""
+    height, _, receipt = chain.receipts[transaction.id]
+    if "applied" in receipt["outcome"]:
+        created = (
+            receipt["group"]["applied"] if receipt["group"] else [receipt["outcome"]["applied"]]
+        )
+        for index, result in enumerate(created):
+            operation = resolve_operation(transaction, index, created)
+            yield AppliedOperation(height, transaction, *operation, result)
+
+
+def find_operations(record: Record, chain: Chain, *names: str) -> Iterator[AppliedOperation]:
+    for transaction in list_executed_transactions(record, chain):
+        yield from (each for each in resolve_operations(transaction, chain) if each.name in names)
+
+
+def check_signer_keys(record: Record, chain: Chain) -> Iterator[str]:
+    """Each signer of an executed transaction signed it with the key that was then current."""
+    keys = dict(enumerate(account["public_key"] for account in record.reference["accounts"]))
+    for transaction in list_executed_transactions(record, chain):
+        for signer, key in zip(transaction.signers, transaction.signer_keys, strict=True):
+            if key != (signer.get("key") or keys[signer["account"]]):
+                yield f"{transaction.id} executed, but {key} is not the current key of {signer}"
+        for _, _, sender, name, fields, created in resolve_operations(transaction, chain):
+            if name in KEY_OPERATIONS:
+                keys[get_key_holder(sender, name, fields, created)] = fields["public_key"]
+
+
+def check_recovery_keys(record: Record, chain: Chain) -> Iterator[str]:
+    """Only an account's recovery key recovers the account, or replaces itself."""
+    recovery_keys: dict[int, str | None] = {}
+    for operation in find_operations(record, chain, "set_recovery_key", "recover_account"):
+        account_id = operation.fields.get("account", operation.sender)
+        key, transaction = recovery_keys.get(account_id), operation.transaction
+        if (key or operation.name == "recover_account") and key not in transaction.signer_keys:
+            yield f"{operation.name} in {transaction.id} lacks the recovery key of account {account_id}"
+        recovery_keys[account_id] = operation.fields.get("recovery_key", key)
+
+
+def check_supply_caps(record: Record, chain: Chain) -> Iterator[str]:
+    creations = list(find_operations(record, chain, "create_collection"))
+    minted_counts: Counter[int] = Counter()
+    for mint in find_operations(record, chain, "mint_editions"):
+        collection_id = mint.fields["collection"]
+        minted_counts[collection_id] += mint.fields["count"]
+        if minted_counts[collection_id] > creations[collection_id].fields["supply_cap"]:
+            yield f"{mint.transaction.id} exceeds the supply_cap of collection {collection_id}"
+        if mint.sender != creations[collection_id].sender:
+            yield f"account {mint.sender} minted, but is not the issuer of collection {collection_id}"
+
+
+def check_draw_rules(record: Record, chain: Chain) -> Iterator[str]:
+    signed_draws = {
+        creation.created["draw"]: creation.fields
+        for creation in find_operations(record, chain, "create_draw_with_rules")
+    }
+    ticket_counts: dict[int, Counter[int]] = {draw_id: Counter() for draw_id in signed_draws}
+    for purchase in find_operations(record, chain, "buy_tickets", "buy_tickets_with_total"):
+        draw_id, transaction = purchase.fields["draw"], purchase.transaction
+        if draw_id not in signed_draws:
+            continue
+        rules, counts = index_rules(signed_draws[draw_id]["rules"]), ticket_counts[draw_id]
+        counts[purchase.sender] += purchase.fields["ticket_count"]
+        if "account_limit" in rules and counts[purchase.sender] > rules["account_limit"]:
+            yield f"{transaction.id} exceeds the account_limit of draw {draw_id}"
+        if "admission_key" in rules and rules["admission_key"] not in transaction.signer_keys:
+            yield f"{transaction.id} lacks the admission_key of draw {draw_id}"
+    for draw_id, signed_draw in signed_draws.items():
+        yield from check_closing(chain, draw_id, signed_draw, ticket_counts[draw_id].total())
+
+
+def check_closing(
+    chain: Chain, draw_id: int, signed_draw: Json, ticket_count: int
+) -> Iterator[str]:
+    """The first block that is due decides a refund, and so precedes the deciding beacon."""
+    rules = index_rules(signed_draw["rules"])
+    due_ms = signed_draw["terms"]["close_time_ms"] + chain.ledger.close_tolerance_ms
+    is_below_minimum = ticket_count < rules.get("min_ticket_count", 0)
+    for height, block in enumerate(chain.blocks):
+        for draw in block.results.tables["draws"][draw_id : draw_id + 1]:
+            status, is_due = split_variant(draw["status"])[0], block.timestamp_ms >= due_ms
+            prefix = f"draw {draw_id} is {status} at height {height}"
+            if status == "open" and not is_due:
+                continue
+            if status == "open":
+                yield f"{prefix}, after its close time"
+            elif status != "cancelled":
+                if status != ("refunded" if is_below_minimum else "closed"):
+                    yield f"{prefix}, which contradicts min_ticket_count at {ticket_count} tickets"
+                if "fixed_date" in rules and not is_due:
+                    yield f"{prefix}, before its fixed_date"
+            return
+
+
+def index_unfinished_draws(tables: dict[str, list[Json]]) -> dict[int, Json]:
+    return {
+        draw_id: draw
+        for draw_id, draw in enumerate(tables["draws"])
+        if split_variant(draw["status"])[0] in ("open", "closed")
+    }
+
+
+def sum_coins(summary: Json, chain: Chain) -> int:
+    """Adds the totals of a ledger summary to the coins in the tables that it commits to."""
+    tables = chain.blocks[summary["height"]].results.tables
+    total = int(summary["burned"]) + sum(map(int, summary["bonds"].values()))
+    total += sum(int(account["balance"]) for account in tables["accounts"])
+    for draw in index_unfinished_draws(tables).values():
+        total += sum_prize_coins(draw["terms"], draw["rules"])
+        total += compute_revenue(draw) + int(draw["deposit"])
+    return total
+
+
+def check_coin_conservation(record: Record, chain: Chain) -> Iterator[str]:
+    supply = sum_coins(record.reference["genesis"]["state"]["ledger"], chain)
+    for exchange in select_answers(record, "state", "balances"):
+        summary = exchange.response.get("state", exchange.response)["summary"]["ledger"]
+        if summary["height"] < len(chain.blocks) and (total := sum_coins(summary, chain)) != supply:
+            yield f"{exchange}: the coins sum to {total}, but the supply is {supply}"
+
+
+def check_item_conservation(record: Record, chain: Chain) -> Iterator[str]:
+    """Only mints and burns change the item count, and a draw holds exactly its item prizes."""
+    count_changes: Counter[int] = Counter()
+    for operation in find_operations(record, chain, "mint_item", "mint_editions", "burn_item"):
+        is_burn = operation.name == "burn_item"
+        count_changes[operation.height] += -1 if is_burn else operation.fields.get("count", 1)
+    expected_count = len(record.reference["items"])
+    for height, block in enumerate(chain.blocks):
+        expected_count += count_changes[height]
+        owners = [item["owner"] for item in block.results.tables["items"]]
+        if (item_count := len(owners) - owners.count("burned")) != expected_count:
+            yield f"height {height} has {item_count} items, expected {expected_count}"
+        escrow = [
+            (item_id, owner["draw"]) for item_id, owner in enumerate(owners) if "draw" in owner
+        ]
+        prizes = sorted(
+            (prize["item"], draw_id)
+            for draw_id, draw in index_unfinished_draws(block.results.tables).items()
+            for prize in draw["terms"]["prizes"]
+            if "item" in prize
+        )
+        if escrow != prizes:
+            yield f"height {height} has the items {escrow} in escrow, expected {prizes}"
