@@ -2,7 +2,7 @@
 
 import { bls12_381 } from '@noble/curves/bls12-381.js';
 import { hexToBytes } from '@noble/hashes/utils.js';
-import { assert } from 'vitest';
+import { assert, vi } from 'vitest';
 import { hashBytes } from '../../src/crypto/hash.js';
 import { computeRootHash } from '../../src/crypto/merkle.js';
 import { type Codec, convertToSnakeCase, encodeValue, type Hex } from '../../src/schema/codec.js';
@@ -22,6 +22,8 @@ import { startProxy } from './proxy.js';
 export const RETIRED_GROUP_ID = SHORT_PERIOD_FLAGS['group-count'];
 /** The only ticket of draw 0 belongs to account 1. The forgery gives it to this account. */
 export const FALSE_WINNER = 3;
+/** Precedes the activation of the retired group, whose forgery would else be the true beacon. */
+const BEACON_HEIGHT = 3;
 
 type Change = (json: unknown) => void;
 
@@ -81,6 +83,17 @@ function changeWinner(json: unknown, pointer: string): void {
   updateRoot(json, DRAW_RECORD, `${pointer}/record`, `${pointer}/history/leaf/draw_root`);
 }
 
+/** Returns the JSON of the true path from genesis to the group, as soon as the node has it. */
+function waitForKeyPath(nodeUrl: string): Promise<unknown> {
+  async function fetchPath(): Promise<unknown> {
+    const response = await fetch(`${nodeUrl}/v1/key-path?from=0&group=${RETIRED_GROUP_ID}`);
+    const json: unknown = await response.json();
+    assert(response.ok, JSON.stringify(json));
+    return json;
+  }
+  return vi.waitFor(fetchPath, { timeout: 120_000, interval: 200 });
+}
+
 /** Starts the chain, with an early draw 0, `transfer` and `beacon`. */
 export async function startOldChain(flags: Record<string, string> = {}) {
   const fixture = await startFixture({
@@ -90,16 +103,14 @@ export async function startOldChain(flags: Record<string, string> = {}) {
     ...flags,
   });
   const { client, devnet, nodeUrl } = fixture;
-  await fixture.settleDraw(1);
+  // The node prunes this path after an evidence period, so the request cannot wait for the draw.
+  const [keyPath] = await Promise.all([waitForKeyPath(nodeUrl), fixture.settleDraw(1)]);
   const transfer = await fixture.applyOperation(fixture.seller, TRANSFER);
-  const beacon = await client.getBeacon(transfer.height);
+  const beacon = await client.getBeacon(BEACON_HEIGHT);
   const readBeacons = (count: number) =>
     collectElements(client.streamEvents({ topics: ['beacon'], after: 0 }), count);
 
   const events = await readBeacons(SHORT_PERIOD_FLAGS['evidence-period']);
-  const keyPathResponse = await fetch(`${nodeUrl}/v1/key-path?from=0&group=${RETIRED_GROUP_ID}`);
-  /** The true path from genesis to the group, which the node prunes later. */
-  const keyPath: unknown = await keyPathResponse.json();
   const group = KEY_PATH.parse(keyPath).groupKeys.find(
     ({ groupId }) => groupId === RETIRED_GROUP_ID,
   );
