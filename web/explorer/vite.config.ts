@@ -1,3 +1,4 @@
+import { availableParallelism } from 'node:os';
 import { defineConfig } from 'vitest/config';
 
 /** `restrictConnections` narrows `connect-src` to the origins in `/config.json` at start-up. */
@@ -29,7 +30,7 @@ export default defineConfig({
   build: { modulePreload: false, license: { fileName: 'licenses.txt' } },
   test: {
     // Each browser test file runs a devnet and a browser, and often waits for a block.
-    maxWorkers: 2,
+    maxWorkers: Math.max(2, Math.floor(availableParallelism() / 8)),
     testTimeout: 180_000,
     hookTimeout: 120_000,
   },
