@@ -31,7 +31,7 @@ We considered letting a player give up after a 429. That would cut the cost most
 
 With 200 validators and the same 12 load machines, at `65aa26d`, the p99 send lag was 185 ms at 30,000 tx/s. At 60,000 it was 945 ms, and 1.1 s in the following drain, in which 1,658 transactions were diverted. A load machine peaked at 12,443 descriptors and 2.2 of its 4 cores, as a mean over 10 s. The remaining lag is probably the burst of receipts after each block; no load machine was profiled.
 
-That run showed two more faults. The replay took 6 to 10 s for each block of 12 to 18 MB, so it fell behind and the report showed phases without blocks. It downloaded and replayed in turn. The two now overlap, which is not yet measured, and the report names the gap. In another run the replay reached the previous network on the same ports, and called its first block a violation. It now ignores a node that serves another genesis.
+That run showed two more faults. The replay took 6 to 10 s for each block of 12 to 18 MB, so it fell behind and the report showed phases without blocks. It downloaded and replayed in turn. The two now overlap, which is not yet measured, and the report names the gap. In another run the replay reached the previous network on the same ports, and called its first block a violation. The first fix asked the node for its genesis after an invalid block. The next pair of runs still had four such violations, with 335 and 340 signers in a network of 200, probably because the old nodes stopped between the two requests. The replay now checks the genesis before it asks a node for block 1.
 
 ## Start
 

@@ -134,7 +134,7 @@ impl BlockSource {
     }
 
     /// Waits for the final block of `height`. Calls `on_invalid` with the index of each node that
-    /// returns a block that does not verify, unless it serves another genesis.
+    /// returns a block that does not verify.
     ///
     /// Requests overlap, so a node that does not respond costs one `POLL_INTERVAL`. Each
     /// node has at most one in flight. Every replay shares the archives, so they get more requests
@@ -196,6 +196,11 @@ async fn request_block(
     height: Height,
     next_download_time: &Mutex<Instant>,
 ) -> Response {
+    // Until this chain starts, an earlier test network may listen at the same addresses.
+    let is_expected = |genesis: GenesisHeader| genesis.compute_chain_id() == verifier.chain_id;
+    if height == Height(1) && !node.get_genesis().await.is_ok_and(is_expected) {
+        return Response::Unavailable;
+    }
     let final_block = match timeout(FETCH_TIMEOUT, download_block(node, height, next_download_time))
         .await
     {
@@ -203,14 +208,9 @@ async fn request_block(
         Ok(Err(error)) if error.get_code() == Some(ErrorCode::Pruned) => return Response::Pruned,
         _ => return Response::Unavailable,
     };
-    let error = match verifier.verify_block(height, &final_block) {
-        Ok(input) => return Response::Valid(Box::new((final_block, input))),
-        Err(error) => error,
-    };
-    // A node of an earlier test network may still listen at the address.
-    match node.get_genesis().await {
-        Ok(genesis) if genesis.compute_chain_id() != verifier.chain_id => Response::Unavailable,
-        _ => Response::Invalid(error),
+    match verifier.verify_block(height, &final_block) {
+        Ok(input) => Response::Valid(Box::new((final_block, input))),
+        Err(error) => Response::Invalid(error),
     }
 }
 
