@@ -116,7 +116,11 @@ impl Simulation<'_> {
             execution.bond_validator(OWNER, request)?;
         }
         for &id in &exit_ids {
-            execution.request_exit(OWNER, id)?;
+            match execution.request_exit(OWNER, id) {
+                // The start of this block has ejected the validator.
+                Err(Failure::AlreadyLeaving) => drop(self.exit_request_heights.remove(&id)),
+                result => result?,
+            }
         }
         let events = execution.finish_block(transactions.into_iter());
         std::hint::black_box(self.membership.compute_hash());
