@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::{HeaderMap, Request};
+use dervanta_network::check_inbound_descriptor;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -91,6 +92,10 @@ async fn accept_connections(
             }
             result = listener.accept(), if connections.len() < max_socket_count => match result {
                 Ok((stream, address)) => {
+                    if let Err(error) = check_inbound_descriptor(&stream) {
+                        tracing::warn!(%error, "refusing an API connection");
+                        continue;
+                    }
                     let Ok(connection) = quotas.admit_connection(address.ip()) else { continue };
                     let identify = create_client_hook(proxies.clone(), address.ip());
                     let serve = serve_connection(stream, router.clone(), identify, header_timeout);

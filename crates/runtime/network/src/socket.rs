@@ -9,6 +9,8 @@ use tokio::{
     time::sleep,
 };
 
+use crate::descriptors::check_outbound_descriptor;
+
 /// Holds the simultaneous dials to a collector. The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 8192;
 /// Time after which a dial also tries the next address, as in RFC 8305.
@@ -22,6 +24,7 @@ pub(crate) const MAX_UNSENT_BYTES: usize = 8 << 10;
 /// node on the host from listening.
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    check_outbound_descriptor(&socket)?;
     socket.set_reuseaddr(true)?;
     Ok(socket)
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use dervanta_client::{Client, ClientConfig, NodeClient, SendOptions, SendOutcome};
 use dervanta_devnet::testing::{find_events, poll_with_timeout};
 use dervanta_devnet::{ChainFlags, Devnet, DevnetManifest, DevnetOptions, find_free_base_port};
+use dervanta_network::Peer;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_types::*;
 use tokio::time::timeout;
@@ -20,6 +21,7 @@ const TARGET_INDEX: usize = 2;
 const STALLING_INDEX: usize = 5;
 const LYING_INDEX: usize = 6;
 const OBSERVER_INDEX: usize = 7;
+const SNAPSHOT_INTERVAL: u8 = 8;
 const GUEST_SLOT_COUNT: u8 = 64;
 /// `ulimit -d` counts KiB of heap and stacks.
 const LIMIT_SCRIPT: &str = r#"ulimit -d 1048576 && ulimit -n 1024 && exec "$@""#;
@@ -35,7 +37,7 @@ async fn start_devnet(directory: &Path) -> Devnet {
             round_interval: Some(Duration::from_secs(1)),
             ..ChainFlags::default()
         },
-        snapshot_interval: Some(8),
+        snapshot_interval: Some(SNAPSHOT_INTERVAL.into()),
         node_executable: Some(env!("CARGO_BIN_EXE_dervanta-byzantine").into()),
         has_partition_files: true,
         spare_node_count: 1,
@@ -114,6 +116,26 @@ async fn validator_votes_and_serves_another_address_during_each_abuse_of_its_api
         let payment = Operation::Transfer { recipient: AccountId(1), amount: Amount(1) };
         client.execute_operation(&manifest.create_signer(AccountId(0)), payment).await.expect(name);
         print_peak_memory(&devnet, TARGET_INDEX, name).await;
+    }
+    assert_eq!(devnet.reap_nodes(), []);
+}
+
+/// A snapshot needs a file descriptor, and a node stops if it gets none.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn validator_writes_a_snapshot_and_admits_a_guest_despite_idle_peer_connections() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut devnet = start_devnet(directory.path()).await;
+    let manifest = devnet.get_manifest().clone();
+    let node = &manifest.nodes[TARGET_INDEX];
+    let address = node.seed.parse::<Peer>().unwrap().address.parse().unwrap();
+    let client = NodeClient::new(&node.api_url);
+    let fetch_height = async || client.get_status().await.expect("the node's status").height;
+    for key_index in 1..=SNAPSHOT_INTERVAL + 1 {
+        let height = fetch_height().await;
+        let _connections = clients::open_connections(address, 1100, String::new()).await;
+        wait_until("the next block", async || fetch_height().await > height).await;
+        let ban = clients::trigger_guest_ban(manifest.chain_id, node, key_index);
+        timeout(WAIT_TIMEOUT, ban).await.expect("timeout before the guest's ban");
     }
     assert_eq!(devnet.reap_nodes(), []);
 }
