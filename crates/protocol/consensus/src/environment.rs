@@ -8,6 +8,7 @@ use dervanta_lanes::LaneRequest;
 use dervanta_overlay::{BAN_DURATION, BanCause, Clock, RequestBudget, is_guest};
 use dervanta_types::{ChainId, Height, Parameters, ValidatorId};
 
+use crate::response_budget::{PeerClass, ResponseBudget};
 use crate::sources::Sources;
 use crate::subscribers::Subscribers;
 use crate::timing::Timing;
@@ -43,6 +44,7 @@ pub(crate) struct Environment {
     /// it last was the first to answer a request.
     pub batch_timeout_counts: BTreeMap<ValidatorId, u32>,
     request_budget: RequestBudget,
+    response_budget: ResponseBudget,
 }
 
 impl Environment {
@@ -71,6 +73,7 @@ impl Environment {
             share_ban_expiry: Duration::ZERO,
             batch_timeout_counts: BTreeMap::new(),
             request_budget: RequestBudget::new(timing.network_delay),
+            response_budget: ResponseBudget::default(),
         }
     }
 
@@ -261,6 +264,26 @@ impl Environment {
     pub fn charge_request(&mut self, peer: ValidatorId, rate: u32) -> bool {
         let cost = self.timing.network_delay / rate;
         self.request_budget.charge_peer(peer, cost, self.clock.get_time())
+    }
+
+    /// Sends `peer` the longest prefix of `responses` that the budget of all peers allows.
+    pub fn send_responses(
+        &mut self,
+        peer: ValidatorId,
+        responses: impl IntoIterator<Item = Message>,
+    ) {
+        let class = match peer {
+            _ if is_guest(peer) => PeerClass::Guest,
+            _ if self.is_neighbour(peer) => PeerClass::Neighbour,
+            _ => PeerClass::OtherRegistered,
+        };
+        let (delay, now) = (self.timing.network_delay, self.clock.get_time());
+        for response in responses {
+            if !self.response_budget.charge_response(peer, class, &response, delay, now) {
+                return;
+            }
+            self.send_message(&[peer], response);
+        }
     }
 
     fn push_to_subscribers(&mut self, artifact: &Artifact) {

@@ -23,6 +23,7 @@ mod notary;
 mod overlay;
 mod proposer_batches;
 mod replica;
+mod response_budget;
 mod roles;
 mod safety;
 mod shares;

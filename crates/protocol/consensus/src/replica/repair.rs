@@ -87,9 +87,8 @@ impl Replica {
             let is_useful = status.height.get_next() == height && !status.has_commit_certificate;
             certificate.filter(|_| is_useful).map(Artifact::Certificate).into_iter().collect()
         };
-        for artifact in artifacts {
-            self.env.send_message(&[peer], Message::Artifact(Route::Leaf, artifact));
-        }
+        let responses = artifacts.into_iter().map(|held| Message::Artifact(Route::Leaf, held));
+        self.env.send_responses(peer, responses);
     }
 
     /// Returns what a peer at the same height lacks, in the order in which it can accept it.
@@ -156,9 +155,9 @@ impl Replica {
                 self.round.get_slots().and_then(|slots| slots.find_proposal(block_id))
             {
                 let artifact = Artifact::Proposal(proposal.clone());
-                self.env.send_message(&[peer], Message::Artifact(Route::Leaf, artifact));
+                self.env.send_responses(peer, [Message::Artifact(Route::Leaf, artifact)]);
             }
-            self.env.send_message(&[peer], Message::Header(header.clone()));
+            self.env.send_responses(peer, [Message::Header(header.clone())]);
         }
     }
 
@@ -166,7 +165,7 @@ impl Replica {
         if let Some(batch) = self.round.proposer_batches.get_batch(reference)
             && self.env.charge_request(peer, BATCH_REQUEST_RATE)
         {
-            self.env.send_message(&[peer], Message::Batch(batch.clone()));
+            self.env.send_responses(peer, [Message::Batch(batch.clone())]);
         }
     }
 }

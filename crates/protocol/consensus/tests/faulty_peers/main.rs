@@ -8,6 +8,7 @@ mod collector;
 mod early_prepare;
 mod notary;
 mod proposer;
+mod responses;
 mod retries;
 mod shares;
 mod split_view;
