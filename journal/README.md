@@ -139,6 +139,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [lanes-review](lanes-review.md): A model's review of the lanes.
 - [version-2-review](version-2-review.md): A model's review of protocol version 2.
 - [marketplace-review](marketplace-review.md): A model's review of the marketplace rules.
+- [limits-review](limits-review.md): A model's review of the documented limits.
 
 ## Replaced designs
 
