@@ -25,8 +25,9 @@ impl Runner {
         };
         let recipient = self.probe.signer.get_account();
         let transfer = Operation::Transfer { recipient, amount: TRANSFER_AMOUNT };
+        // The default validity outlasts a restart, which the probe's may not with short rounds.
         let transaction =
-            self.probe.sign_operation(&Signer::new(sender, key), self.known_height, transfer);
+            self.probe.client.sign_operation(&Signer::new(sender, key), transfer).await?;
         let (height, outcome) =
             self.send_transaction(&transaction, self.timing.step_timeout).await?;
         ensure!(outcome == EXPECTED_OUTCOME, "the transfer has outcome {outcome:?}");

@@ -67,7 +67,7 @@ impl Runner {
     }
 
     fn get_operator(&self, index: usize) -> Operator<'_> {
-        Operator { cluster: &self.cluster, index }
+        Operator { cluster: &self.cluster, index, send_timeout: self.timing.step_timeout }
     }
 
     /// The owner of each genesis validator funds one new node, which has that validator as its

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use dervanta_devnet::files::format_path;
@@ -19,6 +20,8 @@ const FEE_RESERVE: u64 = 1_000_000;
 pub(super) struct Operator<'a> {
     pub cluster: &'a Cluster,
     pub index: usize,
+    /// Time for which a `validator` command waits for its transaction.
+    pub send_timeout: Duration,
 }
 
 impl Operator<'_> {
@@ -57,13 +60,24 @@ impl Operator<'_> {
     }
 
     pub async fn bond_validator(&self) -> Result<ValidatorId> {
-        let arguments = ["validator", "bond", "--request", &self.format_request_path()?];
+        let arguments = [
+            "validator",
+            "bond",
+            "--request",
+            &self.format_request_path()?,
+            &self.format_timeout_flag(),
+        ];
         parse_field(&self.run_chain_command(&arguments).await?, "validator")
+    }
+
+    fn format_timeout_flag(&self) -> String {
+        format!("--timeout={}ms", self.send_timeout.as_millis())
     }
 
     /// The node must be a genesis validator, whose ID is its index.
     pub async fn request_exit(&self) -> Result<()> {
-        self.run_chain_command(&["validator", "exit", &self.index.to_string()]).await.map(drop)
+        let arguments = ["validator", "exit", &self.index.to_string(), &self.format_timeout_flag()];
+        self.run_chain_command(&arguments).await.map(drop)
     }
 
     /// Withdraws the bond of the genesis validator `owner` through this operator's node, and
@@ -76,7 +90,13 @@ impl Operator<'_> {
             Ok(balance.0)
         };
         let old_balance = read_balance().await?;
-        run_command(&["validator", "withdraw", &owner.index.to_string()]).await?;
+        run_command(&[
+            "validator",
+            "withdraw",
+            &owner.index.to_string(),
+            &self.format_timeout_flag(),
+        ])
+        .await?;
         Ok(Amount(read_balance().await?.saturating_sub(old_balance)))
     }
 
