@@ -83,7 +83,7 @@ export async function startVersion1Devnet(flags: Flags = {}): Promise<Devnet> {
   const archivePath = join(FIXTURE_DIRECTORY, 'devnet.tar.gz');
   execFileSync('tar', ['-xzf', archivePath, '--strip-components=1', '-C', directory]);
   const portRange = `${FIXTURE_FIRST_PORT}-${FIXTURE_FIRST_PORT + PORT_COUNT}`;
-  const ports = await vi.waitFor(() => reservePorts(PORT_COUNT, portRange), 120_000);
+  const ports = await vi.waitFor(() => reservePorts(PORT_COUNT, portRange), 600_000);
   return runDevnet(directory, ports, flags);
 }
 

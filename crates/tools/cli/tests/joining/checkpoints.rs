@@ -233,7 +233,9 @@ async fn check_forged_snapshots(network: &mut TestNetwork) {
 async fn current_checkpoint_proves_early_history_and_refuses_forgeries_by_a_retired_group() {
     let mut history = EarlyHistory::create().await;
     let EarlyHistory { network, archive, draw_proof, receipt, .. } = &history;
-    wait_for_status(archive, |status| status.height.0 >= 3 * EVIDENCE_PERIOD).await;
+    for period_count in 1..=3 {
+        wait_for_status(archive, |status| status.height.0 >= period_count * EVIDENCE_PERIOD).await;
+    }
     let error = archive.get_key_path(Height(0), GroupId(0)).await.unwrap_err();
     assert_eq!(error.get_code(), Some(ErrorCode::Pruned));
 

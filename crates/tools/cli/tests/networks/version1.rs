@@ -1,23 +1,26 @@
 //! Resumes the devnet that the release of protocol version 1 stored in `fixtures/version-1`.
 
+use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::Range;
 use std::process::Command;
 use std::time::Duration;
-use std::{fs, io};
 
 use dervanta_client::{List, NodeClient, WalletFile};
+use dervanta_devnet::testing::poll_with_timeout;
 use dervanta_devnet::{Devnet, DevnetOptions};
 use dervanta_types::api::ReadOptions;
 use dervanta_types::marketplace::{ListOptions, TicketResult};
 use dervanta_types::{AccountId, Height};
 use serde_json::Value;
 
-use crate::support::{Workspace, wait_until};
+use crate::support::Workspace;
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures/version-1");
 /// The stored state holds the validators' addresses, so the ports cannot be chosen.
 const PORTS: Range<u16> = 13_000..13_012;
+/// Other tests, also those of the TypeScript SDK, hold the ports for as long as they run.
+const PORT_TIMEOUT: Duration = Duration::from_secs(600);
 const DEVNET: &str = "--devnet devnet/devnet.json";
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
 /// Node 0 has executed this block, and the other nodes have only prepared it.
@@ -32,11 +35,10 @@ struct StoredDevnet {
 
 impl StoredDevnet {
     async fn open_fixture() -> Self {
-        let mut port_locks = Vec::new();
-        wait_until("the fixture's ports are free", || {
-            let sockets = PORTS.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)));
-            sockets.collect::<io::Result<_>>().map(|sockets| port_locks = sockets).is_ok()
-        });
+        let port_locks = poll_with_timeout("the fixture's ports", PORT_TIMEOUT, async || {
+            PORTS.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()).collect()
+        })
+        .await;
         let workspace = Workspace::new();
         for entry in fs::read_dir(FIXTURE_DIRECTORY).unwrap().map(Result::unwrap) {
             fs::copy(entry.path(), workspace.get_path("").join(entry.file_name())).unwrap();
