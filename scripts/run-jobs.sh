@@ -3,11 +3,15 @@
 
 MIN_CONCURRENT_CORE_COUNT=16
 
+can_run_concurrently() {
+  (($(nproc 2>/dev/null || echo 1) >= MIN_CONCURRENT_CORE_COUNT))
+}
+
 # Runs each of the named functions, and fails if one does. With enough cores they run concurrently,
 # and the output of each follows that of the previous one.
 run_jobs() {
   local job index log_directory pids=() failed_jobs=()
-  if (($(nproc 2>/dev/null || echo 1) < MIN_CONCURRENT_CORE_COUNT)); then
+  if ! can_run_concurrently; then
     for job; do "$job"; done
     return
   fi

@@ -1,3 +1,4 @@
+import { availableParallelism } from 'node:os';
 import { defineConfig } from 'vitest/config';
 
 export default defineConfig({
@@ -6,6 +7,6 @@ export default defineConfig({
     testTimeout: 120_000,
     hookTimeout: 120_000,
     // Each integration test file runs a devnet of its own.
-    maxWorkers: '50%',
+    maxWorkers: Math.min(8, Math.ceil(availableParallelism() / 2)),
   },
 });
