@@ -305,8 +305,13 @@ class MarketplaceWorkload:
             "close_time_ms": int(get_time_ms()) + random.randint(3000, 6000),
             "prizes": prizes,
         }
-        step = Step(creator, {"create_draw_with_rules": {"terms": terms, "rules": rules}})
-        await self._submit_concurrently([workload.sign_group([step])])
+        steps = [Step(creator, {"create_draw_with_rules": {"terms": terms, "rules": rules}})]
+        # A purchase in the creating group gives most refunded draws a buyer to refund.
+        if random.random() < 0.8:
+            purchase = {"buy_tickets": {"draw": 0, "ticket_count": 2}}
+            steps.append(Step(self._choose_sponsor(), purchase, 0b1))
+        transaction = workload.sign_group(steps, cosigners=[*self._admission_keys])
+        await self._submit_concurrently([transaction])
 
     async def _buy_tickets(self) -> None:
         """Sends one account's purchases that each fit its limit, and together can exceed it."""

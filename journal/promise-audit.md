@@ -373,6 +373,10 @@ Each row has no violation and no timeout, and detected 89 of 89 planted violatio
 | split-view | 72 | 6,421 | 296; 94 | 24; 16 | 237 | 13 | 49 | 317; 47,912 |
 | double-notarization | 69 | 7,619 | 356; 113 | 30; 22 | 390 | 4 | 35 | 347; 55,198 |
 
+Two more whole runs, with other seeds, had the same verdict: one of `a56237c` in 438 s, and one of `c1ec7e9` in 455 s. In the last, the partition
+of `byzantine` produced no double notarization, while the new scenario did. One of its scenarios refunded only 3 purchases, so most draws now
+sell a ticket in the group that creates them. Only `split-view` and `double-notarization` ran again after that change.
+
 ### Findings
 
 - **One group can sell an item without its royalty, with the seller's own account.** The seller mints and lists a plain item, the
@@ -383,4 +387,4 @@ Each row has no violation and no timeout, and detected 89 of 89 planted violatio
   the first serial number, the JSON of the rules and the fields of a statement's opening row from the OpenAPI document. The docs now state these.
 - The planted violations exposed two weak checks in the first draft. A false `fee` cancelled out in a row whose cause is `fee`. And the guess that
   `/v1/balances` returns one proof for each leaf was wrong: it returns one for each account, so an omitted duplicate went undetected.
-- In the `slashing` run, `equivocate-batches` did not act, and only two validators were slashed. That scenario still does not wait for its behaviours.
+- In two of the three `slashing` runs, `equivocate-batches` did not act, and only two validators were slashed. That scenario still does not wait for its behaviours.
