@@ -56,14 +56,14 @@ These were found by reading. Each costs time or memory, and none gives a wrong r
   fails after 150 s, but only if all its sources are flooded, and each survey adds about 17. Reserving every other turn for neighbours
   would bound it for the download of blocks.
 - **16 validators can hold all subscriptions of a node.** `Subscribers` serves the first. A pending or exited validator then gets
-  artifacts only by repair, up to a status interval later, and a flood of statuses slows that too. Refusing validators that are in both
-  grids, and replacing a random subscriber, would raise the cost.
+  artifacts only by repair, up to a status interval later, and a flood of statuses slows that too. Refusing members of the set would not
+  help, since 16 faulty ones can exit. Slots for the exited members of active groups, by a hash of the pair, would.
 - **Detours are drawn from all connected validators.** If 3,000 faulty ones connect to a node, nine in ten of its detours are faulty.
   Only an entry whose grid relays are unreachable takes one. `choose_next_hops` should draw from the grid and the mesh.
-- **Proofs of expiry load a whole block's results.** At the bound of 5 million IDs that is about 500 MB with the Merkle tree, on each
-  of two threads and in one cache entry. Such a block costs a few million coins once, and any client can then repeat the load until it
-  is pruned. A node with 1 GiB of memory could be killed by that. Executing that block takes about as much as one load. A tree
-  without its four lowest levels would save 300 MB of each.
+- **A block at the bound of 5 million retired IDs needs much memory.** It costs a few million coins. Its results take 180 MB, and twice
+  that while they are decoded, which any client can cause on two threads until the block is pruned. Each load also built a Merkle tree
+  of 320 MB; `RetiredTree` now omits the four lowest levels and takes 20 MB. Execution still builds the whole tree once. A node with
+  1 GiB of memory could thus be killed. Reading only the needed IDs from the disk would bound the loads.
 
 ## Dismissed
 
@@ -96,7 +96,7 @@ as faulty, so that is outside the assumptions. Bonds also need their heights, so
 An expiry is the lower of the default and the draw's, so only the last minute's purchases share the four heights. At 30,000 tx/s that
 is 1.8 million, or 450,000 at each, and about 600,000 with other traffic. The bound is 5 million. The bound of 500,000 applies only
 beyond the default distance, which those purchases never are. Scaled from the measured 1.3 s for 4.1 million, each of the four blocks
-takes 0.2 s longer. The two cached results then hold about 150 MB, which no run has measured.
+takes 0.2 s longer. The two cached results then hold about 75 MB, which no run has measured.
 
 ### 10,000 validators
 

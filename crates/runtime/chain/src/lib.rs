@@ -33,6 +33,7 @@ mod recent;
 mod recovery;
 mod results_digests;
 mod results_repair;
+mod retired_tree;
 mod shared_diagnosis;
 mod state;
 mod store;

@@ -10,6 +10,8 @@ use dervanta_types::{BlockResults, Height, LeafProof, Receipt, TransactionId};
 use parking_lot::Mutex;
 use vers_vecs::EliasFanoVec;
 
+use crate::retired_tree::RetiredTree;
+
 /// Number of newest blocks whose headers and receipt ID prefixes are in memory.
 pub(super) const RECENT_BLOCK_COUNT: usize = 128;
 /// Maximum number of receipts and retired IDs, at about 100 bytes each, in the results that stay
@@ -30,7 +32,7 @@ pub(super) struct IndexedResults {
     /// The ID prefix and the index of each receipt, ascending.
     receipt_index: Vec<(u32, u32)>,
     receipt_tree: OnceLock<MerkleTree>,
-    retired_tree: OnceLock<MerkleTree>,
+    retired_tree: OnceLock<RetiredTree>,
 }
 
 impl From<BlockResults> for IndexedResults {
@@ -70,10 +72,11 @@ impl IndexedResults {
     pub fn prove_not_retired(&self, id: &TransactionId) -> Option<RetiredNeighbors> {
         let ids = &self.results.retired_ids;
         let successor_index = ids.binary_search(id).err()?;
-        let tree = self.retired_tree.get_or_init(|| self.results.build_retired_tree());
-        Some([successor_index.checked_sub(1), Some(successor_index)].map(|index| {
-            Some(LeafProof { leaf: *ids.get(index?)?, path: tree.prove_leaf(index?)? })
-        }))
+        let tree = self.retired_tree.get_or_init(|| RetiredTree::from_ids(ids));
+        Some(
+            [successor_index.checked_sub(1), Some(successor_index)]
+                .map(|index| tree.prove_id(ids, index?)),
+        )
     }
 
     fn get_id_count(&self) -> usize {
