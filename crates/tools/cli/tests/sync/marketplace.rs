@@ -105,10 +105,18 @@ async fn check_statements(cluster: &Cluster, first_height: Height) {
             archive.get_unverified_block(*height).await.unwrap().fee_recipient.unwrap(),
         ]);
     }
+    // The load also sends from accounts that it creates, which may have no opening balance.
+    let opening_height = Height(first_height.0 - 1);
+    for account in accounts.split_off(&AccountId(manifest.account_count)) {
+        match archive.get_past_accounts(opening_height, &[account]).await {
+            Err(ClientError::Exhausted { error, .. })
+                if error.get_code() == Some(ErrorCode::NotFound) => {}
+            _ => _ = accounts.insert(account),
+        }
+    }
     let ids =
         Vec::from_iter(accounts.iter().copied().chain((0..).step_by(11).map(AccountId)).take(5000));
-    let opening_accounts =
-        client.get_past_accounts(Height(first_height.0 - 1), &ids).await.unwrap();
+    let opening_accounts = client.get_past_accounts(opening_height, &ids).await.unwrap();
     assert_eq!(opening_accounts.len(), ids.len());
     for (account, opening_account) in accounts.into_iter().zip(opening_accounts) {
         let statement = client.get_statement(account, StatementPeriod::default()).await.unwrap();
