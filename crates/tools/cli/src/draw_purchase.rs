@@ -1,13 +1,16 @@
 //! The `draw odds` and `draw buy` commands.
 
 use anyhow::{Context, Result, ensure};
-use dervanta_client::{Client, ClientError, TransactionBuilder, compute_odds_at_cap};
+use dervanta_client::{
+    Client, ClientError, PredictedFailure, TransactionBuilder, compute_odds_at_cap,
+};
 use dervanta_types::{Amount, Draw, DrawId, Operation};
 use serde_json::json;
 
 use crate::confirmation::{get_max_unconfirmed_amount, is_interactive, prompt_confirmation};
 use crate::options::GlobalOptions;
 use crate::output::{escape_text, merge_objects};
+use crate::send::report_precheck;
 use crate::signing::TransactionOptions;
 
 #[derive(clap::Args)]
@@ -69,11 +72,10 @@ impl PurchaseArguments {
         )?;
         // The quote reuses the state that proved the draw.
         let quote = client.get_quote().await?;
-        ensure!(
-            draw.is_active(&quote.parameters, quote.timestamp_ms),
-            "draw {id} is sold out, cancelled or past its close time at height {}; nothing was sent",
-            quote.height
-        );
+        if !draw.is_active(&quote.parameters, quote.timestamp_ms) {
+            let failure = PredictedFailure::for_inactive_draw(id, &draw, quote.height);
+            return report_precheck(options, Err(ClientError::WouldFail(failure)));
+        }
         self.confirm_offer(options, &client, &draw, cost)?;
 
         let total = self.total.unwrap_or(cost);

@@ -51,8 +51,8 @@ pub enum VerificationError {
     StatementMismatch { sum: Amount, balance: Amount },
     #[error("the ticket list does not hash to the certified ticket_list_hash")]
     TicketListMismatch,
-    #[error("draw {0} is refunded, open or cancelled, so it has no winners")]
-    DrawNotClosed(DrawId),
+    #[error("draw {0} is {status}, so it has no winners", status = describe_status(.1))]
+    DrawNotClosed(DrawId, DrawStatus),
     #[error("the settled winners of draw {0} differ from the recomputed winners")]
     WinnersMismatch(DrawId),
     #[error("winners[{prize_index}] differs from the winner that the beacon selects")]
@@ -154,6 +154,24 @@ pub struct PredictedFailure {
     pub height: Height,
 }
 
+impl PredictedFailure {
+    /// Returns the failure of any purchase from `draw`, which is not active after `height`.
+    pub fn for_inactive_draw(id: DrawId, draw: &Draw, height: Height) -> Self {
+        let is_sold_out = draw.count_remaining_tickets() == 0;
+        let status = match &draw.status {
+            DrawStatus::Open if is_sold_out => "sold out",
+            DrawStatus::Open => "past its close time",
+            status => describe_status(status),
+        };
+        Self {
+            failure: if is_sold_out { Failure::SoldOut } else { Failure::DrawNotOpen },
+            message: format!("draw {id} is {status} at height {height}"),
+            operation_index: Some(0),
+            height,
+        }
+    }
+}
+
 /// Reason that an operation of [`Client`](crate::Client) failed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error message documents each variant")]
@@ -169,8 +187,10 @@ pub enum ClientError {
     /// A certified record count proves the absence.
     #[error("{kind} {index} does not exist at height {height}")]
     NotFound { kind: &'static str, index: u64, height: Height },
-    #[error("draw {0} is refunded, open or cancelled, so it has no winners")]
-    DrawNotClosed(DrawId),
+    #[error("draw {0} is {status}, so it has no winners", status = describe_status(.1))]
+    DrawNotClosed(DrawId, DrawStatus),
+    #[error("draw {0} is {status}, so its tickets have no result", status = describe_status(.1))]
+    NoTicketResult(DrawId, DrawStatus),
     /// Anybody can create an account for any key, so only its owner can choose among them.
     #[error("accounts {0} and {1} both have the key")]
     AmbiguousKey(AccountId, AccountId),
@@ -221,5 +241,15 @@ impl ClientError {
             | Self::Exhausted { error: NodeError::Verification(error), .. } => Some(error),
             _ => None,
         }
+    }
+}
+
+fn describe_status(status: &DrawStatus) -> &'static str {
+    match status {
+        DrawStatus::Open => "still open",
+        DrawStatus::Closed { .. } => "closed and not yet settled",
+        DrawStatus::Settled { .. } => "settled",
+        DrawStatus::Cancelled => "cancelled",
+        DrawStatus::Refunded { .. } => "refunded",
     }
 }

@@ -56,7 +56,7 @@ impl Client {
                 match record.value.status {
                     DrawStatus::Settled { .. } => return Ok(record),
                     DrawStatus::Cancelled | DrawStatus::Refunded { .. } => {
-                        return Err(ClientError::DrawNotClosed(draw));
+                        return Err(ClientError::DrawNotClosed(draw, record.value.status));
                     }
                     _ => tokio::time::sleep(SETTLEMENT_POLL_INTERVAL).await,
                 }

@@ -166,3 +166,27 @@ fn reads_resaved_files_and_refuses_others() {
     File::create(&path).unwrap().set_len(DrawProof::MAX_FILE_BYTES + 1).unwrap();
     assert_rejection(&fixture, VERIFY_COMMAND, 1, "exceeds 536870912 bytes");
 }
+
+#[test]
+fn names_the_status_of_a_draw_without_a_result() {
+    let fixture = Fixture::new();
+    let creation =
+        "draw create raffle --ticket-price 2 --ticket-cap 2 --duration 1h --prize coins:1";
+    fixture.run_command(creation, 0);
+    let assert_status = |expected_text| {
+        for command in ["tickets", "verify", "export"] {
+            assert_rejection(&fixture, &format!("draw {command} 0"), 1, expected_text);
+        }
+    };
+    assert_status("draw 0 is still open,");
+    fixture.run_command("draw cancel 0", 0);
+    assert_status("draw 0 is cancelled,");
+    assert_rejection(&fixture, "draw buy 0", 6, "draw 0 is cancelled at height");
+    assert_eq!(fixture.run_json("draw buy 0", 6)["failure"], "draw_not_open");
+    assert_rejection(&fixture, "draw tickets 1", 8, "draw 1 does not exist");
+
+    fixture.run_command(&format!("{creation} --fixed-date"), 0);
+    fixture.run_command("draw buy 1 --tickets 2", 0);
+    assert_rejection(&fixture, "draw buy 1", 6, "draw 1 is sold out at height");
+    assert_eq!(fixture.run_json("draw buy 1", 6)["failure"], "sold_out");
+}

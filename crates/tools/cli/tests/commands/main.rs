@@ -148,7 +148,7 @@ fn sends_no_purchase_for_draw_that_waits_to_close() {
     drop(chain);
 
     assert_eq!(fixture.run_json("draw show 1021", 0)["status"], "open");
-    let output = fixture.run_command("draw buy 1021 --timeout 1s", 1);
+    let output = fixture.run_command("draw buy 1021 --timeout 1s", 6);
     let message = String::from_utf8(output.stderr).unwrap();
     assert!(message.contains("past its close time at height 3"), "{message}");
     assert!(fixture.chain.lock().pending.is_empty());

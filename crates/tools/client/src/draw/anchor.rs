@@ -33,8 +33,8 @@ impl Client {
     ) -> Result<VerifiedDraw, ClientError> {
         proof.check_chain_id(self.get_chain_id())?;
         let Verified { height, value: draw } = self.get_draw(proof.draw_id).await?;
-        let beacon_height =
-            get_beacon_height(&draw).ok_or(VerificationError::DrawNotClosed(proof.draw_id))?;
+        let beacon_height = get_beacon_height(&draw)
+            .ok_or_else(|| VerificationError::DrawNotClosed(proof.draw_id, draw.status.clone()))?;
         let beacon = self.get_beacon(beacon_height).await?;
         if !beacon.matches_response(&proof.beacon) {
             return Err(VerificationError::FalseBeacon(beacon_height).into());

@@ -25,7 +25,8 @@ impl Client {
         on_progress: ProgressObserver<'_>,
     ) -> Result<VerifiedDraw, ClientError> {
         let Verified { height, value: draw } = self.get_draw(draw_id).await?;
-        let beacon_height = get_beacon_height(&draw).ok_or(ClientError::DrawNotClosed(draw_id))?;
+        let beacon_height = get_beacon_height(&draw)
+            .ok_or_else(|| ClientError::DrawNotClosed(draw_id, draw.status.clone()))?;
         let beacon = self.get_beacon(beacon_height).await?;
         // Each page has its own timeout, so the time for the whole list grows with their number.
         let page_count = draw.purchase_count / MAX_PAGE_SIZE as u32;

@@ -99,7 +99,8 @@ fn recompute_winners(
     purchases: &[Purchase],
     beacon: &VerifiedBeacon,
 ) -> Result<Vec<Winner>, Error> {
-    let beacon_height = get_beacon_height(draw).ok_or(Error::DrawNotClosed(draw_id))?;
+    let beacon_height = get_beacon_height(draw)
+        .ok_or_else(|| Error::DrawNotClosed(draw_id, draw.status.clone()))?;
     if beacon.height != beacon_height {
         return Err(Error::HeightMismatch { expected: beacon_height, actual: beacon.height });
     }

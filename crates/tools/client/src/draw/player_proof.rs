@@ -60,7 +60,7 @@ impl PlayerProof {
             anchor.verify_draw(&Verifier::new(genesis.clone()), draw_id, &self.beacon)?;
         let result = VerifiedTickets::verify_leaves(draw_id, &draw, account, &self.leaves)?;
         let DrawStatus::Settled { winners, .. } = &draw.status else {
-            return Err(Error::DrawNotClosed(draw_id));
+            return Err(Error::DrawNotClosed(draw_id, draw.status));
         };
         let (ticket_count, prize_count) = (draw.ticket_count.into(), draw.count_prizes());
         let expected_tickets =

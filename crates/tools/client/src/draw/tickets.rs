@@ -82,6 +82,12 @@ impl Client {
         draw: DrawId,
         account: AccountId,
     ) -> Result<VerifiedTickets, ClientError> {
+        // A node's refusal has no proof, so it would count as a failure of that node.
+        self.retry_lagging_read(|| async {
+            let status = self.get_draw(draw).await?.value.status;
+            status.get_payout_height().ok_or(ClientError::NoTicketResult(draw, status))
+        })
+        .await?;
         self.endpoints.read_with_failover(|node| self.fetch_ticket_proof(node, draw, account)).await
     }
 

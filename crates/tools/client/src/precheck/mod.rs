@@ -74,10 +74,16 @@ impl Client {
         &self,
         read: impl Fn() -> F,
     ) -> Result<T, ClientError> {
-        use ClientError::{KeyReplaced, NotFound, WouldFail, WrongAccount};
+        use ClientError::{KeyReplaced, NoTicketResult, NotFound, WouldFail, WrongAccount};
 
         match read().await {
-            Err(NotFound { .. } | WouldFail(_) | WrongAccount { .. } | KeyReplaced { .. }) => {
+            Err(
+                NotFound { .. }
+                | WouldFail(_)
+                | WrongAccount { .. }
+                | KeyReplaced { .. }
+                | NoTicketResult(..),
+            ) => {
                 self.wait_for_current_state().await?;
                 read().await
             }

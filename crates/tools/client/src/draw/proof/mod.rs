@@ -158,7 +158,8 @@ impl DrawAnchor {
     ) -> Result<(Draw, VerifiedBeacon), Error> {
         let root = &self.history_root;
         let draw = verify_finished_draw(root, draw_id, &self.draw)?;
-        let height = get_beacon_height(&draw).ok_or(Error::DrawNotClosed(draw_id))?;
+        let height = get_beacon_height(&draw)
+            .ok_or_else(|| Error::DrawNotClosed(draw_id, draw.status.clone()))?;
         Ok((draw, verifier.verify_beacon_under_root(root, height, beacon, Some(&self.beacon))?))
     }
 
