@@ -1,13 +1,12 @@
 //! The `bench` and `faults` commands, whose exit code reports violations.
 
-use std::io::Write;
-
 use anyhow::Result;
 use dervanta_faults::{FaultOptions, ScheduleReport, run_faults};
 use dervanta_load::{BenchOptions, run_bench};
 
 use crate::exit::Failure;
 use crate::options::GlobalOptions;
+use crate::output::print_line;
 use crate::runtime::run_parallel;
 
 pub fn report_bench(bench: BenchOptions, options: &GlobalOptions) -> Result<()> {
@@ -25,11 +24,11 @@ pub fn report_faults(faults: &FaultOptions, options: &GlobalOptions) -> Result<(
         return if options.json {
             options.print_result(&serde_json::json!({ "schedules": names }))
         } else {
-            Ok(writeln!(std::io::stdout(), "{}", names.join("\n"))?)
+            print_line(names.join("\n"))
         };
     }
     let print_report = |report: &ScheduleReport| {
-        if options.json { Ok(()) } else { Ok(writeln!(std::io::stdout(), "{report}")?) }
+        if options.json { Ok(()) } else { print_line(report) }
     };
     let report = run_parallel(run_faults(faults, print_report))?;
     if options.json {

@@ -1,7 +1,6 @@
 //! The `draw verify`, `draw export` and `draw anchor` commands.
 
 use std::fs;
-use std::io::Write;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -16,7 +15,7 @@ use dervanta_types::{AccountId, ChainId, Checkpoint, DrawId, DrawStatus};
 use serde_json::{Value, json};
 
 use crate::options::GlobalOptions;
-use crate::output::{format_json, merge_objects};
+use crate::output::{format_json, merge_objects, print_line};
 
 /// Maximum number of progress lines for each stage.
 const PROGRESS_LINE_COUNT: usize = 10;
@@ -113,7 +112,7 @@ pub async fn export_draw(
         None => format_json(&proof),
     };
     let Some(path) = output_path else {
-        return Ok(writeln!(std::io::stdout(), "{text}")?);
+        return print_line(text);
     };
     let is_genesis_expired =
         Checkpoint::from_genesis(&proof.genesis).is_expired(&proof.genesis, get_unix_time_ms());

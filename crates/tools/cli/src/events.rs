@@ -1,7 +1,5 @@
 //! The `events` command.
 
-use std::io::Write;
-
 use anyhow::Result;
 use dervanta_client::{Event, EventFilter};
 use dervanta_types::{EventId, EventTopic, Height};
@@ -9,7 +7,7 @@ use serde_json::json;
 
 use crate::address::AccountArgument;
 use crate::options::GlobalOptions;
-use crate::output::format_json;
+use crate::output::{format_json, print_line};
 
 #[derive(clap::Args)]
 pub struct EventArguments {
@@ -46,7 +44,7 @@ impl EventArguments {
                 "verified": topic == EventTopic::Beacon,
                 "data": data,
             });
-            writeln!(std::io::stdout(), "{}", format_json(&line))?;
+            print_line(format_json(&line))?;
         }
         Ok(())
     }

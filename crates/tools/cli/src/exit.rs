@@ -14,7 +14,11 @@ Exit codes:
   0  success               3  failure receipt       6  refused       9  violations
   1  other error           4  timeout               7  expired      10  not anchored
   2  invalid arguments     5  failed verification   8  proven not to exist
- 11  a current checkpoint is required";
+ 11  a current checkpoint is required
+141  stdout is a closed pipe";
+
+/// The status that a shell reports for a process that SIGPIPE terminated.
+const CLOSED_STDOUT_EXIT_CODE: u8 = 141;
 
 /// An unsuccessful result, which the command has already printed on stdout.
 #[derive(Debug, thiserror::Error)]
@@ -41,10 +45,18 @@ pub enum Failure {
 #[error("the log names the cause")]
 pub struct LoggedError;
 
+/// The reader of stdout has exited, as `head` does. This ends the command without a message.
+#[derive(Debug, thiserror::Error)]
+#[error("stdout is a closed pipe")]
+pub struct ClosedStdout;
+
 /// Prints `error` and returns its exit code.
 pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
     if error.is::<LoggedError>() {
         return ExitCode::FAILURE;
+    }
+    if error.is::<ClosedStdout>() {
+        return ExitCode::from(CLOSED_STDOUT_EXIT_CODE);
     }
     let (exit_code, code) = classify_error(error);
     let message = format!("{error:#}");

@@ -1,5 +1,9 @@
 //! The dervanta command.
 
+// Replaces the standard print macros, which panic if the stream is a closed pipe.
+#[macro_use]
+extern crate anstream;
+
 mod account;
 mod account_keys;
 mod address;
@@ -33,7 +37,6 @@ mod transaction;
 mod transaction_description;
 mod wallet;
 
-use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -193,7 +196,7 @@ fn run_command(command: Command, options: &GlobalOptions) -> Result<()> {
             // The generator panics on a write error, such as a closed pipe.
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Arguments::command(), "dervanta", &mut script);
-            Ok(std::io::stdout().write_all(&script)?)
+            output::print_bytes(&script)
         }
     }
 }

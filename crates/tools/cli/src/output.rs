@@ -4,13 +4,14 @@
 //! escapes control and bidirectional characters so that the text cannot command the terminal.
 
 use std::fmt::Display;
-use std::io::Write;
+use std::io::{self, Write};
 
 use anyhow::Result;
 use dervanta_client::Verified;
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use crate::exit::ClosedStdout;
 use crate::options::GlobalOptions;
 
 impl GlobalOptions {
@@ -18,7 +19,7 @@ impl GlobalOptions {
     pub fn print_result(&self, result: &impl Serialize) -> Result<()> {
         let value = serde_json::to_value(result)?;
         let text = if self.json { format_json(&value) } else { format_fields(&value) };
-        Ok(writeln!(std::io::stdout(), "{text}")?)
+        print_line(text)
     }
 
     /// Prints `result`, which has no proof, with `verified: false`.
@@ -28,11 +29,7 @@ impl GlobalOptions {
 
     /// Prints `report`, which has its own text form.
     pub fn print_report(&self, report: &(impl Serialize + Display)) -> Result<()> {
-        if self.json {
-            self.print_result(report)
-        } else {
-            Ok(writeln!(std::io::stdout(), "{report}")?)
-        }
+        if self.json { self.print_result(report) } else { print_line(report) }
     }
 
     /// Prints the record at `index` of the table `kind`.
@@ -44,6 +41,23 @@ impl GlobalOptions {
     ) -> Result<()> {
         let key = json!({ kind: index, "height": record.height });
         self.print_result(&merge_objects(key, serde_json::to_value(&record.value)?))
+    }
+}
+
+/// Writes `text` and a newline to stdout.
+pub fn print_line(text: impl Display) -> Result<()> {
+    writeln!(io::stdout(), "{text}").map_err(convert_write_error)
+}
+
+/// Writes `bytes` to stdout.
+pub fn print_bytes(bytes: &[u8]) -> Result<()> {
+    io::stdout().write_all(bytes).map_err(convert_write_error)
+}
+
+fn convert_write_error(error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        io::ErrorKind::BrokenPipe => ClosedStdout.into(),
+        _ => error.into(),
     }
 }
 

@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::address::AccountArgument;
 use crate::chain::resolve_height;
 use crate::options::GlobalOptions;
-use crate::output::escape_text;
+use crate::output::{escape_text, print_bytes};
 use crate::wallet::select_account;
 
 /// The last time that RFC 3339 can express.
@@ -58,12 +58,12 @@ impl StatementArguments {
         if !csv {
             return options.print_result(&statement);
         }
-        let mut writer = csv::Writer::from_writer(std::io::stdout().lock());
+        let mut writer = csv::Writer::from_writer(Vec::new());
         writer.write_record(COLUMNS.map(|(name, _)| name))?;
         for row in &statement.rows {
             writer.write_record(COLUMNS.map(|(_, format_cell)| format_cell(row)))?;
         }
-        Ok(writer.flush()?)
+        print_bytes(&writer.into_inner()?)
     }
 }
 

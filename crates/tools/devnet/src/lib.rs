@@ -3,6 +3,10 @@
 //! [`run_devnet`] is the `devnet` command. Tests and fault runners use the [`Devnet`] handle.
 //! `docs/developers/devnet.md` describes the directory and the flags.
 
+// Replaces the standard print macros, which panic if the stream is a closed pipe.
+#[macro_use]
+extern crate anstream;
+
 mod account_keys;
 pub mod command;
 pub mod configuration;

@@ -3,6 +3,10 @@
 //! A schedule is a plan whose steps are faults, evidence that they happened, and expectations.
 //! `docs/testing/fault-testing.md` describes each schedule and the checks that all of them share.
 
+// Replaces the standard print macros, which panic if the stream is a closed pipe.
+#[macro_use]
+extern crate anstream;
+
 mod audit;
 mod cluster;
 mod expectations;

@@ -2,6 +2,10 @@
 //!
 //! [`Checker`] holds the rules and performs no I/O. [`History`] feeds it from a running chain.
 
+// Replaces the standard print macros, which panic if the stream is a closed pipe.
+#[macro_use]
+extern crate anstream;
+
 mod checker;
 mod exchange_log;
 mod final_check;

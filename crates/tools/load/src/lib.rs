@@ -1,5 +1,9 @@
 //! `dervanta bench`: open-loop marketplace load, with a check of the resulting history.
 
+// Replaces the standard print macros, which panic if the stream is a closed pipe.
+#[macro_use]
+extern crate anstream;
+
 mod chain_view;
 mod intervals;
 mod keyring;

@@ -6,6 +6,10 @@
 //! the records of all three. `run_emulation` does all of that on one machine.
 //! `docs/testing/testnet.md` and `docs/testing/emulation.md` describe the commands.
 
+// Replaces the standard print macros, which panic if the stream is a closed pipe.
+#[macro_use]
+extern crate anstream;
+
 mod churn;
 #[cfg(target_os = "linux")]
 mod emulation;

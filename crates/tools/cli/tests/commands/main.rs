@@ -1,5 +1,6 @@
 //! Tests of the client commands against the SDK's mock nodes.
 
+mod closed_pipes;
 mod draw_proofs;
 mod inputs;
 
@@ -41,18 +42,22 @@ impl Fixture {
         std::fs::write(self.directory.path().join(name), content).unwrap();
     }
 
-    /// Runs the space-separated `arguments`, and checks the exit code and the escaping.
-    fn run_command(&self, arguments: &str, expected_exit_code: i32) -> Output {
+    fn create_command(&self, arguments: &str) -> Command {
         let chain_id = self.chain.lock().chain_id;
-        let output = Command::new(env!("CARGO_BIN_EXE_dervanta"))
+        let mut command = Command::new(env!("CARGO_BIN_EXE_dervanta"));
+        command
             .args(arguments.split(' '))
             .current_dir(&self.directory)
             .env_clear()
             .env("DERVANTA_ENDPOINT", &self.endpoint)
             .env("XDG_STATE_HOME", self.directory.path())
-            .env("DERVANTA_CHAIN_ID", chain_id.to_string())
-            .output()
-            .unwrap();
+            .env("DERVANTA_CHAIN_ID", chain_id.to_string());
+        command
+    }
+
+    /// Runs the space-separated `arguments`, and checks the exit code and the escaping.
+    fn run_command(&self, arguments: &str, expected_exit_code: i32) -> Output {
+        let output = self.create_command(arguments).output().unwrap();
         assert_eq!(output.status.code(), Some(expected_exit_code), "{arguments:?}: {output:?}");
         assert!(!output.stdout.contains(&0x1b) && !output.stderr.contains(&0x1b), "{output:?}");
         output
