@@ -127,3 +127,8 @@ test('reads no record before a plain transfer, unless its recipient may not exis
     error: { code: 'unknown_account', message: 'account 99999 does not exist' },
   });
 });
+
+test('names the status of a draw whose tickets have no result', async () => {
+  await expect(client.verifyTickets(guardedDraw, 0)).rejects.toThrow('is open, so its tickets');
+  await expect(client.verifyTickets(cancelledDraw, 0)).rejects.toThrow('is cancelled, so its');
+});

@@ -67,6 +67,12 @@ export async function verifyAccountTickets(
   account: number,
   options: CallOptions,
 ): Promise<VerifiedTickets> {
+  // A node's refusal has no proof, so it would count as a failure of that node.
+  const { status } = (await reader.getRecord(DRAW_TABLE, drawId, options)).record;
+  if (status.type !== 'settled' && status.type !== 'refunded') {
+    const message = `draw ${drawId} is ${status.type}, so its tickets have no result`;
+    throw new VerificationError('draw_not_closed', message);
+  }
   const { draw, purchases } = await reader.readWithFailover(
     (attempt) => fetchTicketProof(attempt, drawId, account),
     options,
