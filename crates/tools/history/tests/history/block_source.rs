@@ -29,14 +29,15 @@ async fn count_archive_requests(status: StatusCode, code: ErrorCode) -> [usize; 
     };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    let router = Router::new().route("/{index}/v1/blocks/1", get(handle_request));
+    let router = Router::new().route("/{index}/v1/blocks/2", get(handle_request));
     tokio::spawn(async { axum::serve(listener, router).await });
 
     let urls: Vec<_> = (0..NODE_COUNT).map(|index| format!("http://{address}/{index}")).collect();
     let keys = [SecretKey::from_seed(&[1; 32]).get_public_key()];
     let verifier = BlockVerifier::new(ChainId([0; 32]), &keys, [].into()).unwrap();
     let mut source = BlockSource::new(NodeClient::create_clients(&urls), verifier);
-    tokio::spawn(async move { source.fetch_block(Height(1), |_, _| {}).await });
+    // Height 1 would first need the genesis.
+    tokio::spawn(async move { source.fetch_block(Height(2), |_, _| {}).await });
     let mut counts = [0; 2];
     for _ in 0..REQUEST_COUNT {
         if let Some(count) = counts.get_mut(receiver.recv().await.unwrap()) {
