@@ -15,7 +15,7 @@ const site = registerSite({ 'round-interval': '5s' });
 test('12 concurrent sends are signed by WebCrypto, and share one poll', async () => {
   const player = await createPlayer(site);
   const { page } = player;
-  let [pollCount, maxPollCount, maxQueryCount, signatureCount] = [0, 0, 0, 0];
+  let [maxPollCount, maxQueryCount, signatureCount] = [0, 0, 0];
   let isWithholding = true;
   // A node that still lacks the receipts keeps all sends open, however slowly the test fills the form.
   const proxyUrl = await startProxy(
@@ -40,11 +40,23 @@ test('12 concurrent sends are signed by WebCrypto, and share one poll', async ()
     const { countSignature } = globalThis as unknown as { countSignature: () => void };
     crypto.subtle.sign = (...parameters) => sign(...parameters).finally(countSignature);
   });
-  page.on('request', (request) => {
-    if (request.url().endsWith('/receipts')) maxPollCount = Math.max(maxPollCount, ++pollCount);
+  // Chromium's network events can report a new poll before the cancellation of earlier ones.
+  await page.exposeFunction('recordPollCount', (count: number) => {
+    maxPollCount = Math.max(maxPollCount, count);
   });
-  page.on('requestfinished', (request) => request.url().endsWith('/receipts') && pollCount--);
-  page.on('requestfailed', (request) => request.url().endsWith('/receipts') && pollCount--);
+  await page.addInitScript(() => {
+    const { recordPollCount } = globalThis as unknown as {
+      recordPollCount: (count: number) => void;
+    };
+    const originalFetch = fetch;
+    let pollCount = 0;
+    globalThis.fetch = (input, options) => {
+      const response = originalFetch(input, options);
+      if (input instanceof Request || !input.toString().endsWith('/receipts')) return response;
+      recordPollCount(++pollCount);
+      return response.finally(() => pollCount--);
+    };
+  });
 
   await page.goto('/groups');
   for (let index = 0; index < SEND_COUNT; index++) {
@@ -64,8 +76,7 @@ test('12 concurrent sends are signed by WebCrypto, and share one poll', async ()
     .toBe(SEND_COUNT);
   await expectText(page.getByRole('banner'), '99,868 coins');
   expect(signatureCount).toBe(SEND_COUNT);
-  // Chromium can report a new poll before the cancellation of the one that it replaces.
-  expect(maxPollCount).toBeLessThanOrEqual(2);
+  expect(maxPollCount).toBe(1);
 });
 
 test('a player wins a draw beside a hanging, a lying and a refusing node, without a notice', async () => {
