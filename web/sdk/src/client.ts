@@ -49,6 +49,7 @@ import type { Signer } from './transaction/signer.js';
 import type { Checkpoint } from './trust/checkpoint.js';
 import { checkKeyList } from './trust/key-path.js';
 import { fetchKeyPath, type TrustOptions, TrustRoot } from './trust/trust-root.js';
+import { checkOptions } from './unknown-keys.js';
 import { UnverifiedReader } from './unverified.js';
 import type { VerifiedTickets } from './verify/account-tickets.js';
 import type { VerifiedBeacon } from './verify/beacon.js';
@@ -65,6 +66,29 @@ export interface ClientOptions
   extends EndpointOptions, FreshnessOptions, TrustOptions, CallOptions {
   chainId: Hex;
 }
+
+const CLIENT_OPTION_KEYS = {
+  chainId: true,
+  endpoints: true,
+  requestTimeoutMs: true,
+  readTimeoutMs: true,
+  hedgeDelayMs: true,
+  onEndpointError: true,
+  maxStateAgeMs: true,
+  allowStale: true,
+  checkpoint: true,
+  checkpointUrl: true,
+  checkpointStore: true,
+} as const;
+
+const BODY_KEYS = {
+  sender: true,
+  expiry: true,
+  salt: true,
+  maxFee: true,
+  operation: true,
+  extensions: true,
+} as const;
 
 /** Verified access to one chain through untrusted nodes, with failover. */
 export class Client {
@@ -85,6 +109,7 @@ export class Client {
 
   /** Downloads the genesis header that hashes to `options.chainId`, and selects a root of trust. */
   static async connect(options: ClientOptions): Promise<Client> {
+    checkOptions(options, CLIENT_OPTION_KEYS);
     const chainId = checkArgument('chainId', HASH, options.chainId);
     const endpoints = new Endpoints(options);
     const { genesis, prefetch } = await endpoints.readWithFailover(
@@ -113,6 +138,7 @@ export class Client {
 
   /** Returns the current state's roots and record counts, with their certificate. */
   async getState(options: CallOptions = {}): Promise<Verified<CertifiedState>> {
+    checkOptions(options, {});
     const state = await this.#reader.getState(options);
     return { height: state.certificate.statement.height, value: state };
   }
@@ -122,6 +148,7 @@ export class Client {
    * limited to the round that follows the current state, so it fails while the chain is paused.
    */
   async getChainTimeMs(options: CallOptions = {}): Promise<number> {
+    checkOptions(options, {});
     const { certificate } = await this.#reader.readWithFailover(
       ({ view, node, signal }) =>
         view.fetchState(node, signal, { ...view.getReadQuery(), allow_stale: false }),
@@ -132,12 +159,14 @@ export class Client {
   }
 
   /** Returns the current value of the account `id`. */
-  getAccount(id: number, options: CallOptions = {}): Promise<Verified<Account>> {
+  async getAccount(id: number, options: CallOptions = {}): Promise<Verified<Account>> {
+    checkOptions(options, {});
     return this.#reader.getValue(ACCOUNT_TABLE, id, options);
   }
 
   /** Returns the account of `wallet`, and fails if it has another key, as after a key change. */
   async getWalletAccount(wallet: Wallet, options: CallOptions = {}): Promise<Verified<Account>> {
+    checkOptions(options, {});
     const id = wallet.createSigner().account;
     const account = await this.getAccount(id, options);
     if (account.value.publicKey === wallet.publicKey) return account;
@@ -154,33 +183,38 @@ export class Client {
    * Returns the accounts with `publicKey`, ascending by ID. Each is proven, but the list is not
    * proven complete, so it combines the answers of several indexed nodes.
    */
-  async findAccounts(publicKey: Hex, { signal }: CallOptions = {}): Promise<WithId<Account>[]> {
+  async findAccounts(publicKey: Hex, options: CallOptions = {}): Promise<WithId<Account>[]> {
+    checkOptions(options, {});
     checkArgument('publicKey', ED25519_PUBLIC_KEY, publicKey);
     const lists = await this.#endpoints.readFromSeveralNodes(
       (node, signal) => fetchAccountsByKey({ view: this.#view, node, signal }, publicKey),
-      { signal, needsIndex: true },
+      { ...options, needsIndex: true },
     );
     const accounts = new Map(lists.flat().map((account) => [account.id, account]));
     return [...accounts.values()].sort((left, right) => left.id - right.id);
   }
 
   /** Returns the current value of the item `id`, which includes its owner. */
-  getItem(id: number, options: CallOptions = {}): Promise<Verified<Item>> {
+  async getItem(id: number, options: CallOptions = {}): Promise<Verified<Item>> {
+    checkOptions(options, {});
     return this.#reader.getValue(ITEM_TABLE, id, options);
   }
 
   /** Returns the current value of the draw `id`. */
-  getDraw(id: number, options: CallOptions = {}): Promise<Verified<Draw>> {
+  async getDraw(id: number, options: CallOptions = {}): Promise<Verified<Draw>> {
+    checkOptions(options, {});
     return this.#reader.getValue(DRAW_TABLE, id, options);
   }
 
   /** Returns the draw `id` once it is settled, refunded or cancelled. */
-  waitForDraw(id: number, options: CallOptions = {}): Promise<Verified<Draw>> {
+  async waitForDraw(id: number, options: CallOptions = {}): Promise<Verified<Draw>> {
+    checkOptions(options, {});
     return waitForDraw(this.#reader, id, options);
   }
 
   /** Returns the current value of the collection `id`. */
-  getCollection(id: number, options: CallOptions = {}): Promise<Verified<Collection>> {
+  async getCollection(id: number, options: CallOptions = {}): Promise<Verified<Collection>> {
+    checkOptions(options, {});
     return this.#reader.getValue(COLLECTION_TABLE, id, options);
   }
 
@@ -188,23 +222,26 @@ export class Client {
    * Returns the balances of `accounts` after one block, by default the current one, from an indexed
    * node. An account that did not exist yet has 0.
    */
-  getBalances(
+  async getBalances(
     accounts: readonly number[],
     options: CallOptions & { height?: number } = {},
   ): Promise<Verified<bigint[]>> {
+    checkOptions(options, { height: true });
     return getBalances(this.#reader, accounts, options);
   }
 
   /** Returns the statements of `accounts` up to one height, each reconciled with the proven balance. */
-  getStatements(
+  async getStatements(
     accounts: readonly number[],
     options: CallOptions & StatementPeriod = {},
   ): Promise<Statement[]> {
+    checkOptions(options, { fromHeight: true, toHeight: true });
     return getStatements(this.#reader, accounts, options);
   }
 
   /** Returns the keys of the groups that are active before or after the current block. */
-  getGroupKeys(options: CallOptions = {}): Promise<Verified<GroupKey[]>> {
+  async getGroupKeys(options: CallOptions = {}): Promise<Verified<GroupKey[]>> {
+    checkOptions(options, {});
     return this.#reader.readWithFailover(async ({ view, node, signal }) => {
       const { certificate, summary } = await view.fetchState(node, signal);
       const { height } = certificate.statement;
@@ -217,12 +254,14 @@ export class Client {
 
   /** Returns the beacon of `height`. */
   async getBeacon(height: number, options: CallOptions = {}): Promise<VerifiedBeacon> {
+    checkOptions(options, {});
     checkArgument('height', U53, height);
     return getBeacon(this.#reader, height, options);
   }
 
   /** Returns the beacon of `height` as soon as it exists. Only `options.signal` limits the wait. */
   async waitForBeacon(height: number, options: CallOptions = {}): Promise<VerifiedBeacon> {
+    checkOptions(options, {});
     checkArgument('height', BLOCK_HEIGHT, height);
     return waitForBeacon(this.#reader, height, options);
   }
@@ -235,6 +274,7 @@ export class Client {
     { id, height }: { id: Hex; height: number },
     options: CallOptions = {},
   ): Promise<BeaconSampler> {
+    checkOptions(options, {});
     checkArgument('id', HASH, id);
     checkArgument('height', BLOCK_HEIGHT, height);
     return new BeaconSampler(await this.waitForBeacon(height + 1, options), id);
@@ -242,6 +282,7 @@ export class Client {
 
   /** Returns the header of `height`. */
   async getHeader(height: number, options: CallOptions = {}): Promise<VerifiedHeader> {
+    checkOptions(options, {});
     checkArgument('height', BLOCK_HEIGHT, height);
     return this.#reader.readHistory((attempt) => fetchHeader(attempt, height), options);
   }
@@ -252,6 +293,7 @@ export class Client {
     blockCount: number,
     options: CallOptions = {},
   ): Promise<number | undefined> {
+    checkOptions(options, {});
     checkArgument('blockId', HASH, blockId);
     checkArgument('blockCount', SEARCHED_BLOCK_COUNT, blockCount);
     return this.#reader.readWithFailover(
@@ -264,10 +306,11 @@ export class Client {
    * Returns the body that hashes to `id`, from an indexed node. Only a receipt proves that its
    * sender signed it.
    */
-  async getTransactionBody(id: Hex, { signal }: CallOptions = {}): Promise<TransactionBody> {
+  async getTransactionBody(id: Hex, options: CallOptions = {}): Promise<TransactionBody> {
+    checkOptions(options, {});
     checkArgument('id', HASH, id);
     return this.#reader.readWithFailover((attempt) => fetchTransactionBody(attempt, id), {
-      signal,
+      ...options,
       needsIndex: true,
     });
   }
@@ -280,6 +323,8 @@ export class Client {
     id: Hex,
     options: CallOptions & { expiry?: number } = {},
   ): Promise<VerifiedReceipt> {
+    // A transaction's body can serve as `options`, since it has the expiry.
+    checkOptions<Partial<TransactionBody>>(options, BODY_KEYS);
     checkArgument('id', HASH, id);
     return this.#reader.readWithFailover(
       (attempt) => fetchReceipt(attempt, id, options.expiry),
@@ -288,10 +333,11 @@ export class Client {
   }
 
   /** Recomputes the winners of a closed or settled draw from its ticket list and its beacon. */
-  verifyDraw(
+  async verifyDraw(
     drawId: number,
     options: DrawOptions = {},
   ): Promise<VerifiedDraw & { state: CertifiedState }> {
+    checkOptions(options, { onProgress: true });
     return verifyDraw(this.#reader, drawId, options);
   }
 
@@ -301,6 +347,7 @@ export class Client {
     account: number,
     options: CallOptions = {},
   ): Promise<VerifiedTickets> {
+    checkOptions(options, {});
     checkArgument('drawId', U53, drawId);
     checkArgument('account', U32, account);
     return verifyAccountTickets(this.#reader, drawId, account, options);
@@ -312,13 +359,15 @@ export class Client {
     account: number,
     options: CallOptions = {},
   ): Promise<string> {
+    checkOptions(options, {});
     checkArgument('drawId', U53, drawId);
     checkArgument('account', U32, account);
     return exportPlayerProof(this.#reader, drawId, account, options);
   }
 
   /** Verifies the `text` of one player's proof against the current state, whatever its own anchor. */
-  verifyPlayerProof(text: string, options: CallOptions = {}): Promise<VerifiedTickets> {
+  async verifyPlayerProof(text: string, options: CallOptions = {}): Promise<VerifiedTickets> {
+    checkOptions(options, {});
     return verifyPlayerProofOnline(this.#reader, text, options);
   }
 
@@ -326,12 +375,14 @@ export class Client {
    * Verifies the `text` of a draw proof of any age or format version against the current state,
    * whatever its own anchor. An old draw needs an archive node among the endpoints.
    */
-  verifyDrawProof(text: string, options: DrawOptions = {}): Promise<VerifiedDraw> {
+  async verifyDrawProof(text: string, options: DrawOptions = {}): Promise<VerifiedDraw> {
+    checkOptions(options, { onProgress: true });
     return verifyDrawProofOnline(this.#reader, text, options);
   }
 
   /** Follows the keys to the current state, and returns them as a root of trust. */
   async exportCheckpoint(options: CallOptions = {}): Promise<Checkpoint> {
+    checkOptions(options, {});
     await this.getState(options);
     return { ...this.#view.keys.checkpoint };
   }
@@ -387,23 +438,26 @@ export class Client {
   }
 
   /** Returns why `transaction` would fail in the current state, if the client can tell. It needs no signature. */
-  predictFailure(
+  async predictFailure(
     { body }: Transaction,
     options: CallOptions = {},
   ): Promise<PredictedFailure | undefined> {
+    checkOptions(options, {});
     return this.#sender.predictFailure(body, options);
   }
 
   /** Sends `transactions` in shared requests, and returns their results in the same order. */
-  sendTransactions(
+  async sendTransactions(
     transactions: readonly Transaction[],
     options: SendOptions = {},
   ): Promise<SendResult[]> {
+    checkOptions(options, { timeoutMs: true });
     return this.#sender.sendTransactions(transactions, options);
   }
 
   /** Sends `transaction` until it has an outcome. Sending it again is always safe. */
-  sendTransaction(transaction: Transaction, options: SendOptions = {}): Promise<SendResult> {
+  async sendTransaction(transaction: Transaction, options: SendOptions = {}): Promise<SendResult> {
+    checkOptions(options, { timeoutMs: true });
     return this.#sender.sendTransaction(transaction, options);
   }
 
@@ -414,6 +468,7 @@ export class Client {
   streamEvents<T extends Topic = Topic>(
     options: StreamOptions<T> = {},
   ): AsyncGenerator<Extract<ChainEvent, { type: T }>, void> {
+    checkOptions(options, { topics: true, accounts: true, after: true, lastEventId: true });
     const events = new EventStream(this.#view, this.#endpoints, options).readEvents(options.signal);
     return events as AsyncGenerator<Extract<ChainEvent, { type: T }>, void>;
   }

@@ -58,6 +58,7 @@ import {
   type Validator,
 } from './schema/views.js';
 import type { CallOptions } from './timing.js';
+import { checkOptions } from './unknown-keys.js';
 
 const WINNERS_RESPONSE = defineRecord({ beaconHeight: U53, winners: WINNERS });
 const PAGE_SIZE = defineInteger(1, MAX_PAGE_SIZE);
@@ -94,17 +95,20 @@ export class UnverifiedReader {
   ) {}
 
   /** Returns a node's height and health. */
-  getStatus(options: NodeOptions = {}): Promise<NodeStatus> {
+  async getStatus(options: NodeOptions = {}): Promise<NodeStatus> {
+    checkOptions(options, { endpoint: true });
     return this.#describeNode(NODE_STATUS, 'status', options);
   }
 
   /** Returns whether a node advances, and why not. */
-  getDiagnosis(options: NodeOptions = {}): Promise<Diagnosis> {
+  async getDiagnosis(options: NodeOptions = {}): Promise<Diagnosis> {
+    checkOptions(options, { endpoint: true });
     return this.#describeNode(DIAGNOSIS, 'diagnosis', options);
   }
 
   /** Returns the block at `height`. */
   async getBlock(height: number, options: CallOptions = {}): Promise<Block> {
+    checkOptions(options, {});
     const path = `blocks/${checkArgument('height', U53, height)}`;
     return this.#readResource(BLOCK, { path }, options);
   }
@@ -114,6 +118,7 @@ export class UnverifiedReader {
     draw: number,
     options: CallOptions = {},
   ): Promise<{ beaconHeight: number; winners: Winner[] }> {
+    checkOptions(options, {});
     const path = `draws/${checkArgument('draw', U53, draw)}/winners`;
     return this.#readCurrent(WINNERS_RESPONSE, { path }, options);
   }
@@ -125,6 +130,7 @@ export class UnverifiedReader {
     limit: number,
     options: CallOptions = {},
   ): Promise<Purchase[]> {
+    checkOptions(options, {});
     const path = `draws/${checkArgument('draw', U53, draw)}/tickets`;
     const request = { path, query: { cursor: firstIndex, limit } };
     return (await this.#readCurrent(TICKET_PAGE, request, options)).purchases;
@@ -132,6 +138,7 @@ export class UnverifiedReader {
 
   /** Returns the validator `id`. */
   async getValidator(id: number, options: CallOptions = {}): Promise<Validator> {
+    checkOptions(options, {});
     return this.#readCurrent(
       VALIDATOR,
       { path: `validators/${checkArgument('id', U32, id)}` },
@@ -141,16 +148,19 @@ export class UnverifiedReader {
 
   /** Returns the group `id`. */
   async getGroup(id: number, options: CallOptions = {}): Promise<Group> {
+    checkOptions(options, {});
     return this.#readCurrent(GROUP, { path: `groups/${checkArgument('id', U32, id)}` }, options);
   }
 
   /** Lists the validators, ascending by ID. A cursor is the ID to start from. */
   listValidators(options: ListOptions = {}): PagedList<Validator> {
+    checkOptions(options, { limit: true });
     return this.#createList(VALIDATOR, { path: 'validators' }, options, false);
   }
 
   /** Lists the groups, or those in `options.stage`, ascending by ID. A cursor is the ID to start from. */
   listGroups(options: ListOptions & { stage?: Group['stage'] } = {}): PagedList<Group> {
+    checkOptions(options, { limit: true, stage: true });
     return this.#createList(
       GROUP,
       { path: 'groups', query: { stage: options.stage } },
@@ -161,23 +171,27 @@ export class UnverifiedReader {
 
   /** Lists the DKGs in progress. */
   listDkgs(options: ListOptions = {}): PagedList<Dkg> {
+    checkOptions(options, { limit: true });
     return this.#createList(DKG, { path: 'dkgs' }, options, false);
   }
 
   /** Returns the included transaction `id`. This and all later methods need an indexed node. */
   async getTransaction(id: Hex, options: CallOptions = {}): Promise<TransactionEntry> {
+    checkOptions(options, {});
     const path = `transactions/${checkArgument('id', HASH, id)}`;
     return this.#readCurrent(TRANSACTION_ENTRY, { path }, { ...options, needsIndex: true });
   }
 
   /** Lists the transactions of the block at `height`. */
   listBlockTransactions(height: number, options: ListOptions = {}): PagedList<TransactionEntry> {
+    checkOptions(options, { limit: true });
     const path = `blocks/${checkArgument('height', U53, height)}/transactions`;
     return this.#createList(TRANSACTION_ENTRY, { path }, options);
   }
 
   /** Lists the accounts whose key is `publicKey`. */
   listAccountsByKey(publicKey: Hex, options: ListOptions = {}): PagedList<WithId<Account>> {
+    checkOptions(options, { limit: true });
     const query = { public_key: checkArgument('publicKey', ED25519_PUBLIC_KEY, publicKey) };
     return this.#createList(defineWithId(ACCOUNT), { path: 'accounts', query }, options);
   }
@@ -187,22 +201,26 @@ export class UnverifiedReader {
     recoveryKey: Hex,
     options: ListOptions = {},
   ): PagedList<WithId<Account>> {
+    checkOptions(options, { limit: true });
     const query = { recovery_key: checkArgument('recoveryKey', ED25519_PUBLIC_KEY, recoveryKey) };
     return this.#createList(defineWithId(ACCOUNT), { path: 'accounts', query }, options);
   }
 
   /** Lists the items that `account` owns. */
   listAccountItems(account: number, options: ListOptions = {}): PagedList<WithId<Item>> {
+    checkOptions(options, { limit: true });
     return this.#createList(defineWithId(ITEM), getAccountRequest(account, 'items'), options);
   }
 
   /** Lists the ticket purchases of `account`, newest first. */
   listAccountTickets(account: number, options: ListOptions = {}): PagedList<TicketEntry> {
+    checkOptions(options, { limit: true });
     return this.#createList(TICKET_ENTRY, getAccountRequest(account, 'tickets'), options);
   }
 
   /** Lists the transactions and prizes of `account`, newest first. */
   listAccountHistory(account: number, options: ListOptions = {}): PagedList<HistoryEntry> {
+    checkOptions(options, { limit: true });
     return this.#createList(HISTORY_ENTRY, getAccountRequest(account, 'history'), options);
   }
 
@@ -211,6 +229,7 @@ export class UnverifiedReader {
     account: number,
     options: ListOptions & StatementPeriod = {},
   ): PagedList<StatementRow> {
+    checkOptions(options, { limit: true, fromHeight: true, toHeight: true });
     checkArgument('account', U32, account);
     return new PagedList((cursor) =>
       this.endpoints.readWithFailover(
@@ -223,6 +242,13 @@ export class UnverifiedReader {
 
   /** Lists the items that are for sale. */
   listListings(options: ListOptions & ListingFilter = {}): PagedList<WithId<Item>> {
+    checkOptions(options, {
+      limit: true,
+      collection: true,
+      minPrice: true,
+      maxPrice: true,
+      sort: true,
+    });
     const { collection = null, minPrice = null, maxPrice = null, sort = null } = options;
     encodeValue(LISTING_FILTER, { collection, minPrice, maxPrice, sort });
     const query = { collection, min_price: minPrice, max_price: maxPrice, sort };
@@ -231,24 +257,28 @@ export class UnverifiedReader {
 
   /** Lists the sales, transfers and awards of `item`, newest first. */
   listItemTrades(item: number, options: ListOptions = {}): PagedList<TradeEntry> {
+    checkOptions(options, { limit: true });
     const path = `items/${checkArgument('item', U53, item)}/trades`;
     return this.#createList(TRADE_ENTRY, { path }, options);
   }
 
   /** Lists the collections, or those of `options.issuer`, newest first. */
   listCollections(options: ListOptions & { issuer?: number } = {}): PagedList<WithId<Collection>> {
+    checkOptions(options, { limit: true, issuer: true });
     const request = { path: 'collections', query: { issuer: options.issuer } };
     return this.#createList(defineWithId(COLLECTION), request, options);
   }
 
   /** Lists the items of `collection` that are not burned, ascending by serial number. */
   listCollectionItems(collection: number, options: ListOptions = {}): PagedList<WithId<Item>> {
+    checkOptions(options, { limit: true });
     const path = `collections/${checkArgument('collection', U53, collection)}/items`;
     return this.#createList(defineWithId(ITEM), { path }, options);
   }
 
   /** Lists the draws, or those with `options.status`, newest first. */
   listDraws(options: ListOptions & { status?: DrawStatus['type'] } = {}): PagedList<WithId<Draw>> {
+    checkOptions(options, { limit: true, status: true });
     const request = { path: 'draws', query: { status: options.status } };
     return this.#createList(defineWithId(DRAW), request, options);
   }

@@ -15,6 +15,7 @@ import {
   type PartyOptions,
   signAsParties,
 } from '../transaction/parties.js';
+import { checkOptions } from '../unknown-keys.js';
 import { needsPrecheck, type PredictedFailure, predictFailure } from './precheck.js';
 import type { Reader } from './reader.js';
 
@@ -30,6 +31,17 @@ export interface ExecuteOptions extends BodyOptions, PartyOptions, SendOptions {
   precheck?: boolean;
 }
 
+const SIGN_OPTION_KEYS = {
+  maxFee: true,
+  expiry: true,
+  validForMs: true,
+  salt: true,
+  memo: true,
+  sponsor: true,
+  cosigners: true,
+} as const;
+const EXECUTE_OPTION_KEYS = { ...SIGN_OPTION_KEYS, timeoutMs: true, precheck: true } as const;
+
 export class Sender {
   readonly #pacing: Pacing;
 
@@ -38,11 +50,14 @@ export class Sender {
   }
 
   async quoteSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Quote> {
+    // A caller can quote a transaction with the options that will execute it.
+    checkOptions(options, EXECUTE_OPTION_KEYS);
     const context = await this.#getContext(options);
     return quoteBody(createBody(createPlan(steps, options), context, options), context);
   }
 
   async signSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Transaction> {
+    checkOptions(options, SIGN_OPTION_KEYS);
     const context = await this.#getContext(options);
     const body = createBody(createPlan(steps, options), context, options);
     return this.#signBody(body, context, steps, options);
@@ -69,6 +84,7 @@ export class Sender {
   }
 
   async executeSteps(steps: readonly GroupStep[], options: ExecuteOptions): Promise<SendResult> {
+    checkOptions(options, EXECUTE_OPTION_KEYS);
     const context = await this.#getContext(options);
     // The caller may change its operations during the precheck.
     const body = structuredClone(createBody(createPlan(steps, options), context, options));

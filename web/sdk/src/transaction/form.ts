@@ -3,11 +3,13 @@
 import { isWeakKey } from '../crypto/ed25519.js';
 import { countPrizes, filterRules } from '../draw.js';
 import { FormatError } from '../errors.js';
+import { ByteReader } from '../schema/binary.js';
 import { convertField, encodeValue, type Hex } from '../schema/codec.js';
 import { MAX_SHARE_PPM } from '../schema/collection.js';
 import { type DrawRule, type DrawTerms, MAX_WINNER_COUNT } from '../schema/draw.js';
 import { OPERATION, type Operation } from '../schema/operation.js';
 import type { RecordKind } from '../schema/proofs.js';
+import { checkEncodedKeys, checkKeys } from '../unknown-keys.js';
 import type { Plan, Step } from './group.js';
 import { isReference, listIds, packReferences } from './references.js';
 
@@ -50,6 +52,7 @@ function checkStep(
   }
   for (const { id, kind } of listIds(step.operation)) {
     if (!isReference(id)) continue;
+    convertField('operation', () => checkKeys(id, ['createdBy']));
     const creator = earlierOperations[id.createdBy];
     const reason = `createdBy ${id.createdBy} is not the index of an earlier step that creates the ${kind}`;
     checkCondition(
@@ -85,7 +88,7 @@ function checkStep(
 }
 
 function checkOperation(operation: Operation): void {
-  encodeValue(OPERATION, operation);
+  checkEncodedKeys(operation, OPERATION.read(new ByteReader(encodeValue(OPERATION, operation))));
   if ('publicKey' in operation) checkKey(operation.publicKey, 'publicKey');
   if (operation.type === 'set_recovery_key' && operation.recoveryKey !== null) {
     checkKey(operation.recoveryKey, 'recoveryKey');

@@ -1,8 +1,9 @@
 /** The parties to a new transaction. Those whose keys are present sign at once, and others later. */
 
 import { FormatError } from '../errors.js';
-import { checkArgument, ED25519_PUBLIC_KEY, type Hex, U32 } from '../schema/codec.js';
+import { checkArgument, convertField, ED25519_PUBLIC_KEY, type Hex, U32 } from '../schema/codec.js';
 import type { SignerId, Transaction } from '../schema/transaction.js';
+import { checkKeys } from '../unknown-keys.js';
 import { Wallet } from '../wallet.js';
 import type { Plan, Step } from './group.js';
 import { Signer } from './signer.js';
@@ -25,6 +26,11 @@ export function createPlan(
   steps: readonly GroupStep[],
   { sponsor, cosigners = [] }: PartyOptions,
 ): Plan {
+  for (const [index, step] of steps.entries()) {
+    convertField('steps', () =>
+      convertField(index, () => checkKeys(step, ['signer', 'operation'])),
+    );
+  }
   return {
     steps: steps.map(({ signer, operation }) => ({
       signer: identifySigner(resolveWallet(signer)),

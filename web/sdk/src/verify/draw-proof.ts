@@ -20,6 +20,7 @@ import {
   isExpired,
 } from '../trust/checkpoint.js';
 import { startsAtCheckpoint, verifyKeyPath } from '../trust/key-path.js';
+import { checkOptions } from '../unknown-keys.js';
 import {
   type VerifiedTickets,
   verifyAccountPurchases,
@@ -50,6 +51,8 @@ export interface DrawProofOptions extends DrawOptions {
   checkpoint?: Checkpoint | string;
 }
 
+const DRAW_PROOF_OPTION_KEYS = { chainId: true, checkpoint: true, onProgress: true } as const;
+
 /**
  * Verifies the JSON `text` of a draw proof without a node. A `NotAnchoredError` means that no root
  * of trust confirms it; `Client.verifyDrawProof` then decides it.
@@ -58,6 +61,7 @@ export async function verifyDrawProof(
   text: string,
   options: DrawProofOptions,
 ): Promise<VerifiedDraw> {
+  checkOptions(options, DRAW_PROOF_OPTION_KEYS);
   const checkpoint = convertCheckpointOption(options.checkpoint);
   options.onProgress?.({ stage: 'record' });
   const proof = openDrawProof(checkArgument('chainId', HASH, options.chainId), text);
@@ -74,6 +78,7 @@ export async function verifyPlayerProof(
   text: string,
   options: DrawProofOptions,
 ): Promise<VerifiedTickets> {
+  checkOptions(options, DRAW_PROOF_OPTION_KEYS);
   const checkpoint = convertCheckpointOption(options.checkpoint);
   const { proof, claims } = openPlayerProof(
     checkArgument('chainId', HASH, options.chainId),

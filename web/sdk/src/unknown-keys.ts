@@ -1,0 +1,33 @@
+/**
+ * Rejection of unknown keys in a caller's objects, where a misspelled optional key would otherwise
+ * select the default. A key whose value is `undefined` counts as absent.
+ */
+
+import { FormatError } from './errors.js';
+import { checkObject, convertField } from './schema/codec.js';
+
+/** Fails if the object `value` has a key outside `knownKeys`. */
+export function checkKeys(value: unknown, knownKeys: readonly string[]): void {
+  for (const [key, field] of Object.entries(checkObject(value))) {
+    if (field !== undefined && !knownKeys.includes(key)) {
+      throw new FormatError(`unknown key; expected one of ${knownKeys.join(', ')}`, [key]);
+    }
+  }
+}
+
+/** Fails if `options` has a key other than `signal` and `keys`, whose type requires all of `T`'s. */
+export function checkOptions<T extends object>(
+  options: T,
+  keys: NoInfer<Record<Exclude<keyof T, 'signal'>, true>>,
+): void {
+  convertField('options', () => checkKeys(options, [...Object.keys(keys), 'signal']));
+}
+
+/** Fails if `value` has a key, at any depth, that its encoding omits and `decodedValue` thus lacks. */
+export function checkEncodedKeys(value: unknown, decodedValue: unknown): void {
+  if (typeof decodedValue !== 'object' || decodedValue === null) return;
+  if (!Array.isArray(decodedValue)) checkKeys(value, Object.keys(decodedValue));
+  for (const [key, field] of Object.entries(decodedValue)) {
+    convertField(key, () => checkEncodedKeys((value as Record<string, unknown>)[key], field));
+  }
+}
