@@ -37,7 +37,9 @@ def iter_unused_dependencies(directory: Path) -> Iterator[str]:
         for table in [manifest, *manifest.get("target", {}).values()]:
             for name in table.get(section, {}):
                 crate = name.replace("-", "_")
-                if not re.search(rf'\b{crate}::|use {crate}\b|with = "{crate}"', code):
+                if not re.search(
+                    rf'\b{crate}::|(use|extern crate) {crate}\b|with = "{crate}"', code
+                ):
                     yield f"{name} in [{section}]"
 
 
