@@ -7,7 +7,7 @@ use dervanta_types::api::ApiError;
 use dervanta_types::{AddressError, TrustError};
 use serde_json::json;
 
-use crate::output::{escape_text, format_json};
+use crate::output::{ClosedStdout, escape_text, format_json};
 
 pub const HELP_TEXT: &str = "\
 Exit codes:
@@ -44,11 +44,6 @@ pub enum Failure {
 #[derive(Debug, thiserror::Error)]
 #[error("the log names the cause")]
 pub struct LoggedError;
-
-/// The reader of stdout has exited, as `head` does. This ends the command without a message.
-#[derive(Debug, thiserror::Error)]
-#[error("stdout is a closed pipe")]
-pub struct ClosedStdout;
 
 /// Prints `error` and returns its exit code.
 pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {

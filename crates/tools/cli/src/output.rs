@@ -11,8 +11,12 @@ use dervanta_client::Verified;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use crate::exit::ClosedStdout;
 use crate::options::GlobalOptions;
+
+/// The reader of stdout has exited, as `head` does. This ends the command without a message.
+#[derive(Debug, thiserror::Error)]
+#[error("stdout is a closed pipe")]
+pub struct ClosedStdout;
 
 impl GlobalOptions {
     /// Prints `result`, which serializes as an object.
