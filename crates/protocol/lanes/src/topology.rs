@@ -93,6 +93,15 @@ impl Topology {
         peers
     }
 
+    /// Returns whether `id` and `peer` are in the same row or column of the grid.
+    pub(crate) fn shares_grid_line(&self, id: ValidatorId, peer: ValidatorId) -> bool {
+        let grid = Grid::new(self.members.len());
+        self.positions.get(&id).zip(self.positions.get(&peer)).is_some_and(|(&first, &second)| {
+            grid.get_row(first) == grid.get_row(second)
+                || grid.get_column(first) == grid.get_column(second)
+        })
+    }
+
     /// Returns the validators that share a grid line with both `source` and `target`: up to two.
     pub fn list_relays(&self, source: ValidatorId, target: ValidatorId) -> Vec<ValidatorId> {
         let (Some(&from), Some(&to)) = (self.positions.get(&source), self.positions.get(&target))

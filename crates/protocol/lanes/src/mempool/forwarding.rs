@@ -73,12 +73,22 @@ fn choose_next_hops(env: &mut Environment, route: Route) -> Vec<ValidatorId> {
     relays.retain(|&relay| env.is_reachable(relay));
     let mut next_hops = env.sample_peers(&relays, route.path_count);
     if next_hops.len() < route.path_count && route.relay_count > 1 {
-        let peers = env.connected_peers.iter().copied();
-        let detours: Vec<_> =
-            peers.filter(|&peer| !is_guest(peer) && !relays.contains(&peer)).collect();
+        let detours = list_detours(env, &relays);
         next_hops.extend(env.sample_peers(&detours, route.path_count - next_hops.len()));
     }
     next_hops
+}
+
+/// Returns the connected grid and mesh peers outside `relays`. Every faulty validator can connect,
+/// so other registered peers are returned only if there are none, as at an observer.
+fn list_detours(env: &Environment, relays: &[ValidatorId]) -> Vec<ValidatorId> {
+    let (neighbours, other_peers): (Vec<_>, Vec<_>) = (env.connected_peers.iter().copied())
+        .filter(|&peer| !is_guest(peer) && !relays.contains(&peer))
+        .partition(|&peer| {
+            env.mesh_peers.contains(&peer)
+                || env.tip.topology.shares_grid_line(env.tip.local_id, peer)
+        });
+    if neighbours.is_empty() { other_peers } else { neighbours }
 }
 
 /// Who delivered an entry, and where it goes once it is checked.
@@ -172,5 +182,65 @@ impl Intake {
     ) -> impl Iterator<Item = (Origin, (TransactionId, Entry))> + use<> {
         let entries = Arc::unwrap_or_clone(std::mem::take(&mut self.checked_entries));
         std::mem::take(&mut self.checked_origins).into_iter().zip(entries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::{Ed25519Signature, Hash};
+    use dervanta_types::{ChainId, LaneSchedule, Parameters, Region};
+
+    use super::*;
+    use crate::{ChainTip, LaneKeys, Topology};
+
+    const ROUTE: Route = Route { target: ValidatorId(9999), relay_count: 2, path_count: 2 };
+
+    struct UnusedKeys;
+
+    impl LaneKeys for UnusedKeys {
+        fn sign_payload(&self, _: &[u8], _: &Hash) -> Ed25519Signature {
+            unreachable!("choose_next_hops signs no payload")
+        }
+
+        fn verify_payload(&self, _: ValidatorId, _: &[u8], _: &Hash, _: &Ed25519Signature) -> bool {
+            unreachable!("choose_next_hops verifies no payload")
+        }
+    }
+
+    /// Returns the environment of position 0 in a grid of 100 by 100. It is connected to 3,000
+    /// validators outside its row, column and mesh.
+    fn create_environment() -> Environment {
+        let members = (0..10_000).map(|id| (ValidatorId(id), Region(0))).collect();
+        let tip = ChainTip {
+            height: Height(1),
+            timestamp_ms: 0,
+            parameters: Parameters::default(),
+            local_id: ValidatorId(0),
+            schedule: LaneSchedule::default(),
+            topology: Arc::new(Topology::new(members)),
+            keys: Arc::new(UnusedKeys),
+        };
+        let mut env = Environment::new(ChainId([0; 32]), tip, Hash::ZERO);
+        let peers = (100..).filter(|id| id % 100 != 0).map(ValidatorId);
+        env.connected_peers =
+            peers.filter(|peer| !env.mesh_peers.contains(peer)).take(3000).collect();
+        env
+    }
+
+    #[test]
+    fn samples_detours_from_the_grid_and_mesh_despite_3000_other_connections() {
+        let mut env = create_environment();
+        let mesh_peer =
+            *env.mesh_peers.iter().find(|peer| peer.0 > 100 && peer.0 % 100 != 0).unwrap();
+        let expected_hops = [ValidatorId(1), ValidatorId(100), mesh_peer];
+        env.connected_peers.extend(expected_hops);
+        let mut next_hops = choose_next_hops(&mut env, Route { path_count: 3, ..ROUTE });
+        next_hops.sort_unstable();
+        assert_eq!(next_hops, expected_hops);
+    }
+
+    #[test]
+    fn samples_detours_from_other_peers_if_no_neighbour_is_connected() {
+        assert_eq!(choose_next_hops(&mut create_environment(), ROUTE).len(), ROUTE.path_count);
     }
 }
