@@ -61,7 +61,7 @@ impl Environment {
             actions: Vec::new(),
             inbox: VecDeque::new(),
             sources: Sources::default(),
-            subscribers: Subscribers::default(),
+            subscribers: Subscribers::new(config.seed),
             is_in_both_grids: false,
             is_in_grid: false,
             row_peers: Vec::new(),

@@ -6,6 +6,7 @@ use dervanta_types::ValidatorId;
 
 use super::Replica;
 use crate::sources::{SOURCE_COUNT, Sources};
+use crate::subscribers::SubscriberPriority;
 use crate::{Message, Overlay};
 
 const SUBSCRIBE_RATE: u32 = 8;
@@ -70,10 +71,25 @@ impl Replica {
     }
 
     pub(super) fn handle_subscribe(&mut self, peer: ValidatorId) {
-        let env = &mut self.env;
-        if env.charge_request(peer, SUBSCRIBE_RATE) {
+        if self.env.charge_request(peer, SUBSCRIBE_RATE) {
+            let (priority, env) = (self.compute_subscriber_priority(peer), &mut self.env);
             let now = env.clock.get_time();
-            env.subscribers.renew_subscription(peer, now, now + env.timing.stall_timeout);
+            env.subscribers.renew_subscription(peer, priority, now, now + env.timing.stall_timeout);
+        }
+    }
+
+    fn compute_subscriber_priority(&self, peer: ValidatorId) -> SubscriberPriority {
+        if is_guest(peer) {
+            return SubscriberPriority::Observer;
+        }
+        let context = &self.round.context;
+        let is_in_group =
+            || context.active_groups.iter().any(|group| group.members.contains(&peer));
+        let is_in_set = context.validators.get_position(peer).is_some();
+        match (is_in_set, self.overlay.next_validators.contains(&peer)) {
+            (true, true) => SubscriberPriority::GridMember,
+            (false, false) if !is_in_group() => SubscriberPriority::Observer,
+            _ => SubscriberPriority::Signer,
         }
     }
 

@@ -13,4 +13,5 @@ mod retries;
 mod shares;
 mod split_view;
 mod stall;
+mod subscriptions;
 mod support;
