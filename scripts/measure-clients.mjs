@@ -94,6 +94,12 @@ async function serveExplorer({ url }, response) {
   response.writeHead(body ? 200 : 404, { 'content-type': contentType }).end(body);
 }
 
+/** Runs in the page. Returns the enabled button whose text is `label`, if there is one. */
+function findButton(label) {
+  const buttons = [...document.querySelectorAll('button:enabled')];
+  return buttons.find((button) => button.innerText === label);
+}
+
 /** Runs in the page. Clicks `button`, and resolves once the page shows the verified receipt. */
 function submitPurchase(button) {
   const [clickTime, { endTimes }] = [Date.now(), globalThis];
@@ -124,11 +130,17 @@ async function measureExplorer() {
     await page.addInitScript((entry) => localStorage.setItem(...entry), walletEntry);
     const navigationTime = Date.now();
     await page.goto(`http://127.0.0.1:${server.address().port}/draw/${draw}`);
-    const findButton = () =>
-      [...document.querySelectorAll('button')].find((button) => button.innerText === 'Buy tickets');
-    const button = await page.waitForFunction(findButton, null, { timeout: 60_000 });
-    const [clickTime, endTimes] = await button.evaluate(submitPurchase);
-    return { page: clickTime - navigationTime, ...computeDurations(clickTime, endTimes) };
+    const waitForButton = (label) => page.waitForFunction(findButton, label, { timeout: 60_000 });
+    const buyButton = await waitForButton('Buy tickets');
+    const pageTime = Date.now();
+    await buyButton.evaluate((button) => button.click());
+    const confirmButton = await waitForButton('Confirm');
+    const [clickTime, endTimes] = await confirmButton.evaluate(submitPurchase);
+    return {
+      page: pageTime - navigationTime,
+      confirmation: clickTime - pageTime,
+      ...computeDurations(clickTime, endTimes),
+    };
   } finally {
     await browser.close();
   }
