@@ -132,6 +132,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [baseline](baseline.md): The first end-to-end measurements.
 - [version-1-measurements](version-1-measurements.md): The figures of protocol version 1.
 - [ten-thousand-validators](ten-thousand-validators.md): What broke at 10,000 validators.
+- [idle-machine-measurements](idle-machine-measurements.md): Alternating runs of the main job, and the figures that an idle machine replaced.
 - [accelerated-run](accelerated-run.md): Resource use over 200,000 heights.
 - [resource-review](resource-review.md): What 3,000 faulty validators can cost one node.
 - [decoding-memory](decoding-memory.md): How much memory a decoded message can take.
