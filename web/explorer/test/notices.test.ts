@@ -32,10 +32,29 @@ function signalNodes(nodeIndices: number[], signal: NodeJS.Signals): void {
   for (const index of nodeIndices) site.devnet.signalNode(index, signal);
 }
 
+/** Stops nodes 2 and 3 after a block that has its state certificate, which every proof needs. */
+async function pauseChain(): Promise<void> {
+  async function hasCertifiedTip(endpoint: string): Promise<boolean> {
+    const readStatus = async (): Promise<unknown> => (await fetch(`${endpoint}/v1/status`)).json();
+    await expect.poll(readStatus, { timeout: 60_000 }).toMatchObject({ synced: false });
+    return (await fetch(`${endpoint}/v1/state?allow_stale=true`)).ok;
+  }
+  const endpoints = site.devnet.endpoints.slice(0, 2);
+  for (;;) {
+    for (const endpoint of endpoints) {
+      const isSynced = async () => (await fetch(`${endpoint}/v1/state`)).ok;
+      await expect.poll(isSynced, { timeout: 60_000 }).toBe(true);
+    }
+    signalNodes([2, 3], 'SIGSTOP');
+    if ((await Promise.all(endpoints.map(hasCertifiedTip))).every(Boolean)) return;
+    signalNodes([2, 3], 'SIGCONT');
+  }
+}
+
 test('a pause shows its reason, and its notice ends with it', async () => {
   const visitors = await createVisitors('/', [0, 1]);
   for (const visitor of visitors) await visitor.expectSection('Ledger', 'Verified');
-  signalNodes([2, 3], 'SIGSTOP');
+  await pauseChain();
   for (const visitor of visitors) {
     await visitor.expectSection(
       NOTICE_TITLE,
@@ -58,7 +77,7 @@ test('a payment during a pause stays visible in every tab, and a repeat needs co
   const payment = { 'Recipient address': getAddress(site, 0), Amount: 1000 };
   const tab = { page: await player.page.context().newPage() };
   await tab.page.goto('/wallet');
-  signalNodes([2, 3], 'SIGSTOP');
+  await pauseChain();
   await expectText(tab.page.getByLabel(NOTICE_TITLE), 'The chain is paused');
   await tab.page.getByLabel('Recipient address').fill(getAddress(site, 0));
   await tab.page.getByLabel('Amount').fill('1000');
@@ -106,7 +125,7 @@ test('lists and searches load during a pause, and a lying node does not word its
   visitor.proxyUrls.push(liarUrl);
   await visitor.overrideConfig({ endpoints: [liarUrl, nodeUrl, otherUrl] });
   await visitor.page.goto('/');
-  signalNodes([2, 3], 'SIGSTOP');
+  await pauseChain();
   await visitor.expectSection(NOTICE_TITLE, 'The chain is paused');
   for (const [path, text] of [
     ['/groups', 'Group 0 Active'],
