@@ -15,6 +15,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [short-round-defaults](short-round-defaults.md): Scaling the default periods to short rounds.
 - [split-views](split-views.md): Ending a view that a faulty proposer has split.
 - [latency-steps](latency-steps.md): Removing message delays from a height.
+- [short-round-runs](short-round-runs.md): Runs on machines with short rounds and at 30,000 tx/s, the bad ones too.
 - [critical-path](critical-path.md): Shortening the time from a proposal to a receipt.
 - [share-collectors](share-collectors.md): Sending shares to collectors instead of flooding them.
 - [share-floods](share-floods.md): The traffic that flooded shares caused.

@@ -34,3 +34,5 @@ Both used `scripts/measure-slow-sync.sh` with a release build of the change that
 | No archive, snapshots every 36 heights, flooders from just before the observer | Download 216 s, which is 93% of the link and outlasted the snapshot's replacement; verification 23 s; catch-up 29 s; 274 s in all |
 
 The first run shows the cost of distrusting blocks that most peers have pruned: they were a tenth of the snapshot's size. A restart that ends on a reserved lease is tested only in components.
+
+At `a601f89`, with 3,000 tx/s and no archive, the download of 206 MB took 221 s, the verification 4 s, and the whole sync 319 s.
