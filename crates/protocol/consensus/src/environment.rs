@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use dervanta_crypto::Sampler;
 use dervanta_lanes::LaneRequest;
-use dervanta_overlay::{BAN_DURATION, BanCause, Clock, RequestBudget, is_guest};
+use dervanta_overlay::{BAN_DURATION, BanCause, Clock, RequestBudget, is_guest, list_line_peers};
 use dervanta_types::{ChainId, Height, Parameters, ValidatorId};
 
 use crate::response_budget::{PeerClass, ResponseBudget};
 use crate::sources::Sources;
 use crate::subscribers::Subscribers;
 use crate::timing::Timing;
-use crate::{Action, Artifact, EpochSeed, Grid, Message, ReplicaConfig, Route, ValidatorSigner};
+use crate::{Action, Artifact, EpochSeed, Message, ReplicaConfig, Route, ValidatorSigner};
 
 pub(crate) struct Environment {
     pub chain_id: ChainId,
@@ -303,15 +303,4 @@ impl Environment {
     ) -> Vec<ValidatorId> {
         peers.into_iter().copied().filter(|&peer| self.is_connected(peer)).collect()
     }
-}
-
-/// Returns the others in the row and in the column of `local_id`, or `None` if it is not in `ids`.
-fn list_line_peers(ids: &[ValidatorId], local_id: ValidatorId) -> Option<[Vec<ValidatorId>; 2]> {
-    let position = ids.iter().position(|&id| id == local_id)?;
-    let grid = Grid::new(ids.len());
-    let get_peer = |other: usize| (other != position).then(|| ids[other]);
-    Some([
-        grid.iter_row(grid.get_row(position)).filter_map(get_peer).collect(),
-        grid.iter_column(grid.get_column(position)).filter_map(get_peer).collect(),
-    ])
 }

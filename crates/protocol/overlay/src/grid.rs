@@ -1,5 +1,7 @@
 //! The overlay: validators form a grid, and each links to its row and its column.
 
+use dervanta_types::ValidatorId;
+
 /// Small sets get fewer, longer rows, so that no tolerated number of faults can isolate a node.
 const MIN_ROW_LENGTH: usize = 8;
 
@@ -43,4 +45,18 @@ impl Grid {
     pub fn iter_column(&self, column: usize) -> impl Iterator<Item = usize> + use<> {
         column * self.row_count..((column + 1) * self.row_count).min(self.position_count)
     }
+}
+
+/// Returns the others in the row and in the column of `local_id`, or `None` if it is not in `ids`.
+pub fn list_line_peers(
+    ids: &[ValidatorId],
+    local_id: ValidatorId,
+) -> Option<[Vec<ValidatorId>; 2]> {
+    let position = ids.iter().position(|&id| id == local_id)?;
+    let grid = Grid::new(ids.len());
+    let get_peer = |other: usize| (other != position).then(|| ids[other]);
+    Some([
+        grid.iter_row(grid.get_row(position)).filter_map(get_peer).collect(),
+        grid.iter_column(grid.get_column(position)).filter_map(get_peer).collect(),
+    ])
 }

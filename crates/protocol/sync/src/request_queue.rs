@@ -1,12 +1,13 @@
 //! Paces the responses to peers' requests, for each peer and in total.
 //!
 //! The peer that has cost the least recently is served first, so any number of peers that flood
-//! delay a newcomer by one response. Guests have a share of their own.
+//! delay a newcomer by one response. Guests have a share of their own. So do grid neighbours while
+//! the queue is congested, since thousands of faulty peers can each have a cost of zero.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use dervanta_overlay::{FIRST_GUEST_ID, is_guest};
+use dervanta_overlay::{FIRST_GUEST_ID, is_guest, list_line_peers};
 use dervanta_types::ValidatorId;
 
 /// 42% of a 100 Mbit/s uplink.
@@ -22,6 +23,8 @@ const REQUEST_LIFETIME: Duration = Duration::from_secs(20);
 const REGISTERED_WEIGHT: u64 = 3;
 /// All recent costs are halved when their sum reaches this much for each waiting peer.
 const HALVING_BYTES_PER_PEER: u64 = 32 << 20;
+/// While more registered peers wait, grid neighbours get at least half of their bytes.
+const MAX_UNCONGESTED_PEER_COUNT: usize = 32;
 
 /// The unanswered requests of all peers.
 pub struct RequestQueue<Request> {
@@ -30,6 +33,13 @@ pub struct RequestQueue<Request> {
     recent_costs: BTreeMap<ValidatorId, u64>,
     /// Bytes that registered peers may get before it is the guests' turn.
     registered_credit_bytes: u64,
+    neighbours: BTreeSet<ValidatorId>,
+    /// Bytes that `neighbours` may get before the next response in order of recent cost.
+    neighbour_credit_bytes: u64,
+    /// The round-robin cursor over `neighbours`.
+    last_neighbour: Option<ValidatorId>,
+    /// Whether the last popped request is charged to `neighbour_credit_bytes`.
+    is_neighbour_turn: bool,
     ready_time: Duration,
     peer_ready_times: BTreeMap<ValidatorId, Duration>,
 }
@@ -37,11 +47,27 @@ pub struct RequestQueue<Request> {
 impl<Request> Default for RequestQueue<Request> {
     fn default() -> Self {
         let (requests, recent_costs, ready_time, peer_ready_times) = Default::default();
-        Self { requests, recent_costs, registered_credit_bytes: 0, ready_time, peer_ready_times }
+        Self {
+            requests,
+            recent_costs,
+            registered_credit_bytes: 0,
+            neighbours: BTreeSet::new(),
+            neighbour_credit_bytes: 0,
+            last_neighbour: None,
+            is_neighbour_turn: false,
+            ready_time,
+            peer_ready_times,
+        }
     }
 }
 
 impl<Request> RequestQueue<Request> {
+    /// Sets the neighbours to the row and the column of `local_id` in the grid of `validators`.
+    pub fn update_neighbours(&mut self, validators: &[ValidatorId], local_id: ValidatorId) {
+        let lines = list_line_peers(validators, local_id).unwrap_or_default();
+        self.neighbours = lines.into_iter().flatten().collect();
+    }
+
     /// Queues a `request` of `peer`.
     pub fn push_request(&mut self, now: Duration, peer: ValidatorId, request: Request) {
         if is_guest(peer) && !self.recent_costs.contains_key(&peer) {
@@ -71,6 +97,10 @@ impl<Request> RequestQueue<Request> {
         let peer = (self.requests.keys().copied())
             .filter(|peer| !self.peer_ready_times.contains_key(peer))
             .min_by_key(|&peer| (is_guest(peer) != is_guest_turn, self.get_recent_cost(peer)))?;
+        let neighbour = self.find_next_neighbour().filter(|_| !is_guest(peer));
+        self.is_neighbour_turn = neighbour.is_some();
+        self.last_neighbour = neighbour.or(self.last_neighbour);
+        let peer = neighbour.unwrap_or(peer);
         let requests = self.requests.get_mut(&peer)?;
         let (request, _) = requests.pop_front()?;
         if requests.is_empty() {
@@ -89,6 +119,11 @@ impl<Request> RequestQueue<Request> {
             true => REGISTERED_WEIGHT * cost_bytes,
             false => self.registered_credit_bytes.saturating_sub(cost_bytes),
         };
+        if self.is_neighbour_turn {
+            self.neighbour_credit_bytes = self.neighbour_credit_bytes.saturating_sub(cost_bytes);
+        } else if !is_guest(peer) {
+            self.neighbour_credit_bytes = cost_bytes;
+        }
         *self.recent_costs.entry(peer).or_default() += cost_bytes;
         let halving_bytes = HALVING_BYTES_PER_PEER * (self.requests.len() as u64 + 1);
         if self.recent_costs.values().sum::<u64>() >= halving_bytes {
@@ -101,6 +136,21 @@ impl<Request> RequestQueue<Request> {
     pub fn get_next_deadline(&self) -> Option<Duration> {
         let get_ready_time = |peer| self.peer_ready_times.get(peer).copied().unwrap_or_default();
         Some(self.requests.keys().map(get_ready_time).min()?.max(self.ready_time))
+    }
+
+    /// Returns the next ready neighbour in round-robin order, if the queue is congested and the
+    /// neighbours have credit.
+    fn find_next_neighbour(&self) -> Option<ValidatorId> {
+        let mut registered_peers = self.requests.range(..FIRST_GUEST_ID);
+        let is_congested = registered_peers.nth(MAX_UNCONGESTED_PEER_COUNT).is_some();
+        if !is_congested || self.neighbour_credit_bytes == 0 {
+            return None;
+        }
+        (self.neighbours.iter().copied())
+            .filter(|peer| {
+                self.requests.contains_key(peer) && !self.peer_ready_times.contains_key(peer)
+            })
+            .min_by_key(|&peer| (Some(peer) <= self.last_neighbour, peer))
     }
 
     fn get_recent_cost(&self, peer: ValidatorId) -> u64 {

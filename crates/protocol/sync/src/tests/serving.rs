@@ -15,7 +15,16 @@ const GUEST: u32 = FIRST_GUEST_ID.0;
 
 /// Returns the milliseconds at which each peer is served. `list_requesters` names those of each one.
 fn serve_requests(list_requesters: impl Fn(u64) -> Vec<u32>) -> BTreeMap<u32, Vec<u64>> {
+    serve_requests_in_grid(0, list_requesters)
+}
+
+/// Like [`serve_requests`], for the server at position 0 of `validator_count` validators.
+fn serve_requests_in_grid(
+    validator_count: u32,
+    list_requesters: impl Fn(u64) -> Vec<u32>,
+) -> BTreeMap<u32, Vec<u64>> {
     let (mut queue, mut response_times) = (RequestQueue::default(), BTreeMap::<_, Vec<_>>::new());
+    queue.update_neighbours(&Vec::from_iter((0..validator_count).map(ValidatorId)), ValidatorId(0));
     for time_ms in 0..1000 * DURATION_SECONDS {
         let now = Duration::from_millis(time_ms);
         list_requesters(time_ms)
@@ -61,4 +70,26 @@ fn new_keys_do_not_starve_a_guest() {
         _ => Vec::new(),
     };
     assert!(serve_requests(list_guests)[&GUEST].len() >= TOTAL_COUNT / 10);
+}
+
+#[test]
+fn serves_a_neighbour_within_16_seconds_while_3000_previously_idle_validators_flood() {
+    const NEIGHBOUR: u32 = 9900;
+    // 30 of the faulty validators are in the server's row.
+    let response_times = serve_requests_in_grid(10_000, |time_ms| match time_ms {
+        0..2000 => vec![NEIGHBOUR],
+        2000 => (100..3100).collect(),
+        _ => Vec::new(),
+    });
+    let times_ms = &response_times[&NEIGHBOUR];
+    assert!(times_ms.iter().any(|time_ms| (3000..18_000).contains(time_ms)), "{times_ms:?}");
+}
+
+#[test]
+fn congested_queue_divides_its_rate_among_guests_neighbours_and_other_validators() {
+    let response_times =
+        serve_requests_in_grid(10_000, |_| (101..150).chain([1, 2, GUEST]).collect());
+    let count_responses = |ids| response_times.range(ids).map(|(_, times)| times.len()).sum();
+    let response_counts: [usize; 3] = [GUEST..GUEST + 1, 1..3, 101..150].map(count_responses);
+    assert_eq!(response_counts, [25, 38, 37]);
 }

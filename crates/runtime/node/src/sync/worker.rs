@@ -55,6 +55,7 @@ impl Worker {
             self.fetcher.request_results(self.origin.elapsed(), &self.chain.list_damaged_results());
             let (local_state, trust_root) =
                 (self.read_local_state(), &mut self.checkpoints.trust_root);
+            self.requests.update_neighbours(&local_state.validators, local_state.local_id);
             for effect in
                 self.fetcher.poll_effects(self.origin.elapsed(), trust_root, local_state)?
             {

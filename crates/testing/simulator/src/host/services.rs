@@ -138,6 +138,7 @@ impl Simulation {
         let Some(services) = self.get_services(index) else { return Ok(()) };
         services.chain.unix_ms.set(now.unix_ms);
         let now = now.monotonic;
+        services.requests.update_neighbours(&local_state.validators, local_state.local_id);
         let effects = services.fetcher.poll_effects(now, &mut services.trust_root, local_state);
         let responses: Vec<_> = std::iter::from_fn(|| services.poll_response(now)).collect();
         if !services.key_setup.is_catching_up(now, is_synced) {
