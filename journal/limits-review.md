@@ -47,19 +47,40 @@ validators and 8 guests drew 4,829 Mbit/s from one replica.
 A share is divided among the peers that have lately made requests. Dividing it among all connected peers would have let one flood
 reduce an observer to under 1 kB/s. `serves_a_correct_peer_of_each_class_during_a_flood` checks the reserve.
 
+## Delays that are now bounded
+
+Three choices among peers favoured whoever was first or most numerous. Each test below fails with its fix disabled.
+
+### The order of sync responses
+
+The peer with the lowest recent cost went first. If 3,000 that had cost nothing each requested a chunk, a peer that had had one response
+waited 3,000 MiB / 5 MiB/s = 10 minutes. While over 32 registered peers wait, grid neighbours now get half of their bytes. They are served
+in round-robin order, since an order by cost would let 60 idle faulty neighbours repeat the attack. With those 60, a correct one waits a
+computed 24 s for each response, or 32 s if guests flood too. That exceeds a request's lifetime of 20 s, so it may have to retry.
+The test is `serves_a_neighbour_within_16_seconds_while_3000_previously_idle_validators_flood`, which has 30 faulty neighbours.
+
+### Subscriptions
+
+`Subscribers` served the first 16 registered peers. Refusing members of the set would not help, since 16 faulty ones can exit. A full node
+now prefers those that sign without a position in both grids, and breaks ties by a hash of its seed and the peer. Faulty validators can
+also have that priority while they join or exit. Against `F` of them, a correct one has a slot at `16 / (F + 1)` of the nodes, and replaces its
+sources until it finds one. The test is `exited_group_member_receives_artifacts_despite_480_faulty_subscribers`.
+
+### Detours
+
+If 3,000 faulty validators connected to a node, nine in ten of its detours were faulty. `choose_next_hops` now samples the grid and the
+mesh, and other peers only if none of those is connected. The test is
+`samples_detours_from_the_grid_and_mesh_despite_3000_other_connections`.
+
 ## Not fixed
 
 These were found by reading. Each costs time or memory, and none gives a wrong result.
 
-- **Idle faulty peers precede a download in `RequestQueue`.** The peer with the lowest recent cost goes first. If 3,000 that have cost
-  nothing each request a chunk, a peer that has had one response waits 3,000 MiB / 5 MiB/s = 10 minutes at that server. A download
-  fails after 150 s, but only if all its sources are flooded, and each survey adds about 17. Reserving every other turn for neighbours
-  would bound it for the download of blocks.
-- **16 validators can hold all subscriptions of a node.** `Subscribers` serves the first. A pending or exited validator then gets
-  artifacts only by repair, up to a status interval later, and a flood of statuses slows that too. Refusing members of the set would not
-  help, since 16 faulty ones can exit. Slots for the exited members of active groups, by a hash of the pair, would.
-- **Detours are drawn from all connected validators.** If 3,000 faulty ones connect to a node, nine in ten of its detours are faulty.
-  Only an entry whose grid relays are unreachable takes one. `choose_next_hops` should draw from the grid and the mesh.
+- **Idle faulty peers precede a peer that is no grid neighbour in `RequestQueue`.** That applies to most sources of a snapshot, and to a
+  pending validator. It can still wait 10 minutes at a flooded server. A download fails after 150 s, but only if all its sources are
+  flooded, and each survey adds about 17.
+- **An observer samples its first hops from all connected validators.** Faulty ones that connect to it can dominate them. Using only
+  its four sources would change the route of all its entries in a healthy network, and was not tried.
 - **A block at the bound of 5 million retired IDs needs much memory.** It costs a few million coins. Its results take 180 MB, and twice
   that while they are decoded, which any client can cause on two threads until the block is pruned. Each load also built a Merkle tree
   of 320 MB; `RetiredTree` now omits the four lowest levels and takes 20 MB. Execution still builds the whole tree once. A node with
