@@ -40,7 +40,7 @@ impl NodeCommand {
                 LoggedError.into()
             }
         });
-        if !log.wait_until_empty(LOG_FLUSH_TIMEOUT) {
+        if !log.close_queue(LOG_FLUSH_TIMEOUT) {
             // A report would block as well, and a supervisor restarts only a process that exits.
             std::process::exit(1);
         }
