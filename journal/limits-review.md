@@ -4,16 +4,17 @@ A model that had written none of the code reread every "Limits" section, and ask
 validators can do with each. It read the replica's repair, votes and safety log, the transport, the chain's recovery, and parts of
 the lanes and of synchronization. Nothing ran above 7 processes and no power was cut, so figures at 10,000 validators are computed.
 
-It found no fork, second beacon, repeated execution, backward read or steered draw. Two limits hid faults that stop a node.
+It found no fork, second beacon, repeated execution, backward read or steered draw. Three limits hid faults that stop a node.
 
 ## Faults
 
-Both are fixed.
+All three are fixed.
 
 | | Fault | Test |
 | --- | --- | --- |
 | 1 | One client without a key could stop a node whose hard `RLIMIT_NOFILE` is 4,096, which is the kernel's default. | `validator_writes_a_snapshot_and_admits_a_guest_despite_idle_peer_connections` |
 | 2 | Two validators could fill any node's uplink with 6 kB/s of requests. | `requests_of_all_faulty_peers_cost_less_than_40_mbit_per_second` |
+| 3 | A block that retires 5 million IDs costs a few million coins, and could exhaust a node's 1 GiB of memory. | `retirement_allocates_less_than_60_bytes_for_each_id`, `large_record_yields_the_same_proofs_without_loading_its_retired_ids` |
 
 ### File descriptors (1)
 
@@ -46,6 +47,27 @@ validators and 8 guests drew 4,829 Mbit/s from one replica.
 
 A share is divided among the peers that have lately made requests. Dividing it among all connected peers would have let one flood
 reduce an observer to under 1 kB/s. `serves_a_correct_peer_of_each_class_during_a_flood` checks the reserve.
+
+### Retired IDs (3)
+
+Execution concatenated and sorted the runs of the expiry, and then built a Merkle tree of 64 bytes for each ID. With 4.1 million IDs,
+`measure -- limits` peaked at 762 MiB, of which 136 MiB are the genesis state. Any client could then make two threads each read
+and decode the results, which is 360 MB for each at the bound (computed).
+
+| Option | Assessment |
+| --- | --- |
+| Lower the bound to 2 million | The first plan, because it shrinks every copy. But seven blocks below the congestion target would fill an expiry at the base price, and exclude a quarter of a draw's remaining purchases. |
+| Decode one record at a time | The record, its decoded form and the cached results still take 540 MB. |
+| **Keep the bound and remove the copies** | Chosen. No rule, root or format changes. |
+
+Runs now merge through a heap, and execution builds a `RetiredTree` of 4 bytes for each ID. The same case peaks at 562 MiB. A client's
+request leaves the IDs of a record above 32 MiB on the disk: it verifies the checksum in chunks, and searches and proves with range
+reads. The inclusion distances and the tree stay in memory, which is 40 MB at the bound. A peer's repair request gets the stored
+bytes, without decoding and encoding them.
+
+These are single runs of the ledger alone; no whole node has run at the bound. There, the parent state's runs, the results and their
+encoding for the log still take about 180 MB each, as does the one record that is cached for peers. Recovery, an archive's scrub and
+any read of a record of version 1 still decode the whole record.
 
 ## Delays that are now bounded
 
@@ -81,10 +103,6 @@ These were found by reading. Each costs time or memory, and none gives a wrong r
   flooded, and each survey adds about 17.
 - **An observer samples its first hops from all connected validators.** Faulty ones that connect to it can dominate them. Using only
   its four sources would change the route of all its entries in a healthy network, and was not tried.
-- **A block at the bound of 5 million retired IDs needs much memory.** It costs a few million coins. Its results take 180 MB, and twice
-  that while they are decoded, which any client can cause on two threads until the block is pruned. Each load also built a Merkle tree
-  of 320 MB; `RetiredTree` now omits the four lowest levels and takes 20 MB. Execution still builds the whole tree once. A node with
-  1 GiB of memory could thus be killed. Reading only the needed IDs from the disk would bound the loads.
 
 ## Dismissed
 

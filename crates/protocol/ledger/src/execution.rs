@@ -12,6 +12,7 @@ use crate::admission::Offer;
 use crate::balances::Counterparty;
 use crate::closing::{ClosingBudget, Queue};
 use crate::prices::{BlockFees, compute_prices};
+use crate::retired_tree::RetiredTree;
 use crate::{Ledger, Refusal, TraceEvent};
 
 /// Number of transactions whose records are loaded into the processor's cache together.
@@ -58,7 +59,7 @@ pub struct ExecutedBlock {
     /// Tree over `results.receipts`.
     pub receipt_tree: MerkleTree,
     /// Tree over `results.retired_ids`.
-    pub retired_tree: MerkleTree,
+    pub retired_tree: RetiredTree,
     /// Tree over `results.finished_draws`.
     pub draw_tree: MerkleTree,
 }
@@ -160,7 +161,7 @@ impl Ledger {
         self.prices = compute_prices(parameters, self.congestion, self.get_state_bytes());
         ExecutedBlock {
             receipt_tree: results.build_receipt_tree(),
-            retired_tree: results.build_retired_tree(),
+            retired_tree: RetiredTree::from_ids(&results.retired_ids),
             draw_tree: results.build_draw_tree(),
             results,
         }

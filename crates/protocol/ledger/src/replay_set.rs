@@ -4,7 +4,9 @@
 //! tree. A bucket is a list of immutable sorted runs. A block appends one run to each bucket that it
 //! changes, and so hashes only its own IDs.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
 use dervanta_crypto::merkle::hash_leaf;
@@ -106,20 +108,39 @@ impl Bucket {
 
     fn append_entries(&mut self, mut entries: Vec<ReplayEntry>) {
         entries.sort_unstable_by_key(get_id_key);
+        let (mut merged_runs, mut entry_count) = (Vec::new(), entries.len());
         while self.runs.len() >= UNMERGED_RUN_COUNT
-            && let Some(run) = self.runs.pop_if(|run| run.entries.len() < 2 * entries.len())
+            && let Some(run) = self.runs.pop_if(|run| run.entries.len() < 2 * entry_count)
         {
-            entries = merge_runs(&[&run.entries, &entries]);
+            entry_count += run.entries.len();
+            merged_runs.push(run);
+        }
+        if !merged_runs.is_empty() {
+            let runs = merged_runs.iter().map(|run| &run.entries[..]).chain([&entries[..]]);
+            entries = merge_runs(runs.collect()).copied().collect();
         }
         self.runs.push(Run::new(entries));
     }
 }
 
-fn merge_runs(runs: &[&[ReplayEntry]]) -> Vec<ReplayEntry> {
-    let mut entries = runs.concat();
-    // The stable sort detects the ascending runs and merges them.
-    entries.sort_by_key(get_id_key);
-    entries
+/// Merges `runs` in ascending order without copying them.
+fn merge_runs(runs: Vec<&[ReplayEntry]>) -> impl Iterator<Item = &ReplayEntry> {
+    let get_cursor = |runs: &[&[ReplayEntry]], run_index: usize, entry_index: usize| {
+        let key = get_id_key(runs[run_index].get(entry_index)?);
+        Some(Reverse((key, run_index, entry_index)))
+    };
+    let mut cursors: BinaryHeap<_> =
+        (0..runs.len()).filter_map(|run_index| get_cursor(&runs, run_index, 0)).collect();
+    let entry_count: usize = runs.iter().map(|run| run.len()).sum();
+    (0..entry_count).map(move |_| {
+        let mut cursor = cursors.peek_mut().expect("the runs have entry_count entries");
+        let Reverse((_, run_index, entry_index)) = *cursor;
+        match get_cursor(&runs, run_index, entry_index + 1) {
+            Some(next_cursor) => *cursor = next_cursor,
+            None => _ = PeekMut::pop(cursor),
+        }
+        &runs[run_index][entry_index]
+    })
 }
 
 #[derive(Clone)]
@@ -206,9 +227,8 @@ impl ReplaySet {
     pub fn retire_ids(&mut self, results: &mut BlockResults) {
         self.edit_buckets(&[results.height.0], |bucket| {
             let Bucket { runs } = std::mem::take(bucket);
-            let entries = merge_runs(&Vec::from_iter(runs.iter().map(|run| &run.entries[..])));
-            (results.retired_ids, results.inclusion_distances) =
-                entries.iter().map(split_entry).unzip();
+            let entries = merge_runs(runs.iter().map(|run| &run.entries[..]).collect());
+            (results.retired_ids, results.inclusion_distances) = entries.map(split_entry).unzip();
         });
     }
 

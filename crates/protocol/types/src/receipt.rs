@@ -219,10 +219,10 @@ pub struct BlockResults {
 }
 
 impl BlockResults {
-    /// Returns the height of the block that included the retired `id`, unless that is this block or
-    /// has version 1.
-    pub fn find_inclusion_height(&self, id: &TransactionId) -> Option<Height> {
-        let distance = *self.inclusion_distances.get(self.retired_ids.binary_search(id).ok()?)?;
+    /// Returns the height of the block that included the retired ID at `index`, unless that is this
+    /// block or has version 1.
+    pub fn get_inclusion_height(&self, index: usize) -> Option<Height> {
+        let distance = *self.inclusion_distances.get(index)?;
         (distance > 0).then(|| Height(self.height.0.saturating_sub(distance.into())))
     }
 

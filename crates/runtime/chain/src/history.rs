@@ -107,10 +107,13 @@ impl Chain {
         if let Some(results) =
             recent.get_results(height).cloned().or_else(|| recent.get_loaded_results(height))
         {
+            if results.has_stored_ids() {
+                access.require_disk()?;
+            }
             return Ok(Some(results));
         }
         access.require_disk()?;
-        let results = self.store.read_results(height).map(|results| Arc::new(results.into()));
+        let results = self.store.read_indexed_results(height).map(Arc::new);
         Ok(results.inspect(|results| recent.retain_loaded_results(results)))
     }
 

@@ -172,9 +172,11 @@ impl Search<'_> {
             self.queries[index].expiry.filter(|&expiry| expiry <= self.tip_height)
         });
         self.scan_results(indices_by_height, |results, id| {
-            Some(match results.prove_not_retired(id) {
-                Some(neighbors) => Finding::Expired(results.results.height, neighbors),
-                None => Finding::Unresolved(results.results.find_inclusion_height(id)),
+            Some(match results.search_retired_ids(id)? {
+                Ok(index) => Finding::Unresolved(results.results.get_inclusion_height(index)),
+                Err(index) => {
+                    Finding::Expired(results.results.height, results.prove_neighbors(index)?)
+                }
             })
         })
     }

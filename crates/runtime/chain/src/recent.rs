@@ -1,16 +1,18 @@
 //! The in-memory index of the newest blocks.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use dervanta_crypto::merkle::MerkleTree;
-use dervanta_ledger::ExecutedBlock;
+use dervanta_ledger::{ExecutedBlock, RetiredTree};
 use dervanta_types::api::{BeaconResponse, BlockResponse};
 use dervanta_types::{BlockResults, Height, LeafProof, Receipt, TransactionId};
 use parking_lot::Mutex;
 use vers_vecs::EliasFanoVec;
 
-use crate::retired_tree::RetiredTree;
+use crate::stored_ids::StoredIds;
 
 /// Number of newest blocks whose headers and receipt ID prefixes are in memory.
 pub(super) const RECENT_BLOCK_COUNT: usize = 128;
@@ -32,7 +34,9 @@ pub(super) struct IndexedResults {
     /// The ID prefix and the index of each receipt, ascending.
     receipt_index: Vec<(u32, u32)>,
     receipt_tree: OnceLock<MerkleTree>,
-    retired_tree: OnceLock<RetiredTree>,
+    retired_tree: OnceLock<Option<RetiredTree>>,
+    /// If this is set, `results.retired_ids` is empty and the IDs are read from the disk.
+    stored_ids: Option<StoredIds>,
 }
 
 impl From<BlockResults> for IndexedResults {
@@ -41,7 +45,13 @@ impl From<BlockResults> for IndexedResults {
         let mut receipt_index: Vec<_> = prefixes.zip(0..).collect();
         receipt_index.sort_unstable();
         let (receipt_tree, retired_tree) = Default::default();
-        Self { results: Arc::new(results), receipt_index, receipt_tree, retired_tree }
+        Self {
+            results: Arc::new(results),
+            receipt_index,
+            receipt_tree,
+            retired_tree,
+            stored_ids: None,
+        }
     }
 }
 
@@ -53,6 +63,14 @@ impl From<ExecutedBlock> for IndexedResults {
 }
 
 impl IndexedResults {
+    pub fn with_stored_ids(results: BlockResults, ids: StoredIds) -> Self {
+        Self { stored_ids: Some(ids), ..results.into() }
+    }
+
+    pub fn has_stored_ids(&self) -> bool {
+        self.stored_ids.is_some()
+    }
+
     /// Proves the receipt of `id`, if the block has one.
     pub fn prove_receipt(&self, id: &TransactionId) -> Option<LeafProof<Receipt>> {
         let prefix = get_prefix(id);
@@ -68,19 +86,47 @@ impl IndexedResults {
         })
     }
 
-    /// Proves that `id` is not among the retired IDs, or returns `None` if it is.
-    pub fn prove_not_retired(&self, id: &TransactionId) -> Option<RetiredNeighbors> {
-        let ids = &self.results.retired_ids;
-        let successor_index = ids.binary_search(id).err()?;
-        let tree = self.retired_tree.get_or_init(|| RetiredTree::from_ids(ids));
-        Some(
-            [successor_index.checked_sub(1), Some(successor_index)]
-                .map(|index| tree.prove_id(ids, index?)),
-        )
+    /// Performs [`slice::binary_search`] on the retired IDs. Returns `None` if a disk read fails.
+    pub fn search_retired_ids(&self, id: &TransactionId) -> Option<Result<usize, usize>> {
+        let Some(stored_ids) = &self.stored_ids else {
+            return Some(self.results.retired_ids.binary_search(id));
+        };
+        let (mut start, mut end) = (0, stored_ids.id_count);
+        while start < end {
+            let index = usize::midpoint(start, end);
+            match stored_ids.read_ids(index..index + 1)?[0].cmp(id) {
+                Ordering::Less => start = index + 1,
+                Ordering::Equal => return Some(Ok(index)),
+                Ordering::Greater => end = index,
+            }
+        }
+        Some(Err(start))
+    }
+
+    /// Proves the retired IDs before and at `successor_index`. Returns `None` if a disk read fails.
+    pub fn prove_neighbors(&self, successor_index: usize) -> Option<RetiredNeighbors> {
+        let id_count = self.count_retired_ids();
+        let read_ids = |indices: Range<usize>| match &self.stored_ids {
+            Some(stored_ids) => stored_ids.read_ids(indices),
+            None => Some(self.results.retired_ids[indices].to_vec()),
+        };
+        let tree = self.retired_tree.get_or_init(|| RetiredTree::from_reader(id_count, read_ids));
+        let prove_neighbor = |index: Option<usize>| match index.filter(|&index| index < id_count) {
+            Some(index) => tree.as_ref()?.prove_id_with_reader(index, read_ids).map(Some),
+            None => Some(None),
+        };
+        Some([
+            prove_neighbor(successor_index.checked_sub(1))?,
+            prove_neighbor(Some(successor_index))?,
+        ])
+    }
+
+    fn count_retired_ids(&self) -> usize {
+        self.stored_ids.as_ref().map_or(self.results.retired_ids.len(), |ids| ids.id_count)
     }
 
     fn get_id_count(&self) -> usize {
-        self.results.receipts.len() + self.results.retired_ids.len()
+        self.results.receipts.len() + self.count_retired_ids()
     }
 }
 
@@ -157,9 +203,11 @@ mod tests {
     use std::collections::BTreeSet;
 
     use dervanta_crypto::hash_bytes;
-    use dervanta_types::{Created, Outcome};
+    use dervanta_types::encoding::encode_versioned;
+    use dervanta_types::{ChainId, Created, DrawChange, DrawId, DrawStatus, Outcome};
 
     use super::*;
+    use crate::store::Store;
 
     fn create_results(height: u64, ids: &[TransactionId]) -> IndexedResults {
         let outcome = Outcome::Applied(Created::Nothing);
@@ -192,6 +240,56 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn large_record_yields_the_same_proofs_without_loading_its_retired_ids() {
+        const ID_COUNT: usize = 1_050_003;
+        let create_id = |value: usize| {
+            let mut id = TransactionId([0; 32]);
+            id.0[..8].copy_from_slice(&(value as u64).to_be_bytes());
+            id
+        };
+        // The receipts exceed the initial prefix.
+        let expected_results = BlockResults {
+            inclusion_distances: (0..ID_COUNT as u32).map(|index| index % 200).collect(),
+            draw_changes: vec![DrawChange { draw: DrawId(7), status: DrawStatus::Open }],
+            ..(*create_results(300, &create_ids(40_000, 0)).results).clone()
+        };
+        let retired_ids = (0..ID_COUNT).map(|index| create_id(2 * index + 1)).collect();
+        let results = BlockResults { retired_ids, ..expected_results.clone() };
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path(), &ChainId([0; 32]), false).unwrap();
+        store.results.append(300, &encode_versioned(&results)).unwrap();
+
+        let loaded = store.read_indexed_results(Height(300)).unwrap();
+        assert_eq!(loaded.results.retired_ids.len(), 0);
+        assert!(*loaded.results == expected_results, "a field other than retired_ids differs");
+        let whole_tree = results.build_retired_tree();
+        let prove_id = |index| {
+            Some(LeafProof {
+                path: whole_tree.prove_leaf(index)?,
+                leaf: results.retired_ids[index],
+            })
+        };
+        for index in [0, 1, 16, 4_096, 777_777, ID_COUNT - 1, ID_COUNT] {
+            for id in [2 * index, 2 * index + 1].map(create_id) {
+                assert_eq!(
+                    loaded.search_retired_ids(&id),
+                    Some(results.retired_ids.binary_search(&id))
+                );
+            }
+            let expected_neighbors = [index.checked_sub(1).and_then(prove_id), prove_id(index)];
+            assert_eq!(loaded.prove_neighbors(index), Some(expected_neighbors));
+        }
+
+        // The checksum still covers the retired IDs.
+        let mut entries = std::fs::read_dir(directory.path().join("results")).unwrap();
+        let segment_path = entries.next().unwrap().unwrap().path();
+        let mut bytes = std::fs::read(&segment_path).unwrap();
+        bytes[20 << 20] ^= 1;
+        std::fs::write(&segment_path, bytes).unwrap();
+        assert!(store.read_indexed_results(Height(300)).is_none());
     }
 
     #[test]

@@ -1,14 +1,18 @@
 //! Finds an archive's damaged block results, and replaces them with a peer's copy.
 
 use dervanta_sync::ResultsDigest;
-use dervanta_types::Height;
-use dervanta_types::encoding::encode_versioned;
+use dervanta_types::encoding::{Versioned, encode_versioned};
+use dervanta_types::{BlockResults, Height};
 
 use super::{Chain, ChainError};
 
 impl Chain {
     /// Returns the results of `height` in the current format, whichever release stored them.
     pub fn read_results_record(&self, height: Height) -> Option<Vec<u8>> {
+        let record = self.store.read_results_bytes(height)?;
+        if record.first() == Some(&BlockResults::FORMAT_VERSION) {
+            return Some(record);
+        }
         self.store.read_results(height).map(|results| encode_versioned(&results))
     }
 

@@ -20,7 +20,9 @@ use dervanta_types::{BlockResults, ChainId, FinalBlock, Height};
 use parking_lot::Mutex;
 
 use super::history_store::HistoryStore;
+use super::recent::IndexedResults;
 use super::results_digests::DigestFile;
+use super::stored_ids::decode_without_ids;
 use super::{AppliedBlock, ChainError, MAX_DAMAGED_HEIGHT_COUNT};
 
 /// Version of the data directory. It rises with each new format of a record, so that an older
@@ -28,6 +30,8 @@ use super::{AppliedBlock, ChainError, MAX_DAMAGED_HEIGHT_COUNT};
 const DIRECTORY_VERSION: u8 = 2;
 /// Holds [`DIRECTORY_VERSION`] and the chain ID, followed by their SHA-256.
 const MARKER_FILE_NAME: &str = "chain-id";
+/// Size of a results record above which a client's request does not load the retired IDs.
+const MAX_FULL_DECODE_BYTES: usize = 32 << 20;
 
 // Every node would stop at results that it cannot write, and again after a restart.
 const _: () = assert!(compute_max_results_bytes(MAX_BLOCK_BYTES) <= MAX_HEIGHT_RECORD_BYTES as u64);
@@ -95,13 +99,31 @@ impl Store {
     }
 
     pub fn read_results(&self, height: Height) -> Option<BlockResults> {
+        let results = decode_results(&self.read_results_bytes(height)?).ok()?;
+        (results.height == height).then_some(results)
+    }
+
+    /// Reads the results of `height` for a client. The retired IDs of a large record stay on the disk.
+    pub fn read_indexed_results(&self, height: Height) -> Option<IndexedResults> {
+        if let Ok(Some(reader)) = self.results.open_record(height.0)
+            && reader.get_payload_bytes() > MAX_FULL_DECODE_BYTES
+            && let Some((results, ids)) = decode_without_ids(reader)
+        {
+            return (results.height == height)
+                .then(|| IndexedResults::with_stored_ids(results, ids));
+        }
+        // This also reports a damaged record and queues its repair.
+        self.read_results(height).map(IndexedResults::from)
+    }
+
+    /// Returns the results record of `height` as it is stored, unless it is absent or damaged.
+    pub fn read_results_bytes(&self, height: Height) -> Option<Vec<u8>> {
         let record = self.results.read(height.0).inspect_err(|error| {
             if !error.is_corruption() || self.mark_results_damaged(height) {
                 tracing::warn!(height = height.0, %error, "cannot read block results");
             }
         });
-        let results = decode_results(&record.ok()??).ok()?;
-        (results.height == height).then_some(results)
+        record.ok()?
     }
 
     /// Queues the repair of the results of `height` if it can, and returns `false` if it already was.

@@ -1,11 +1,13 @@
 //! The record framing of both logs: sequence number, payload length, CRC-32, payload.
 
+use std::ops::Range;
 use std::path::Path;
 
 use crate::error::{Result, StorageError};
 use crate::file_system::DataFile;
 
 const RECORD_HEADER_BYTES: usize = 16;
+const CHECKSUM_CHUNK_BYTES: usize = 1 << 20;
 
 /// A record whose checksum has been verified.
 pub(crate) struct Record {
@@ -51,21 +53,92 @@ pub(crate) fn read_record(
     offset: u64,
     max_payload_bytes: usize,
 ) -> Result<Record> {
-    let create_error = |cause: &str| {
-        StorageError::new_corrupt(file.get_path(), format!("record at offset {offset} {cause}"))
-    };
-    let header = file.read_at(offset, RECORD_HEADER_BYTES)?;
-    let sequence = u64::from_le_bytes(std::array::from_fn(|index| header[index]));
-    let payload_bytes = u32::from_le_bytes(std::array::from_fn(|index| header[8 + index])) as usize;
-    // A damaged length must not cause an allocation beyond the size of the file.
-    if payload_bytes > max_payload_bytes || payload_bytes as u64 > file.read_size_bytes()? {
-        return Err(create_error(&format!("has the invalid length {payload_bytes}")));
-    }
+    let RecordHeader { bytes, sequence, payload_bytes } =
+        read_record_header(file, offset, max_payload_bytes)?;
     let payload = file.read_at(offset + RECORD_HEADER_BYTES as u64, payload_bytes)?;
-    if header != encode_record_header(sequence, &payload) {
-        return Err(create_error("has a checksum mismatch"));
+    if bytes != encode_record_header(sequence, &payload) {
+        return Err(create_record_error(file, offset, "has a checksum mismatch"));
     }
     Ok(Record { sequence, end_offset: offset + get_record_size_bytes(&payload), payload })
+}
+
+struct RecordHeader {
+    bytes: Vec<u8>,
+    sequence: u64,
+    payload_bytes: usize,
+}
+
+fn read_record_header(
+    file: &DataFile,
+    offset: u64,
+    max_payload_bytes: usize,
+) -> Result<RecordHeader> {
+    let bytes = file.read_at(offset, RECORD_HEADER_BYTES)?;
+    let sequence = u64::from_le_bytes(std::array::from_fn(|index| bytes[index]));
+    let payload_bytes = u32::from_le_bytes(std::array::from_fn(|index| bytes[8 + index])) as usize;
+    // A damaged length must not cause an allocation beyond the size of the file.
+    if payload_bytes > max_payload_bytes || payload_bytes as u64 > file.read_size_bytes()? {
+        let cause = format!("has the invalid length {payload_bytes}");
+        return Err(create_record_error(file, offset, &cause));
+    }
+    Ok(RecordHeader { bytes, sequence, payload_bytes })
+}
+
+fn create_record_error(file: &DataFile, offset: u64, cause: &str) -> StorageError {
+    StorageError::new_corrupt(file.get_path(), format!("record at offset {offset} {cause}"))
+}
+
+/// Reads ranges of a record's payload. They are unverified until [`Self::verify_checksum`] succeeds.
+pub struct RecordReader {
+    file: DataFile,
+    offset: u64,
+    header: RecordHeader,
+}
+
+impl RecordReader {
+    pub(crate) fn open_record(
+        file: DataFile,
+        offset: u64,
+        sequence: u64,
+        max_payload_bytes: usize,
+    ) -> Result<Self> {
+        let header = read_record_header(&file, offset, max_payload_bytes)?;
+        if header.sequence != sequence {
+            let cause = format!("has sequence number {}; expected {sequence}", header.sequence);
+            return Err(create_record_error(&file, offset, &cause));
+        }
+        Ok(Self { file, offset, header })
+    }
+
+    /// Returns the size of the payload.
+    pub fn get_payload_bytes(&self) -> usize {
+        self.header.payload_bytes
+    }
+
+    /// Verifies the checksum of the whole record with a buffer of 1 MiB.
+    pub fn verify_checksum(&self) -> Result<()> {
+        let (fields, checksum) = self.header.bytes.split_at(12);
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(fields);
+        for start in (0..self.get_payload_bytes()).step_by(CHECKSUM_CHUNK_BYTES) {
+            let end = self.get_payload_bytes().min(start + CHECKSUM_CHUNK_BYTES);
+            hasher.update(&self.read_range(start..end)?);
+        }
+        if checksum != hasher.finalize().to_le_bytes() {
+            return Err(create_record_error(&self.file, self.offset, "has a checksum mismatch"));
+        }
+        Ok(())
+    }
+
+    /// Reads `range` of the payload. A range outside the payload is an error.
+    pub fn read_range(&self, range: Range<usize>) -> Result<Vec<u8>> {
+        let payload_bytes = self.get_payload_bytes();
+        if range.start > range.end || range.end > payload_bytes {
+            let cause = format!("range {range:?} is outside the payload of {payload_bytes} bytes");
+            return Err(StorageError::new_invalid_input("read", self.file.get_path(), cause));
+        }
+        self.file.read_at(self.offset + (RECORD_HEADER_BYTES + range.start) as u64, range.len())
+    }
 }
 
 /// The checksum covers the other header fields too, so zero fill is never a valid record.

@@ -106,10 +106,7 @@ impl Fixture {
     /// Returns an ID between the first two that block 1 retired, with the proof that it expired.
     pub fn prove_expiry(&self) -> (TransactionId, ExpiryProof) {
         let retired_ids = &self.block.results.retired_ids;
-        let prove_id = |index| {
-            let path = self.block.retired_tree.prove_leaf(index)?;
-            Some(LeafProof { leaf: retired_ids[index], path })
-        };
+        let prove_id = |index| self.block.retired_tree.prove_id(retired_ids, index);
         let mut id = retired_ids[0];
         id.0[16..].fill(u8::MAX);
         let history = self.prove_history();

@@ -360,9 +360,7 @@ impl MockChain {
         let history = self.prove_history(expiry, None)?;
         let block = &self.blocks[expiry.to_index() - 1];
         let ids = &block.results.retired_ids;
-        let prove_id = |index| {
-            Some(LeafProof { path: block.retired_tree.prove_leaf(index)?, leaf: ids[index] })
-        };
+        let prove_id = |index| block.retired_tree.prove_id(ids, index);
         Some(ExpiryProof {
             predecessor: ids.partition_point(|other| other < id).checked_sub(1).and_then(prove_id),
             successor: prove_id(ids.partition_point(|other| other <= id)),

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::workload::{
     ACCOUNT_COUNT, ITEM_COUNT, ROUND_INTERVAL_MS, build_genesis, build_parameters,
 };
-use crate::{execute_next_block, print_duration};
+use crate::{execute_next_block, print_duration, print_memory};
 
 /// Number of the smallest transactions in a block of 20 MiB.
 const FULL_BLOCK_LENGTH: u32 = 280_000;
@@ -20,9 +20,10 @@ const COIN_PRIZES: [Prize; MAX_PRIZE_COUNT] = [Prize::Coins(Amount(1)); MAX_PRIZ
 /// Runs each scenario from genesis. Blocks that only prepare a scenario exceed the block size.
 pub fn measure_limits() {
     let genesis = build_genesis();
+    // This scenario is first because it prints the peak memory of the process.
+    measure_retirement(&mut genesis.clone());
     measure_winners(&mut genesis.clone());
     measure_purchases(&mut genesis.clone());
-    measure_retirement(&mut genesis.clone());
     measure_cancellations(&mut genesis.clone());
     measure_refunds(&mut genesis.clone());
     measure_groups(&mut genesis.clone());
@@ -58,11 +59,15 @@ fn measure_retirement(ledger: &mut Ledger) {
         let transfer = Operation::Transfer { recipient: AccountId(0), amount: Amount(amount) };
         build_transactions(expiry, (0..FULL_BLOCK_LENGTH).map(|_| (0, transfer.clone())))
     };
+    print_memory("at genesis");
     for amount in 2..expiry {
         execute_next_block(ledger, &build_transfers(amount));
     }
     measure_block(ledger, "the block before one expiry of a full window", &build_transfers(0));
+    // A node retains the parent state during execution.
+    let _parent_state = ledger.clone();
     measure_block(ledger, "one expiry of a full window", &build_transfers(1));
+    print_memory("after the retirement");
 }
 
 /// Exhausts the budget of cancellations with draws whose prizes are scattered items.

@@ -125,7 +125,13 @@ fn proofs_verify_against_summary() {
         verify_table(&summary, |id| (ledger.get_draw(DrawId(id)), ledger.prove_draw(DrawId(id))));
 
         assert_eq!(executed_block.receipt_tree, executed_block.results.build_receipt_tree());
-        assert_eq!(executed_block.retired_tree, executed_block.results.build_retired_tree());
+        let ExecutedBlock { results, retired_tree, .. } = &executed_block;
+        let whole_tree = results.build_retired_tree();
+        assert_eq!(retired_tree.get_root(), whole_tree.get_root());
+        for index in 0..=results.retired_ids.len() {
+            let proof = retired_tree.prove_id(&results.retired_ids, index);
+            assert_eq!(proof.map(|proof| proof.path), whole_tree.prove_leaf(index));
+        }
     });
 }
 

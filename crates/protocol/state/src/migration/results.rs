@@ -1,6 +1,6 @@
 //! The results of a block of version 1 as those of version 2.
 
-use dervanta_ledger::ExecutedBlock;
+use dervanta_ledger::{ExecutedBlock, RetiredTree};
 use dervanta_types::encoding::{DecodeError, decode, decode_versioned};
 use dervanta_types::{BlockResults, Receipt};
 use dervanta_version1 as version1;
@@ -16,8 +16,9 @@ pub fn decode_results(record: &[u8]) -> Result<BlockResults, DecodeError> {
 }
 
 pub(super) fn migrate_executed_block(source: version1::ledger::ExecutedBlock) -> ExecutedBlock {
-    let version1::ledger::ExecutedBlock { results, receipt_tree, retired_tree } = source;
+    let version1::ledger::ExecutedBlock { results, receipt_tree, .. } = source;
     let results = migrate_results(&results);
+    let retired_tree = RetiredTree::from_ids(&results.retired_ids);
     ExecutedBlock { draw_tree: results.build_draw_tree(), results, receipt_tree, retired_tree }
 }
 

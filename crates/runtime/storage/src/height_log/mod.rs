@@ -15,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use self::segment::Segment;
 use crate::error::{Result, StorageError, discard_corruption};
 use crate::file_system::{DataFile, HeightDirectory};
-use crate::record::validate_payload_size;
+use crate::record::{RecordReader, validate_payload_size};
 use crate::write_guard::WriteGuard;
 
 /// Maximum size of one record in a [`HeightLog`].
@@ -82,6 +82,13 @@ impl HeightLog {
         let index = self.index.read();
         let Some(first_height) = index.find_segment(height) else { return Ok(None) };
         self.load_segment(index, first_height)?.read(height).map(Some)
+    }
+
+    /// Opens the record of `height` for partial reads, or returns `None` if `height` is outside the range.
+    pub fn open_record(&self, height: u64) -> Result<Option<RecordReader>> {
+        let index = self.index.read();
+        let Some(first_height) = index.find_segment(height) else { return Ok(None) };
+        self.load_segment(index, first_height)?.open_record(height).map(Some)
     }
 
     /// Appends `record`, which is durable after the next [`sync`](Self::sync).

@@ -10,7 +10,7 @@ use super::MAX_HEIGHT_RECORD_BYTES;
 use crate::error::{Result, StorageError, discard_corruption};
 use crate::file_system::{DataFile, PUBLIC_FILE_MODE, StagedFile};
 use crate::header::{DATA_OFFSET, HeaderFormat};
-use crate::record::{get_record_size_bytes, read_record, write_record};
+use crate::record::{RecordReader, get_record_size_bytes, read_record, write_record};
 
 const MAX_SEGMENT_HEIGHTS: usize = 32;
 
@@ -118,11 +118,20 @@ impl Segment {
         self.synced_count == self.end_offsets.len()
     }
 
+    fn create_missing_record_error(&self, height: u64) -> StorageError {
+        let cause = format!("record of height {height} is missing");
+        StorageError::new_corrupt(self.file.get_path(), cause)
+    }
+
+    pub fn open_record(&self, height: u64) -> Result<RecordReader> {
+        let offset = self
+            .get_record_offset(height)
+            .ok_or_else(|| self.create_missing_record_error(height))?;
+        RecordReader::open_record(self.file.clone(), offset, height, MAX_HEIGHT_RECORD_BYTES)
+    }
+
     pub fn read(&self, height: u64) -> Result<Vec<u8>> {
-        let create_error = || {
-            let cause = format!("record of height {height} is missing");
-            StorageError::new_corrupt(self.file.get_path(), cause)
-        };
+        let create_error = || self.create_missing_record_error(height);
         let offset = self.get_record_offset(height).ok_or_else(create_error)?;
         let record = read_record(&self.file, offset, MAX_HEIGHT_RECORD_BYTES)?;
         if record.sequence == height { Ok(record.payload) } else { Err(create_error()) }
