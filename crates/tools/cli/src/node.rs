@@ -33,14 +33,16 @@ impl NodeCommand {
         if self.check {
             return check_files(&node_options, options);
         }
-        let result = run_node(node_options).map_err(|error| match log_format {
+        let result = run_node(node_options);
+        log.mute_other_threads();
+        let result = result.map_err(|error| match log_format {
             LogFormat::Text => error,
             LogFormat::Json => {
                 log_node_failure(&error);
                 LoggedError.into()
             }
         });
-        if !log.close_queue(LOG_FLUSH_TIMEOUT) {
+        if !log.wait_until_empty(LOG_FLUSH_TIMEOUT) {
             // A report would block as well, and a supervisor restarts only a process that exits.
             std::process::exit(1);
         }

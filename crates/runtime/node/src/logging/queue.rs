@@ -1,10 +1,10 @@
 //! A bounded queue between the threads that log and the output, which may block.
 
 use std::io::{self, Write};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
-use std::thread;
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
 const MAX_QUEUED_LINE_COUNT: usize = 4096;
@@ -16,17 +16,18 @@ pub(crate) fn count_dropped_lines() -> u64 {
     DROPPED_LINE_COUNT.load(Ordering::Relaxed)
 }
 
-/// Takes one line in each write, and drops it if the queue is full or closed.
+/// Takes one line in each write, and drops it if the queue is full.
 pub struct LogQueue {
     sender: SyncSender<Vec<u8>>,
     unwritten_count: Arc<AtomicU64>,
-    is_closed: AtomicBool,
+    exiting_thread: OnceLock<ThreadId>,
 }
 
 impl LogQueue {
     pub(super) fn start_thread(mut output: impl Write + Send + 'static) -> io::Result<Self> {
         let (sender, receiver) = sync_channel::<Vec<u8>>(MAX_QUEUED_LINE_COUNT);
-        let queue = Self { sender, unwritten_count: Arc::default(), is_closed: false.into() };
+        let queue =
+            Self { sender, unwritten_count: Arc::default(), exiting_thread: OnceLock::new() };
         let unwritten_count = queue.unwritten_count.clone();
         thread::Builder::new().name("log".into()).spawn(move || {
             for line in receiver {
@@ -36,10 +37,13 @@ impl LogQueue {
         Ok(queue)
     }
 
-    /// Drops all later lines, so that the caller can write the last one of the process. Returns
-    /// whether the output has taken every queued line within `timeout`.
-    pub fn close_queue(&self, timeout: Duration) -> bool {
-        self.is_closed.store(true, Ordering::SeqCst);
+    /// Drops the later lines of all other threads, so that the caller writes the last one.
+    pub fn mute_other_threads(&self) {
+        self.exiting_thread.get_or_init(|| thread::current().id());
+    }
+
+    /// Returns whether the output has taken every queued line within `timeout`.
+    pub fn wait_until_empty(&self, timeout: Duration) -> bool {
         let deadline = Instant::now() + timeout;
         while self.unwritten_count.load(Ordering::SeqCst) > 0 {
             if Instant::now() >= deadline {
@@ -59,7 +63,8 @@ fn finish_line(unwritten_count: &AtomicU64, is_written: bool) {
 impl Write for &LogQueue {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         self.unwritten_count.fetch_add(1, Ordering::SeqCst);
-        if self.is_closed.load(Ordering::SeqCst) || self.sender.try_send(line.to_vec()).is_err() {
+        let is_muted = self.exiting_thread.get().is_some_and(|&id| id != thread::current().id());
+        if is_muted || self.sender.try_send(line.to_vec()).is_err() {
             finish_line(&self.unwritten_count, false);
         }
         Ok(line.len())
@@ -75,12 +80,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn drops_and_counts_whole_lines_while_the_pipe_is_full_or_the_queue_is_closed() {
+    fn drops_and_counts_whole_lines_while_the_pipe_is_full_or_their_thread_is_muted() {
         let (reader, writer) = io::pipe().unwrap();
         let queue = LogQueue::start_thread(writer).unwrap();
         let (line, line_count) = (format!("{}\n", "x".repeat(999)), 3 * MAX_QUEUED_LINE_COUNT);
         (0..line_count).for_each(|_| (&queue).write_all(line.as_bytes()).unwrap());
-        assert!(!queue.close_queue(Duration::ZERO));
+        assert!(!queue.wait_until_empty(Duration::ZERO));
         drop(queue);
         let dropped_count = count_dropped_lines() as usize;
         assert!(dropped_count >= MAX_QUEUED_LINE_COUNT);
@@ -89,10 +94,10 @@ mod tests {
         // A separate test would share `DROPPED_LINE_COUNT` with this one.
         let (reader, writer) = io::pipe().unwrap();
         let queue = LogQueue::start_thread(writer).unwrap();
-        (&queue).write_all(b"before\n").unwrap();
-        assert!(queue.close_queue(Duration::from_secs(60)));
-        (&queue).write_all(b"after\n").unwrap();
+        queue.mute_other_threads();
+        (&queue).write_all(b"last\n").unwrap();
+        thread::scope(|scope| drop(scope.spawn(|| (&queue).write_all(b"later\n").unwrap())));
         drop(queue);
-        assert_eq!(io::read_to_string(reader).unwrap(), "before\n");
+        assert_eq!(io::read_to_string(reader).unwrap(), "last\n");
     }
 }
