@@ -81,10 +81,17 @@ test('a payment during a pause stays visible in every tab, and a repeat needs co
   await expectText(tab.page.getByLabel(NOTICE_TITLE), 'The chain is paused');
   await tab.page.getByLabel('Recipient address').fill(getAddress(site, 0));
   await tab.page.getByLabel('Amount').fill('1000');
-  const submission = tab.page.waitForResponse('**/v1/transactions');
+  let transactionId = '';
+  // The SDK submits to several nodes, and Chromium may discard the body of any one response.
+  const submission = tab.page.waitForResponse(async (response) => {
+    if (!response.url().endsWith('/v1/transactions')) return false;
+    const body = (await response.json().catch(() => ({}))) as { results?: [{ id: string }] };
+    transactionId ||= body.results?.[0].id ?? '';
+    return transactionId !== '';
+  });
   await tab.page.keyboard.press('Enter');
   await tab.page.getByRole('button', { name: 'Confirm' }).click();
-  const { results } = (await (await submission).json()) as { results: [{ id: string }] };
+  await submission;
   await tab.page.close();
 
   await player.overrideConfig({ endpoints: site.devnet.endpoints.slice(0, 2) });
@@ -94,7 +101,7 @@ test('a payment during a pause stays visible in every tab, and a repeat needs co
   await player.submitForm('Send', payment);
   await player.expectSection('Send coins', 'You already sent this');
 
-  await player.page.goto(`/tx/${results[0].id}`);
+  await player.page.goto(`/tx/${transactionId}`);
   await player.expectContent('Pending');
   await player.checkPage('transaction-pending');
   // The index stays behind the receipt.
