@@ -2,7 +2,8 @@
 //!
 //! A peer's claim to be ahead starts only a survey, and only while the local tip is stale. A
 //! download needs a final anchor above the tip, so no peer can move a node backwards. Consensus
-//! keeps fetching blocks throughout, so no peer can stall a node here either.
+//! keeps fetching blocks throughout, and blocks that arrive too slowly do not postpone a download,
+//! so no peer can stall a node here either.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,17 +14,20 @@ use dervanta_overlay::BanCause;
 use dervanta_transfer::BlockPiece;
 use dervanta_types::{Header, Height, ValidatorId};
 
+use crate::block_progress::BlockProgress;
 use crate::block_repair::BlockRepair;
 use crate::download::Download;
 use crate::environment::{Effect, Environment};
 use crate::message::{SyncMessage, SyncRequest};
 use crate::results_repair::{ResultsDigest, ResultsRepair};
-use crate::survey::Survey;
+use crate::survey::{Candidate, Survey};
 use crate::trust::FinalityVerifier;
 use crate::{CheckpointError, PinnedBlock};
 
 /// Without a block for this long, the node assumes that no peer will deliver the next one.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Applies to a node with an index, if a peer claims to retain the next block.
+const INDEXED_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(4);
 /// During a confirmed download, a survey only finds further sources.
 const CONFIRMED_SURVEY_INTERVAL: Duration = Duration::from_secs(60);
@@ -40,6 +44,11 @@ pub struct FetcherConfig {
     pub height: Height,
     /// An archive downloads no snapshot.
     pub is_archive: bool,
+    /// A snapshot would leave a gap in the index's history, so such a node prefers blocks at any
+    /// cost, unless it starts at genesis and has not been synced yet.
+    pub has_index: bool,
+    /// The chain's shortest interval between blocks.
+    pub round_interval: Duration,
     /// A block that the chain must contain.
     pub pinned_block: Option<PinnedBlock>,
     /// Whether the stored chain is known to contain `pinned_block`.
@@ -68,6 +77,11 @@ pub struct LocalState {
 pub struct Fetcher {
     env: Environment,
     is_archive: bool,
+    has_index: bool,
+    /// Whether the node has blocks from before the current catch-up.
+    has_earlier_blocks: bool,
+    round_interval: Duration,
+    block_progress: BlockProgress,
     pinned_block: Option<PinnedBlock>,
     unconfirmed_block: Option<PinnedBlock>,
     height: Height,
@@ -97,6 +111,10 @@ impl Fetcher {
             results_repair: ResultsRepair::default(),
             env,
             is_archive: config.is_archive,
+            has_index: config.has_index,
+            has_earlier_blocks: config.height > Height(0),
+            round_interval: config.round_interval,
+            block_progress: BlockProgress::default(),
             pinned_block: config.pinned_block,
             unconfirmed_block: config.pinned_block.filter(|_| !config.is_pinned_block_confirmed),
             height: config.height,
@@ -216,6 +234,8 @@ impl Fetcher {
         }
         if local.is_synced || self.is_archive {
             (self.has_claim, self.has_downloaded) = (false, false);
+            self.has_earlier_blocks |= self.height > Height(0);
+            self.block_progress = BlockProgress::default();
         } else if self.survey.is_none()
             && now >= self.next_survey_time
             && (std::mem::take(&mut self.has_claim) || self.download.is_some())
@@ -280,18 +300,11 @@ impl Fetcher {
         let Some(best) = survey.choose_candidate(self.has_unfinished_download) else {
             return Ok(());
         };
+        self.block_progress.record_sample(now, self.height, self.round_interval);
         let is_due = match &self.download {
             // This ends a download that a minority serves just fast enough to avoid timeouts.
             Some(download) => survey.is_corroborated(best) && !download.is_credible(now),
-            None => {
-                // A second download would leave the node as far behind as the first has.
-                let is_far_behind =
-                    !self.has_downloaded && best.is_cheaper_than_blocks(self.height);
-                // While blocks arrive, a minority's offer is not worth the risk of a download.
-                (is_far_behind && survey.is_corroborated(best))
-                    || survey.oldest_height > self.height.get_next()
-                    || self.env.now >= self.progress_time + STALL_TIMEOUT
-            }
+            None => self.is_download_due(&survey, best),
         };
         if is_due {
             self.has_unfinished_download = true;
@@ -299,6 +312,25 @@ impl Fetcher {
             download.apply_survey(&self.env, &survey);
         }
         Ok(())
+    }
+
+    fn is_download_due(&self, survey: &Survey, best: &Candidate) -> bool {
+        let retaining_count = survey.count_retaining_peers(self.height.get_next());
+        // A minority that retains the next block may be faulty, and serve it slowly on purpose.
+        let is_too_slow =
+            2 * retaining_count <= survey.respondents.len() && self.block_progress.is_too_slow();
+        if self.has_index && self.has_earlier_blocks {
+            // A survey can miss the peers that retain the block, so their absence is no proof.
+            let timeout = if retaining_count == 0 { STALL_TIMEOUT } else { INDEXED_STALL_TIMEOUT };
+            return (is_too_slow && survey.is_corroborated(best))
+                || self.block_progress.stall_duration >= timeout;
+        }
+        // A second download would leave the node as far behind as the first has.
+        let is_far_behind = !self.has_downloaded && best.is_cheaper_than_blocks(self.height);
+        // While blocks arrive, a minority's offer is not worth the risk of a download.
+        ((is_far_behind || is_too_slow) && survey.is_corroborated(best))
+            || retaining_count == 0
+            || self.env.now >= self.progress_time + STALL_TIMEOUT
     }
 
     fn advance_download(&mut self) {

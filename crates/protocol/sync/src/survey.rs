@@ -32,8 +32,8 @@ pub(crate) struct Candidate {
 
 pub(crate) struct Survey {
     pub candidates: Vec<Candidate>,
-    /// Lowest height whose block some respondent claims to retain.
-    pub oldest_height: Height,
+    /// For each respondent, the lowest height whose block it claims to retain.
+    oldest_heights: Vec<Height>,
     /// Whether a respondent sent new keys, and has more than one response holds.
     pub has_more_keys: bool,
     /// The proven ID of the final block at the pinned height.
@@ -61,7 +61,7 @@ impl Survey {
         peers.iter().for_each(|&peer| env.send_request(peer, request));
         Self {
             candidates: Vec::new(),
-            oldest_height: Height(u64::MAX),
+            oldest_heights: Vec::new(),
             has_more_keys: false,
             pinned_block_id: None,
             sample_size: peers.len(),
@@ -114,7 +114,7 @@ impl Survey {
             }
         }
         self.respondents.insert(peer);
-        self.oldest_height = self.oldest_height.min(oldest_height);
+        self.oldest_heights.push(oldest_height);
         for offer in proven_offers {
             match self.candidates.iter_mut().find(|candidate| candidate.has_snapshot(&offer)) {
                 Some(candidate) => {
@@ -128,6 +128,11 @@ impl Survey {
                 }
             }
         }
+    }
+
+    /// Returns how many respondents claim to retain the block of `height`.
+    pub fn count_retaining_peers(&self, height: Height) -> usize {
+        self.oldest_heights.iter().filter(|&&oldest_height| oldest_height <= height).count()
     }
 
     /// Returns whether more than a third of the respondents offer `candidate`, so that one of them

@@ -22,6 +22,7 @@ const CHUNK_COUNT: usize = 12;
 /// 4.4 GB of chunks whose contents repeat.
 pub const LARGE_CHUNK_COUNT: usize = MAX_MINORITY_CHUNK_COUNT + 100;
 const STEP: Duration = Duration::from_millis(100);
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const VALID_SIGNATURE: BlsSignature = PLACEHOLDER_SIGNATURE;
 /// Chunks are windows of these bytes, so that the tests allocate none.
 static PAYLOAD: [u8; SNAPSHOT_CHUNK_BYTES + 2 * CHUNK_COUNT] = {
@@ -116,6 +117,8 @@ pub struct Simulation {
     pub snapshot_height: Height,
     pub older_snapshot_height: Option<Height>,
     pub oldest_height: Height,
+    /// Replaces `oldest_height` in the offers of faulty peers.
+    pub false_oldest_height: Option<Height>,
     /// What correct peers estimate for the missing blocks, and what faulty ones claim.
     pub skipped_bytes: Option<u64>,
     pub false_skipped_bytes: Option<u64>,
@@ -159,6 +162,8 @@ impl Simulation {
         let config = FetcherConfig {
             height: Height(0),
             is_archive,
+            has_index: false,
+            round_interval: ROUND_INTERVAL,
             pinned_block,
             is_pinned_block_confirmed: false,
             seed: Hash([seed; 32]),
@@ -168,6 +173,7 @@ impl Simulation {
             snapshot_height: Height(240),
             older_snapshot_height: None,
             oldest_height: Height(100),
+            false_oldest_height: None,
             false_height_distance: 1,
             // With these blocks, the snapshot is cheaper from 64 heights.
             skipped_bytes: Some(8 << 20),
@@ -190,6 +196,32 @@ impl Simulation {
             responses: BTreeMap::new(),
             true_manifest: create_manifest(true, CHUNK_COUNT),
             false_manifest: create_manifest(false, CHUNK_COUNT),
+        }
+    }
+
+    /// Starts a node with an index at `height`.
+    pub fn with_index(behaviors: Vec<Behavior>, height: Height) -> Self {
+        let fetcher = Fetcher::new(FetcherConfig {
+            height,
+            is_archive: false,
+            has_index: true,
+            round_interval: ROUND_INTERVAL,
+            pinned_block: None,
+            is_pinned_block_confirmed: false,
+            seed: Hash::ZERO,
+        });
+        Self { height, fetcher, ..Self::new(0, behaviors) }
+    }
+
+    /// Applies `block_count` blocks every 4 rounds, for `seconds` or until a download starts.
+    pub fn apply_blocks_for(&mut self, seconds: u32, block_count: u64) {
+        let download_count = self.download_heights.len();
+        for _ in 0..seconds / 4 {
+            self.height.0 += block_count;
+            self.run_for(4).unwrap();
+            if self.download_heights.len() > download_count {
+                break;
+            }
         }
     }
 
@@ -345,7 +377,9 @@ impl Simulation {
                     .map(create_offer)
                     .collect();
                 SyncMessage::Offers(Offers {
-                    oldest_height: self.oldest_height,
+                    oldest_height: (self.false_oldest_height)
+                        .filter(|_| behavior != Behavior::Correct)
+                        .unwrap_or(self.oldest_height),
                     snapshots,
                     certification: None,
                     pinned_proof: None,

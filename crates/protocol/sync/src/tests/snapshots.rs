@@ -175,6 +175,55 @@ fn downloads_near_snapshot_at_once_when_the_next_block_is_pruned() {
     assert_eq!(simulation.download_heights, [Height(240)]);
 }
 
+#[test]
+fn slow_blocks_from_one_peer_do_not_prevent_a_second_snapshot() {
+    let mut simulation = Simulation::new(8, [vec![Stalling], vec![Correct; 4]].concat());
+    simulation.false_oldest_height = Some(Height(1));
+    simulation.run_until(|state| state.height == Height(240));
+    (simulation.snapshot_height, simulation.oldest_height) = (Height(600), Height(480));
+    simulation.apply_blocks_for(80, 1);
+    assert_eq!(simulation.download_heights, [Height(240), Height(600)]);
+}
+
+#[test]
+fn indexed_node_takes_blocks_that_most_peers_retain_however_slow_they_are() {
+    let mut simulation = Simulation::with_index(vec![Correct; 3], Height(100));
+    simulation.apply_blocks_for(400, 1);
+    assert_eq!(simulation.download_heights, []);
+    simulation.run_for(80).unwrap();
+    assert_eq!(simulation.download_heights, [Height(240)], "no peer delivers the next block");
+}
+
+#[test]
+fn indexed_node_takes_blocks_from_a_minority_only_while_it_catches_up() {
+    for (block_count, expected_count) in [(6, 0), (4, 1), (1, 1)] {
+        let behaviors = [vec![Stalling], vec![Correct; 4]].concat();
+        let mut simulation = Simulation::with_index(behaviors, Height(1));
+        (simulation.snapshot_height, simulation.oldest_height) = (Height(1_200), Height(1_080));
+        simulation.false_oldest_height = Some(Height(1));
+        simulation.apply_blocks_for(400, block_count);
+        assert_eq!(simulation.download_heights.len(), expected_count, "{block_count} blocks");
+    }
+}
+
+#[test]
+fn indexed_node_does_not_count_a_partition_as_a_stall() {
+    let mut simulation = Simulation::with_index(vec![Silent; 3], Height(100));
+    simulation.run_for(480).unwrap();
+    simulation.behaviors.fill(Correct);
+    simulation.run_for(30).unwrap();
+    assert_eq!(simulation.download_heights, []);
+}
+
+#[test]
+fn indexed_node_downloads_snapshot_when_blocks_are_pruned_or_it_is_new() {
+    for (height, oldest_height) in [(Height(50), Height(100)), (Height(0), Height(1))] {
+        let mut simulation = Simulation::with_index(vec![Correct; 3], height);
+        simulation.oldest_height = oldest_height;
+        simulation.run_until(|state| state.height == Height(240));
+    }
+}
+
 /// The links have 8 and 1 Mbit/s.
 #[test]
 fn slow_downlink_requests_few_chunks_twice() {

@@ -54,6 +54,8 @@ pub(crate) fn start_sync(
     let config = FetcherConfig {
         height: chain.get_height(),
         is_archive: options.archive,
+        has_index: options.index,
+        round_interval: Duration::from_millis(genesis.header.parameters.round_interval_ms),
         pinned_block: options.get_pinned_block(),
         is_pinned_block_confirmed: (options.get_pinned_block())
             .map_or(Ok(false), |block| check_local_chain(&chain, &block))?,

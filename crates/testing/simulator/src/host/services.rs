@@ -52,6 +52,8 @@ impl Services {
         let fetcher = Fetcher::new(FetcherConfig {
             height: store.get_height(),
             is_archive: false,
+            has_index: false,
+            round_interval: Duration::from_millis(store.state.get_parameters().round_interval_ms),
             pinned_block: None,
             is_pinned_block_confirmed: false,
             seed: Hash(random.random()),

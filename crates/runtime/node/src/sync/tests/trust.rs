@@ -198,6 +198,8 @@ pub fn is_accepted(sources: &mut CheckpointSources, offers: Offers) -> bool {
     let mut fetcher = Fetcher::new(FetcherConfig {
         height,
         is_archive: false,
+        has_index: false,
+        round_interval: Duration::from_secs(1),
         pinned_block: None,
         is_pinned_block_confirmed: false,
         seed: Hash::ZERO,
