@@ -21,13 +21,15 @@ impl OfferCache {
         trusted_height: Height,
         pinned_height: Option<Height>,
     ) -> Offers {
-        let heights = chain.list_snapshot_heights().into_iter().rev().take(MAX_OFFER_COUNT);
+        let certification = chain.certify_state(trusted_height).map(Box::new);
+        let certified_height = certification.as_ref().map(|proof| proof.state.get_height());
+        let proven_height = certified_height.unwrap_or_default().max(trusted_height);
+        let heights = select_heights(chain.list_snapshot_heights(), proven_height);
         let load_offer =
             |height| self.0.get(&height).cloned().or_else(|| read_offer(chain, height));
-        let mut snapshots: Vec<_> = heights.filter_map(load_offer).collect();
+        let mut snapshots: Vec<_> = heights.into_iter().filter_map(load_offer).collect();
         self.0 = snapshots.iter().map(|offer| (offer.height, offer.clone())).collect();
 
-        let certification = chain.certify_state(trusted_height).map(Box::new);
         let prove_block = |height| {
             let root_height = match &certification {
                 Some(certification) if height > trusted_height => certification.state.get_height(),
@@ -45,6 +47,18 @@ impl OfferCache {
         let pinned_proof = pinned_height.and_then(prove_block);
         Offers { oldest_height: chain.get_oldest_height(), snapshots, certification, pinned_proof }
     }
+}
+
+/// Returns the newest of the ascending `heights`, in descending order. They include one whose anchor
+/// is at or below `proven_height`, if there is any.
+fn select_heights(heights: Vec<Height>, proven_height: Height) -> Vec<Height> {
+    let mut selected_heights = Vec::from_iter(heights.iter().copied().rev().take(MAX_OFFER_COUNT));
+    if let Some(&provable_height) = heights.iter().rfind(|&&height| height < proven_height)
+        && let Some(oldest_height) = selected_heights.last_mut()
+    {
+        *oldest_height = provable_height.min(*oldest_height);
+    }
+    selected_heights
 }
 
 fn read_offer(chain: &impl LocalChain, height: Height) -> Option<Offer> {

@@ -58,6 +58,8 @@ pub struct TrustRoot<C> {
     selected_root: Option<Checkpoint>,
     /// The history root of the last valid certification.
     certified_history: Option<MerkleRoot>,
+    /// The highest certificate that a peer has proven since the host last took one.
+    verified_certificate: Option<StateCertificate>,
     has_lacked_root: bool,
 }
 
@@ -84,6 +86,7 @@ impl<C: LocalChain> TrustRoot<C> {
             newest_checkpoint: None,
             selected_root: None,
             certified_history: None,
+            verified_certificate: None,
             has_lacked_root: false,
         }
     }
@@ -141,6 +144,12 @@ impl<C: LocalChain> TrustRoot<C> {
     /// Returns whether a survey has started without a root of trust since the last call.
     pub fn take_missing_root(&mut self) -> bool {
         std::mem::take(&mut self.has_lacked_root)
+    }
+
+    /// Returns the highest state certificate that a peer has proven since the last call. A node that
+    /// syncs during a pause may get no other.
+    pub fn take_verified_certificate(&mut self) -> Option<StateCertificate> {
+        self.verified_certificate.take()
     }
 
     fn is_tip_expired(&self) -> bool {
@@ -247,6 +256,9 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
             &state.summary,
         )));
         self.certified_history = Some(state.summary.history);
+        self.verified_certificate = (self.verified_certificate.into_iter())
+            .chain([state.certificate])
+            .max_by_key(|certificate| certificate.statement.height);
         false
     }
 }

@@ -12,6 +12,23 @@ use crate::error::HttpResult;
 use crate::quota::Resource;
 use crate::{Access, Backend, Progress, ReadResult};
 
+/// A response that describes the state of one height.
+pub(crate) trait StateAnswer {
+    fn get_height(&self) -> Height;
+}
+
+impl StateAnswer for StateResponse {
+    fn get_height(&self) -> Height {
+        self.height
+    }
+}
+
+impl<R> StateAnswer for RecordResponse<R> {
+    fn get_height(&self) -> Height {
+        self.height
+    }
+}
+
 impl Context {
     /// Fails unless the node is synced.
     pub fn check_synced(&self) -> HttpResult<()> {
@@ -38,12 +55,34 @@ impl Context {
     }
 
     /// Like [`Self::read_current_state`], for a `read` that is cheaper than a thread switch.
-    pub async fn read_current_record<T: Send + 'static>(
+    ///
+    /// The backend proves from its newest certified state. Only `allow_stale` accepts one below the
+    /// tip, whose certificate may never arrive during a pause.
+    pub async fn read_current_record<T: StateAnswer + Send + 'static>(
         &self,
         options: ReadOptions,
         read: impl Fn(&dyn Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
-        self.read_when_ready(options, || self.run_short_read(read.clone())).await
+        let min_height = match options.allow_stale {
+            true => options.min_height,
+            false => options.min_height.max(self.get_progress().height),
+        };
+        let run_read = || async {
+            let answer = self.run_short_read(read.clone()).await?;
+            if answer.get_height() >= min_height {
+                return Ok(answer);
+            }
+            let message = format!("the state certificate of height {min_height} has not arrived");
+            Err(self.create_error(ErrorCode::Unavailable, message))
+        };
+        if options.proof
+            && options.allow_stale
+            && self.check_synced().is_err()
+            && let Ok(answer) = run_read().await
+        {
+            return Ok(answer);
+        }
+        self.read_when_ready(options, run_read).await
     }
 
     /// Like [`Self::read_current_state`], for a `read` that rebuilds a Merkle tree.
@@ -56,7 +95,7 @@ impl Context {
     }
 
     /// Reads the path from `start_height` to `group_id`. A new group can certify a state before its
-    /// key is logged, so this waits for the block that logs it.
+    /// key is logged, so this waits for an older group's certificate of it.
     pub async fn read_key_path(
         &self,
         start_height: Height,
@@ -65,11 +104,11 @@ impl Context {
         let deadline = Instant::now() + self.limits.read_wait_timeout;
         self.wait_for_height(start_height, deadline).await?;
         loop {
-            let read_height = self.get_progress().height;
+            let read_progress = self.get_progress();
             let result = self
                 .run_read(move |backend, _| backend.read_key_path(start_height, group_id))
                 .await;
-            let has_advanced = |progress: &Progress| progress.height > read_height;
+            let has_advanced = |progress: &Progress| *progress != read_progress;
             if !(is_unavailable(&result) && self.wait_for_progress(deadline, has_advanced).await?) {
                 return result;
             }

@@ -9,7 +9,7 @@ use dervanta_types::api::*;
 use dervanta_types::*;
 use tokio::sync::watch;
 
-use super::{Chain, ChainState, views};
+use super::{Chain, views};
 
 impl Backend for Chain {
     fn get_status(&self) -> StatusResponse {
@@ -34,8 +34,9 @@ impl Backend for Chain {
     }
 
     fn read_certified_state(&self) -> ReadResult<StateResponse> {
-        let state = self.read_state();
-        Ok(StateResponse { height: state.tip.height, state: self.get_certified_state(&state)? })
+        let state = self.get_newest_certified_state();
+        let state = state.ok_or_else(|| self.create_uncertified_error())?;
+        Ok(StateResponse { height: state.get_height(), state })
     }
 
     fn read_key_path(&self, start_height: Height, group_id: GroupId) -> ReadResult<KeyPath> {
@@ -231,19 +232,13 @@ impl Chain {
         ApiError { code, message, height: self.get_height() }
     }
 
-    pub(super) fn get_certified_state(
-        &self,
-        state: &ChainState,
-    ) -> Result<CertifiedState, ApiError> {
-        let certificate = self.head.lock().get_certificate(&state.get_statement());
-        let (certificate, summary) = certificate.zip(state.summary).ok_or_else(|| {
-            let message =
-                format!("the state certificate of height {} has not arrived", state.tip.height);
-            self.create_error(ErrorCode::Unavailable, message)
-        })?;
-        Ok(CertifiedState { certificate, summary })
+    fn create_uncertified_error(&self) -> ApiError {
+        let message =
+            format!("the state certificate of height {} has not arrived", self.get_height());
+        self.create_error(ErrorCode::Unavailable, message)
     }
 
+    /// Reads a record of the tip, or proves it in the newest certified state.
     fn read_record<Id: Copy + Display, R>(
         &self,
         record_name: &str,
@@ -257,13 +252,22 @@ impl Chain {
         if access == Access::NonBlocking && state.tip.version == 1 {
             return Err(ReadError::WouldBlock);
         }
+        let provable_state =
+            prove_record.as_ref().and_then(|_| self.head.lock().get_provable_state());
+        if let Some((prove_record, (certified_state, state))) =
+            prove_record.as_ref().zip(provable_state)
+            && let Some(record) = get_record(&state.ledger, id)
+        {
+            let proof = prove_record(&state.ledger, id)
+                .map(|record| ProvenRecord { state: certified_state, record });
+            return Ok(RecordResponse { height: state.tip.height, record, proof });
+        }
         let record = get_record(&state.ledger, id);
         let record = record.ok_or_else(|| self.create_not_found_error(record_name, id))?;
-        let proof = match prove_record.and_then(|prove| prove(&state.ledger, id)) {
-            Some(record) => Some(ProvenRecord { state: self.get_certified_state(&state)?, record }),
-            None => None,
-        };
-        Ok(RecordResponse { height: state.tip.height, record, proof })
+        if prove_record.is_some() {
+            return Err(self.create_uncertified_error().into());
+        }
+        Ok(RecordResponse { height: state.tip.height, record, proof: None })
     }
 
     fn create_not_found_error(&self, record_name: &str, id: impl Display) -> ApiError {

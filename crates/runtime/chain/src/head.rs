@@ -7,23 +7,26 @@ use std::time::{Duration, Instant};
 use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
 use dervanta_types::api::{ProtocolStatus, StatusResponse};
-use dervanta_types::{
-    CertifiedState, EventId, Height, StateCertificate, StateStatement, StateSummary,
-};
+use dervanta_types::{CertifiedState, EventId, Height, StateCertificate, StateStatement};
 use tokio::sync::watch;
 
 use super::ChainState;
+use super::certified_states::CertifiedStates;
 use crate::clock::NodeClock;
 use crate::genesis::Genesis;
 
-/// Beacons and certificates may arrive this many heights before the writer applies their block.
+/// Beacons may arrive this many heights before the writer applies their block.
 const MAX_LOOKAHEAD_HEIGHTS: u64 = 4;
+/// Number of certificates above the tip that await their blocks. The highest ones stay.
+const MAX_EARLY_CERTIFICATE_COUNT: usize = 8;
 
 pub(super) struct Head {
-    statement: StateStatement,
-    summary: Option<StateSummary>,
-    /// The newest certified state below the tip.
-    certified_ancestor: Option<CertifiedState>,
+    tip_state: Arc<ChainState>,
+    certified_states: CertifiedStates,
+    /// The newest certified state whose ledger is in memory, with that ledger.
+    provable_state: Option<(CertifiedState, Arc<ChainState>)>,
+    /// Freeing a state is too slow to happen under the lock.
+    unused_states: Vec<Arc<ChainState>>,
     validator_count: u32,
     active_group_count: u32,
     is_voting: bool,
@@ -33,17 +36,18 @@ pub(super) struct Head {
     /// When the tip was applied; `None` until a block is at least as new as `start_time`.
     caught_up_tip_arrival: Option<Instant>,
     beacons: BTreeMap<Height, BlsSignature>,
-    certificates: BTreeMap<Height, StateCertificate>,
+    early_certificates: BTreeMap<Height, StateCertificate>,
     progress: watch::Sender<Progress>,
     newest_event: watch::Sender<EventId>,
 }
 
 impl Head {
-    pub fn new(genesis: &Genesis, state: &ChainState, clock: Arc<NodeClock>) -> Self {
+    pub fn new(genesis: &Genesis, state: &Arc<ChainState>, clock: Arc<NodeClock>) -> Self {
         let mut head = Self {
-            statement: state.get_statement(),
-            summary: None,
-            certified_ancestor: None,
+            tip_state: state.clone(),
+            certified_states: CertifiedStates::default(),
+            provable_state: None,
+            unused_states: Vec::new(),
             validator_count: 0,
             active_group_count: 0,
             is_voting: false,
@@ -52,7 +56,7 @@ impl Head {
             max_tip_age_ms: genesis.header.parameters.get_max_tip_age_ms(),
             caught_up_tip_arrival: None,
             beacons: BTreeMap::new(),
-            certificates: BTreeMap::new(),
+            early_certificates: BTreeMap::new(),
             progress: watch::Sender::default(),
             newest_event: watch::Sender::default(),
         };
@@ -61,10 +65,10 @@ impl Head {
     }
 
     /// Records that a block has arrived and produced `state`.
-    pub fn advance_tip(&mut self, state: &ChainState) {
+    pub fn advance_tip(&mut self, state: &Arc<ChainState>) {
         self.set_state(state);
         // Durations are compared, because the clock may have been corrected since the start.
-        let age_ms = self.clock.get_unix_time_ms().saturating_sub(self.statement.timestamp_ms);
+        let age_ms = self.clock.get_unix_time_ms().saturating_sub(state.tip.timestamp_ms);
         let is_caught_up = u128::from(age_ms) <= self.start_time.elapsed().as_millis();
         self.caught_up_tip_arrival = is_caught_up.then(Instant::now);
     }
@@ -80,31 +84,59 @@ impl Head {
         }
     }
 
-    pub fn insert_certificate(&mut self, certificate: StateCertificate) {
-        if self.is_within_lookahead(certificate.statement.height) {
-            self.certificates.insert(certificate.statement.height, certificate);
-            self.publish_progress();
+    /// Adds the `stored` certificates, and a `replayed_state` that may be the newest certified one.
+    pub fn restore_certified_states(
+        &mut self,
+        stored: &CertifiedStates,
+        replayed_state: Option<Arc<ChainState>>,
+    ) {
+        self.certified_states.merge_states(stored, &self.tip_state.membership);
+        replayed_state.inspect(|state| self.retain_if_certified(state));
+        stored.iter_states().for_each(|state| self.insert_certificate(state.certificate));
+    }
+
+    /// Returns the certified states that inserting `certificate` would give.
+    pub fn preview_certificate(&self, &certificate: &StateCertificate) -> CertifiedStates {
+        let (mut states, tip_state) = (self.certified_states, &self.tip_state);
+        if let Some(summary) = tip_state.summary
+            && certificate.statement == tip_state.get_statement()
+        {
+            states.insert_state(CertifiedState { certificate, summary }, &tip_state.membership);
         }
+        states
+    }
+
+    pub fn insert_certificate(&mut self, certificate: StateCertificate) {
+        if certificate.statement.height > self.get_height() {
+            self.early_certificates.insert(certificate.statement.height, certificate);
+            if self.early_certificates.len() > MAX_EARLY_CERTIFICATE_COUNT {
+                self.early_certificates.pop_first();
+            }
+        }
+        self.certified_states = self.preview_certificate(&certificate);
+        self.retain_if_certified(&self.tip_state.clone());
+        self.publish_progress();
     }
 
     pub fn get_height(&self) -> Height {
-        self.statement.height
+        self.tip_state.tip.height
     }
 
     pub fn get_beacon_after(&self, height: Height) -> Option<BlsSignature> {
         self.beacons.get(&height.get_next()).copied()
     }
 
-    /// Returns the certificate of exactly `statement`, if that is the tip's or its parent's.
-    pub fn get_certificate(&self, statement: &StateStatement) -> Option<StateCertificate> {
-        let certificate = self.certificates.get(&statement.height)?;
-        (certificate.statement == *statement).then_some(*certificate)
+    pub fn get_certified_states(&self) -> CertifiedStates {
+        self.certified_states
     }
 
-    pub fn get_newest_certified_state(&self) -> Option<CertifiedState> {
-        let tip = self.get_certificate(&self.statement).zip(self.summary);
-        tip.map(|(certificate, summary)| CertifiedState { certificate, summary })
-            .or(self.certified_ancestor)
+    /// Returns the newest certified state that can prove records, with its ledger.
+    pub fn get_provable_state(&self) -> Option<(CertifiedState, Arc<ChainState>)> {
+        self.provable_state.clone()
+    }
+
+    pub fn take_unused_states(&mut self) -> Vec<Arc<ChainState>> {
+        std::mem::take(&mut self.unused_states)
     }
 
     pub fn subscribe_progress(&self) -> watch::Receiver<Progress> {
@@ -122,7 +154,7 @@ impl Head {
         let clock = self.clock.read_clock();
         self.caught_up_tip_arrival.is_some_and(|arrival| arrival.elapsed() <= max_age)
             && !clock.is_behind
-            && clock.unix_ms.saturating_sub(self.statement.timestamp_ms) <= self.max_tip_age_ms
+            && clock.unix_ms.saturating_sub(self.tip_state.tip.timestamp_ms) <= self.max_tip_age_ms
     }
 
     pub fn get_status(
@@ -131,7 +163,8 @@ impl Head {
         oldest_height: Height,
         protocol: ProtocolStatus,
     ) -> StatusResponse {
-        let StateStatement { height, block_id, timestamp_ms, state_root } = self.statement;
+        let StateStatement { height, block_id, timestamp_ms, state_root } =
+            self.tip_state.get_statement();
         StatusResponse {
             chain_id: genesis.chain_id,
             height,
@@ -151,23 +184,43 @@ impl Head {
         }
     }
 
-    fn set_state(&mut self, state: &ChainState) {
+    fn set_state(&mut self, state: &Arc<ChainState>) {
         let height = state.tip.height;
-        let ancestors =
-            self.get_newest_certified_state().into_iter().chain(state.certified_ancestor);
-        self.certified_ancestor = ancestors.max_by_key(CertifiedState::get_height);
-        (self.statement, self.summary) = (state.get_statement(), state.summary);
+        let parent = std::mem::replace(&mut self.tip_state, state.clone());
+        self.certified_states.merge_states(&state.certified_ancestors, &state.membership);
+        if parent.tip.height.get_next() == height {
+            self.retain_if_certified(&parent);
+        } else {
+            // An installed snapshot shares no memory with the old ledger.
+            self.replace_provable_state(None);
+        }
         // No validator's clock has confirmed the genesis timestamp.
         if height > Height(0) {
-            self.clock.record_final_block(self.statement.timestamp_ms);
+            self.clock.record_final_block(state.tip.timestamp_ms);
         }
         self.validator_count = state.membership.get_validator_set(height.get_next()).len() as u32;
         self.active_group_count = state.membership.get_active_groups().len() as u32;
         self.beacons = self.beacons.split_off(&height);
-        // A reader may still hold the parent state.
-        self.certificates = self.certificates.split_off(&height.get_previous().unwrap_or_default());
+        self.early_certificates = self.early_certificates.split_off(&height);
+        if let Some(certificate) = self.early_certificates.remove(&height) {
+            self.insert_certificate(certificate);
+        }
         self.publish_progress();
         self.publish_newest_event();
+    }
+
+    /// Proves records from `state`, if it is the newest certified one.
+    fn retain_if_certified(&mut self, state: &Arc<ChainState>) {
+        if let Some(certified_state) = self.certified_states.newest
+            && certified_state.certificate.statement == state.get_statement()
+        {
+            self.replace_provable_state(Some((certified_state, state.clone())));
+        }
+    }
+
+    fn replace_provable_state(&mut self, state: Option<(CertifiedState, Arc<ChainState>)>) {
+        let previous_state = std::mem::replace(&mut self.provable_state, state);
+        self.unused_states.extend(previous_state.map(|(_, state)| state));
     }
 
     fn is_within_lookahead(&self, height: Height) -> bool {
@@ -187,7 +240,8 @@ impl Head {
     fn publish_progress(&self) {
         let progress = Progress {
             height: self.get_height(),
-            is_certified: self.get_certificate(&self.statement).is_some(),
+            is_certified: (self.certified_states.newest)
+                .is_some_and(|state| state.get_height() == self.get_height()),
         };
         self.progress.send_if_modified(|current| std::mem::replace(current, progress) != progress);
     }

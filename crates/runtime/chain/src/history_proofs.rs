@@ -23,11 +23,6 @@ impl Chain {
         HistoryReader { chain: self, history: self.read_state().history.clone(), access }
     }
 
-    /// Returns the newest state whose certificate has arrived. Its height never falls.
-    pub fn get_newest_certified_state(&self) -> Option<CertifiedState> {
-        self.head.lock().get_newest_certified_state()
-    }
-
     /// Proves the entry of `height` under the root of `root_height`, or else of the newest certified
     /// state.
     pub(super) fn prove_history(

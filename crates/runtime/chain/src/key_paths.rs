@@ -1,7 +1,8 @@
 //! Paths through the key log.
 
+use dervanta_membership::Membership;
 use dervanta_types::api::{ApiError, ErrorCode};
-use dervanta_types::{GroupId, Height, KeyPath};
+use dervanta_types::*;
 
 use super::Chain;
 
@@ -14,11 +15,12 @@ impl Chain {
         start_height: Height,
         group_id: GroupId,
     ) -> Result<KeyPath, ApiError> {
-        let (height, log, active_keys) = {
-            let state = self.read_state();
-            let membership = &state.membership;
-            (state.tip.height, membership.get_key_log().clone(), membership.get_group_keys())
+        let (certified_states, state) = {
+            let head = self.head.lock();
+            (head.get_certified_states(), self.read_state())
         };
+        let (height, membership) = (state.tip.height, &state.membership);
+        let log = membership.get_key_log();
         if start_height > height {
             return Err(self.create_not_final_error(start_height));
         }
@@ -28,7 +30,15 @@ impl Chain {
             );
             return Err(self.create_error(ErrorCode::Pruned, message));
         }
-        log.find_path(&active_keys, start_height, group_id).ok_or_else(|| {
+        let path =
+            log.find_path(&membership.get_group_keys(), start_height, group_id).or_else(|| {
+                let last_state = certified_states.logged.filter(|state| {
+                    state.get_height() > start_height
+                        && certified_states.proves_key(group_id, membership)
+                });
+                find_path_through(membership, start_height, last_state?)
+            });
+        path.ok_or_else(|| {
             if log.is_key_pending(group_id) {
                 let message =
                     format!("no older group has certified the key of group {group_id} yet");
@@ -39,4 +49,24 @@ impl Chain {
             self.create_error(ErrorCode::NotFound, message)
         })
     }
+}
+
+/// Returns the path whose last step is `last_state`, which no header need have carried, or a prefix
+/// of a long one.
+fn find_path_through(
+    membership: &Membership,
+    start_height: Height,
+    last_state: CertifiedState,
+) -> Option<KeyPath> {
+    let (log, active_keys) = (membership.get_key_log(), membership.get_group_keys());
+    let CertifiedState { certificate, summary } = last_state;
+    let mut path = log.find_path(&active_keys, start_height, certificate.group_id)?;
+    if path.steps.len() < MAX_PATH_STEP_COUNT {
+        let index = path.group_keys.iter().position(|key| key.group_id == certificate.group_id)?;
+        let signer = prove_list_element(&path.group_keys, index)?;
+        let preimage = StatePreimage::Summary(summary.into());
+        path.steps.push(KeyStep { signer, certificate, preimage });
+        path.group_keys = log.list_signer_keys(&active_keys, last_state.get_height());
+    }
+    Some(path)
 }

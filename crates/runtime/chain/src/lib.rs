@@ -10,6 +10,9 @@
 
 mod admission;
 mod backend;
+mod certificate_file;
+mod certification;
+mod certified_states;
 pub mod clock;
 mod error;
 mod events;
@@ -53,9 +56,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use dervanta_crypto::BlsSignature;
 use dervanta_lanes::AdmissionLimit;
 pub use dervanta_state::{Rules, Tip};
-use dervanta_types::{Height, StateCertificate, Transaction, TransactionId};
+use dervanta_types::{Height, Transaction, TransactionId};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
+use self::certificate_file::CertificateFile;
+use self::certification::CertificateRecovery;
 use self::clock::NodeClock;
 pub use self::error::ChainError;
 use self::execution_thread::ExecutionThread;
@@ -108,6 +113,8 @@ pub struct Chain {
     /// Holds no transaction that `state` has included or passed the expiry of.
     pending: Mutex<PendingSet>,
     head: Mutex<Head>,
+    /// It is locked before `head`.
+    certificate_file: Mutex<CertificateFile>,
     clock: Arc<NodeClock>,
     ticket_list_cache: TicketListCache,
     version1_keys: Version1Keys,
@@ -129,12 +136,16 @@ pub fn open_chain(
     let clock = Arc::new(NodeClock::new(&genesis.header.parameters));
     let store = Store::open(&options.data_directory, &genesis.chain_id, options.is_archive)?;
     let execution_thread = ExecutionThread::start_thread()?;
-    let state =
-        execution_thread.run_task(|| recovery::recover_state(&genesis, &options.rules, &store))?;
+    let mut certificates = CertificateRecovery::open(&options.data_directory, genesis.chain_id)?;
+    let state = Arc::new(execution_thread.run_task(|| {
+        recovery::recover_state(&genesis, &options.rules, &store, Some(&mut certificates))
+    })?);
+    let mut head = Head::new(&genesis, &state, clock.clone());
     let chain = Arc::new(Chain {
-        head: Mutex::new(Head::new(&genesis, &state, clock.clone())),
+        certificate_file: Mutex::new(certificates.restore_head(&mut head)),
+        head: Mutex::new(head),
         clock,
-        state: RwLock::new(Arc::new(state)),
+        state: RwLock::new(state),
         pending: Mutex::default(),
         ticket_list_cache: TicketListCache::default(),
         version1_keys: Version1Keys::default(),
@@ -158,7 +169,7 @@ pub fn load_final_state(
 ) -> Result<ChainState, ChainError> {
     // Replay only restores entries of an archive's draw index, which its next start does too.
     let store = Store::open(data_directory, &genesis.chain_id, false)?;
-    recovery::recover_state(genesis, &Rules::default(), &store)
+    recovery::recover_state(genesis, &Rules::default(), &store, None)
 }
 
 impl Chain {
@@ -190,11 +201,6 @@ impl Chain {
     /// Serves the verified beacon of `height` as soon as the block before it is applied.
     pub fn publish_beacon(&self, height: Height, beacon: BlsSignature) {
         self.head.lock().insert_beacon(height, beacon);
-    }
-
-    /// Serves a verified state certificate while the state that it signs is current.
-    pub fn publish_state_certificate(&self, certificate: StateCertificate) {
-        self.head.lock().insert_certificate(certificate);
     }
 
     /// Returns the number of snapshots that this process has written.

@@ -14,6 +14,7 @@ use dervanta_storage::{HeightLog, StorageError};
 use dervanta_types::encoding::decode_versioned;
 use dervanta_types::{FinalBlock, Height, History};
 
+use super::certification::CertificateRecovery;
 use super::recent::RECENT_BLOCK_COUNT;
 use super::store::Store;
 use super::{ChainError, ChainState};
@@ -23,12 +24,13 @@ pub(super) fn recover_state(
     genesis: &Genesis,
     rules: &Rules,
     store: &Store,
+    certificates: Option<&mut CertificateRecovery>,
 ) -> Result<ChainState, ChainError> {
     let (base_state, damaged_snapshots) = load_base_state(genesis, store)?;
     let base_height = base_state.tip.height;
     let mut state = ChainState::from(base_state);
     index_recent_results(store, &mut state);
-    replay_blocks(rules, store, &mut state)?;
+    replay_blocks(rules, store, &mut state, certificates)?;
 
     let height = state.tip.height;
     store.claim_directory(&genesis.chain_id)?;
@@ -110,11 +112,20 @@ fn index_recent_results(store: &Store, state: &mut ChainState) {
 }
 
 /// Executes the log above the tip up to its first damaged block, and restores missing results.
-fn replay_blocks(rules: &Rules, store: &Store, state: &mut ChainState) -> Result<(), ChainError> {
+fn replay_blocks(
+    rules: &Rules,
+    store: &Store,
+    state: &mut ChainState,
+    mut certificates: Option<&mut CertificateRecovery>,
+) -> Result<(), ChainError> {
+    let last_height = Height(store.blocks.get_range().map_or(0, |range| *range.end()));
     let mut next_block = read_next_block(store, state)?;
     while let Some(block) = next_block {
         let (parent_height, parent_history) = (state.tip.height, state.history.clone());
         rules.check_next_block(state)?;
+        if let Some(certificates) = &mut certificates {
+            certificates.inspect_parent(state, &block.block.header, last_height);
+        }
         let applied_block = state.execute_block(rules, &block.block);
         state.replicated.tip.certificate = Some(block.certificate);
         // The next header confirms the execution before its results can replace the stored ones.

@@ -9,6 +9,7 @@ use dervanta_state::{BlockOutput, Rules, State, Tip};
 use dervanta_types::api::{BeaconResponse, BlockResponse};
 use dervanta_types::*;
 
+use super::certified_states::CertifiedStates;
 use super::recent::{IndexedResults, RecentBlocks};
 
 /// What executing a final block produced besides the new state.
@@ -28,13 +29,13 @@ pub struct ChainState {
     pub(super) replicated: State,
     /// Shared, so that a long search does not keep an old ledger in memory.
     pub(super) recent: Arc<RecentBlocks>,
-    /// The newest state whose certificate an executed header carried.
-    pub(super) certified_ancestor: Option<CertifiedState>,
+    /// The newest states whose certificates executed headers carried.
+    pub(super) certified_ancestors: CertifiedStates,
 }
 
 impl From<State> for ChainState {
     fn from(replicated: State) -> Self {
-        Self { replicated, recent: Arc::default(), certified_ancestor: None }
+        Self { replicated, recent: Arc::default(), certified_ancestors: CertifiedStates::default() }
     }
 }
 
@@ -52,9 +53,9 @@ impl ChainState {
         let block_response = self.describe_block(block);
         let beacon_response = self.describe_next_beacon(block.header.beacon);
         let parent_signature = block.header.parent_state_signature;
-        let certified_parent =
-            parent_signature.and_then(|signature| self.attach_signature(signature));
-        self.certified_ancestor = certified_parent.or(self.certified_ancestor);
+        if let Some(parent) = parent_signature.and_then(|value| self.attach_signature(value)) {
+            self.certified_ancestors.insert_state(parent, &self.replicated.membership);
+        }
         let BlockOutput { executed_block, events, history_records } =
             self.replicated.execute_block_with(rules, block);
 

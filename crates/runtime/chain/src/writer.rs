@@ -89,6 +89,7 @@ impl ChainWriter {
     /// earlier snapshot. Call it after each block.
     pub fn run_maintenance(&mut self) -> Result<(), ChainError> {
         self.write_results()?;
+        self.chain.release_unused_states();
         if self.snapshot_thread.as_ref().is_some_and(JoinHandle::is_finished) {
             self.wait_for_snapshot()?;
         }
@@ -114,6 +115,7 @@ impl ChainWriter {
         self.wait_for_snapshot()?;
         (self.unwritten_results, self.speculation, self.parent_state) = (None, None, None);
         self.chain.replace_state(snapshot)?;
+        self.chain.release_unused_states();
         Ok(true)
     }
 
@@ -188,12 +190,20 @@ fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainErro
     // Recovery from this snapshot does not recompute the results at or below its height.
     store.results.sync()?;
     store.history.sync_files()?;
+    // Nor does it read the certificates in the headers up to that height.
+    chain.store_certified_states()?;
     snapshot.finish()?;
     chain.snapshot_count.fetch_add(1, Ordering::Relaxed);
     let index_base = chain.find_index_base(height).unwrap_or(u64::MAX);
+    // A peer can verify a snapshot only if a certified state covers the block after it.
+    let certified_height =
+        chain.certificate_file.lock().get_states().logged.map(|state| state.get_height().0);
+    let provable_height = (store.snapshots.list_heights().into_iter())
+        .rfind(|&snapshot_height| Some(snapshot_height) < certified_height);
+    let is_needed = |height| height == index_base || Some(height) == provable_height;
     let old_heights =
         store.snapshots.list_heights().into_iter().rev().skip(RETAINED_SNAPSHOT_COUNT);
-    for old_height in old_heights.filter(|&old_height| old_height != index_base) {
+    for old_height in old_heights.filter(|&old_height| !is_needed(old_height)) {
         store.snapshots.remove_snapshot(old_height)?;
     }
     // With a single snapshot the fallback is genesis, which needs the whole log.

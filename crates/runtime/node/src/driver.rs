@@ -214,7 +214,7 @@ impl Driver {
             Action::ReportEvidence(evidence) => self.duties.hold_evidence(evidence),
             Action::PublishBeacon(height, beacon) => self.chain.publish_beacon(height, beacon),
             Action::PublishStateCertificate(certificate) => {
-                self.chain.publish_state_certificate(certificate);
+                self.chain.publish_state_certificate(certificate)?;
             }
         }
         Ok(())

@@ -38,7 +38,10 @@ async fn get_state(
     QueryValue(options): QueryValue<FreshnessOptions>,
 ) -> JsonResult<StateResponse> {
     let options = ReadOptions { proof: true, ..options.into() };
-    context.read_current_state(options, |backend, _| backend.read_certified_state()).await.map(Json)
+    context
+        .read_current_record(options, |backend, _| backend.read_certified_state())
+        .await
+        .map(Json)
 }
 
 /// Returns the prices of the next block. The summary of `/v1/state` proves them.

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_membership::{KeySetup, Phase};
-use dervanta_types::api::ErrorCode;
+use dervanta_sync::LocalChain;
+use dervanta_types::api::{ErrorCode, StateResponse};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 
@@ -78,4 +79,51 @@ async fn distinguishes_an_unlogged_key_from_an_unknown_group() {
     assert_eq!(node.api.get_refusal(NEW_GROUP_PATH).await, (503, ErrorCode::Unavailable));
     let refusal = node.api.get_refusal("/v1/key-path?from=0&group=999").await;
     assert_eq!(refusal, (404, ErrorCode::NotFound));
+}
+
+/// Applies blocks without a state signature or certificate until the tip's group is the new one.
+fn advance_to_new_group(node: &mut Node) {
+    for _ in 0..100 {
+        node.apply_block(&node.build_block(&[], get_unix_time_ms()));
+        if node.chain.read_state().tip.group.id == NEW_GROUP_ID {
+            return;
+        }
+    }
+    panic!("no beacon selected group {NEW_GROUP_ID}");
+}
+
+#[tokio::test]
+async fn proves_an_unlogged_key_with_a_certificate_that_no_header_carried() {
+    let fixture = create_fixture(Duration::from_millis(20));
+    let mut node = start_with_unlogged_group(&fixture).await;
+    node.certify_state();
+    let older_state = node.chain.get_newest_certified_state().unwrap();
+    advance_to_new_group(&mut node);
+    node.certify_state();
+    node.stop_node().await;
+
+    let node = fixture.start_node().await;
+    let Certification { key_path, state } = node.chain.certify_state(Height(0)).unwrap();
+    assert_eq!(state.certificate.statement, node.get_statement());
+    assert_eq!(node.api.get_json::<KeyPath>(NEW_GROUP_PATH).await, key_path);
+    let [step] = &key_path.steps[..] else { panic!("expected one step in {key_path:?}") };
+    assert_eq!(step.certificate, older_state.certificate);
+    assert_eq!(step.signer.leaf.group_id, step.certificate.group_id);
+    assert!(step.signer.is_under_root(&key_path.start_keys));
+    assert_eq!(compute_list_root(&key_path.group_keys), older_state.summary.group_keys);
+    assert!(key_path.group_keys.iter().any(|key| key.group_id == NEW_GROUP_ID));
+}
+
+#[tokio::test]
+async fn keeps_proving_from_an_older_state_while_the_newest_signer_has_no_key_path() {
+    let fixture = create_fixture(Duration::from_millis(20));
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(1);
+    node.stop_node().await;
+    let mut node = start_with_unlogged_group(&fixture).await;
+    advance_to_new_group(&mut node);
+    node.certify_state();
+    assert_eq!(node.chain.certify_state(Height(0)).unwrap().state.get_height(), Height(1));
+    let response: StateResponse = node.api.get_json("/v1/state?allow_stale=true").await;
+    assert_eq!(response.height, Height(1));
 }

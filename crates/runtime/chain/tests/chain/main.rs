@@ -1,6 +1,7 @@
 //! Tests of the chain and its HTTP API on loopback, with hand-built blocks.
 
 mod admission;
+mod certificates;
 mod events;
 mod history;
 mod key_paths;

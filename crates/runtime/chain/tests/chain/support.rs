@@ -193,7 +193,7 @@ impl Node {
             (state.get_statement(), state.tip.group.id)
         };
         let certificate = StateCertificate { statement, group_id, signature: create_beacon(0) };
-        self.chain.publish_state_certificate(certificate);
+        self.chain.publish_state_certificate(certificate).unwrap();
     }
 
     pub fn get_statement(&self) -> StateStatement {

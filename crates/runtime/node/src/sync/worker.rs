@@ -50,6 +50,10 @@ impl Worker {
     pub fn run_until_failure(mut self) -> Result<()> {
         loop {
             self.checkpoints.poll_checkpoints()?;
+            if let Some(certificate) = self.checkpoints.trust_root.take_verified_certificate() {
+                self.chain.publish_state_certificate(certificate)?;
+            }
+            self.chain.store_certified_states()?;
             let history_heights = self.chain.list_repairable_history_heights();
             self.fetcher.request_history_record(self.origin.elapsed(), &history_heights);
             self.fetcher.request_results(self.origin.elapsed(), &self.chain.list_damaged_results());

@@ -1,0 +1,77 @@
+//! Stores and publishes state certificates, so that what the node has proven stays provable.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use dervanta_types::{CertifiedState, ChainId, Header, Height, StateCertificate};
+
+use super::certificate_file::CertificateFile;
+use super::head::Head;
+use super::{Chain, ChainError, ChainState};
+
+/// What a start recovers of the certified states.
+pub(super) struct CertificateRecovery {
+    file: CertificateFile,
+    /// The newest replayed state that is known to be certified.
+    certified_parent: Option<Arc<ChainState>>,
+}
+
+impl CertificateRecovery {
+    pub fn open(directory: &Path, chain_id: ChainId) -> Result<Self, ChainError> {
+        let file = CertificateFile::open(directory, chain_id).map_err(ChainError::Certificates)?;
+        Ok(Self { file, certified_parent: None })
+    }
+
+    /// Keeps `parent`, on which recovery is about to execute `header`, if reads may need it. Each
+    /// clone makes the next block copy what it changes, so only two states are candidates.
+    pub fn inspect_parent(&mut self, parent: &ChainState, header: &Header, last_height: Height) {
+        let stored_height = self.file.get_states().newest.map(|state| state.get_height());
+        if stored_height == Some(parent.tip.height)
+            || (header.height == last_height && header.parent_state_signature.is_some())
+        {
+            self.certified_parent = Some(Arc::new(parent.clone()));
+        }
+    }
+
+    /// Hands the recovered states to `head`.
+    pub fn restore_head(self, head: &mut Head) -> CertificateFile {
+        head.restore_certified_states(&self.file.get_states(), self.certified_parent);
+        self.file
+    }
+}
+
+impl Chain {
+    /// Stores a verified state certificate, and then serves it. One above the tip waits for its block.
+    pub fn publish_state_certificate(
+        &self,
+        certificate: StateCertificate,
+    ) -> Result<(), ChainError> {
+        let mut file = self.certificate_file.lock();
+        let states = self.head.lock().preview_certificate(&certificate);
+        file.write_states(states).map_err(ChainError::Certificates)?;
+        self.head.lock().insert_certificate(certificate);
+        self.release_unused_states();
+        Ok(())
+    }
+
+    /// Stores the certificates that came from headers or preceded their blocks.
+    pub fn store_certified_states(&self) -> Result<(), ChainError> {
+        let mut file = self.certificate_file.lock();
+        let states = self.head.lock().get_certified_states();
+        file.write_states(states).map_err(ChainError::Certificates)
+    }
+
+    /// Returns the newest state whose certificate has arrived and has a key path. Its height never
+    /// falls.
+    pub fn get_newest_certified_state(&self) -> Option<CertifiedState> {
+        self.head.lock().get_certified_states().newest
+    }
+
+    /// Frees the states that no read needs any more, on a thread that delays no vote.
+    pub(super) fn release_unused_states(&self) {
+        let states = self.head.lock().take_unused_states();
+        if !states.is_empty() {
+            self.options.verification_pool.spawn(move || drop(states));
+        }
+    }
+}

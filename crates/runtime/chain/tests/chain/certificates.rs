@@ -1,0 +1,124 @@
+//! What a node proves while the chain is paused, also after a restart.
+
+use std::fs;
+use std::time::Duration;
+
+use dervanta_sync::{LocalChain, OfferCache};
+use dervanta_types::api::*;
+use dervanta_types::clock::get_unix_time_ms;
+use dervanta_types::*;
+
+use crate::support::*;
+
+const STALE_ACCOUNT_PATH: &str = "/v1/accounts/1?proof=true&allow_stale=true";
+
+fn create_fixture() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.limits.read_wait_timeout = Duration::from_millis(20);
+    fixture.options.is_archive = false;
+    fixture
+}
+
+async fn restart_node(fixture: &Fixture, node: Node) -> Node {
+    node.stop_node().await;
+    fixture.start_node().await
+}
+
+fn apply_uncertified_block(node: &mut Node, transactions: &[Transaction]) {
+    node.apply_block(&node.build_block(transactions, get_unix_time_ms()));
+}
+
+/// Returns the heights of the snapshots that `node` offers a new node with a proof of their anchors.
+fn list_proven_offers(node: &Node) -> Vec<u64> {
+    let offers = OfferCache::default().list_offers(&*node.chain, Height(0), Height(0), None);
+    let proven_offers = offers.snapshots.iter().filter(|offer| offer.anchor_proof.is_some());
+    proven_offers.map(|offer| offer.height.0).collect()
+}
+
+#[tokio::test]
+async fn proves_the_tip_and_a_snapshot_after_a_restart_at_a_snapshot_height() {
+    let fixture = create_fixture();
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(19);
+    let transfer = fixture.sign_transfer(0, 22, 5);
+    node.commit_transactions(std::slice::from_ref(&transfer));
+    let node = restart_node(&fixture, node).await;
+
+    assert_eq!(list_proven_offers(&node), [10]);
+    let receipts = node.api.get_receipts(&[fixture.create_query(&transfer)], 0).await;
+    assert_eq!(receipts.results[0].status, TransactionStatus::Applied);
+    let account: RecordResponse<Account> = node.api.get_json(STALE_ACCOUNT_PATH).await;
+    assert_eq!(account.proof.unwrap().state.certificate.statement, node.get_statement());
+}
+
+#[tokio::test]
+async fn proves_stale_reads_from_the_parent_of_an_uncertified_tip() {
+    let fixture = create_fixture();
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(3);
+    let expected: RecordResponse<Account> = node.api.get_json(STALE_ACCOUNT_PATH).await;
+    apply_uncertified_block(&mut node, &[fixture.sign_transfer(0, 6, 5)]);
+    for path in ["/v1/accounts/1?proof=true", "/v1/state"] {
+        assert_eq!(node.api.get_refusal(path).await, (503, ErrorCode::Unavailable), "{path}");
+    }
+    for _ in 0..2 {
+        assert_eq!(node.api.get_json::<RecordResponse<_>>(STALE_ACCOUNT_PATH).await, expected);
+        let state: StateResponse = node.api.get_json("/v1/state?allow_stale=true").await;
+        assert_eq!((state.height, state.state.get_height()), (Height(3), Height(3)));
+        let refusal = node.api.get_refusal(&format!("{STALE_ACCOUNT_PATH}&min_height=4")).await;
+        assert_eq!(refusal, (503, ErrorCode::Unavailable));
+        node = restart_node(&fixture, node).await;
+    }
+}
+
+#[tokio::test]
+async fn keeps_and_offers_a_provable_snapshot_while_no_state_is_certified() {
+    let fixture = create_fixture();
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(15);
+    (16..=41).for_each(|_| apply_uncertified_block(&mut node, &[]));
+    let mut node = restart_node(&fixture, node).await;
+    assert_eq!(list_proven_offers(&node), [10]);
+
+    node.commit_empty_blocks(9);
+    assert_eq!(node.chain.list_snapshot_heights(), [Height(40), Height(50)]);
+}
+
+#[tokio::test]
+async fn falls_back_on_the_previous_certificate_if_the_newest_is_damaged() {
+    let fixture = create_fixture();
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(3);
+    node.stop_node().await;
+    let path = fixture.get_data_path("state-certificates");
+    let intact_bytes = fs::read(&path).unwrap();
+    for (damaged_offsets, expected) in
+        [(&[40][..], Some(2)), (&[4096 + 40], Some(3)), (&[40, 4096 + 40], None)]
+    {
+        let mut bytes = intact_bytes.clone();
+        damaged_offsets.iter().for_each(|&offset| bytes[offset] ^= 1);
+        fs::write(&path, bytes).unwrap();
+        let node = fixture.start_node().await;
+        let certification = node.chain.certify_state(Height(0));
+        assert_eq!(certification.map(|proof| proof.state.get_height().0), expected);
+        node.stop_node().await;
+    }
+}
+
+/// A node that syncs during a pause verifies a peer's certificate long before it has that state.
+#[tokio::test]
+async fn serves_a_certificate_that_arrived_many_blocks_early() {
+    let fixture = create_fixture();
+    let mut peer = fixture.start_node().await;
+    let blocks = peer.commit_empty_blocks(12);
+    let expected = peer.chain.get_newest_certified_state().unwrap();
+    peer.stop_node().await;
+    fs::remove_dir_all(&fixture.options.data_directory).unwrap();
+
+    let mut node = fixture.start_node().await;
+    node.chain.publish_state_certificate(expected.certificate).unwrap();
+    blocks.iter().for_each(|block| node.apply_block(block));
+    node.chain.store_certified_states().unwrap();
+    let node = restart_node(&fixture, node).await;
+    assert_eq!(node.chain.get_newest_certified_state(), Some(expected));
+}
