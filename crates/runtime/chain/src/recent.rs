@@ -8,7 +8,10 @@ use std::sync::{Arc, OnceLock};
 use dervanta_crypto::merkle::MerkleTree;
 use dervanta_ledger::{ExecutedBlock, RetiredTree};
 use dervanta_types::api::{BeaconResponse, BlockResponse};
-use dervanta_types::{BlockResults, Height, LeafProof, Receipt, TransactionId};
+use dervanta_types::encoding::get_encoded_size;
+use dervanta_types::{
+    BlockResults, DrawRecord, DrawStatus, GroupOutcome, Height, LeafProof, Receipt, TransactionId,
+};
 use parking_lot::Mutex;
 use vers_vecs::EliasFanoVec;
 
@@ -16,14 +19,17 @@ use crate::stored_ids::StoredIds;
 
 /// Number of newest blocks whose headers and receipt ID prefixes are in memory.
 pub(super) const RECENT_BLOCK_COUNT: usize = 128;
-/// Maximum number of receipts and retired IDs, at about 100 bytes each, in the results that stay
-/// in memory.
-const MAX_CACHED_ID_COUNT: usize = 120_000;
+/// Maximum size of the results that stay in memory: about 60,000 receipts and as many retired IDs.
+const MAX_CACHED_BYTES: usize = 12 << 20;
 /// Number of newest results that stay whatever their size. Until the tip has its state certificate,
 /// the newest provable receipts are those of its parent.
 const MIN_CACHED_BLOCK_COUNT: usize = 2;
-/// Results with fewer IDs are cheap to load again, so they do not replace larger loaded ones.
-const MIN_RETAINED_ID_COUNT: usize = 10_000;
+/// Smaller results are cheap to load again, so they do not replace larger loaded ones.
+const MIN_RETAINED_BYTES: usize = 512 << 10;
+/// A receipt's share of `receipt_index` and `receipt_tree`.
+const RECEIPT_INDEX_BYTES: usize = 72;
+/// A retired ID's share of `retired_tree`.
+const RETIRED_TREE_BYTES: usize = 4;
 
 /// The neighbors of an ID in a block's retired IDs: its predecessor and its successor.
 pub(super) type RetiredNeighbors = [Option<LeafProof<TransactionId>>; 2];
@@ -34,7 +40,9 @@ pub(super) struct IndexedResults {
     /// The ID prefix and the index of each receipt, ascending.
     receipt_index: Vec<(u32, u32)>,
     receipt_tree: OnceLock<MerkleTree>,
-    retired_tree: OnceLock<Option<RetiredTree>>,
+    retired_tree: OnceLock<RetiredTree>,
+    /// The heap size, once both trees are built.
+    size_bytes: usize,
     /// If this is set, `results.retired_ids` is empty and the IDs are read from the disk.
     stored_ids: Option<StoredIds>,
 }
@@ -46,6 +54,7 @@ impl From<BlockResults> for IndexedResults {
         receipt_index.sort_unstable();
         let (receipt_tree, retired_tree) = Default::default();
         Self {
+            size_bytes: compute_heap_bytes(&results),
             results: Arc::new(results),
             receipt_index,
             receipt_tree,
@@ -64,7 +73,9 @@ impl From<ExecutedBlock> for IndexedResults {
 
 impl IndexedResults {
     pub fn with_stored_ids(results: BlockResults, ids: StoredIds) -> Self {
-        Self { stored_ids: Some(ids), ..results.into() }
+        let results = Self::from(results);
+        let size_bytes = results.size_bytes + ids.id_count * RETIRED_TREE_BYTES;
+        Self { stored_ids: Some(ids), size_bytes, ..results }
     }
 
     pub fn has_stored_ids(&self) -> bool {
@@ -110,9 +121,13 @@ impl IndexedResults {
             Some(stored_ids) => stored_ids.read_ids(indices),
             None => Some(self.results.retired_ids[indices].to_vec()),
         };
-        let tree = self.retired_tree.get_or_init(|| RetiredTree::from_reader(id_count, read_ids));
+        // A failed read leaves the cell empty, so the next request builds the tree again.
+        if self.retired_tree.get().is_none() {
+            _ = self.retired_tree.set(RetiredTree::from_reader(id_count, read_ids)?);
+        }
+        let tree = self.retired_tree.get()?;
         let prove_neighbor = |index: Option<usize>| match index.filter(|&index| index < id_count) {
-            Some(index) => tree.as_ref()?.prove_id_with_reader(index, read_ids).map(Some),
+            Some(index) => tree.prove_id_with_reader(index, read_ids).map(Some),
             None => Some(None),
         };
         Some([
@@ -124,10 +139,44 @@ impl IndexedResults {
     fn count_retired_ids(&self) -> usize {
         self.stored_ids.as_ref().map_or(self.results.retired_ids.len(), |ids| ids.id_count)
     }
+}
 
-    fn get_id_count(&self) -> usize {
-        self.results.receipts.len() + self.count_retired_ids()
-    }
+/// Returns the heap size of `results` and of their [`IndexedResults`].
+fn compute_heap_bytes(results: &BlockResults) -> usize {
+    let BlockResults {
+        height: _,
+        receipts,
+        retired_ids,
+        inclusion_distances,
+        finished_draws,
+        settled_draws,
+        draw_changes,
+    } = results;
+    let get_winner_bytes = |status: &DrawStatus| match status {
+        DrawStatus::Settled { winners, .. } => size_of_val(&winners[..]),
+        _ => 0,
+    };
+    let get_group_bytes = |group: &GroupOutcome| match group {
+        GroupOutcome::Applied(created) => size_of_val(group) + size_of_val(&created[..]),
+        GroupOutcome::Failed { .. } => size_of_val(group),
+    };
+    sum_bytes(receipts, |receipt| {
+        RECEIPT_INDEX_BYTES + receipt.group.as_deref().map_or(0, get_group_bytes)
+    }) + sum_bytes(retired_ids, |_| RETIRED_TREE_BYTES)
+        + size_of_val(&inclusion_distances[..])
+        + sum_bytes(finished_draws, |DrawRecord { draw, .. }| {
+            draw.terms.name.len()
+                + size_of_val(&draw.terms.prizes[..])
+                + sum_bytes(&draw.rules, get_encoded_size)
+                + get_winner_bytes(&draw.status)
+        })
+        + sum_bytes(settled_draws, |settled| size_of_val(&settled.purchases[..]))
+        + sum_bytes(draw_changes, |change| get_winner_bytes(&change.status))
+}
+
+/// Returns the size of `values` and of what each of them owns.
+fn sum_bytes<T>(values: &[T], get_owned_bytes: impl Fn(&T) -> usize) -> usize {
+    size_of_val(values) + values.iter().map(get_owned_bytes).sum::<usize>()
 }
 
 /// Data of at most [`RECENT_BLOCK_COUNT`] blocks. Whatever is absent is read from the disk.
@@ -153,9 +202,9 @@ impl RecentBlocks {
         let prefixes = Vec::from_iter(results.receipt_index.iter().map(|entry| entry.0.into()));
         insert_bounded(&mut self.prefixes, height, Arc::new(EliasFanoVec::from_slice(&prefixes)));
         insert_bounded(&mut self.results, height, Arc::new(results));
-        let mut id_count: usize = self.results.values().map(|entry| entry.get_id_count()).sum();
-        while id_count > MAX_CACHED_ID_COUNT && self.results.len() > MIN_CACHED_BLOCK_COUNT {
-            id_count -= self.results.pop_first().map_or(0, |(_, entry)| entry.get_id_count());
+        let mut size_bytes: usize = self.results.values().map(|entry| entry.size_bytes).sum();
+        while size_bytes > MAX_CACHED_BYTES && self.results.len() > MIN_CACHED_BLOCK_COUNT {
+            size_bytes -= self.results.pop_first().map_or(0, |(_, entry)| entry.size_bytes);
         }
     }
 
@@ -174,7 +223,7 @@ impl RecentBlocks {
 
     /// Keeps large `results` from the disk, until other ones or the next block replace them.
     pub fn retain_loaded_results(&self, results: &Arc<IndexedResults>) {
-        if results.get_id_count() >= MIN_RETAINED_ID_COUNT {
+        if results.size_bytes >= MIN_RETAINED_BYTES {
             // The old results are freed after the lock is released.
             let _old_results = self.loaded_results.lock().replace(results.clone());
         }
@@ -204,7 +253,7 @@ mod tests {
 
     use dervanta_crypto::hash_bytes;
     use dervanta_types::encoding::encode_versioned;
-    use dervanta_types::{ChainId, Created, DrawChange, DrawId, DrawStatus, Outcome};
+    use dervanta_types::{AccountId, ChainId, Created, DrawChange, DrawId, Outcome, Winner};
 
     use super::*;
     use crate::store::Store;
@@ -283,18 +332,44 @@ mod tests {
             assert_eq!(loaded.prove_neighbors(index), Some(expected_neighbors));
         }
 
-        // The checksum still covers the retired IDs.
+        // A read that fails once does not disable the proofs.
         let mut entries = std::fs::read_dir(directory.path().join("results")).unwrap();
         let segment_path = entries.next().unwrap().unwrap().path();
         let mut bytes = std::fs::read(&segment_path).unwrap();
+        let reloaded = store.read_indexed_results(Height(300)).unwrap();
+        std::fs::write(&segment_path, []).unwrap();
+        assert_eq!(reloaded.prove_neighbors(0), None);
+        std::fs::write(&segment_path, &bytes).unwrap();
+        assert_eq!(reloaded.prove_neighbors(0), Some([None, prove_id(0)]));
+
+        // The checksum still covers the retired IDs.
         bytes[20 << 20] ^= 1;
         std::fs::write(&segment_path, bytes).unwrap();
         assert!(store.read_indexed_results(Height(300)).is_none());
     }
 
     #[test]
+    fn counts_winners_towards_the_size_of_results() {
+        let winners = vec![Winner { ticket: 0, account: AccountId(0) }; 12_000];
+        let status = DrawStatus::Settled { closing_height: Height(0), winners };
+        let create_settlement = |height| {
+            let draw_changes = vec![DrawChange { draw: DrawId(0), status: status.clone() }; 44];
+            IndexedResults::from(BlockResults {
+                height: Height(height),
+                draw_changes,
+                ..BlockResults::default()
+            })
+        };
+        let mut recent = RecentBlocks::default();
+        (1..=8).for_each(|height| recent.insert_results(create_settlement(height)));
+        assert_eq!(Vec::from_iter(recent.results.keys().copied()), [Height(7), Height(8)]);
+        recent.retain_loaded_results(&Arc::new(create_settlement(1)));
+        assert!(recent.get_loaded_results(Height(1)).is_some());
+    }
+
+    #[test]
     fn keeps_two_large_blocks_and_a_loaded_one_until_the_next_block() {
-        let (mut recent, ids) = (RecentBlocks::default(), create_ids(MAX_CACHED_ID_COUNT, 0));
+        let (mut recent, ids) = (RecentBlocks::default(), create_ids(120_000, 0));
         (1..=3).for_each(|height| recent.insert_results(create_results(height, &ids)));
         assert_eq!(Vec::from_iter(recent.results.keys().copied()), [Height(2), Height(3)]);
 
