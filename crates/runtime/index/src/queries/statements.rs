@@ -14,12 +14,13 @@ impl Index {
         period: StatementPeriod,
         page: PageRequest,
     ) -> IndexResult<StatementPage> {
-        self.check_account(account)?;
         let start = self.parse_cursor(page, Position::from_cursor)?;
         let opening_height =
             period.from_height.map(|height| height.get_previous().unwrap_or_default());
         let required_height = period.to_height.or(opening_height).unwrap_or_default();
         self.check_finality(required_height)?;
+        // A node below `required_height` cannot know whether the account exists.
+        self.check_account(account)?;
         let start_height = start.map(|position| position.height);
         let min_height = page.min_height.max(required_height).max(start_height.unwrap_or_default());
         self.read_state(min_height, |reader| {

@@ -204,3 +204,14 @@ fn proves_all_accounts_at_every_covered_height() {
         });
     assert_eq!(codes, [ErrorCode::Pruned, ErrorCode::Pruned, ErrorCode::NotFinal]);
 }
+
+#[test]
+fn lagging_node_does_not_deny_an_account_of_a_later_height() {
+    let (chain, directory) = (TestChain::new(5), TempDir::new().unwrap());
+    let node = Node::start(&chain, directory.path());
+    for (to_height, expected_code) in [(1, ErrorCode::NotFinal), (0, ErrorCode::NotFound)] {
+        let period = StatementPeriod { from_height: None, to_height: Some(Height(to_height)) };
+        let result = node.index.read_statement(AccountId(9_999), period, node.create_request(None));
+        assert_eq!(get_error_code(result), expected_code);
+    }
+}
