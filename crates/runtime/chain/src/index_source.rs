@@ -7,13 +7,10 @@ use std::sync::atomic::Ordering;
 use dervanta_index::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
 use dervanta_ledger::Ledger;
 use dervanta_state::{State, Tip};
-use dervanta_types::{ChainId, Height, TransactionId};
+use dervanta_types::{ChainId, DrawRecord, Height, SettledDraw, TransactionId};
 
-use super::Chain;
 use super::recovery::{is_connected, load_snapshot};
-
-/// Pruning waits for the marketplace index only while that lags by at most this many heights.
-const MAX_INDEX_LAG_HEIGHTS: u64 = 8192;
+use super::{Chain, ChainError};
 
 impl ChainSource for Chain {
     fn get_chain_id(&self) -> ChainId {
@@ -36,6 +33,10 @@ impl ChainSource for Chain {
         self.read_state().ledger.load_shared().clone()
     }
 
+    fn find_replay_height(&self, height: Height) -> Option<Height> {
+        self.list_replay_heights(height).first().copied()
+    }
+
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
         let tip = Some(self.read_state()).filter(|state| state.tip.height <= height);
         let state = tip
@@ -50,6 +51,9 @@ impl ChainSource for Chain {
 }
 
 impl Chain {
+    /// Pruning waits for the marketplace index only while that lags by at most this many heights.
+    pub const MAX_INDEX_LAG_HEIGHTS: u64 = 8192;
+
     /// Returns the height of the stored state from which the index would resume after a crash, unless
     /// the node has no index or that lags too far behind `tip_height`.
     pub(super) fn find_index_base(&self, tip_height: Height) -> Option<u64> {
@@ -59,7 +63,7 @@ impl Chain {
         let base_height =
             heights.iter().rfind(|height| height.0 <= indexed_height).or(heights.first())?.0;
         let lag = tip_height.0.checked_sub(indexed_height.max(base_height))?;
-        (lag <= MAX_INDEX_LAG_HEIGHTS).then_some(base_height)
+        (lag <= Self::MAX_INDEX_LAG_HEIGHTS).then_some(base_height)
     }
 
     /// Returns the ascending heights of the stored states whose later blocks are retained.
@@ -72,17 +76,32 @@ impl Chain {
             .collect()
     }
 
-    fn load_nearest_state(&self, target_height: Height) -> Option<State> {
+    /// Returns the stored heights at or below `target_height` descending, and then those above it.
+    fn list_replay_heights(&self, target_height: Height) -> Vec<Height> {
         let mut heights = self.list_stored_heights();
         heights.sort_by_key(|&height| (height > target_height, height.0.abs_diff(target_height.0)));
-        heights.into_iter().find_map(|height| {
-            let result = self.load_stored_state(height);
-            result
-                .inspect_err(
-                    |error| tracing::warn!(height = height.0, %error, "cannot load a state"),
-                )
-                .ok()
-        })
+        heights
+    }
+
+    fn load_nearest_state(&self, target_height: Height) -> Option<State> {
+        let mut has_failed_read = false;
+        for height in self.list_replay_heights(target_height) {
+            // A later state leaves a gap in the index's history, which a retry can still avoid.
+            if has_failed_read && height > target_height {
+                break;
+            }
+            match self.load_stored_state(height) {
+                Ok(state) => return Some(state),
+                Err(error) => {
+                    tracing::warn!(height = height.0, %error, "cannot load a state");
+                    has_failed_read |= !matches!(
+                        error.downcast_ref(),
+                        Some(ChainError::Storage(cause)) if cause.is_corruption()
+                    );
+                }
+            }
+        }
+        None
     }
 
     fn load_stored_state(&self, height: Height) -> anyhow::Result<State> {
@@ -127,8 +146,20 @@ impl Replay for StateReplay {
         if has_trace {
             state.ledger.start_trace();
         }
-        let results = state.execute_block_with(&chain.options.rules, &block).executed_block.results;
+        let mut results =
+            state.execute_block_with(&chain.options.rules, &block).executed_block.results;
         let trace = has_trace.then(|| state.ledger.take_trace());
+        if !has_trace {
+            // The node's current state may have dropped these draws.
+            let load_record = |settled: &SettledDraw| {
+                let draw = state.ledger.load_version1_draw(settled.draw);
+                DrawRecord {
+                    draw_id: settled.draw,
+                    draw: draw.expect("version 1 keeps every draw"),
+                }
+            };
+            results.finished_draws = results.settled_draws.iter().map(load_record).collect();
+        }
         // The node's equal state replaces the copy, so an index that keeps up holds no second ledger.
         let tip = chain.read_state();
         if tip.get_statement() == state.get_statement() {

@@ -39,6 +39,10 @@ impl ChainSource for StaticChain {
         self.0.clone()
     }
 
+    fn find_replay_height(&self, _: Height) -> Option<Height> {
+        None
+    }
+
     fn start_replay(self: Arc<Self>, _: Height) -> Option<Box<dyn Replay>> {
         None
     }

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use crate::ChainSource;
 use crate::Index;
-use crate::history::HistoryFollower;
+use crate::history::{HISTORY_THREAD_NAME, HistoryFollower, take_panic_marker};
 use crate::records::advance_records;
 
 /// An idle thread checks the chain this often even if no block arrives, and so finds repairs.
@@ -49,9 +49,17 @@ impl Indexer {
             is_stopped: AtomicBool::new(false),
         });
         let mut indexer = Self { index, threads: Vec::new() };
-        let mut history = HistoryFollower::new(&indexer.index, directory, retention);
         indexer.spawn_thread("index-records", prepare_thread, advance_records)?;
-        indexer.spawn_thread("index-history", prepare_thread, move |index| {
+        if take_panic_marker(&directory) {
+            tracing::error!(
+                event = "history_disabled",
+                ?directory,
+                "the history is disabled until the next start, since it stopped the last run"
+            );
+            return Ok(indexer);
+        }
+        let mut history = HistoryFollower::new(&indexer.index, directory, retention);
+        indexer.spawn_thread(HISTORY_THREAD_NAME, prepare_thread, move |index| {
             if let Some(mut table) = index.past_accounts.try_lock() {
                 table.take_if(|table| table.is_expired());
             }

@@ -23,6 +23,7 @@ use dervanta_types::Height;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
+pub use self::history::install_panic_hook;
 use self::history::{HistoryError, HistoryStore, PastAccounts};
 pub use self::indexer::Indexer;
 use self::records::RecordIndex;
@@ -39,7 +40,7 @@ pub struct Index {
     history: RwLock<Option<HistoryStore>>,
     /// The height of `history`, for readers that must not wait for its lock.
     history_height: Mutex<Option<Height>>,
-    /// Damage that a query has found, until the history thread takes it.
+    /// Possible damage that a query has found, until the history thread takes it.
     history_damage: Mutex<Option<HistoryError>>,
     /// The table of the last proof of past balances.
     past_accounts: Mutex<Option<PastAccounts>>,

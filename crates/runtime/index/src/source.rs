@@ -35,8 +35,12 @@ pub trait ChainSource: Send + Sync + 'static {
     /// Returns the ledger after the newest final block.
     fn read_ledger(&self) -> Arc<Ledger>;
 
-    /// Starts a replay at a state whose later blocks are retained: the newest at or below `height`,
-    /// or else the oldest above it.
+    /// Returns the height of a stored state whose later blocks are retained: the newest at or below
+    /// `height`, or else the oldest above it.
+    fn find_replay_height(&self, height: Height) -> Option<Height>;
+
+    /// Starts a replay at the tip if that is at or below `height`, or else at the state of
+    /// [`Self::find_replay_height`]. Only damage, and no failed read, makes it choose a later one.
     fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>>;
 
     /// Requests that pruning keeps what a replay needs to reach `height`, and all later blocks.
@@ -71,7 +75,7 @@ pub struct StateDescription {
 pub struct ReplayedBlock {
     /// The account transactions, in order.
     pub transactions: Vec<CheckedTransaction>,
-    /// Their results.
+    /// Their results. Under protocol version 1, `finished_draws` holds the settled draws.
     pub results: BlockResults,
     /// The ledger's trace; `None` under protocol version 1.
     pub trace: Option<Vec<TraceEvent>>,

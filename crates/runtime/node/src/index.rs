@@ -5,19 +5,27 @@ use std::sync::Arc;
 use dervanta_api::{Backend, IndexBackend};
 use dervanta_chain::Chain;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
-use dervanta_index::Indexer;
+use dervanta_index::{ChainSource, Indexer, install_panic_hook};
+use dervanta_types::Height;
 use tokio::runtime::Runtime;
 
 use crate::NodeOptions;
 
-/// Follows `chain` until `runtime` shuts down.
+/// Follows `chain` until `runtime` shuts down, if `options` enable the index.
 pub(crate) fn start_index(
     chain: &Arc<Chain>,
     options: &NodeOptions,
     runtime: &Runtime,
-) -> std::io::Result<Arc<dyn IndexBackend>> {
+) -> std::io::Result<Option<Arc<dyn IndexBackend>>> {
     let mut progress = chain.subscribe_progress();
     let directory = options.data_directory.join("index");
+    if !options.index {
+        if !options.archive && directory.exists() {
+            defer_pruning(chain.clone(), runtime);
+        }
+        return Ok(None);
+    }
+    install_panic_hook(directory.clone());
     let indexer = Indexer::start(chain.clone(), directory, options.index_retention, || {
         lower_thread_priority(CLIENT_NICE_INCREMENT);
     })?;
@@ -27,5 +35,21 @@ pub(crate) fn start_index(
             indexer.wake_threads();
         }
     });
-    Ok(index)
+    Ok(Some(index))
+}
+
+/// Keeps what a disabled index needs to continue without a gap, for as long as a lagging one would.
+fn defer_pruning(chain: Arc<Chain>, runtime: &Runtime) {
+    let end_height = Height(chain.get_height().0 + Chain::MAX_INDEX_LAG_HEIGHTS);
+    tracing::warn!(
+        event = "index_disabled",
+        %end_height,
+        "index/ exists but --index is off; pruning waits until end_height, and then cuts its history"
+    );
+    chain.retain_blocks_after(Height(0));
+    let mut progress = chain.subscribe_progress();
+    runtime.spawn(async move {
+        while chain.get_height() < end_height && progress.changed().await.is_ok() {}
+        chain.retain_blocks_after(Height(u64::MAX));
+    });
 }

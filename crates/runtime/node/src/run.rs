@@ -115,10 +115,10 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let client_runtime = build_runtime("clients", pool_sizes.clients, CLIENT_NICE_INCREMENT)?;
     let listener = bind_listener(&client_runtime, options.api_listen)?;
     let backend = peers.extension.wrap_backend(chain.clone());
-    let index = options.index.then(|| start_index(&chain, &options, &client_runtime));
+    let index = start_index(&chain, &options, &client_runtime)?;
     let limits =
         ApiLimits { trusted_proxies: options.trusted_proxies.clone(), ..ApiLimits::default() };
-    let server = serve_api(listener, backend, index.transpose()?, limits);
+    let server = serve_api(listener, backend, index, limits);
     client_runtime.spawn(report_failure(server, &mailbox));
     if let Some(address) = options.metrics_listen {
         let listener = bind_listener(&client_runtime, address)?;

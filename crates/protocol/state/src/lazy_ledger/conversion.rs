@@ -29,7 +29,7 @@ pub(super) fn migrate_ledger(source: &version1::State) -> Ledger {
     builder.build(&parameters).expect("version 1 keeps the invariants of the ledger")
 }
 
-fn migrate_draw(source: &version1::types::Draw) -> Draw {
+pub(super) fn migrate_draw(source: &version1::types::Draw) -> Draw {
     Draw {
         creator: source.creator,
         terms: reencode_value(&source.terms),

@@ -6,6 +6,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, OnceLock};
 
 use dervanta_ledger::Ledger;
+use dervanta_types::{Draw, DrawId};
 use dervanta_version1 as version1;
 
 /// Dereferences to the [`Ledger`].
@@ -27,6 +28,11 @@ impl From<Ledger> for LazyLedger {
 impl LazyLedger {
     pub(crate) fn from_version1(source: Arc<version1::State>) -> Self {
         Self { ledger: OnceLock::new(), source: Some(source) }
+    }
+
+    /// Converts only the draw `id`. Returns `None` unless the tip has version 1 and the draw exists.
+    pub fn load_version1_draw(&self, id: DrawId) -> Option<Draw> {
+        self.source.as_ref()?.ledger.get_draws().get(id.0 as usize).map(conversion::migrate_draw)
     }
 
     /// Returns the ledger as a pointer that can outlive the state.

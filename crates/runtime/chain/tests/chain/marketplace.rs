@@ -1,14 +1,20 @@
 //! The marketplace routes over the chain's logs and their pruning.
 
+use std::os::unix::fs::symlink;
+use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{iter, thread};
+use std::{fs, iter, thread};
 
 use dervanta_api::{IndexBackend, serve_api};
+use dervanta_chain::genesis::Genesis;
+use dervanta_chain::open_chain;
 use dervanta_index::{ChainSource, Indexer};
 use dervanta_types::api::ErrorCode::*;
 use dervanta_types::api::{ApiError, HistoryResponse, StatusResponse, TicketProof};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
+use tempfile::TempDir;
 use tokio::net::TcpListener;
 
 use crate::support::*;
@@ -242,6 +248,50 @@ async fn lagging_index_resumes_from_the_snapshot_that_pruning_kept() {
     assert_eq!(page.first_height, Height(1));
     assert_eq!(page.entries.iter().map(|row| row.amount.0).sum::<i128>(), i128::from(balance.0));
     assert_eq!(page.entries.iter().filter(|row| row.cause == BalanceCause::Transfer).count(), 85);
+}
+
+/// A link to itself fails each read with ELOOP, as a disk does with EIO.
+#[tokio::test]
+async fn replay_starts_above_its_height_only_after_damage() {
+    let mut fixture = Fixture::new();
+    fixture.options.is_archive = false;
+    let mut node = fixture.start_node().await;
+    commit_transfers(&fixture, &mut node, 85);
+    let entries = fs::read_dir(fixture.get_data_path("snapshots")).unwrap();
+    let older_path = entries.map(|entry| entry.unwrap().path()).min().unwrap();
+    let find_start_height =
+        || node.chain.clone().start_replay(Height(75)).map(|replay| replay.get_state().height);
+    assert_eq!(find_start_height(), Some(Height(70)));
+
+    let mut bytes = fs::read(&older_path).unwrap();
+    fs::remove_file(&older_path).unwrap();
+    symlink(&older_path, &older_path).unwrap();
+    assert_eq!(find_start_height(), None);
+
+    fs::remove_file(&older_path).unwrap();
+    bytes.truncate(bytes.len() / 2);
+    fs::write(&older_path, bytes).unwrap();
+    assert_eq!(find_start_height(), Some(Height(80)));
+}
+
+/// The node's own state can have dropped those draws since.
+#[test]
+fn replay_reports_the_settled_draws_of_version_1() {
+    let (directory, mut options) = (TempDir::new().unwrap(), Fixture::new().options);
+    let archive_path =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures/version-1/devnet.tar.gz");
+    let status = Command::new("tar").args(["-xf", archive_path]).current_dir(&directory).status();
+    assert!(status.unwrap().success());
+    let genesis = Genesis::open(&directory.path().join("devnet/genesis")).unwrap();
+    options.data_directory = directory.path().join("devnet/nodes/0/data");
+    let (chain, _writer) = open_chain(Arc::new(genesis), options, Box::new(drop)).unwrap();
+
+    let mut replay = chain.clone().start_replay(Height(0)).unwrap();
+    let blocks = (0..chain.get_height().0).map(|_| replay.execute_block().unwrap());
+    let records = Vec::from_iter(blocks.flat_map(|block| block.results.finished_draws));
+    let draw = chain.read_ledger().get_draw(DrawId(0)).unwrap();
+    assert!(matches!(draw.status, DrawStatus::Settled { .. }));
+    assert_eq!(records, [DrawRecord { draw_id: DrawId(0), draw }]);
 }
 
 #[tokio::test]

@@ -1,17 +1,19 @@
-//! Advances the history block by block, and replaces it after damage or a gap in the chain.
+//! Advances the history block by block, and resumes it after an error or a gap in the chain.
 //!
-//! The history is always one contiguous range of heights. No failure here stops the node.
+//! Only confirmed damage removes a partition, because a node that prunes its blocks cannot recompute
+//! it. No failure here stops the node.
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use dervanta_types::Height;
-use parking_lot::{RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
 use tracing::{info, warn};
 
+use super::directory::remove_from_store;
 use super::error::{HistoryError, HistoryResult};
-use super::store::{HistoryStore, TipState, discard_directory};
+use super::store::{HistoryStore, TipState};
 use crate::{BlockAbsence, Index, Replay};
 
 /// Heights between fsyncs. The chain retains the blocks above the last one.
@@ -25,6 +27,14 @@ pub(crate) struct HistoryFollower {
     retention: Option<NonZeroU64>,
     /// The time of the next attempt, after an error that may not be damage.
     retry_time: Option<Instant>,
+    /// Whether an error may have come from damage, so that the next open verifies every table.
+    is_suspect: bool,
+    /// The end of the last verification that found no damage.
+    verification_time: Option<Instant>,
+    /// Whether a partition was removed since the store was last open.
+    has_lost_partition: bool,
+    /// The stored state from which a replay would have resumed at the last flush.
+    flushed_base_height: Option<Height>,
     /// It appends blocks to the store once it has reached the store's height.
     replay: Option<Box<dyn Replay>>,
 }
@@ -33,7 +43,16 @@ impl HistoryFollower {
     pub fn new(index: &Index, directory: PathBuf, retention: Option<NonZeroU64>) -> Self {
         // After most restarts the store has the chain's height, and so needs no older state.
         let replay = index.chain.clone().start_replay(Height(u64::MAX));
-        Self { directory, retention, retry_time: None, replay }
+        Self {
+            directory,
+            retention,
+            retry_time: None,
+            is_suspect: false,
+            verification_time: None,
+            has_lost_partition: false,
+            flushed_base_height: None,
+            replay,
+        }
     }
 
     /// Opens the store or appends one block, and returns whether it did.
@@ -53,15 +72,29 @@ impl HistoryFollower {
         result.unwrap_or_else(|error| self.handle_error(index, error))
     }
 
+    /// Closes the store, and returns whether to open it again at once.
     fn handle_error(&mut self, index: &Index, mut error: HistoryError) -> bool {
         replace_store(index, None);
-        if error.is_damage() && self.directory.exists() {
-            warn!(%error, directory = ?self.directory, "discarding the damaged history");
-            match discard_directory(&self.directory) {
-                // A disk that fails every write is retried at the idle interval.
-                Ok(()) => return false,
+        if let HistoryError::Damaged { directory, .. }
+        | HistoryError::Incompatible { directory, .. } = &error
+        {
+            warn!(event = "history_damaged", %error, "removing a part of the history");
+            let is_recomputable = matches!(error, HistoryError::Damaged { .. })
+                && index.chain.find_replay_height(Height(0)) == Some(Height(0));
+            self.has_lost_partition = true;
+            match remove_from_store(&self.directory, directory, is_recomputable) {
+                Ok(()) => return true,
                 Err(cause) => error = cause.into(),
             }
+        }
+        // A failed compaction does not report whether its cause was damage.
+        self.is_suspect |=
+            error.suggests_damage() || matches!(error, HistoryError::Store(fjall::Error::Poisoned));
+        if error.suggests_damage()
+            && self.verification_time.is_none_or(|time| time.elapsed() >= RETRY_DELAY)
+        {
+            warn!(%error, directory = ?self.directory, "verifying the history");
+            return true;
         }
         warn!(%error, directory = ?self.directory, ?RETRY_DELAY, "cannot advance the history");
         self.retry_time = Some(Instant::now() + RETRY_DELAY);
@@ -69,15 +102,34 @@ impl HistoryFollower {
     }
 
     fn open_store(&mut self, index: &Index) -> HistoryResult<bool> {
-        let (start_time, is_retry) = (Instant::now(), self.retry_time.take().is_some());
-        let Some(store) = HistoryStore::open(&self.directory, index.chain.get_chain_id())? else {
-            self.replay = index.chain.clone().start_replay(Height(0));
-            return self.create_store(index);
+        let (start_time, chain) = (Instant::now(), &index.chain);
+        let result = HistoryStore::open(&self.directory, chain.get_chain_id(), self.is_suspect);
+        // Every partition has passed its verification, so the damage is outside them.
+        let attribute_error = |error: HistoryError| match self.is_suspect {
+            true => error.attribute_to(&self.directory),
+            false => error,
         };
-        // A failed compaction does not report whether its cause was damage.
-        if is_retry {
-            store.verify_checksums()?;
+        let store = result.map_err(attribute_error)?;
+        if std::mem::take(&mut self.is_suspect) {
+            self.verification_time = Some(Instant::now());
         }
+        let Some(mut store) = store else { return self.create_store(index) };
+        if self.has_lost_partition
+            && chain
+                .find_replay_height(Height(0))
+                .is_some_and(|height| height < store.get_base_height())
+            && let Some(replay) = chain.clone().start_replay(Height(0))
+            && replay.get_state().height < store.get_base_height()
+        {
+            // The lost partition may have been the oldest. The next open starts at its replacement.
+            store.create_first_partition(chain.get_chain_id(), &replay.load_ledger())?;
+            (self.replay, self.has_lost_partition) = (Some(replay), false);
+            return Ok(true);
+        }
+        self.has_lost_partition = false;
+        while let Some(height) = chain.find_replay_height(store.get_height())
+            && store.skip_to_later_run(height)
+        {}
         store.sync_journal()?;
         self.replay.take_if(|replay| replay.get_state().height > store.get_height());
         info!(height = %store.get_height(), duration = ?start_time.elapsed(), "opened the history");
@@ -85,12 +137,15 @@ impl HistoryFollower {
         Ok(true)
     }
 
-    /// Starts a history after the replay's state. Without one, it awaits the node's next snapshot.
-    fn create_store(&self, index: &Index) -> HistoryResult<bool> {
+    /// Starts a history after the oldest stored state. Without one, it awaits the node's next snapshot.
+    fn create_store(&mut self, index: &Index) -> HistoryResult<bool> {
+        self.replay = index.chain.clone().start_replay(Height(0));
         let Some(base) = self.replay.as_deref().map(Replay::load_ledger) else { return Ok(false) };
-        replace_store(index, None);
-        let store = HistoryStore::create(&self.directory, index.chain.get_chain_id(), &base)?;
+        // A failure here concerns no stored data, and so needs no verification.
+        let store = HistoryStore::create(&self.directory, index.chain.get_chain_id(), &base)
+            .map_err(std::io::Error::other)?;
         info!(first_height = %base.get_height().get_next(), "started a new history");
+        self.has_lost_partition = false;
         replace_store(index, Some(store));
         Ok(true)
     }
@@ -98,19 +153,12 @@ impl HistoryFollower {
     /// Holds the write lock neither while it copies the sellers nor while it removes files.
     fn apply_retention(&self, index: &Index) -> HistoryResult<()> {
         let Some(retention) = self.retention else { return Ok(()) };
-        let read_store = || {
-            RwLockReadGuard::map(index.history.read(), |store| store.as_ref().expect(STORE_IS_OPEN))
-        };
-        let write_store = || {
-            RwLockWriteGuard::map(index.history.write(), |store| {
-                store.as_mut().expect(STORE_IS_OPEN)
-            })
-        };
-        if read_store().is_partition_full(retention) {
-            let expired_partitions = write_store().take_expired_partitions(retention);
-            let partition = read_store()
+        if read_store(index).is_partition_full(retention) {
+            let expired_partitions =
+                edit_store(index, |store| store.take_expired_partitions(retention))?;
+            let partition = read_store(index)
                 .create_next_partition(index.chain.get_chain_id(), expired_partitions)?;
-            write_store().push_partition(partition);
+            edit_store(index, |store| store.push_partition(partition))?;
         }
         Ok(())
     }
@@ -124,10 +172,9 @@ impl HistoryFollower {
         };
         let parent = replay.get_state();
         if parent.height > store_height {
-            return self.create_store(index);
+            return skip_gap(index, replay).map(|()| true);
         }
-        let guard = index.history.read();
-        let store = guard.as_ref().expect(STORE_IS_OPEN);
+        let store = read_store(index);
         if parent.height == store_height
             && store.tip.lock().state.is_none()
             && let Some(state) = TipState::load(replay)
@@ -141,7 +188,7 @@ impl HistoryFollower {
         }
         match replay.execute_block() {
             Ok(_) if height <= store_height => return Ok(true),
-            Ok(block) => store.append_block(chain, parent, block, TipState::load(replay))?,
+            Ok(block) => store.append_block(parent, block, TipState::load(replay))?,
             Err(BlockAbsence::AwaitingRepair) => return Ok(false),
             Err(BlockAbsence::Lost) => {
                 self.replay = None;
@@ -153,17 +200,61 @@ impl HistoryFollower {
             store.sync_journal()?;
             chain.retain_blocks_after(height);
         }
+        // The tables thus reach a stored state, from which a replay can replace a damaged journal.
+        let base_height = chain.find_replay_height(height);
+        if std::mem::replace(&mut self.flushed_base_height, base_height) != base_height {
+            store.flush_blocks()?;
+        }
+        if store.get_later_base_height() == Some(height) {
+            store.flush_blocks()?;
+            drop(store);
+            edit_store(index, HistoryStore::join_later_run)?;
+            self.replay = None;
+        }
         Ok(true)
     }
 }
 
+/// Continues the history above its next blocks, which are lost, with a later run or at `replay`.
+fn skip_gap(index: &Index, replay: &dyn Replay) -> HistoryResult<()> {
+    let (last_height, base_height) = (read_store(index).get_height(), replay.get_state().height);
+    read_store(index).flush_blocks()?;
+    if !edit_store(index, |store| store.skip_to_later_run(base_height))? {
+        let partition = read_store(index)
+            .create_first_partition(index.chain.get_chain_id(), &replay.load_ledger())?;
+        edit_store(index, |store| store.start_run(partition))?;
+    }
+    let first_height = read_store(index).get_base_height().get_next();
+    warn!(event = "history_gap", %last_height, %first_height, "the history continues after a gap");
+    Ok(())
+}
+
+fn read_store(index: &Index) -> MappedRwLockReadGuard<'_, HistoryStore> {
+    RwLockReadGuard::map(index.history.read(), |store| store.as_ref().expect(STORE_IS_OPEN))
+}
+
+/// Changes the set of visible partitions once no query uses it.
+fn edit_store<T>(index: &Index, edit: impl FnOnce(&mut HistoryStore) -> T) -> HistoryResult<T> {
+    read_store(index).sync_journal()?;
+    let mut guard = index.history.write();
+    let store = guard.as_mut().expect(STORE_IS_OPEN);
+    let output = edit(store);
+    publish_range(index, store);
+    Ok(output)
+}
+
+/// Reports the heights of the durable `store` to the chain and to readers.
+fn publish_range(index: &Index, store: &HistoryStore) {
+    index.chain.retain_blocks_after(store.get_height());
+    *index.history_height.lock() = Some(store.get_height());
+}
+
 /// Closes the current store once no query uses it. `store` is durable.
 fn replace_store(index: &Index, store: Option<HistoryStore>) {
-    let height = store.as_ref().map(HistoryStore::get_height);
-    if let Some(height) = height {
-        index.chain.retain_blocks_after(height);
+    match &store {
+        Some(store) => publish_range(index, store),
+        None => *index.history_height.lock() = None,
     }
-    *index.history_height.lock() = height;
     let mut guard = index.history.write();
     let old_store = std::mem::replace(&mut *guard, store);
     // Queries report damage under the read lock, so any report concerns the old store.

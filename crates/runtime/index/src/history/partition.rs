@@ -4,16 +4,15 @@
 
 use dervanta_types::encoding::{Versioned, decode_versioned, encode_versioned};
 use dervanta_types::{ChainId, Height};
-use fjall::config::PartitioningPolicy;
-use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, KvPair};
+use fjall::{AbstractTree, Database, Keyspace, KvPair};
 use serde::{Deserialize, Serialize};
 
+use super::database::{limit_memtables, open_keyspace};
 use super::error::{HistoryError, HistoryResult};
-use super::keys::HEADER_KEY;
+use super::keys::{HEADER_KEY, List, Position};
 
-/// Version of the keys and values. A store with another version is rebuilt.
+/// Version of the keys and values. A partition with another version is quarantined.
 const LAYOUT_VERSION: u32 = 1;
-const MAX_MEMTABLE_BYTES: u64 = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -32,26 +31,61 @@ pub(super) struct Partition {
     pub base_height: Height,
 }
 
+/// A partition with the consecutive blocks that it held when it was opened.
+pub(super) struct StoredPartition {
+    pub partition: Partition,
+    pub last_height: Height,
+    /// The last of those heights that has no trace.
+    pub untraced_height: Option<Height>,
+}
+
 impl Partition {
     /// Opens the partition `name`. If its creation was interrupted, deletes it and returns `None`.
-    pub fn open(database: &Database, name: &str, chain_id: ChainId) -> HistoryResult<Option<Self>> {
+    pub fn open(
+        database: &Database,
+        name: &str,
+        chain_id: ChainId,
+    ) -> HistoryResult<Option<StoredPartition>> {
         let keyspace = open_keyspace(database, name)?;
         let Some(header) = keyspace.get(HEADER_KEY)? else {
             database.delete_keyspace(keyspace)?;
             return Ok(None);
         };
-        let header: Header = decode_versioned(&header)?;
+        let reject =
+            |cause| HistoryError::Incompatible { directory: keyspace.path().to_owned(), cause };
+        let header: Header =
+            decode_versioned(&header).map_err(|error| reject(error.to_string()))?;
         if (header.layout_version, header.chain_id) != (LAYOUT_VERSION, chain_id) {
-            return Err(HistoryError::Inconsistent(format!(
+            return Err(reject(format!(
                 "it has layout_version {} and chain_id {}; expected {LAYOUT_VERSION} and {chain_id}",
                 header.layout_version, header.chain_id
             )));
         }
-        Ok(Some(Self { keyspace, base_height: header.base_height }))
+        Self { keyspace, base_height: header.base_height }.scan_blocks().map(Some)
+    }
+
+    /// Stops at a missing height, which the truncation of an older journal leaves. Readers ignore
+    /// the later entries, and the follower writes them again.
+    fn scan_blocks(self) -> HistoryResult<StoredPartition> {
+        let (mut last_height, mut untraced_height) = (self.base_height, None);
+        let [start, end] = [last_height.get_next(), Height(u64::MAX)]
+            .map(|height| List::Blocks.encode_key(Position::for_block_end(height)));
+        for entry in self.keyspace.range(start..=end) {
+            let (key, value) = entry.into_inner()?;
+            if Position::from_key(&key)?.height != last_height.get_next() {
+                break;
+            }
+            last_height = last_height.get_next();
+            if value.is_empty() {
+                untraced_height = Some(last_height);
+            }
+        }
+        Ok(StoredPartition { partition: self, last_height, untraced_height })
     }
 
     /// Writes `seller_entries` to an empty `keyspace`. The header is written last.
     pub fn create(
+        database: &Database,
         keyspace: Keyspace,
         chain_id: ChainId,
         base_height: Height,
@@ -60,6 +94,7 @@ impl Partition {
         for entry in seller_entries {
             let (key, value) = entry?;
             keyspace.insert(key, value)?;
+            limit_memtables(database, &keyspace)?;
         }
         let header = Header { layout_version: LAYOUT_VERSION, chain_id, base_height };
         keyspace.insert(HEADER_KEY, encode_versioned(&header))?;
@@ -73,14 +108,4 @@ impl Partition {
         self.keyspace.clear()?;
         Ok(self.keyspace)
     }
-}
-
-pub(super) fn open_keyspace(database: &Database, name: &str) -> fjall::Result<Keyspace> {
-    database.keyspace(name, || {
-        // With whole filter and index blocks of megabytes, a page takes ten times as long.
-        KeyspaceCreateOptions::default()
-            .max_memtable_size(MAX_MEMTABLE_BYTES)
-            .filter_block_partitioning_policy(PartitioningPolicy::all(true))
-            .index_block_partitioning_policy(PartitioningPolicy::all(true))
-    })
 }

@@ -1,36 +1,38 @@
-//! Opening, creating and discarding the history store.
+//! The partitions of the history store.
 //!
-//! Each block is one atomic batch in the newest [`Partition`], so a crash leaves a prefix of the
-//! blocks. Every batch in a journal and every block of a table has a checksum.
+//! A block's key in [`List::Blocks`] is written last, so a crash leaves a prefix of the blocks.
+//! Readers see one run of partitions without a gap. Damage or a snapshot sync can leave further
+//! runs, which are kept: the follower joins a later run when it reaches it.
 
+use std::collections::VecDeque;
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
 
 use dervanta_ledger::Ledger;
 use dervanta_types::encoding::encode;
 use dervanta_types::{ChainId, Height};
-use fjall::{Database, PersistMode};
+use fjall::{Database, Keyspace, PersistMode};
 use parking_lot::Mutex;
 
+use super::database::{flush_memtables, open_database, open_keyspace};
+use super::directory::{create_unique_name, prepare_directory, remove_from_store};
 use super::error::{HistoryError, HistoryResult};
 use super::keys::{List, Position, SELLER_PREFIX, encode_seller_key};
-use super::manifest::verify_manifests;
-use super::partition::{Partition, open_keyspace};
+use super::partition::{Partition, StoredPartition};
 use crate::{Replay, StateDescription};
 
-const BLOCK_CACHE_BYTES: u64 = 32 << 20;
-const MAX_JOURNAL_BYTES: u64 = 64 << 20;
-/// One thread can flush while the other compacts.
-const WORKER_THREAD_COUNT: usize = 2;
 /// The retained heights fill this many partitions, and one more is being written.
 const RETAINED_PARTITION_COUNT: u64 = 8;
 
 pub(crate) struct HistoryStore {
-    /// Ascending by height, and never empty.
+    /// The visible run. It is ascending by height, and never empty.
     partitions: Vec<Partition>,
+    /// The partitions before a gap, each with the last height of its run.
+    earlier_partitions: Vec<(Partition, Height)>,
+    /// The partitions after a gap, ascending by height.
+    later_partitions: VecDeque<StoredPartition>,
     pub(super) database: Database,
     pub(super) tip: Mutex<Tip>,
 }
@@ -58,43 +60,110 @@ impl TipState {
 }
 
 impl HistoryStore {
-    /// Opens the store, or returns `None` if `directory` holds no completely created one.
-    pub(super) fn open(directory: &Path, chain_id: ChainId) -> HistoryResult<Option<Self>> {
-        if !directory.try_exists()? {
+    /// Opens the store at its oldest run, or returns `None` if `directory` holds no partition. With
+    /// `is_suspect`, it first verifies every table.
+    pub(super) fn open(
+        directory: &Path,
+        chain_id: ChainId,
+        is_suspect: bool,
+    ) -> HistoryResult<Option<Self>> {
+        if !prepare_directory(directory, is_suspect)? {
             return Ok(None);
         }
-        verify_manifests(directory)?;
         let (database, mut partitions) = (open_database(directory)?, Vec::new());
         for name in database.list_keyspace_names() {
             partitions.extend(Partition::open(&database, &name, chain_id)?);
         }
-        if partitions.is_empty() {
-            return Ok(None);
-        }
-        partitions.sort_by_key(|partition| partition.base_height);
-        let mut store = Self { partitions, database, tip: Mutex::default() };
-        store.tip = Mutex::new(store.find_tip()?);
-        Ok(Some(store))
+        partitions.sort_by_key(|stored| stored.partition.base_height);
+        let mut store = Self::from_partitions(database, partitions.into());
+        Ok(store.skip_to_later_run(Height(u64::MAX)).then_some(store))
     }
 
-    /// Replaces the content of `directory` with an empty history that starts after `base`.
+    /// Creates a history that starts after `base`, in a `directory` that holds no partition.
     pub(super) fn create(
         directory: &Path,
         chain_id: ChainId,
         base: &Ledger,
     ) -> HistoryResult<Self> {
-        discard_directory(directory)?;
-        let (database, height) = (open_database(directory)?, base.get_height());
+        remove_from_store(directory, directory, true)?;
+        let mut store = Self::from_partitions(open_database(directory)?, VecDeque::new());
+        let keyspace = open_keyspace(&store.database, "history")?;
+        store.start_run(store.fill_first_partition(keyspace, chain_id, base)?);
+        Ok(store)
+    }
+
+    fn from_partitions(database: Database, later_partitions: VecDeque<StoredPartition>) -> Self {
+        let (partitions, earlier_partitions, tip) = Default::default();
+        Self { partitions, earlier_partitions, later_partitions, database, tip }
+    }
+
+    /// Durably creates an empty partition that starts after `base`, for [`Self::start_run`].
+    pub(super) fn create_first_partition(
+        &self,
+        chain_id: ChainId,
+        base: &Ledger,
+    ) -> HistoryResult<Partition> {
+        self.fill_first_partition(self.create_keyspace()?, chain_id, base)
+    }
+
+    fn fill_first_partition(
+        &self,
+        keyspace: Keyspace,
+        chain_id: ChainId,
+        base: &Ledger,
+    ) -> HistoryResult<Partition> {
         let sellers = base.iter_item_holdings().filter_map(|(id, owner, is_listed)| {
             let seller = owner.get_account().filter(|_| is_listed)?;
             Some(Ok((encode_seller_key(id).into(), encode(&seller).into())))
         });
-        let keyspace = open_keyspace(&database, "history")?;
-        let partitions = vec![Partition::create(keyspace, chain_id, height, sellers)?];
-        let store =
-            Self { partitions, database, tip: Mutex::new(Tip { height, ..Tip::default() }) };
-        store.sync_journal()?;
-        Ok(store)
+        let partition =
+            Partition::create(&self.database, keyspace, chain_id, base.get_height(), sellers)?;
+        self.sync_journal()?;
+        Ok(partition)
+    }
+
+    /// fjall replays a journal by the keyspaces' names, so a quarantined one's must not recur.
+    fn create_keyspace(&self) -> fjall::Result<Keyspace> {
+        open_keyspace(&self.database, &format!("history-{}", create_unique_name()))
+    }
+
+    /// Hides the visible run, and replaces it with the empty `partition` above it.
+    pub(super) fn start_run(&mut self, partition: Partition) {
+        self.hide_run(partition.base_height);
+        self.partitions.push(partition);
+    }
+
+    /// Replaces the visible run with the next one, if that starts at or before `max_base_height`.
+    pub(super) fn skip_to_later_run(&mut self, max_base_height: Height) -> bool {
+        let base_height = self.get_later_base_height().filter(|&height| height <= max_base_height);
+        let Some(base_height) = base_height else { return false };
+        self.hide_run(base_height);
+        self.join_later_run();
+        true
+    }
+
+    /// Returns the height at which [`Self::join_later_run`] is due.
+    pub(super) fn get_later_base_height(&self) -> Option<Height> {
+        self.later_partitions.front().map(|stored| stored.partition.base_height)
+    }
+
+    /// Extends the visible run with the later partitions that it has reached.
+    pub(super) fn join_later_run(&mut self) {
+        while self.get_later_base_height().is_some_and(|height| height <= self.get_height())
+            && let Some(stored) = self.later_partitions.pop_front()
+        {
+            let tip = self.tip.get_mut();
+            let untraced_height = stored.untraced_height.unwrap_or(tip.untraced_height);
+            *tip = Tip { height: stored.last_height, untraced_height, state: None };
+            self.partitions.push(stored.partition);
+        }
+    }
+
+    fn hide_run(&mut self, next_base_height: Height) {
+        let last_height = self.get_height();
+        self.earlier_partitions
+            .extend(self.partitions.drain(..).map(|partition| (partition, last_height)));
+        *self.tip.get_mut() = Tip { height: next_base_height, ..Tip::default() };
     }
 
     pub fn get_height(&self) -> Height {
@@ -121,7 +190,11 @@ impl HistoryStore {
     /// Hides the partitions before the last `retention` heights from readers, and returns them.
     pub(super) fn take_expired_partitions(&mut self, retention: NonZeroU64) -> Vec<Partition> {
         let base_height = Height(self.get_height().0.saturating_sub(retention.get()));
-        self.partitions.drain(..self.find_partition_index(base_height.get_next())).collect()
+        let expired_count = self.find_partition_index(base_height.get_next());
+        (self.earlier_partitions.extract_if(.., |(_, last_height)| *last_height <= base_height))
+            .map(|(partition, _)| partition)
+            .chain(self.partitions.drain(..expired_count))
+            .collect()
     }
 
     /// Deletes `expired_partitions`, and durably creates the successor of the newest partition.
@@ -139,11 +212,11 @@ impl HistoryStore {
         }
         let keyspace = match reused_partition {
             Some(partition) => partition.clear_keyspace()?,
-            None => open_keyspace(&self.database, &format!("history-{height}"))?,
+            None => self.create_keyspace()?,
         };
         let previous_keyspace = &self.get_partition(height).keyspace;
         let sellers = previous_keyspace.prefix(SELLER_PREFIX).map(|entry| entry.into_inner());
-        let partition = Partition::create(keyspace, chain_id, height, sellers)?;
+        let partition = Partition::create(&self.database, keyspace, chain_id, height, sellers)?;
         self.sync_journal()?;
         // An unflushed memtable would retain its memory, and every journal file from its first.
         previous_keyspace.rotate_memtable()?;
@@ -160,10 +233,9 @@ impl HistoryStore {
         Ok(self.database.persist(PersistMode::SyncData)?)
     }
 
-    /// Reads the whole store, and so verifies every checksum.
-    pub(super) fn verify_checksums(&self) -> HistoryResult<()> {
-        let mut entries = self.partitions.iter().flat_map(|partition| partition.keyspace.iter());
-        entries.try_for_each(|entry| Ok(entry.key().map(drop)?))
+    /// Writes the newest blocks to a table, after which they do not depend on the journal.
+    pub(super) fn flush_blocks(&self) -> HistoryResult<()> {
+        Ok(flush_memtables(&self.database, &self.get_partition(self.get_height()).keyspace)?)
     }
 
     /// Returns the value of `list` at `position`, if there is one.
@@ -177,7 +249,9 @@ impl HistoryStore {
 
     /// Returns the value of `list` at `position`, to which another entry refers.
     pub(super) fn load_value(&self, list: List, position: Position) -> HistoryResult<fjall::Slice> {
-        let create_error = || HistoryError::Inconsistent(format!("{list:?} lacks {position:?}"));
+        let directory = self.get_partition(position.height).keyspace.path();
+        let create_error =
+            || HistoryError::create_damage(directory, format!("{list:?} lacks {position:?}"));
         self.find_value(list, position)?.ok_or_else(create_error)
     }
 
@@ -190,8 +264,14 @@ impl HistoryStore {
         let (start, end) = positions.into_inner();
         (self.find_partition_index(start.height)..=self.find_partition_index(end.height))
             .filter(move |_| start <= end)
-            .map(|index| &self.partitions[index].keyspace)
-            .flat_map(move |keyspace| keyspace.range(list.encode_key(start)..=list.encode_key(end)))
+            .flat_map(move |index| {
+                // A partition that was hidden can hold entries of its successor's heights.
+                let successor = self.partitions.get(index + 1);
+                let end = successor.map_or(end, |successor| {
+                    end.min(Position::for_block_end(successor.base_height))
+                });
+                self.partitions[index].keyspace.range(list.encode_key(start)..=list.encode_key(end))
+            })
             .map(|entry| {
                 let (key, value) = entry.into_inner()?;
                 Ok((Position::from_key(&key)?, value))
@@ -200,52 +280,5 @@ impl HistoryStore {
 
     fn find_partition_index(&self, height: Height) -> usize {
         self.partitions[1..].partition_point(|partition| partition.base_height < height)
-    }
-
-    /// Fails if a height is missing. Recovery truncates a journal file at damage and continues with
-    /// the next file, which leaves a gap.
-    fn find_tip(&self) -> HistoryResult<Tip> {
-        let create_error =
-            |height| HistoryError::Inconsistent(format!("height {height} is missing"));
-        let (mut last_height, max_height) = (self.get_base_height(), Height(u64::MAX));
-        let [start, end] = [last_height.get_next(), max_height].map(Position::for_block_end);
-        let mut untraced_height = last_height;
-        for entry in self.scan_list(List::Blocks, start..=end) {
-            let (position, value) = entry?;
-            last_height = last_height.get_next();
-            if position.height != last_height {
-                return Err(create_error(last_height));
-            }
-            if value.is_empty() {
-                untraced_height = last_height;
-            }
-        }
-        if last_height < self.get_partition(max_height).base_height {
-            return Err(create_error(last_height.get_next()));
-        }
-        Ok(Tip { height: last_height, untraced_height, state: None })
-    }
-}
-
-fn open_database(directory: &Path) -> fjall::Result<Database> {
-    Database::builder(directory)
-        .cache_size(BLOCK_CACHE_BYTES)
-        .max_journaling_size(MAX_JOURNAL_BYTES)
-        .worker_threads(WORKER_THREAD_COUNT)
-        .open()
-}
-
-/// Renames `directory` before it removes the files, so that a crash leaves all of them or none.
-pub(super) fn discard_directory(directory: &Path) -> io::Result<()> {
-    let discarded_directory = directory.with_extension("discarded");
-    ignore_absence(fs::remove_dir_all(&discarded_directory))?;
-    ignore_absence(fs::rename(directory, &discarded_directory))?;
-    ignore_absence(fs::remove_dir_all(&discarded_directory))
-}
-
-fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
     }
 }

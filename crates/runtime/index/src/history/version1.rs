@@ -10,27 +10,12 @@ use fjall::{Keyspace, OwnedWriteBatch};
 use super::error::{HistoryError, HistoryResult};
 use super::keys::{FIRST_TRANSACTION_SLOT, List, encode_seller_key};
 use super::writer::BlockWriter;
-use crate::ChainSource;
 
 impl BlockWriter {
-    /// The results lack the records of the settled draws, so those come from the current ledger.
-    pub(super) fn add_version1_prizes(&mut self, chain: &dyn ChainSource, results: &BlockResults) {
-        let records = results.settled_draws.iter().filter_map(|settled| {
-            let (draw_id, height) = (settled.draw, results.height);
-            let draw = chain.read_ledger().get_draw(draw_id);
-            if draw.is_none() {
-                tracing::warn!(%draw_id, %height, "cannot index the prizes of a pruned draw of version 1");
-            }
-            Some(DrawRecord { draw_id, draw: draw? })
-        });
-        self.add_prizes(Vec::from_iter(records).iter());
-    }
-
     /// Files each transaction under its accounts, and adds the changes of the sellers to `batch`.
     pub(super) fn add_version1_participants(
         &mut self,
         transactions: &[TransactionEntry],
-        keyspace: &Keyspace,
         batch: &mut OwnedWriteBatch,
     ) -> HistoryResult<()> {
         let mut new_sellers = BTreeMap::new();
@@ -48,7 +33,7 @@ impl BlockWriter {
                 }
                 (&Operation::BuyItem { item, .. }, _) => match new_sellers.insert(item, None) {
                     Some(Some(seller)) => List::History(seller),
-                    _ => List::History(load_seller(keyspace, item)?),
+                    _ => List::History(load_seller(&self.keyspace, item)?),
                 },
                 (&Operation::ListItem { item, .. }, _) => {
                     new_sellers.insert(item, Some(sender));
@@ -65,6 +50,7 @@ impl BlockWriter {
                 self.insert_value(list, slot, &());
             }
         }
+        let keyspace = &self.keyspace;
         for (item, seller) in new_sellers {
             match seller {
                 Some(seller) => batch.insert(keyspace, encode_seller_key(item), encode(&seller)),
@@ -79,6 +65,8 @@ impl BlockWriter {
 fn load_seller(keyspace: &Keyspace, item: ItemId) -> HistoryResult<AccountId> {
     match keyspace.get(encode_seller_key(item))? {
         Some(value) => Ok(decode(&value)?),
-        None => Err(HistoryError::Inconsistent(format!("item {item} has no seller"))),
+        None => {
+            Err(HistoryError::create_damage(keyspace.path(), format!("item {item} has no seller")))
+        }
     }
 }

@@ -253,11 +253,11 @@ impl Index {
         Err(self.create_error(ErrorCode::Pruned, message))
     }
 
-    /// Hands damage to the history thread, which rebuilds the store.
+    /// Hands possible damage to the history thread, which verifies the store.
     fn check_result<T>(&self, result: HistoryResult<T>) -> IndexResult<T> {
         result.map_err(|error| {
             tracing::warn!(%error, "cannot read the history");
-            if error.is_damage() {
+            if error.suggests_damage() {
                 *self.history_damage.lock() = Some(error);
             }
             self.create_unavailable_error()

@@ -1,10 +1,11 @@
 //! A chain in memory that keeps every block and every state.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use dervanta_crypto::Hash;
 use dervanta_index::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
-use dervanta_ledger::Ledger;
+use dervanta_ledger::{Ledger, LedgerBuilder};
 use dervanta_types::*;
 use parking_lot::{Mutex, RwLock};
 
@@ -24,6 +25,8 @@ pub struct Availability {
     pub base_height: Height,
     pub damaged_height: Option<Height>,
     pub pending_id: Option<TransactionId>,
+    /// Whether a replay panics at its next block.
+    pub is_replay_faulty: bool,
 }
 
 pub struct TestChain {
@@ -33,13 +36,18 @@ pub struct TestChain {
     pub blocks: Mutex<Vec<(Vec<Transaction>, Arc<BlockResults>)>>,
     pub availability: Mutex<Availability>,
     pub retention_height: Mutex<Option<Height>>,
+    /// Each attempt to open the store asks for the chain ID.
+    pub id_request_count: AtomicUsize,
     workload: Mutex<Workload>,
     marketplace_workload: Mutex<MarketplaceWorkload>,
 }
 
 impl TestChain {
     pub fn new(seed: u64) -> Arc<Self> {
-        let mut allocation = build_allocation();
+        Self::with_allocation(seed, build_allocation())
+    }
+
+    pub fn with_allocation(seed: u64, mut allocation: LedgerBuilder) -> Arc<Self> {
         allocation.add_item(Item { price: Some(Amount(7)), ..build_item(1) });
         // Finished draws leave the state within a few blocks.
         let parameters = Parameters { recent_draw_bytes: 2_000, ..build_parameters() };
@@ -48,6 +56,7 @@ impl TestChain {
             blocks: Mutex::default(),
             availability: Mutex::default(),
             retention_height: Mutex::default(),
+            id_request_count: AtomicUsize::new(0),
             workload: Mutex::new(Workload::new(seed)),
             marketplace_workload: Mutex::new(MarketplaceWorkload::new(seed)),
         })
@@ -72,6 +81,7 @@ impl TestChain {
 
 impl ChainSource for TestChain {
     fn get_chain_id(&self) -> ChainId {
+        self.id_request_count.fetch_add(1, Ordering::Relaxed);
         CHAIN_ID
     }
 
@@ -92,10 +102,14 @@ impl ChainSource for TestChain {
         Arc::new(self.states.read().last().unwrap().ledger.clone())
     }
 
-    fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
+    fn find_replay_height(&self, height: Height) -> Option<Height> {
         let snapshot_height =
             Height(height.0 - height.0 % SNAPSHOT_INTERVAL).min(self.get_height());
-        let height = self.availability.lock().base_height.max(snapshot_height);
+        Some(self.availability.lock().base_height.max(snapshot_height))
+    }
+
+    fn start_replay(self: Arc<Self>, height: Height) -> Option<Box<dyn Replay>> {
+        let height = self.find_replay_height(height)?;
         let state = self.states.read().get(height.to_index())?.clone();
         Some(Box::new(TestReplay { chain: self, state }))
     }
@@ -128,7 +142,9 @@ impl Replay for TestReplay {
 
     fn execute_block(&mut self) -> Result<ReplayedBlock, BlockAbsence> {
         let height = self.state.ledger.get_height().get_next();
-        let Availability { base_height, damaged_height, .. } = *self.chain.availability.lock();
+        let Availability { base_height, damaged_height, is_replay_faulty, .. } =
+            *self.chain.availability.lock();
+        assert!(!is_replay_faulty, "injected panic at height {height}");
         if height <= base_height {
             return Err(BlockAbsence::Lost);
         }

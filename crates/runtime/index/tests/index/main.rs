@@ -4,6 +4,7 @@ mod chain;
 mod damage;
 mod events;
 mod expectations;
+mod large_blocks;
 mod marketplace_workload;
 mod operations;
 mod queries;

@@ -99,3 +99,9 @@ impl Node {
 pub fn get_error_code<T: std::fmt::Debug>(result: IndexResult<T>) -> ErrorCode {
     result.unwrap_err().code
 }
+
+/// Returns the offset of each batch after the first in a journal of fjall.
+pub fn list_batch_offsets(journal: &[u8]) -> Vec<usize> {
+    let windows = journal.windows(5).enumerate();
+    windows.filter(|(_, window)| window == b"FJL\x03\x01").map(|(offset, _)| offset + 4).collect()
+}
