@@ -3,6 +3,9 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+/// The error number of a failed device, on every Unix. [`io::ErrorKind`] has no variant for it.
+const EIO: i32 = 5;
+
 /// Result of a storage operation.
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
@@ -81,6 +84,12 @@ impl StorageError {
     /// Returns whether the error reports damage to stored data.
     pub fn is_corruption(&self) -> bool {
         matches!(self, Self::Corrupt { .. })
+    }
+
+    /// Returns whether the device failed to read the data, which may still be intact.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Io { operation: "open" | "read", cause, .. }
+            if cause.raw_os_error() == Some(EIO))
     }
 
     pub(crate) fn is_file_missing(&self) -> bool {

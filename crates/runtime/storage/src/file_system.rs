@@ -125,6 +125,14 @@ pub(crate) fn remove_file(path: &Path) -> Result<()> {
     }
 }
 
+/// Durably links the file at `path` as `<path>.<number>.unreadable`, before it is replaced.
+pub(crate) fn keep_unreadable_file(path: &Path) -> Result<()> {
+    let mut paths = (0..).map(|number| path.with_added_extension(format!("{number}.unreadable")));
+    let link_path = paths.find(|path| path.symlink_metadata().is_err()).expect("numbers never end");
+    fs::hard_link(path, &link_path).add_context("link", &link_path)?;
+    sync_parent_directory(path)
+}
+
 pub(crate) fn sync_directory(directory: &Path) -> Result<()> {
     File::open(directory).and_then(|file| file.sync_all()).add_context("fsync", directory)
 }
@@ -164,18 +172,24 @@ impl HeightDirectory {
     /// Creates the directory if necessary, removes temporary files and lists the heights.
     pub fn open(path: &Path, extension: &'static str) -> Result<(Self, BTreeSet<u64>)> {
         create_directory(path)?;
-        let directory = Self { path: path.to_owned(), extension };
-        let mut heights = BTreeSet::new();
-        for entry in fs::read_dir(path).add_context("list", path)? {
-            let file_path = entry.add_context("list", path)?.path();
+        for file_path in list_files(path)? {
             if file_path.extension().is_some_and(|extension| extension == TEMPORARY_EXTENSION) {
                 remove_file(&file_path)?;
-            } else {
-                heights.extend(directory.parse_height(&file_path));
             }
         }
         // The previous process may have stopped between a rename and the directory fsync.
         sync_directory(path)?;
+        Self::open_read_only(path, extension)
+    }
+
+    /// Lists the heights, of which a missing directory has none.
+    pub fn open_read_only(path: &Path, extension: &'static str) -> Result<(Self, BTreeSet<u64>)> {
+        let directory = Self { path: path.to_owned(), extension };
+        let file_paths = match list_files(path) {
+            Err(error) if error.is_file_missing() => Vec::new(),
+            result => result?,
+        };
+        let heights = file_paths.iter().filter_map(|path| directory.parse_height(path)).collect();
         Ok((directory, heights))
     }
 
@@ -193,6 +207,11 @@ impl HeightDirectory {
         let height = file_path.file_stem()?.to_str()?.parse().ok()?;
         (self.get_file_path(height) == file_path).then_some(height)
     }
+}
+
+fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    let entries = fs::read_dir(directory).add_context("list", directory)?;
+    entries.map(|entry| Ok(entry.add_context("list", directory)?.path())).collect()
 }
 
 /// Reads the whole file at `path`, and fails if it exceeds `max_bytes`. The buffer of a regular file

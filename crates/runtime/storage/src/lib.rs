@@ -23,7 +23,7 @@ pub use error::{Result, StorageError};
 pub use file_system::{
     create_directory, create_directory_with_mode, read_file_within, write_file_atomically,
 };
-pub use height_log::{HeightLog, MAX_HEIGHT_RECORD_BYTES};
+pub use height_log::{HeightLog, HeightSet, MAX_HEIGHT_RECORD_BYTES};
 pub use lock::DirectoryLock;
 pub use record::RecordReader;
 pub use safety_log::{MAX_SAFETY_RECORD_BYTES, OpenedSafetyLog, SafetyLog};

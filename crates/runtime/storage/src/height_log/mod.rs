@@ -2,8 +2,10 @@
 //!
 //! A segment file is named by its first height and covers the heights up to the next file. Only
 //! the last segment, the tail, can hold unsynced records. Apart from appends, every change is a
-//! sequence of durable renames and removals, each of which leaves a contiguous range.
+//! sequence of durable renames and removals, each of which leaves a contiguous range. A height
+//! inside that range may have a lost record, so a gap never costs the records around it.
 
+mod repair;
 mod segment;
 
 use std::collections::BTreeSet;
@@ -12,6 +14,7 @@ use std::path::Path;
 
 use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 
+pub use self::repair::HeightSet;
 use self::segment::Segment;
 use crate::error::{Result, StorageError, discard_corruption};
 use crate::file_system::{DataFile, HeightDirectory};
@@ -34,6 +37,8 @@ pub struct HeightLog {
     write_guard: Mutex<WriteGuard>,
     /// Never held during a write or an fsync. A segment leaves the index before its file is removed.
     index: RwLock<SegmentIndex>,
+    /// No other lock is taken while it is held.
+    damaged_heights: Mutex<HeightSet>,
 }
 
 #[derive(Debug)]
@@ -63,11 +68,32 @@ impl HeightLog {
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
         let (directory, first_heights) = HeightDirectory::open(directory.as_ref(), "segment")?;
         let tail = first_heights.last().map(|&height| recover_tail(&directory, height));
-        Ok(Self {
+        Ok(Self::from_parts(directory, first_heights, tail.transpose()?))
+    }
+
+    /// Opens the log in `directory` for reads, and changes no file.
+    pub fn open_read_only(directory: impl AsRef<Path>) -> Result<Self> {
+        let (directory, first_heights) =
+            HeightDirectory::open_read_only(directory.as_ref(), "segment")?;
+        let tail = first_heights.last().map(|&height| {
+            Segment::load(DataFile::open_read_only(&directory.get_file_path(height))?, height)
+        });
+        Ok(Self::from_parts(directory, first_heights, tail.transpose()?))
+    }
+
+    fn from_parts(
+        directory: HeightDirectory,
+        first_heights: BTreeSet<u64>,
+        tail: Option<Segment>,
+    ) -> Self {
+        let log = Self {
             write_guard: Mutex::new(WriteGuard::new(&directory.path)),
-            index: RwLock::new(SegmentIndex { first_heights, tail: tail.transpose()? }),
+            index: RwLock::new(SegmentIndex { first_heights, tail }),
+            damaged_heights: Mutex::default(),
             directory,
-        })
+        };
+        log.mark_lost_segments();
+        log
     }
 
     /// Returns the stored heights, including damaged ones, or `None` if the log is empty.
@@ -81,7 +107,9 @@ impl HeightLog {
     pub fn read(&self, height: u64) -> Result<Option<Vec<u8>>> {
         let index = self.index.read();
         let Some(first_height) = index.find_segment(height) else { return Ok(None) };
-        self.load_segment(index, first_height)?.read(height).map(Some)
+        let result = self.load_segment(index, first_height).and_then(|file| file.read(height));
+        self.record_read(height, &result);
+        result.map(Some)
     }
 
     /// Opens the record of `height` for partial reads, or returns `None` if `height` is outside the range.
@@ -97,24 +125,30 @@ impl HeightLog {
     pub fn append(&self, height: u64, record: &[u8]) -> Result<()> {
         self.write_guard.lock().run_write(|| {
             validate_payload_size(&self.directory.path, record, MAX_HEIGHT_RECORD_BYTES)?;
-            let Some(mut tail) = self.get_tail() else {
-                self.insert_segment(self.create_segment(height, Some(record))?);
-                return Ok(());
-            };
-            let last_height = tail.get_last_height();
-            if last_height.checked_add(1) != Some(height) {
+            self.append_record(height, record)
+        })
+    }
+
+    fn append_record(&self, height: u64, record: &[u8]) -> Result<()> {
+        let tail = match self.get_tail() {
+            None => self.create_segment(height, Some(record))?,
+            Some(tail) if tail.get_last_height().checked_add(1) != Some(height) => {
+                let last_height = tail.get_last_height();
                 let cause = format!("height {height} does not follow last_height {last_height}");
                 return Err(self.create_input_error("append to", cause));
             }
-            if tail.has_capacity(height, record) {
+            Some(mut tail) if tail.has_capacity(height, record) => {
                 tail.append(record)?;
-            } else {
-                tail.sync()?;
-                tail = self.create_segment(height, Some(record))?;
+                tail
             }
-            self.insert_segment(tail);
-            Ok(())
-        })
+            Some(mut tail) => {
+                tail.sync()?;
+                self.create_segment(height, Some(record))?
+            }
+        };
+        self.mark_intact(height);
+        self.insert_segment(tail);
+        Ok(())
     }
 
     /// Makes every record durable with one fdatasync, or with none if they already are.
@@ -124,32 +158,6 @@ impl HeightLog {
                 tail.sync()?;
                 self.insert_segment(tail);
             }
-            Ok(())
-        })
-    }
-
-    /// Atomically and durably replaces the record of `height`, which must be inside the range.
-    pub fn repair(&self, height: u64, record: &[u8]) -> Result<()> {
-        self.write_guard.lock().run_write(|| {
-            validate_payload_size(&self.directory.path, record, MAX_HEIGHT_RECORD_BYTES)?;
-            let index = self.index.read();
-            let Some(first_height) = index.find_segment(height) else {
-                let cause = format!("height {height} is outside the range {:?}", index.get_range());
-                return Err(self.create_input_error("repair", cause));
-            };
-            let segment = discard_corruption(self.load_segment(index, first_height))?;
-            let repaired = match segment {
-                Some(segment)
-                    if height <= segment.get_last_height()
-                        || segment.has_capacity(height, record) =>
-                {
-                    segment
-                        .rewrite(segment.get_last_height().max(height), Some((height, record)))?
-                }
-                // The file that held `height` is lost.
-                _ => self.create_segment(height, Some(record))?,
-            };
-            self.insert_segment(repaired);
             Ok(())
         })
     }
@@ -201,6 +209,9 @@ impl HeightLog {
             let is_obsolete = first_heights.range(..=height).nth(1).is_some();
             is_obsolete.then(|| first_heights.pop_first()).flatten()
         };
+        if let Some(last_height) = self.get_range().and_then(|range| range.start().checked_sub(1)) {
+            self.damaged_heights.lock().remove(0..=last_height);
+        }
         self.remove_files(removed_height).map(|()| removed_height.is_some())
     }
 

@@ -8,11 +8,11 @@ use std::path::Path;
 
 use super::MAX_HEIGHT_RECORD_BYTES;
 use crate::error::{Result, StorageError, discard_corruption};
-use crate::file_system::{DataFile, PUBLIC_FILE_MODE, StagedFile};
+use crate::file_system::{DataFile, PUBLIC_FILE_MODE, StagedFile, keep_unreadable_file};
 use crate::header::{DATA_OFFSET, HeaderFormat};
 use crate::record::{RecordReader, get_record_size_bytes, read_record, write_record};
 
-const MAX_SEGMENT_HEIGHTS: usize = 32;
+pub(super) const MAX_SEGMENT_HEIGHTS: usize = 32;
 
 /// Maximum size of the records in a segment. The first record is accepted at any valid size.
 const MAX_SEGMENT_BYTES: u64 = 64 << 20;
@@ -144,6 +144,15 @@ impl Segment {
         (offset < end_offset).then_some(offset)
     }
 
+    /// Returns the heights that have no record, or one that ends beyond the file.
+    pub fn iter_lost_heights(&self) -> impl Iterator<Item = u64> {
+        let size_bytes = self.file.read_size_bytes().unwrap_or(u64::MAX);
+        let heights = self.first_height..=self.get_last_height();
+        heights.zip(&self.end_offsets).filter_map(move |(height, &end_offset)| {
+            (self.get_record_offset(height).is_none() || end_offset > size_bytes).then_some(height)
+        })
+    }
+
     /// Returns a copy for readers that ends at `last_height`, for which this segment has an index.
     pub fn get_view_until(&self, last_height: u64) -> Self {
         let record_count = (last_height - self.first_height) as usize + 1;
@@ -170,15 +179,33 @@ impl Segment {
 
     /// Atomically replaces the file with a copy that ends at `last_height`, with the record of one
     /// height optionally replaced. Damaged records are recorded as lost.
+    ///
+    /// A replacement also proceeds past unreadable records, and then keeps the old file.
     pub fn rewrite(&self, last_height: u64, replacement: Option<(u64, &[u8])>) -> Result<Self> {
+        let mut is_file_kept = false;
         let read_payload = |height| match replacement {
             Some((replaced_height, payload)) if replaced_height == height => {
                 Ok(Some(payload.to_vec()))
             }
-            _ => discard_corruption(self.read(height)),
+            _ => match self.read(height) {
+                Err(error) if error.is_unreadable() && replacement.is_some() => {
+                    if !std::mem::replace(&mut is_file_kept, true) {
+                        keep_unreadable_file(self.file.get_path())?;
+                    }
+                    Ok(None)
+                }
+                result => discard_corruption(result),
+            },
         };
         Self::create(self.file.get_path(), self.first_height, last_height, read_payload)
     }
+}
+
+/// Returns the first height of an aligned segment for `height`, which stays within
+/// [`MAX_SEGMENT_BYTES`] if all its records have the size of `payload`.
+pub(super) fn compute_first_height(height: u64, payload: &[u8]) -> u64 {
+    let height_count = MAX_SEGMENT_BYTES / get_record_size_bytes(payload);
+    height - height.saturating_sub(1) % height_count.clamp(1, MAX_SEGMENT_HEIGHTS as u64)
 }
 
 fn encode_end_offsets(end_offsets: &[u64]) -> [u64; MAX_SEGMENT_HEIGHTS] {

@@ -41,7 +41,15 @@ struct StoreState {
 impl SnapshotStore {
     /// Opens or creates the store in `directory` and removes unfinished snapshots.
     pub fn open(directory: impl AsRef<Path>) -> Result<Self> {
-        let (directory, heights) = HeightDirectory::open(directory.as_ref(), "snapshot")?;
+        HeightDirectory::open(directory.as_ref(), "snapshot").map(Self::from_directory)
+    }
+
+    /// Opens the store in `directory` for reads, and changes no file.
+    pub fn open_read_only(directory: impl AsRef<Path>) -> Result<Self> {
+        HeightDirectory::open_read_only(directory.as_ref(), "snapshot").map(Self::from_directory)
+    }
+
+    fn from_directory((directory, heights): (HeightDirectory, BTreeSet<u64>)) -> Self {
         let state = StoreState {
             write_guard: WriteGuard::new(&directory.path),
             directory,
@@ -49,7 +57,7 @@ impl SnapshotStore {
             directory_mutex: Mutex::new(()),
             next_file_id: AtomicU64::new(0),
         };
-        Ok(Self { state: Arc::new(state) })
+        Self { state: Arc::new(state) }
     }
 
     /// Returns the heights of the finished snapshots in ascending order.
@@ -109,6 +117,11 @@ impl SnapshotStore {
             self.state.heights.lock().remove(&height);
             self.state.directory.remove_file(height)
         })
+    }
+
+    /// Omits `height` from [`Self::list_heights`] until the store is opened again, and keeps its file.
+    pub fn exclude_snapshot(&self, height: u64) {
+        self.state.heights.lock().remove(&height);
     }
 
     /// Durably removes all snapshots except the `count` highest, lowest first.

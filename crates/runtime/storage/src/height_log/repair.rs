@@ -1,0 +1,179 @@
+//! Tracks the heights whose records cannot be read, and writes records out of order.
+
+use std::ops::RangeInclusive;
+
+use rangemap::RangeInclusiveSet;
+
+use super::segment::{MAX_SEGMENT_HEIGHTS, Segment, compute_first_height};
+use super::{HeightLog, MAX_HEIGHT_RECORD_BYTES};
+use crate::error::Result;
+use crate::file_system::keep_unreadable_file;
+use crate::record::validate_payload_size;
+
+/// A set of heights, which takes memory for each run of consecutive ones.
+pub type HeightSet = RangeInclusiveSet<u64>;
+
+impl HeightLog {
+    /// Returns the heights inside the range whose records are known to be lost, corrupt or unreadable.
+    pub fn get_damaged_heights(&self) -> HeightSet {
+        let range = HeightSet::from_iter(self.get_range());
+        self.damaged_heights.lock().intersection(&range).collect()
+    }
+
+    /// Returns whether `height` is among [`Self::get_damaged_heights`].
+    pub fn is_damaged(&self, height: u64) -> bool {
+        self.get_range().is_some_and(|range| range.contains(&height))
+            && self.damaged_heights.lock().contains(&height)
+    }
+
+    /// Adds `heights` to the damaged heights. A successful read or a write removes a height again.
+    pub fn mark_damaged(&self, heights: RangeInclusive<u64>) {
+        if !heights.is_empty() {
+            self.damaged_heights.lock().insert(heights);
+        }
+    }
+
+    /// Finds the lost records from the header and the size of each segment, newest first.
+    pub fn find_lost_records(&self) {
+        let first_heights = self.index.read().first_heights.clone();
+        for first_height in first_heights.into_iter().rev() {
+            // No write changes the segment between its load and the marks.
+            let _write_guard = self.write_guard.lock();
+            let index = self.index.read();
+            let next_height = index.first_heights.range(first_height..).nth(1).copied();
+            if index.first_heights.contains(&first_height)
+                && let Ok(segment) = self.load_segment(index, first_height)
+            {
+                self.mark_lost_records(&segment);
+                if let Some(next_height) = next_height {
+                    self.mark_damaged(segment.get_last_height() + 1..=next_height - 1);
+                }
+            }
+        }
+    }
+
+    /// Stores `record` at any `height`. The heights between it and the range become lost records.
+    ///
+    /// A record above the range is durable after the next [`sync`](Self::sync), and any other at once.
+    pub fn write(&self, height: u64, record: &[u8]) -> Result<()> {
+        self.write_guard.lock().run_write(|| {
+            validate_payload_size(&self.directory.path, record, MAX_HEIGHT_RECORD_BYTES)?;
+            match self.get_range() {
+                Some(range) if height < *range.start() => {
+                    self.mark_damaged(height..=range.start() - 1);
+                    self.insert_lost_segment(0, height, record)
+                }
+                Some(range) if height <= *range.end() => match self.read(height) {
+                    Ok(Some(stored)) if stored == record => Ok(()),
+                    _ => self.replace_record(height, record),
+                },
+                Some(_) => {
+                    self.append_lost_records(height - 1)?;
+                    self.append_record(height, record)
+                }
+                None => self.append_record(height, record),
+            }
+        })
+    }
+
+    /// Atomically and durably replaces the record of `height`, which must be inside the range.
+    pub fn repair(&self, height: u64, record: &[u8]) -> Result<()> {
+        self.write_guard.lock().run_write(|| {
+            validate_payload_size(&self.directory.path, record, MAX_HEIGHT_RECORD_BYTES)?;
+            self.replace_record(height, record)
+        })
+    }
+
+    /// Durably adds lost records until the range reaches `last_height`. An empty log gets only that one.
+    pub fn extend_range(&self, last_height: u64) -> Result<()> {
+        self.write_guard.lock().run_write(|| self.append_lost_records(last_height))
+    }
+
+    /// Marks the heights that the file names show to be in no segment.
+    pub(super) fn mark_lost_segments(&self) {
+        let first_heights = &self.index.read().first_heights;
+        for (first_height, next_height) in first_heights.iter().zip(first_heights.iter().skip(1)) {
+            let end_height = first_height.saturating_add(MAX_SEGMENT_HEIGHTS as u64);
+            self.mark_damaged(end_height..=next_height - 1);
+        }
+    }
+
+    /// Updates the damaged heights with the `result` of a read of `height`.
+    pub(super) fn record_read<T>(&self, height: u64, result: &Result<T>) {
+        match result {
+            Ok(_) => self.mark_intact(height),
+            Err(error) if error.is_corruption() || error.is_unreadable() => {
+                self.mark_damaged(height..=height);
+            }
+            Err(_) => {}
+        }
+    }
+
+    pub(super) fn mark_intact(&self, height: u64) {
+        let mut heights = self.damaged_heights.lock();
+        if heights.contains(&height) {
+            heights.remove(height..=height);
+        }
+    }
+
+    fn mark_lost_records(&self, segment: &Segment) {
+        segment.iter_lost_heights().for_each(|height| self.mark_damaged(height..=height));
+    }
+
+    fn append_lost_records(&self, last_height: u64) -> Result<()> {
+        let mut first_height = last_height;
+        if let Some(mut tail) = self.get_tail() {
+            if tail.get_last_height() >= last_height {
+                return Ok(());
+            }
+            tail.sync()?;
+            first_height = tail.get_last_height() + 1;
+        }
+        self.insert_segment(self.create_segment(last_height, None)?);
+        self.mark_damaged(first_height..=last_height);
+        Ok(())
+    }
+
+    fn replace_record(&self, height: u64, record: &[u8]) -> Result<()> {
+        let index = self.index.read();
+        let Some(first_height) = index.find_segment(height) else {
+            let cause = format!("height {height} is outside the range {:?}", index.get_range());
+            return Err(self.create_input_error("repair", cause));
+        };
+        match self.load_segment(index, first_height) {
+            Ok(segment)
+                if height <= segment.get_last_height() || segment.has_capacity(height, record) =>
+            {
+                let last_height = segment.get_last_height().max(height);
+                self.insert_repaired_segment(segment.rewrite(last_height, Some((height, record)))?);
+                self.mark_intact(height);
+                Ok(())
+            }
+            Ok(segment) => self.insert_lost_segment(segment.get_last_height() + 1, height, record),
+            Err(error) if error.is_corruption() => {
+                self.insert_lost_segment(first_height, height, record)
+            }
+            Err(error) if error.is_unreadable() => {
+                keep_unreadable_file(&self.directory.get_file_path(first_height))?;
+                self.insert_lost_segment(first_height, height, record)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Creates a segment that ends with `record`, and starts at or above `min_height`. It has lost
+    /// records for the preceding heights, because a repair usually descends.
+    fn insert_lost_segment(&self, min_height: u64, height: u64, record: &[u8]) -> Result<()> {
+        let first_height = compute_first_height(height, record).max(min_height);
+        let path = self.directory.get_file_path(first_height);
+        let read_payload = |payload_height| Ok((payload_height == height).then_some(record));
+        self.insert_repaired_segment(Segment::create(&path, first_height, height, read_payload)?);
+        self.mark_intact(height);
+        Ok(())
+    }
+
+    fn insert_repaired_segment(&self, segment: Segment) {
+        self.mark_lost_records(&segment);
+        self.insert_segment(segment);
+    }
+}
