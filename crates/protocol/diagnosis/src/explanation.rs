@@ -7,8 +7,7 @@ use super::clock::{choose_clock_advice, describe_clock_error, describe_ignored_s
 
 /// For a node that is behind and receives nothing, which no field of a diagnosis shows.
 pub(super) const STUCK_SYNC_ADVICE: &str = "No block or snapshot has arrived recently. If this \
-    lasts, read the log: a state older than the evidence period needs --checkpoint, and \
-    --archive needs an archive node as --seed.";
+    lasts, read the log: a state older than the evidence period needs --checkpoint.";
 
 /// Returns the name that the unit variant `value` has in JSON, for logs and metrics.
 pub fn get_label(value: impl Serialize) -> String {

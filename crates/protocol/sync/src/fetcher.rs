@@ -26,7 +26,7 @@ use crate::{CheckpointError, PinnedBlock};
 
 /// Without a block for this long, the node assumes that no peer will deliver the next one.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Applies to a node with an index, if a peer claims to retain the next block.
+/// Applies to an archive and to a node with an index, if a peer claims to retain the next block.
 const INDEXED_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(4);
 /// During a confirmed download, a survey only finds further sources.
@@ -42,7 +42,7 @@ const HISTORY_SAMPLE_SIZE: usize = 4;
 pub struct FetcherConfig {
     /// Height of the tip at the start.
     pub height: Height,
-    /// An archive downloads no snapshot.
+    /// An archive must fetch and execute the blocks that a snapshot skips, so it prefers blocks.
     pub is_archive: bool,
     /// A snapshot would leave a gap in the index's history, so such a node prefers blocks at any
     /// cost, unless it starts at genesis and has not been synced yet.
@@ -232,7 +232,7 @@ impl Fetcher {
         if was_downloading && self.download.is_none() {
             self.next_survey_time = self.next_survey_time.min(now + SURVEY_INTERVAL);
         }
-        if local.is_synced || self.is_archive {
+        if local.is_synced {
             (self.has_claim, self.has_downloaded) = (false, false);
             self.has_earlier_blocks |= self.height > Height(0);
             self.block_progress = BlockProgress::default();
@@ -319,7 +319,7 @@ impl Fetcher {
         // A minority that retains the next block may be faulty, and serve it slowly on purpose.
         let is_too_slow =
             2 * retaining_count <= survey.respondents.len() && self.block_progress.is_too_slow();
-        if self.has_index && self.has_earlier_blocks {
+        if self.is_archive || (self.has_index && self.has_earlier_blocks) {
             // A survey can miss the peers that retain the block, so their absence is no proof.
             let timeout = if retaining_count == 0 { STALL_TIMEOUT } else { INDEXED_STALL_TIMEOUT };
             return (is_too_slow && survey.is_corroborated(best))

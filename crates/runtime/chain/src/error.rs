@@ -43,6 +43,11 @@ pub enum ChainError {
          use it: {cause}; no block or snapshot was changed, so start the release that wrote it"
     )]
     UnusableRecord { record_name: &'static str, height: Height, cause: String },
+    #[error(
+        "data_directory holds height {stored_height}, but its intact snapshots and blocks lead only \
+         to height {height}; use the directory of another node"
+    )]
+    IncompleteChain { height: Height, stored_height: Height },
     #[error("the snapshot is not the parent state of final block {anchor_height}: {cause}")]
     InvalidSnapshot { anchor_height: Height, cause: String },
     #[error("cannot write the snapshot of height {height}: {cause}")]

@@ -71,7 +71,15 @@ impl Chain {
                 access.require_disk()?;
                 let height = self.store.history.read_draw_height(id);
                 height.ok_or_else(|| {
-                    reject(ErrorCode::Pruned, "has left the state; use an archive node")
+                    // An archive restores the entry from the results, or the results from its peers.
+                    if self.is_archive() {
+                        reject(
+                            ErrorCode::Unavailable,
+                            "is missing at this archive; use another one",
+                        )
+                    } else {
+                        reject(ErrorCode::Pruned, "has left the state; use an archive node")
+                    }
                 })
             }
             None => Err(reject(ErrorCode::NotFound, "does not exist")),

@@ -124,7 +124,9 @@ impl Chain {
         record_name: &str,
         height: Height,
     ) -> ApiError {
-        let (code, cause) = if log.get_range().is_some_and(|range| range.contains(&height.0)) {
+        let is_retained = height >= self.get_oldest_height()
+            || log.get_range().is_some_and(|range| range.contains(&height.0));
+        let (code, cause) = if is_retained {
             (ErrorCode::Unavailable, "is damaged at this node; use another node")
         } else {
             (ErrorCode::Pruned, "is not retained by this node; use an archive node")

@@ -1,6 +1,5 @@
 //! The stored part of the history: its records, and the height at which each draw finished.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -9,9 +8,9 @@ use std::path::Path;
 use dervanta_storage::HeightLog;
 use dervanta_types::encoding::{decode_versioned, encode_versioned};
 use dervanta_types::{DrawId, Height, History, HistoryRecord};
-use parking_lot::{Mutex, MutexGuard};
 
-use super::{ChainError, MAX_DAMAGED_HEIGHT_COUNT};
+use super::ChainError;
+use super::log_reads::read_log_record;
 
 /// Size of a draw's entry in the draw index: a little-endian height, or 0.
 const DRAW_SLOT_BYTES: u64 = 8;
@@ -22,11 +21,10 @@ pub(super) struct HistoryStore {
     pub log: HeightLog,
     /// It grows with the chain's age, so only an archive has one.
     draw_index: Option<File>,
-    damaged_heights: Mutex<BTreeSet<Height>>,
 }
 
 impl HistoryStore {
-    pub fn open(directory: &Path, is_archive: bool) -> Result<Self, ChainError> {
+    pub fn open(directory: &Path, log: HeightLog, is_archive: bool) -> Result<Self, ChainError> {
         let open_index = || {
             let path = directory.join("draw-heights");
             let file =
@@ -34,49 +32,23 @@ impl HistoryStore {
             File::open(directory)?.sync_all().map(|()| file)
         };
         let draw_index = is_archive.then(open_index).transpose().map_err(ChainError::DrawIndex)?;
-        let log = HeightLog::open(directory.join("history"))?;
-        Ok(Self { log, draw_index, damaged_heights: Mutex::default() })
+        Ok(Self { log, draw_index })
     }
 
-    /// Makes the log end at the newest record of `history`, and restores a lost tail from it.
-    pub fn align_log(&self, history: &History) -> Result<(), ChainError> {
-        self.log.truncate_after(history.get_root().leaf_count)?;
-        let last_height = self.log.get_range().map_or(0, |range| *range.end());
-        (history.iter_records().filter(|record| record.get_height().0 > last_height))
-            .try_for_each(|record| self.append_record(record))
+    /// Makes the log reach the newest record of `history`, and restores its end from that window.
+    pub fn write_window(&self, history: &History) -> Result<(), ChainError> {
+        history.iter_records().try_for_each(|record| self.write_record(record))
     }
 
-    /// Appends `record`. Records before a gap lead to no current root, so it removes them.
-    pub fn append_record(&self, record: &HistoryRecord) -> Result<(), ChainError> {
-        let height = record.get_height().0;
-        if self.log.get_range().is_some_and(|range| range.end() + 1 < height) {
-            self.log.clear()?;
-        }
-        Ok(self.log.append(height, &encode_versioned(record))?)
+    /// Stores `record` at its height.
+    pub fn write_record(&self, record: &HistoryRecord) -> Result<(), ChainError> {
+        Ok(self.log.write(record.get_height().0, &encode_versioned(record))?)
     }
 
     /// Returns the record of `height`, and remembers `height` if it is damaged.
     pub fn read_record(&self, height: Height) -> Option<HistoryRecord> {
-        let bytes = self.log.read(height.0).inspect_err(|error| {
-            let mut heights = self.damaged_heights.lock();
-            if !error.is_corruption() || heights.insert(height) {
-                tracing::warn!(height = height.0, %error, "cannot read a history record");
-            }
-            // A repair needs the next record, so the highest heights stay.
-            if heights.len() > MAX_DAMAGED_HEIGHT_COUNT {
-                heights.pop_first();
-            }
-        });
-        let record: HistoryRecord = decode_versioned(&bytes.ok()??).ok()?;
-        (record.get_height() == height).then_some(record)
-    }
-
-    /// Returns the retained heights whose records a read has found damaged.
-    pub fn lock_damaged_heights(&self) -> MutexGuard<'_, BTreeSet<Height>> {
-        let range = self.log.get_range();
-        let mut heights = self.damaged_heights.lock();
-        heights.retain(|height| range.as_ref().is_some_and(|range| range.contains(&height.0)));
-        heights
+        let bytes = read_log_record(&self.log, "a history record", height)?;
+        decode_versioned(&bytes).ok().filter(|record: &HistoryRecord| record.get_height() == height)
     }
 
     /// Records that the draw `id` finished at `height`.

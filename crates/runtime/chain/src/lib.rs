@@ -18,6 +18,7 @@ mod error;
 mod events;
 mod execution_thread;
 mod finished_draws;
+mod gaps;
 pub mod genesis;
 mod head;
 mod history;
@@ -27,6 +28,7 @@ mod history_store;
 mod index_source;
 mod key_paths;
 mod leases;
+mod log_reads;
 mod membership_log;
 mod overload;
 mod pending;
@@ -36,6 +38,7 @@ mod recent;
 mod recovery;
 mod results_digests;
 mod results_repair;
+mod results_replay;
 mod shared_diagnosis;
 mod state;
 mod store;
@@ -78,15 +81,12 @@ pub use self::transfer::VerifiedSnapshot;
 use self::version1_keys::Version1Keys;
 pub use self::writer::ChainWriter;
 
-/// Maximum number of damaged heights that await repair. Others are found again by later reads.
-const MAX_DAMAGED_HEIGHT_COUNT: usize = 4096;
-
 /// Settings of a [`Chain`].
 #[derive(Debug, Clone)]
 pub struct ChainOptions {
     /// Directory of the logs and snapshots. It is created if necessary, and locked.
     pub data_directory: PathBuf,
-    /// Whether to keep every block.
+    /// Whether to keep every block. An archive's directory does so even without it.
     pub is_archive: bool,
     /// A snapshot is written at each multiple of this height; 0 disables snapshots.
     pub snapshot_interval: u64,
@@ -138,7 +138,7 @@ pub fn open_chain(
     let execution_thread = ExecutionThread::start_thread()?;
     let mut certificates = CertificateRecovery::open(&options.data_directory, genesis.chain_id)?;
     let state = Arc::new(execution_thread.run_task(|| {
-        recovery::recover_state(&genesis, &options.rules, &store, Some(&mut certificates))
+        recovery::recover_state(&genesis, &options.rules, &store, &mut certificates)
     })?);
     let mut head = Head::new(&genesis, &state, clock.clone());
     let chain = Arc::new(Chain {
@@ -162,14 +162,14 @@ pub fn open_chain(
     Ok((chain.clone(), ChainWriter::new(chain, execution_thread)))
 }
 
-/// Recovers the data directory of a stopped node, and returns the state after its newest block.
+/// Returns the state after the newest block in the data directory of a stopped node, and changes no
+/// file. Fails if damage prevents reaching that block.
 pub fn load_final_state(
     genesis: &Genesis,
     data_directory: &Path,
 ) -> Result<ChainState, ChainError> {
-    // Replay only restores entries of an archive's draw index, which its next start does too.
-    let store = Store::open(data_directory, &genesis.chain_id, false)?;
-    recovery::recover_state(genesis, &Rules::default(), &store, None)
+    let store = Store::open_read_only(data_directory, &genesis.chain_id)?;
+    recovery::read_final_state(genesis, &Rules::default(), &store)
 }
 
 impl Chain {
@@ -239,16 +239,10 @@ impl Chain {
         (height <= self.get_height()).then(|| self.store.read_block_bytes(height))?
     }
 
-    /// Returns the lowest height in the block log, or the next height if the log is empty.
+    /// Returns the lowest height in the block log, or the next height if no block is below that.
     pub fn get_oldest_height(&self) -> Height {
-        let range = self.store.blocks.get_range();
-        range.map_or_else(|| self.get_height().get_next(), |range| Height(*range.start()))
-    }
-
-    /// Returns the ascending heights whose blocks a read found damaged; see
-    /// [`ChainWriter::repair_block`].
-    pub fn get_damaged_heights(&self) -> Vec<Height> {
-        self.store.get_damaged_heights()
+        let first_height = self.store.blocks.get_range().map_or(u64::MAX, |range| *range.start());
+        Height(first_height).min(self.get_height().get_next())
     }
 
     /// Returns the height of the tip.

@@ -4,41 +4,47 @@
 //! be used shows a fault in this program, which every node would meet alike. Recovery then stops, and
 //! it removes no block or snapshot before it has ruled that out.
 //!
-//! Afterwards each log is empty or ends at the tip, and no snapshot is above the tip.
+//! It never removes an intact record. Afterwards the logs reach the tip, with lost records for the
+//! heights that they lack. They also keep the records above a damaged block, which are above the tip.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
 use dervanta_state::{Rules, SnapshotError, State};
 use dervanta_storage::{HeightLog, StorageError};
 use dervanta_types::encoding::decode_versioned;
-use dervanta_types::{FinalBlock, Height, History};
+use dervanta_types::{FinalBlock, Height};
 
 use super::certification::CertificateRecovery;
 use super::recent::RECENT_BLOCK_COUNT;
 use super::store::Store;
-use super::{ChainError, ChainState};
+use super::{AppliedBlock, ChainError, ChainState};
 use crate::genesis::Genesis;
 
 pub(super) fn recover_state(
     genesis: &Genesis,
     rules: &Rules,
     store: &Store,
-    certificates: Option<&mut CertificateRecovery>,
+    certificates: &mut CertificateRecovery,
 ) -> Result<ChainState, ChainError> {
-    let (base_state, damaged_snapshots) = load_base_state(genesis, store)?;
+    let (base_state, skipped_snapshots) = load_base_state(genesis, store)?;
     let base_height = base_state.tip.height;
     let mut state = ChainState::from(base_state);
     index_recent_results(store, &mut state);
-    replay_blocks(rules, store, &mut state, certificates)?;
+    replay_blocks(rules, store, &mut state, Some(certificates), |block| {
+        match store.has_results(block) {
+            true => store.index_finished_draws(&block.results),
+            false => store.append_results(block),
+        }
+    })?;
 
     let height = state.tip.height;
     store.claim_directory(&genesis.chain_id)?;
-    align_log(&store.blocks, height)?;
-    align_results(store, height, &state.history)?;
-    for snapshot_height in store.snapshots.list_heights().into_iter().map(Height) {
-        if snapshot_height > height || damaged_snapshots.contains(&snapshot_height) {
+    store.extend_logs(height, &state.history)?;
+    for (snapshot_height, error) in skipped_snapshots {
+        if error.is_corruption() {
             store.snapshots.remove_snapshot(snapshot_height.0)?;
+        } else {
+            store.snapshots.exclude_snapshot(snapshot_height.0);
         }
     }
     if state.tip.certificate.is_none() && height > Height(0) {
@@ -46,47 +52,52 @@ pub(super) fn recover_state(
         let block = block.filter(|block| block.block.header.compute_id() == state.tip.block_id);
         state.replicated.tip.certificate = block.map(|block| block.certificate);
         if state.tip.certificate.is_none() {
-            store.mark_damaged(height);
+            store.blocks.mark_damaged(height.0..=height.0);
         }
     }
     tracing::info!(base_height = base_height.0, height = height.0, "recovered the chain");
     Ok(state)
 }
 
-/// Returns whether `log` reaches `height` and has no gap after it.
+/// Returns the state after the newest stored block or snapshot, and writes nothing.
+pub(super) fn read_final_state(
+    genesis: &Genesis,
+    rules: &Rules,
+    store: &Store,
+) -> Result<ChainState, ChainError> {
+    let mut state = ChainState::from(load_base_state(genesis, store)?.0);
+    replay_blocks(rules, store, &mut state, None, |_| Ok(()))?;
+    let last_heights = [&store.blocks, &store.results].map(|log| Some(*log.get_range()?.end()));
+    let heights = last_heights.into_iter().flatten().chain(store.snapshots.list_heights());
+    let (height, stored_height) = (state.tip.height, Height(heights.max().unwrap_or(0)));
+    if height < stored_height {
+        return Err(ChainError::IncompleteChain { height, stored_height });
+    }
+    Ok(state)
+}
+
+/// Returns whether the range of `log` reaches `height`, and includes every later height.
 pub(super) fn is_connected(log: &HeightLog, height: Height) -> bool {
     log.get_range()
         .is_some_and(|range| *range.start() <= height.get_next().0 && height.0 <= *range.end())
 }
 
-/// Makes `log` end at `height`, or empties it if it does not reach that height.
-fn align_log(log: &HeightLog, height: Height) -> Result<(), StorageError> {
-    if is_connected(log, height) { log.truncate_after(height.0) } else { log.clear() }
-}
-
-/// Aligns the logs that execution writes with the state of `height`, which has `history`.
-fn align_results(store: &Store, height: Height, history: &History) -> Result<(), ChainError> {
-    align_log(&store.results, height)?;
-    store.history.align_log(history)
-}
-
-/// Loads the newest undamaged state, and lists the damaged snapshots that it passed over. A state
-/// that the block log connects to takes precedence, because any other costs the node its history.
-fn load_base_state(genesis: &Genesis, store: &Store) -> Result<(State, Vec<Height>), ChainError> {
-    let mut heights: Vec<_> = store.snapshots.list_heights().into_iter().map(Height).collect();
-    heights.push(Height(0));
-    heights.sort_by_key(|&height| Reverse((is_connected(&store.blocks, height), height)));
-    let mut damaged_heights = Vec::new();
-    for height in heights.into_iter().take_while(|&height| height > Height(0)) {
+/// Loads the newest state that is intact and readable, and lists the snapshots that it skipped.
+fn load_base_state(
+    genesis: &Genesis,
+    store: &Store,
+) -> Result<(State, Vec<(Height, StorageError)>), ChainError> {
+    let mut skipped_snapshots = Vec::new();
+    for height in store.snapshots.list_heights().into_iter().rev().map(Height) {
         match load_snapshot(genesis, store, height) {
-            Err(ChainError::Storage(error)) if error.is_corruption() => {
+            Err(ChainError::Storage(error)) if error.is_corruption() || error.is_unreadable() => {
                 tracing::warn!(height = height.0, %error, "skipping a damaged snapshot");
-                damaged_heights.push(height);
+                skipped_snapshots.push((height, error));
             }
-            result => return Ok((result?, damaged_heights)),
+            result => return Ok((result?, skipped_snapshots)),
         }
     }
-    Ok((genesis.load_state()?, damaged_heights))
+    Ok((genesis.load_state()?, skipped_snapshots))
 }
 
 pub(super) fn load_snapshot(
@@ -111,17 +122,17 @@ fn index_recent_results(store: &Store, state: &mut ChainState) {
     }
 }
 
-/// Executes the log above the tip up to its first damaged block, and restores missing results.
+/// Executes the log above the tip up to its first damaged block, and passes on each block's results.
 fn replay_blocks(
     rules: &Rules,
     store: &Store,
     state: &mut ChainState,
     mut certificates: Option<&mut CertificateRecovery>,
+    handle_results: impl Fn(&AppliedBlock) -> Result<(), ChainError>,
 ) -> Result<(), ChainError> {
     let last_height = Height(store.blocks.get_range().map_or(0, |range| *range.end()));
     let mut next_block = read_next_block(store, state)?;
     while let Some(block) = next_block {
-        let (parent_height, parent_history) = (state.tip.height, state.history.clone());
         rules.check_next_block(state)?;
         if let Some(certificates) = &mut certificates {
             certificates.inspect_parent(state, &block.block.header, last_height);
@@ -130,12 +141,7 @@ fn replay_blocks(
         state.replicated.tip.certificate = Some(block.certificate);
         // The next header confirms the execution before its results can replace the stored ones.
         next_block = read_next_block(store, state)?;
-        if store.has_results(&applied_block) {
-            store.index_finished_draws(&applied_block.results)?;
-        } else {
-            align_results(store, parent_height, &parent_history)?;
-            store.append_results(&applied_block)?;
-        }
+        handle_results(&applied_block)?;
     }
     Ok(())
 }
@@ -144,8 +150,8 @@ fn replay_blocks(
 fn read_next_block(store: &Store, state: &ChainState) -> Result<Option<FinalBlock>, ChainError> {
     let height = state.tip.height.get_next();
     let record = match store.blocks.read(height.0) {
-        Err(error) if error.is_corruption() => {
-            tracing::warn!(height = height.0, %error, "truncating the block log at a damaged block");
+        Err(error) if error.is_corruption() || error.is_unreadable() => {
+            tracing::warn!(height = height.0, %error, "stopping the replay at a damaged block");
             None
         }
         result => result?,

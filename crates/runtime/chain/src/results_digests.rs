@@ -15,11 +15,21 @@ use dervanta_types::Height;
 /// An entry is the little-endian size, the hash, and a checksum of both and of the height.
 const ENTRY_BYTES: usize = 4 + 32 + 4;
 
+const FILE_NAME: &str = "results-digests";
+
 pub(crate) struct DigestFile(File);
+
+/// Returns whether an archive in `directory` has executed a block of at least `min_height`.
+pub(crate) fn has_digest_from(directory: &Path, min_height: Height) -> io::Result<bool> {
+    match directory.join(FILE_NAME).metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        metadata => Ok(metadata?.len() > get_entry_offset(min_height)),
+    }
+}
 
 impl DigestFile {
     pub fn open(directory: &Path) -> io::Result<Self> {
-        let path = directory.join("results-digests");
+        let path = directory.join(FILE_NAME);
         File::options().read(true).write(true).create(true).truncate(false).open(path).map(Self)
     }
 

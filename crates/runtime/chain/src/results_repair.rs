@@ -34,20 +34,30 @@ impl Chain {
         Ok(digest.size_bytes)
     }
 
-    /// Returns the digests of the retained results that reads have found damaged.
-    pub fn list_damaged_results(&self) -> Vec<ResultsDigest> {
-        let range = self.store.results.get_range();
-        let mut digests = self.store.damaged_results.lock();
-        digests.retain(|height, _| range.as_ref().is_some_and(|range| range.contains(&height.0)));
-        digests.values().copied().collect()
+    /// Performs [`Self::scrub_results`] for the heights without a digest, which the node executed
+    /// while it was no archive.
+    pub fn index_earlier_results(&self) -> Result<(), ChainError> {
+        let results = &self.store.results;
+        let heights = results.get_range().filter(|_| self.is_archive()).into_iter().flatten();
+        (heights.rev().map(Height))
+            .filter(|&height| !results.is_damaged(height.0) && self.read_digest(height).is_none())
+            .try_for_each(|height| self.scrub_results(height).map(drop))
     }
 
-    /// Stores `record` if it has the digest of the damaged results of `height`.
+    /// Returns the known digests at both ends of each run of missing results.
+    pub fn list_damaged_results(&self) -> Vec<ResultsDigest> {
+        let gaps = self.get_missing_heights(&self.store.results).into_iter();
+        let mut heights = Vec::from_iter(gaps.flat_map(|gap| [*gap.start(), *gap.end()]));
+        heights.dedup();
+        heights.into_iter().filter_map(|height| self.read_digest(Height(height))).collect()
+    }
+
+    /// Stores `record` if it has the digest of the missing results of `height`.
     pub fn repair_results(&self, height: Height, record: &[u8]) -> Result<(), ChainError> {
-        let expected = self.store.damaged_results.lock().get(&height).copied();
-        if expected == Some(ResultsDigest::from_record(height, record)) {
-            self.store.results.repair(height.0, record)?;
-            self.store.damaged_results.lock().remove(&height);
+        if self.get_missing_heights(&self.store.results).contains(&height.0)
+            && self.read_digest(height) == Some(ResultsDigest::from_record(height, record))
+        {
+            self.store.results.write(height.0, record)?;
             tracing::info!(
                 event = "results_repaired",
                 height = height.0,
@@ -55,5 +65,9 @@ impl Chain {
             );
         }
         Ok(())
+    }
+
+    fn read_digest(&self, height: Height) -> Option<ResultsDigest> {
+        self.store.results_digests.as_ref()?.read_digest(height)
     }
 }

@@ -1,6 +1,5 @@
 //! The data directory.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::{fs, io};
@@ -16,20 +15,23 @@ use dervanta_sync::ResultsDigest;
 use dervanta_types::encoding::{
     decode_versioned, decode_with_version, encode_versioned, encode_with_version,
 };
-use dervanta_types::{BlockResults, ChainId, FinalBlock, Height};
+use dervanta_types::{BlockResults, ChainId, FinalBlock, Height, History};
 use parking_lot::Mutex;
 
 use super::history_store::HistoryStore;
+use super::log_reads::read_log_record;
 use super::recent::IndexedResults;
-use super::results_digests::DigestFile;
+use super::results_digests::{DigestFile, has_digest_from};
 use super::stored_ids::decode_without_ids;
-use super::{AppliedBlock, ChainError, MAX_DAMAGED_HEIGHT_COUNT};
+use super::{AppliedBlock, ChainError};
 
 /// Version of the data directory. It rises with each new format of a record, so that an older
 /// release refuses the directory: that of version 1 deletes the blocks that it cannot decode.
 const DIRECTORY_VERSION: u8 = 2;
 /// Holds [`DIRECTORY_VERSION`] and the chain ID, followed by their SHA-256.
 const MARKER_FILE_NAME: &str = "chain-id";
+/// A directory counts as an archive's from this height, at which pruning can first remove a segment.
+const MIN_ARCHIVE_HEIGHT: u64 = 33;
 /// Size of a results record above which a client's request does not load the retired IDs.
 const MAX_FULL_DECODE_BYTES: usize = 32 << 20;
 
@@ -44,12 +46,10 @@ pub(super) struct Store {
     pub results: HeightLog,
     /// Only an archive has them, and so repairs its results.
     pub results_digests: Option<DigestFile>,
-    pub damaged_results: Mutex<BTreeMap<Height, ResultsDigest>>,
     pub history: HistoryStore,
     pub snapshots: SnapshotStore,
     /// The lowest height that a peer has fetched since the last pruning.
     pub lowest_requested_height: AtomicU64,
-    damaged_heights: Mutex<BTreeSet<Height>>,
     /// Held while pruning, and by a repair between its range check and its write.
     pub pruning_lock: Mutex<()>,
     marker_path: PathBuf,
@@ -57,6 +57,7 @@ pub(super) struct Store {
 }
 
 impl Store {
+    /// Opens or creates the stores. An archive's directory stays one even without `is_archive`.
     pub fn open(
         directory: &Path,
         chain_id: &ChainId,
@@ -64,36 +65,66 @@ impl Store {
     ) -> Result<Self, ChainError> {
         let lock = DirectoryLock::acquire(directory)?;
         check_marker(directory, chain_id)?;
+        let open_log = |name| HeightLog::open(directory.join(name));
+        let logs = [open_log("blocks")?, open_log("results")?, open_log("history")?];
+        let first_height = logs[0].get_range().map_or(0, |range| *range.start());
+        let was_archive = has_digest_from(directory, Height(first_height.max(MIN_ARCHIVE_HEIGHT)))
+            .map_err(ChainError::ResultsDigests)?;
+        if was_archive && !is_archive {
+            tracing::warn!(
+                event = "archive_option_missing",
+                "data_directory holds an archive, so the node runs as one; set --archive, or stop \
+                 the node and delete the file results-digests to let it prune"
+            );
+        }
+        let snapshots = SnapshotStore::open(directory.join("snapshots"))?;
+        Self::from_parts(directory, lock, logs, snapshots, is_archive || was_archive)
+    }
+
+    /// Opens the stores for reads, and changes no file.
+    pub fn open_read_only(directory: &Path, chain_id: &ChainId) -> Result<Self, ChainError> {
+        let lock = DirectoryLock::acquire(directory)?;
+        check_marker(directory, chain_id)?;
+        let open_log = |name| HeightLog::open_read_only(directory.join(name));
+        let logs = [open_log("blocks")?, open_log("results")?, open_log("history")?];
+        let snapshots = SnapshotStore::open_read_only(directory.join("snapshots"))?;
+        Self::from_parts(directory, lock, logs, snapshots, false)
+    }
+
+    fn from_parts(
+        directory: &Path,
+        lock: DirectoryLock,
+        [blocks, results, history]: [HeightLog; 3],
+        snapshots: SnapshotStore,
+        is_archive: bool,
+    ) -> Result<Self, ChainError> {
         let results_digests = is_archive.then(|| DigestFile::open(directory)).transpose();
         Ok(Self {
-            blocks: HeightLog::open(directory.join("blocks"))?,
-            results: HeightLog::open(directory.join("results"))?,
+            blocks,
+            results,
             results_digests: results_digests.map_err(ChainError::ResultsDigests)?,
-            damaged_results: Mutex::default(),
-            history: HistoryStore::open(directory, is_archive)?,
-            snapshots: SnapshotStore::open(directory.join("snapshots"))?,
+            history: HistoryStore::open(directory, history, is_archive)?,
+            snapshots,
             lowest_requested_height: AtomicU64::new(u64::MAX),
-            damaged_heights: Mutex::default(),
             pruning_lock: Mutex::default(),
             marker_path: directory.join(MARKER_FILE_NAME),
             _lock: lock,
         })
     }
 
+    pub fn is_archive(&self) -> bool {
+        self.results_digests.is_some()
+    }
+
     /// Returns the checksummed record of a block, and remembers `height` if it is damaged.
     pub fn read_block_bytes(&self, height: Height) -> Option<Vec<u8>> {
-        self.blocks.read(height.0).unwrap_or_else(|error| {
-            if !error.is_corruption() || self.mark_damaged(height) {
-                tracing::warn!(height = height.0, %error, "cannot read a block");
-            }
-            None
-        })
+        read_log_record(&self.blocks, "a block", height)
     }
 
     pub fn read_block(&self, height: Height) -> Option<FinalBlock> {
         let block = decode_block(&self.read_block_bytes(height)?, height);
         if block.is_none() {
-            self.mark_damaged(height);
+            self.blocks.mark_damaged(height.0..=height.0);
         }
         block
     }
@@ -118,35 +149,24 @@ impl Store {
 
     /// Returns the results record of `height` as it is stored, unless it is absent or damaged.
     pub fn read_results_bytes(&self, height: Height) -> Option<Vec<u8>> {
-        let record = self.results.read(height.0).inspect_err(|error| {
-            if !error.is_corruption() || self.mark_results_damaged(height) {
-                tracing::warn!(height = height.0, %error, "cannot read block results");
-            }
-        });
-        record.ok()?
+        read_log_record(&self.results, "block results", height)
     }
 
-    /// Queues the repair of the results of `height` if it can, and returns `false` if it already was.
-    fn mark_results_damaged(&self, height: Height) -> bool {
-        let digest = self.results_digests.as_ref().and_then(|file| file.read_digest(height));
-        let mut damaged_results = self.damaged_results.lock();
-        let digest = digest.filter(|_| damaged_results.len() < MAX_DAMAGED_HEIGHT_COUNT);
-        digest.is_none_or(|digest| damaged_results.insert(height, digest).is_none())
-    }
-
-    /// Appends the results and the history records of `block`.
+    /// Stores the results and the history records of `block`.
     pub fn append_results(&self, block: &AppliedBlock) -> Result<(), ChainError> {
-        let results = &*block.results;
-        block.history_records.iter().try_for_each(|record| self.history.append_record(record))?;
+        block.history_records.iter().try_for_each(|record| self.history.write_record(record))?;
+        self.write_results(&block.results)
+    }
+
+    /// Stores `results` at their height, with their digest and their entries of the draw index.
+    pub fn write_results(&self, results: &BlockResults) -> Result<(), ChainError> {
         self.index_finished_draws(results)?;
         let record = encode_versioned(results);
         if let Some(file) = &self.results_digests {
             let digest = ResultsDigest::from_record(results.height, &record);
             file.write_digest(&digest).map_err(ChainError::ResultsDigests)?;
-            // Recovery recomputes the damaged results above its snapshot.
-            self.damaged_results.lock().remove(&results.height);
         }
-        Ok(self.results.append(results.height.0, &record)?)
+        Ok(self.results.write(results.height.0, &record)?)
     }
 
     pub fn index_finished_draws(&self, results: &BlockResults) -> Result<(), ChainError> {
@@ -160,8 +180,9 @@ impl Store {
         AppliedBlock { results, history_records, .. }: &AppliedBlock,
     ) -> bool {
         self.read_results(results.height).as_ref() == Some(results)
-            && self.history.read_record(results.height).as_ref()
-                == history_records.last().map(AsRef::as_ref)
+            && history_records.last().is_none_or(|record| {
+                self.history.read_record(results.height).as_ref() == Some(record)
+            })
     }
 
     /// Marks the directory as that of `chain_id`, which recovery has shown it to be.
@@ -174,39 +195,35 @@ impl Store {
         Ok(())
     }
 
-    /// Removes the segments of the logs that lie below `height`.
+    /// Makes the logs reach the state of `height`, which has `history`. The heights that they lack
+    /// become lost records.
+    pub fn extend_logs(&self, height: Height, history: &History) -> Result<(), ChainError> {
+        if height > Height(0) {
+            self.blocks.extend_range(height.0)?;
+            // Only an archive restores results.
+            if self.is_archive() || self.results.get_range().is_some() {
+                self.results.extend_range(height.0)?;
+            }
+        }
+        self.history.write_window(history)
+    }
+
+    /// Removes the segments of the block log that lie below `height`, and those of the other logs
+    /// that no remaining block needs. Each log has segment boundaries of its own.
     pub fn prune_before(&self, height: Height) -> Result<(), ChainError> {
         let _guard = self.pruning_lock.lock();
         self.blocks.prune_before(height.0)?;
-        self.results.prune_before(height.0)?;
-        self.history.log.prune_before(height.0.saturating_sub(1))?;
-        if let Some(range) = self.blocks.get_range() {
-            self.damaged_heights.lock().retain(|height| height.0 >= *range.start());
-        }
-        Ok(())
+        let height = self.blocks.get_range().map_or(height.0, |range| height.0.min(*range.start()));
+        self.results.prune_before(height)?;
+        Ok(self.history.log.prune_before(height.saturating_sub(1))?)
     }
 
     /// Removes every block, result and history record.
     pub fn clear_logs(&self) -> Result<(), ChainError> {
+        let _guard = self.pruning_lock.lock();
         self.blocks.clear()?;
         self.results.clear()?;
-        self.history.log.clear()?;
-        self.damaged_heights.lock().clear();
-        Ok(())
-    }
-
-    /// Returns whether `height` was added.
-    pub fn mark_damaged(&self, height: Height) -> bool {
-        let mut heights = self.damaged_heights.lock();
-        heights.len() < MAX_DAMAGED_HEIGHT_COUNT && heights.insert(height)
-    }
-
-    pub fn mark_repaired(&self, height: Height) {
-        self.damaged_heights.lock().remove(&height);
-    }
-
-    pub fn get_damaged_heights(&self) -> Vec<Height> {
-        self.damaged_heights.lock().iter().copied().collect()
+        Ok(self.history.log.clear()?)
     }
 }
 

@@ -84,17 +84,25 @@ impl Chain {
         Ok(VerifiedSnapshot { download, state: state.into() })
     }
 
-    /// Replaces the stored chain and the state with `snapshot`, which is above the tip.
+    /// Replaces the state with `snapshot`, which is above the tip. An archive keeps its logs, with
+    /// a gap, and so does a node whose stored blocks reach beyond `snapshot`.
     ///
-    /// Recovery prefers a base that the block log connects to. The log therefore loses its oldest
-    /// segments first and its last segment atomically, so a crash at any step recovers either the
-    /// old tip or `snapshot`, and never a lower height.
+    /// Recovery starts from the newest snapshot, so a crash at any step recovers either the old tip
+    /// or `snapshot`.
     pub(super) fn replace_state(&self, snapshot: VerifiedSnapshot) -> Result<(), ChainError> {
         let (store, height) = (&self.store, snapshot.get_height());
+        store.results.sync()?;
+        store.history.sync_files()?;
         snapshot.download.finish()?;
-        store.snapshots.retain_newest(1)?;
-        store.prune_before(height)?;
-        store.clear_logs()?;
+        if self.is_archive()
+            || store.blocks.get_range().is_some_and(|range| *range.end() > height.0)
+        {
+            store.extend_logs(height, &snapshot.state.history)?;
+        } else {
+            store.snapshots.retain_newest(1)?;
+            store.clear_logs()?;
+            store.history.write_window(&snapshot.state.history)?;
+        }
 
         let state = Arc::new(snapshot.state);
         self.publish_state(state.clone(), |pending| pending.remove_skipped(&state.ledger));

@@ -70,7 +70,7 @@ impl ChainWriter {
             _ => self.start_execution(block.block.clone())?,
         };
         // Nobody sees the result before the block is durable, so the two steps overlap.
-        chain.store.blocks.append(header.height.0, &encode_versioned(block))?;
+        chain.store.blocks.write(header.height.0, &encode_versioned(block))?;
         chain.store.blocks.sync()?;
         let (mut state, applied_block) = execution.wait_for_result();
         state.replicated.tip.certificate = Some(block.certificate.clone());
@@ -113,22 +113,22 @@ impl ChainWriter {
             return Ok(false);
         }
         self.wait_for_snapshot()?;
-        (self.unwritten_results, self.speculation, self.parent_state) = (None, None, None);
+        self.write_results()?;
+        (self.speculation, self.parent_state) = (None, None);
         self.chain.replace_state(snapshot)?;
         self.chain.release_unused_states();
         Ok(true)
     }
 
-    /// Restores a block that [`Chain::get_damaged_heights`] lists, and ignores any other.
+    /// Restores a block within [`Chain::list_block_gaps`], and ignores any other.
     ///
     /// The caller has verified the certificate and the body, as for [`Self::apply_block`].
     pub fn repair_block(&mut self, block: &FinalBlock) -> Result<(), ChainError> {
-        let height = block.get_height();
-        if !self.chain.get_damaged_heights().contains(&height) {
+        let (chain, height) = (&*self.chain, block.get_height());
+        let _guard = chain.store.pruning_lock.lock();
+        if !chain.get_missing_heights(&chain.store.blocks).contains(&height.0) {
             return Ok(());
         }
-        let _guard = self.chain.store.pruning_lock.lock();
-        let (chain, record) = (&*self.chain, encode_versioned(block));
         let tip = chain.read_state().tip.clone();
         if height == tip.height {
             check_field(height, "block_id", block.block.header.compute_id(), tip.block_id)?;
@@ -136,16 +136,7 @@ impl ChainWriter {
             let certificate = &mut Arc::make_mut(&mut state).replicated.tip.certificate;
             certificate.get_or_insert_with(|| block.certificate.clone());
         }
-        let blocks = &chain.store.blocks;
-        match blocks.get_range() {
-            Some(range) if range.contains(&height.0) => blocks.repair(height.0, &record)?,
-            None if height == tip.height => {
-                blocks.append(height.0, &record)?;
-                blocks.sync()?;
-            }
-            _ => {}
-        }
-        chain.store.mark_repaired(height);
+        chain.store.blocks.write(height.0, &encode_versioned(block))?;
         tracing::info!(event = "block_repaired", height = height.0, "repaired a damaged block");
         Ok(())
     }
@@ -200,7 +191,12 @@ fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainErro
         chain.certificate_file.lock().get_states().logged.map(|state| state.get_height().0);
     let provable_height = (store.snapshots.list_heights().into_iter())
         .rfind(|&snapshot_height| Some(snapshot_height) < certified_height);
-    let is_needed = |height| height == index_base || Some(height) == provable_height;
+    let replay_bases = chain.list_replay_bases();
+    let is_needed = |height| {
+        height == index_base
+            || Some(height) == provable_height
+            || replay_bases.contains(&Height(height))
+    };
     let old_heights =
         store.snapshots.list_heights().into_iter().rev().skip(RETAINED_SNAPSHOT_COUNT);
     for old_height in old_heights.filter(|&old_height| !is_needed(old_height)) {
@@ -208,7 +204,7 @@ fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainErro
     }
     // With a single snapshot the fallback is genesis, which needs the whole log.
     if let [older_height, _, ..] = store.snapshots.list_heights()[..]
-        && !options.is_archive
+        && !store.is_archive()
     {
         let retained_height = height.get_next().0.saturating_sub(options.retained_block_count);
         let needed_height = index_base.min(chain.take_leased_height(height));

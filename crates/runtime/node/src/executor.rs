@@ -63,7 +63,7 @@ impl Executor {
                 "installed a snapshot"
             );
         }
-        Ok(())
+        self.execute_stored_blocks()
     }
 
     pub fn execute_block(&mut self, block: &FinalBlock) -> Result<()> {
@@ -71,6 +71,19 @@ impl Executor {
         if block.get_height() <= self.chain.get_height() {
             return Ok(());
         }
+        self.execute_next_block(block)?;
+        self.execute_stored_blocks()
+    }
+
+    /// Continues with the blocks that recovery kept above a damaged one, which no peer may hold.
+    fn execute_stored_blocks(&mut self) -> Result<()> {
+        while let Some(block) = self.chain.load_unexecuted_block() {
+            self.execute_next_block(&block)?;
+        }
+        Ok(())
+    }
+
+    fn execute_next_block(&mut self, block: &FinalBlock) -> Result<()> {
         self.required_checkpoints.check_header(&block.block.header)?;
         if let Some(pinned_block) = &self.pinned_block {
             pinned_block.check_header(&block.block.header)?;

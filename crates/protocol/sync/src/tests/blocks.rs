@@ -31,6 +31,16 @@ fn repairs_retained_blocks_despite_faulty_peers_and_a_pruned_height() {
     }
 }
 
+#[test]
+fn repairs_a_block_below_many_that_no_peer_holds() {
+    let mut simulation = Simulation::new(1, vec![Correct; 3]);
+    (simulation.height, simulation.is_synced) = (Height(300), true);
+    simulation.lost_heights = (200..240).map(Height).collect();
+    simulation.damaged_heights = [&[Height(100)], &simulation.lost_heights[..]].concat();
+    simulation.run_for(120).unwrap();
+    assert_eq!(simulation.damaged_heights, simulation.lost_heights);
+}
+
 /// Three timeouts are the worst case, whatever the order of the peers.
 #[test]
 fn repairs_block_with_one_request_to_each_peer_at_most() {

@@ -117,6 +117,7 @@ pub struct Simulation {
     pub snapshot_height: Height,
     pub older_snapshot_height: Option<Height>,
     pub oldest_height: Height,
+    pub lost_heights: Vec<Height>,
     /// Replaces `oldest_height` in the offers of faulty peers.
     pub false_oldest_height: Option<Height>,
     /// What correct peers estimate for the missing blocks, and what faulty ones claim.
@@ -173,6 +174,7 @@ impl Simulation {
             snapshot_height: Height(240),
             older_snapshot_height: None,
             oldest_height: Height(100),
+            lost_heights: Vec::new(),
             false_oldest_height: None,
             false_height_distance: 1,
             // With these blocks, the snapshot is cheaper from 64 heights.
@@ -298,7 +300,8 @@ impl Simulation {
                 assert!(!self.banned_peers.contains(&peer), "request to banned peer {peer}");
                 self.block_requests.push((peer, request));
                 let (behavior, height) = (self.get_behavior(peer), request.get_height());
-                let block = (height >= self.oldest_height).then(|| load_block(behavior, height));
+                let is_held = height >= self.oldest_height && !self.lost_heights.contains(&height);
+                let block = is_held.then(|| load_block(behavior, height));
                 let mut response = answer_from_block(block.as_ref(), request);
                 match (behavior, &mut response) {
                     (Behavior::Silent, _) => return,

@@ -115,13 +115,24 @@ fn discards_download_that_blocks_overtake() {
 }
 
 #[test]
-fn sends_no_request_when_synced_or_archive() {
-    for (is_synced, is_archive) in [(true, false), (false, true)] {
+fn sends_no_request_when_synced() {
+    for is_archive in [false, true] {
         let mut simulation = Simulation::with_options(6, vec![Correct; 3], is_archive, None);
-        simulation.is_synced = is_synced;
+        simulation.is_synced = true;
         simulation.run_for(30).unwrap();
         assert_eq!(simulation.requests, []);
     }
+}
+
+#[test]
+fn archive_downloads_a_snapshot_only_after_blocks_stop_arriving() {
+    let mut simulation = Simulation::with_options(6, vec![Correct; 3], true, None);
+    for height in 1..=80 {
+        simulation.height = Height(height);
+        simulation.run_for(1).unwrap();
+    }
+    assert_eq!(simulation.download_heights, []);
+    simulation.run_until(|simulation| simulation.height == Height(240));
 }
 
 #[test]

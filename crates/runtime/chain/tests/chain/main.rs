@@ -3,6 +3,7 @@
 mod admission;
 mod certificates;
 mod events;
+mod gaps;
 mod history;
 mod key_paths;
 mod leases;

@@ -1,6 +1,5 @@
 //! Restarts, crashes between the stores' writes, damage and pruning.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
@@ -109,19 +108,12 @@ async fn falls_back_to_the_older_snapshot_or_genesis() {
 }
 
 #[tokio::test]
-async fn truncates_the_log_at_a_corrupt_block_in_the_replay_range() {
+async fn stops_the_replay_at_a_corrupt_block_in_the_replay_range() {
     let fixture = Fixture::new();
     let history = write_history(&fixture, 15).await;
     corrupt_block(&fixture, &history.blocks[12]);
     let node = check_recovery(&fixture, &history, 12).await;
     check_receipts(&fixture, &node, &history.blocks).await;
-}
-
-fn read_all_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flat_map(|entry| read_all_files(&entry.unwrap().path())).collect(),
-        Err(_) => [(path.to_owned(), fs::read(path).unwrap())].into(),
-    }
 }
 
 #[track_caller]
@@ -180,16 +172,20 @@ async fn keeps_the_data_of_another_chain_whose_marker_is_lost() {
 }
 
 #[tokio::test]
-async fn prefers_a_state_that_a_shortened_log_connects_to() {
+async fn keeps_a_snapshot_above_a_shortened_log_and_the_log() {
     let fixture = Fixture::new();
     let history = write_history(&fixture, 25).await;
     HeightLog::open(fixture.get_data_path("blocks")).unwrap().truncate_after(15).unwrap();
-    assert_eq!(check_recovery(&fixture, &history, 15).await.chain.get_oldest_height(), Height(1));
+    let node = check_recovery(&fixture, &history, 20).await;
+    node.chain.find_lost_records();
+    assert_eq!(node.chain.get_oldest_height(), Height(1));
+    assert_eq!(node.chain.list_block_gaps(), [16..=20]);
 }
 
 #[tokio::test]
 async fn restarts_from_the_snapshot_if_the_log_is_lost() {
-    let fixture = Fixture::new();
+    let mut fixture = Fixture::new();
+    fixture.options.is_archive = false;
     let history = write_history(&fixture, 25).await;
     fs::remove_dir_all(fixture.get_data_path("blocks")).unwrap();
     let mut node = fixture.start_node().await;

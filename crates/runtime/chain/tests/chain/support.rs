@@ -1,7 +1,9 @@
 //! A chain with its API server. The chain trusts consensus, so the BLS values are arbitrary bytes.
 
+use std::collections::BTreeMap;
+use std::fs;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -268,6 +270,13 @@ pub async fn send_request<T: DeserializeOwned>(request: RequestBuilder) -> Resul
     assert_eq!(response.headers()["cache-control"], "no-store");
     assert_eq!(response.headers().contains_key("retry-after"), matches!(status, 429 | 503));
     Err((status, response.json::<ApiError>().await.unwrap().code))
+}
+
+pub fn read_all_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| read_all_files(&entry.unwrap().path())).collect(),
+        Err(_) => [(path.to_owned(), fs::read(path).unwrap())].into(),
+    }
 }
 
 pub fn get_identity(index: u8) -> Identity {

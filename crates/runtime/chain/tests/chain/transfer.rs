@@ -52,9 +52,16 @@ fn verify_payload(
 ) -> Result<VerifiedSnapshot, ChainError> {
     let chunk_hashes = vec![hash_bytes(&[payload]).0];
     let manifest = SnapshotManifest { size_bytes: payload.len() as u64, chunk_hashes };
-    let mut download = node.chain.begin_download(SNAPSHOT_HEIGHT, manifest).unwrap();
+    let mut download =
+        node.chain.begin_download(anchor.height.get_previous().unwrap(), manifest).unwrap();
     assert!(download.write_chunk(0, payload).unwrap());
     node.chain.verify_download(download, anchor)
+}
+
+/// Installs the snapshot that is the one chunk `payload`.
+pub fn install_snapshot(node: &mut Node, payload: &[u8], anchor: &Header) {
+    let snapshot = verify_payload(node, payload, anchor).unwrap();
+    assert!(node.writer.install_snapshot(snapshot).unwrap());
 }
 
 #[tokio::test]
@@ -122,7 +129,7 @@ async fn installs_snapshot_once_and_continues_from_it() {
 /// Repeats each prefix of the writes of an installation. No prefix lowers the height.
 #[tokio::test]
 async fn crash_during_installation_recovers_the_old_tip_or_the_snapshot() {
-    for (write_count, expected_height) in (1..).zip([45, 45, 45, 90, 90, 90]) {
+    for (write_count, expected_height) in (0..).zip([45, 90, 90, 90, 90, 90, 90]) {
         let Scenario { fixture, blocks, payload } = Scenario::create().await;
         let snapshots = SnapshotStore::open(fixture.get_data_path("snapshots")).unwrap();
         let open_log = |name| HeightLog::open(fixture.get_data_path(name)).unwrap();
@@ -135,7 +142,7 @@ async fn crash_during_installation_recovers_the_old_tip_or_the_snapshot() {
             &publish_snapshot,
             &|| snapshots.remove_snapshot(30),
             &|| snapshots.remove_snapshot(40),
-            &|| open_log("blocks").prune_before(SNAPSHOT_HEIGHT.0),
+            &|| open_log("blocks").truncate_after(32),
             &|| open_log("blocks").clear(),
             &|| open_log("results").clear(),
         ];

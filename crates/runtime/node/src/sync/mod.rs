@@ -6,6 +6,7 @@ mod block_cache;
 mod checkpoint_sources;
 mod checkpoint_urls;
 mod confirmation;
+mod gaps;
 mod results_cache;
 mod scrub;
 mod server;
@@ -36,7 +37,7 @@ use crate::executor::Executor;
 use crate::mailbox::{Event, Mailbox};
 use crate::peers::Peers;
 
-/// Starts the synchronization and scrub threads, which report a failure to the executor's mailbox.
+/// Starts the synchronization, scrub and gap threads, which report a failure to the executor's mailbox.
 ///
 /// Returns the inbox for frames that hold a [`SyncMessage`](dervanta_sync::SyncMessage), a block's request or response, or a
 /// status that is ahead. Call it before the executor applies a block.
@@ -53,7 +54,7 @@ pub(crate) fn start_sync(
     };
     let config = FetcherConfig {
         height: chain.get_height(),
-        is_archive: options.archive,
+        is_archive: chain.is_archive(),
         has_index: options.index,
         round_interval: Duration::from_millis(genesis.header.parameters.round_interval_ms),
         pinned_block: options.get_pinned_block(),
@@ -90,7 +91,10 @@ pub(crate) fn start_sync(
     let round_interval_ms = genesis.header.parameters.round_interval_ms;
     let snapshot_interval = options.get_snapshot_interval(&genesis.header.parameters);
     let pass_interval = Duration::from_millis(round_interval_ms.saturating_mul(snapshot_interval));
-    spawn_thread("scrub", &mailbox, move || scrub::scrub_storage(&chain, pass_interval))?;
+    let (scrub_chain, directory) = (chain.clone(), options.data_directory.clone());
+    let scrub_storage = move || scrub::scrub_storage(&scrub_chain, &directory, pass_interval);
+    spawn_thread("scrub", &mailbox, scrub_storage)?;
+    spawn_thread("gaps", &mailbox, move || gaps::fill_gaps(&chain))?;
     Ok(inbox)
 }
 

@@ -60,13 +60,15 @@ impl Worker {
             let (local_state, trust_root) =
                 (self.read_local_state(), &mut self.checkpoints.trust_root);
             self.requests.update_neighbours(&local_state.validators, local_state.local_id);
-            for effect in
-                self.fetcher.poll_effects(self.origin.elapsed(), trust_root, local_state)?
-            {
-                self.perform_effect(effect)?;
-            }
+            let effects =
+                self.fetcher.poll_effects(self.origin.elapsed(), trust_root, local_state)?;
+            // A stored block verifies its parent, which may have arrived already.
+            let has_repair = (effects.iter())
+                .any(|effect| matches!(effect, Effect::RepairBlock(_) | Effect::RepairResults(..)));
+            effects.into_iter().try_for_each(|effect| self.perform_effect(effect))?;
             self.serve_request();
-            let poll_time = self.origin.elapsed() + POLL_INTERVAL;
+            let poll_time =
+                self.origin.elapsed() + if has_repair { Duration::ZERO } else { POLL_INTERVAL };
             let deadline = self.requests.get_next_deadline().unwrap_or(poll_time).min(poll_time);
             for event in self.inbox.wait_for_events(self.origin + deadline) {
                 if let Event::Frame { peer, priority, bytes } = event

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use dervanta_devnet::testing::wait_until;
+use dervanta_devnet::testing::{WAIT_TIMEOUT, wait_until};
 use dervanta_state::migration::decode_results;
 use dervanta_storage::HeightLog;
 use dervanta_types::Height;
@@ -125,4 +125,31 @@ async fn archive_repairs_block_results_and_serves_their_receipts() {
     assert!(response.results[0].receipt_proof.is_some(), "{response:?}");
     cluster.devnet.kill_node(1);
     assert!(read_record(results.height.0) == expected_record);
+}
+
+/// Node 0 is the only other archive, and is down while node 1 catches up.
+#[tokio::test]
+async fn archive_catches_up_beyond_its_peers_retention_and_fills_its_gap_from_another_archive() {
+    let mut cluster = Cluster::start(true).await;
+    let stop_height = cluster.get_status(1).await.height;
+    cluster.devnet.kill_node(1);
+    cluster.send_load().await;
+    let gap_height = cluster.get_status(0).await.height.max(Height(stop_height.0 + 8));
+    cluster.wait_until_pruned(&[2, 3], gap_height).await;
+    cluster.devnet.kill_node(0);
+    cluster.devnet.restart_node(1).unwrap();
+    cluster.devnet.wait_until_ready([1], WAIT_TIMEOUT).await.unwrap();
+    let client = cluster.get_client(1);
+    client.get_block_body(Height(1)).await.unwrap();
+    client.get_block_body(gap_height).await.unwrap_err();
+
+    cluster.restart_and_check(0).await;
+    let read_results = |index| {
+        let log = HeightLog::open_read_only(cluster.get_data_directory(index).join("results"));
+        let log = log.ok()?;
+        Option::<Vec<_>>::from_iter((1..=gap_height.0).map(|height| log.read(height).ok()?))
+    };
+    wait_until("the results of the gap", async || read_results(1).is_some()).await;
+    assert!(read_results(1) == read_results(0));
+    client.get_block_body(gap_height).await.unwrap();
 }

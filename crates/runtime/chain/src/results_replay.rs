@@ -1,0 +1,120 @@
+//! Recomputes an archive's missing results and history records from its blocks.
+//!
+//! Execution is the only way to verify all fields of results that the node has never held.
+
+use std::ops::RangeInclusive;
+
+use dervanta_state::{BlockOutput, State};
+use dervanta_storage::HeightSet;
+use dervanta_types::Height;
+
+use super::recovery::load_snapshot;
+use super::{Chain, ChainError};
+
+impl Chain {
+    /// Executes the lowest run of stored blocks that yields missing records, and returns whether
+    /// there is one. It holds a second state in memory meanwhile.
+    ///
+    /// Only a failed write is an error. `excluded_heights` collects the heights of the states that
+    /// cannot be loaded or that the stored blocks do not extend.
+    pub fn recompute_records(
+        &self,
+        excluded_heights: &mut Vec<Height>,
+    ) -> Result<bool, ChainError> {
+        let Some(heights) = self.list_replays(excluded_heights).into_iter().next() else {
+            return Ok(false);
+        };
+        let base_height = Height(heights.start() - 1);
+        tracing::info!(
+            event = "replay_started",
+            base_height = base_height.0,
+            height = heights.end(),
+            "executing stored blocks to recompute missing results"
+        );
+        let state = match base_height {
+            Height(0) => self.genesis.load_state().map_err(ChainError::from),
+            _ => load_snapshot(&self.genesis, &self.store, base_height),
+        };
+        let cause = match state {
+            Ok(state) => self.replay_from(state, excluded_heights)?,
+            Err(error) => Some(error.to_string()),
+        };
+        if let Some(cause) = cause {
+            tracing::warn!(base_height = base_height.0, cause, "cannot recompute missing results");
+            excluded_heights.push(base_height);
+        }
+        Ok(true)
+    }
+
+    /// Returns the heights of the snapshots from which missing records can be recomputed, once
+    /// their blocks have arrived.
+    pub(super) fn list_replay_bases(&self) -> Vec<Height> {
+        let gaps = self.get_incomplete_heights().into_iter();
+        gaps.filter_map(|gap| self.find_base_height(*gap.start(), &[])).collect()
+    }
+
+    /// Executes blocks while that leads to missing records. Returns the cause of a failure to.
+    fn replay_from(
+        &self,
+        mut state: State,
+        excluded_heights: &[Height],
+    ) -> Result<Option<String>, ChainError> {
+        let store = &self.store;
+        loop {
+            let height = state.tip.height.get_next();
+            let replays = self.list_replays(excluded_heights);
+            // A nearer snapshot makes the rest of this replay unnecessary.
+            let is_useful = |heights: &RangeInclusive<u64>| heights.contains(&height.0);
+            if !replays.iter().any(is_useful) && !self.get_incomplete_heights().contains(&height.0)
+            {
+                return Ok(None);
+            }
+            let Some(block) = store.read_block(height).map(|block| block.block) else {
+                let is_gap = self.get_missing_heights(&store.blocks).contains(&height.0);
+                return Ok((!is_gap).then(|| format!("cannot read block {height}")));
+            };
+            if let Err(error) = state.check_header(&block.header) {
+                return Ok(Some(error.to_string()));
+            }
+            let BlockOutput { executed_block, history_records, .. } =
+                state.execute_block_with(&self.options.rules, &block);
+            let missing_heights = self.get_missing_heights(&store.history.log);
+            // The highest comes first, so that each write joins the segment of the previous one.
+            (history_records.iter().rev())
+                .filter(|record| missing_heights.contains(&record.get_height().0))
+                .try_for_each(|record| store.history.write_record(record))?;
+            if self.get_missing_heights(&store.results).contains(&height.0) {
+                store.write_results(&executed_block.results)?;
+            }
+        }
+    }
+
+    /// Returns, for each gap that can be filled now, the blocks from its base up to its first height.
+    fn list_replays(&self, excluded_heights: &[Height]) -> Vec<RangeInclusive<u64>> {
+        let missing_blocks = self.get_missing_heights(&self.store.blocks);
+        let replays = self.get_incomplete_heights().into_iter().filter_map(|gap| {
+            Some(self.find_base_height(*gap.start(), excluded_heights)?.get_next().0..=*gap.start())
+        });
+        replays.filter(|heights| !missing_blocks.overlaps(heights)).collect()
+    }
+
+    /// Returns the height of the newest stored state below `height`.
+    fn find_base_height(&self, height: u64, excluded_heights: &[Height]) -> Option<Height> {
+        let mut heights = std::iter::once(Height(0)).chain(self.list_snapshot_heights());
+        heights.rfind(|base| base.0 < height && !excluded_heights.contains(base))
+    }
+
+    /// Returns the heights whose execution yields a record that this archive lacks.
+    fn get_incomplete_heights(&self) -> HeightSet {
+        if !self.is_archive() {
+            return HeightSet::new();
+        }
+        // The first block of protocol version 2 yields the history records of all earlier ones.
+        let first_height = self.read_state().membership.get_version_2_height().0;
+        let history_gaps = (self.get_missing_heights(&self.store.history.log).into_iter())
+            .map(|gap| first_height.max(*gap.start())..=first_height.max(*gap.end()));
+        let mut heights = self.get_missing_heights(&self.store.results);
+        heights.extend(history_gaps);
+        heights
+    }
+}
