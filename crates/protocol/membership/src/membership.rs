@@ -72,6 +72,11 @@ impl Membership {
         self.state.version_2_height
     }
 
+    /// Returns the ID of the next DKG, which exceeds that of every earlier group.
+    pub(crate) fn get_next_group_id(&self) -> GroupId {
+        self.state.schedule.next_group_id
+    }
+
     /// Returns the progress toward the next protocol version.
     pub fn get_upgrade(&self) -> &Upgrade {
         &self.state.upgrade

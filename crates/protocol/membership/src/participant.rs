@@ -59,7 +59,7 @@ pub struct Participant<S> {
 }
 
 impl<S: GroupStore> Participant<S> {
-    /// Starts at `membership`, and deletes from `store` what that state does not need.
+    /// Starts at `membership`, and deletes from `store` the groups that have ended in that state.
     pub fn new(
         chain_id: ChainId,
         identity: Arc<Identity>,
@@ -77,7 +77,7 @@ impl<S: GroupStore> Participant<S> {
             past_dkg_count: 0,
         };
         participant.update_sessions();
-        participant.store.retain_groups(&participant.list_group_ids());
+        participant.delete_ended_groups();
         participant
     }
 
@@ -87,7 +87,7 @@ impl<S: GroupStore> Participant<S> {
         let previous_ids = self.list_group_ids();
         self.update_sessions();
         if previous_ids.iter().any(|group_id| !self.sessions.contains_key(group_id)) {
-            self.store.retain_groups(&self.list_group_ids());
+            self.delete_ended_groups();
         }
     }
 
@@ -178,6 +178,12 @@ impl<S: GroupStore> Participant<S> {
         hashes.swap_remove(index);
         self.store.write_dealing(group_id, dealing);
         true
+    }
+
+    /// A node that has fallen back to an old state holds the dealings of groups which start later.
+    fn delete_ended_groups(&self) {
+        let next_group_id = self.membership.get_next_group_id();
+        self.store.retain_groups(|id| id >= next_group_id || self.sessions.contains_key(&id));
     }
 
     fn list_group_ids(&self) -> Vec<GroupId> {

@@ -36,8 +36,8 @@ pub trait GroupStore {
     /// Stores the public polynomial of `group`.
     fn write_polynomial(&self, group: &Group, polynomial: &[BlsPublicKey]);
 
-    /// Deletes the data of every group that is not in `group_ids`.
-    fn retain_groups(&self, group_ids: &[GroupId]);
+    /// Deletes the data of every group for which `is_needed` is false.
+    fn retain_groups(&self, is_needed: impl Fn(GroupId) -> bool);
 }
 
 #[derive(Debug, Default)]
@@ -79,7 +79,7 @@ impl GroupStore for MemoryStore {
         self.0.borrow_mut().entry(group.id).or_default().polynomial = Some(polynomial.to_vec());
     }
 
-    fn retain_groups(&self, group_ids: &[GroupId]) {
-        self.0.borrow_mut().retain(|group_id, _| group_ids.contains(group_id));
+    fn retain_groups(&self, is_needed: impl Fn(GroupId) -> bool) {
+        self.0.borrow_mut().retain(|&group_id, _| is_needed(group_id));
     }
 }

@@ -6,6 +6,7 @@ mod epochs;
 mod fixture;
 mod key_log;
 mod key_setup;
+mod participant;
 mod quotas;
 mod random_blocks;
 mod regions;

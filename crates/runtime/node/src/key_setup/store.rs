@@ -71,10 +71,10 @@ impl GroupStore for FileStore {
         self.write_file(group.id, POLYNOMIAL_FILE_NAME, &content);
     }
 
-    fn retain_groups(&self, group_ids: &[GroupId]) {
+    fn retain_groups(&self, is_needed: impl Fn(GroupId) -> bool) {
         for entry in fs::read_dir(&self.directory).into_iter().flatten().flatten() {
             let group_id = entry.file_name().to_str().and_then(|name| name.parse().ok());
-            if group_id.is_some_and(|id| !group_ids.contains(&GroupId(id)))
+            if group_id.is_some_and(|id| !is_needed(GroupId(id)))
                 && let Err(error) = fs::remove_dir_all(entry.path())
             {
                 warn!(path = %entry.path().display(), %error, "cannot delete a group's files");
@@ -102,7 +102,7 @@ mod tests {
         let mut bytes = fs::read(&path).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(path, bytes).unwrap();
-        store.retain_groups(&[GroupId(1), GroupId(2)]);
+        store.retain_groups(|group_id| group_id <= GroupId(2));
         let dealings = [1, 2, 3].map(|index| store.read_dealing(GroupId(index), &hash));
         assert_eq!(dealings, [Some(dealing), None, None]);
     }
