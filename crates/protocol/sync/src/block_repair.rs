@@ -85,11 +85,12 @@ impl BlockRepair {
         blocks
     }
 
-    /// Returns those of the ascending `heights` whose turn it is.
+    /// Returns the consecutive ones among the ascending `heights` whose turn it is.
     fn select_heights<'a>(&mut self, now: Duration, heights: &'a [Height]) -> &'a [Height] {
         let get_window = |end_height: Option<Height>| {
             let end = heights.partition_point(|&height| end_height.is_none_or(|end| height < end));
-            &heights[end.saturating_sub(MAX_HEIGHT_COUNT)..end]
+            let window = &heights[end.saturating_sub(MAX_HEIGHT_COUNT)..end];
+            window.chunk_by(|height, next| height.get_next() == *next).next_back().unwrap_or(&[])
         };
         if now >= self.turn_end {
             self.end_height = get_window(self.end_height).first().copied();
