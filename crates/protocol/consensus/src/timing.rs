@@ -9,6 +9,8 @@ use crate::roles::{EARLY_RANK_COUNT, RANK_COUNT};
 const RECOVERY_VIEW_PERIOD: u32 = 4;
 /// The rank delay grows only after this view, since faulty proposers can split the first few.
 const LAST_FAST_VIEW: u32 = 3;
+/// A snapshot's anchor is proven by a survey, whose timeouts do not shrink with the round.
+const MIN_CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Returns whether `view` has no inclusion rule, and only its rank 0 names lanes. A height therefore
 /// ends even if no batch can travel between correct nodes.
@@ -28,6 +30,8 @@ pub(crate) struct Timing {
     pub stall_timeout: Duration,
     /// The same, once neighbours confirm an older stall. They have sent their certificates by then.
     pub confirmed_stall_timeout: Duration,
+    /// Time for which an unfenced node waits for proof after a peer has claimed to be ahead.
+    pub claim_timeout: Duration,
     /// Time between two sends of a vote, an aggregate or a share.
     pub retry_interval: Duration,
     /// Time between two status messages.
@@ -42,12 +46,14 @@ impl Timing {
     pub fn new(parameters: &Parameters) -> Self {
         let round_interval = Duration::from_millis(parameters.round_interval_ms);
         let network_delay = Duration::from_millis(parameters.network_delay_ms);
+        let stall_timeout = 2 * round_interval + 10 * network_delay;
         Self {
             round_interval,
             network_delay,
             clock_tolerance: 2 * network_delay,
-            stall_timeout: 2 * round_interval + 10 * network_delay,
+            stall_timeout,
             confirmed_stall_timeout: 4 * network_delay,
+            claim_timeout: stall_timeout.max(MIN_CLAIM_TIMEOUT),
             retry_interval: 3 * network_delay,
             status_interval: network_delay / 2,
             aggregation_interval: network_delay / 12,
@@ -79,6 +85,9 @@ pub struct ViewSchedule {
     pub share_interval: Duration,
     /// A fresh proposal whose timestamp is older than this is backdated.
     pub max_proposal_age: Duration,
+    /// No member signs a fresh proposal whose timestamp is older than this. It exceeds the time
+    /// from rank 0's proposal to the end of the view by twice the clock tolerance.
+    pub max_signable_age: Duration,
     /// A complete proposal covers the batches that were verified before this.
     pub inclusion_cutoff: Duration,
     /// Expiry of the view timer. It leaves the worst rank time to reach finality.
@@ -113,13 +122,15 @@ impl ViewSchedule {
         let inclusion_age =
             if is_recovery_view(view) { Duration::MAX } else { hold_duration.max(2 * rank_delay) };
         let last_turn_time = seal_time + count_rank_delays(RANK_COUNT - 1) * rank_delay;
+        let skip_deadline = last_turn_time + 10 * rank_delay;
         Self {
             rank_delay,
             hold_duration,
             share_interval: rank_delay * 3 / 5,
             max_proposal_age: timing.clock_tolerance + 6 * rank_delay,
+            max_signable_age: skip_deadline - seal_time + 2 * timing.clock_tolerance,
             inclusion_cutoff: seal_time.saturating_sub(inclusion_age),
-            skip_deadline: last_turn_time + 10 * rank_delay,
+            skip_deadline,
             seal_time,
             first_turn_time: if is_carried { seal_time } else { Duration::ZERO },
         }

@@ -1,5 +1,7 @@
 //! Orders the proposals of the current view, and finds those that are eligible.
 
+use std::time::Duration;
+
 use dervanta_types::BlockId;
 
 use super::Replica;
@@ -57,11 +59,7 @@ impl Replica {
         let schedule = &slots.schedule;
         let inclusion_list =
             std::cell::LazyCell::new(|| self.lanes.build_inclusion_list(schedule.inclusion_cutoff));
-        let min_timestamp_ms = self
-            .env
-            .clock
-            .get_unix_ms()
-            .saturating_sub(schedule.max_proposal_age.as_millis() as u64);
+        let now_ms = self.env.clock.get_unix_ms();
         let mut candidates = Vec::new();
         for (rank, slot) in slots.ranks.iter().enumerate() {
             let Some(&(block_id, ref proposal)) = slot.get_proposal() else { continue };
@@ -71,8 +69,13 @@ impl Replica {
                 Some(Justification::Fresh) if proposal.signer == header.proposer => true,
                 _ => continue,
             };
+            let age = Duration::from_millis(now_ms.saturating_sub(header.timestamp_ms));
+            // A timestamp from before a pause would reopen the sales of draws that have closed.
+            if is_fresh && age > schedule.max_signable_age {
+                continue;
+            }
             candidates.push(Candidate {
-                is_backdated: is_fresh && header.timestamp_ms < min_timestamp_ms,
+                is_backdated: is_fresh && age > schedule.max_proposal_age,
                 is_incomplete: is_fresh && !inclusion_list.is_covered_by(&header.lanes),
                 rank,
                 block_id,

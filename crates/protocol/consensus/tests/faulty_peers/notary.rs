@@ -170,6 +170,18 @@ fn backdated_proposal_after_a_pause_is_ordered_after_a_worse_rank() {
     assert_eq!(list_shares(&mut host, 1500), [(current_id, 500)]);
 }
 
+/// After a pause, a faulty proposer can be the only one that may propose yet.
+#[test]
+fn proposal_that_is_older_than_a_view_gets_no_share_without_a_competitor() {
+    for (age_seconds, expected_count) in [(6, 1), (60, 0)] {
+        let mut host = Host::new(MEMBER_ID);
+        host.wall_clock_offset = Duration::from_secs(age_seconds);
+        host.poll_after(ROUND_INTERVAL);
+        host.deliver_proposal(0, |header| header.timestamp_ms = 5000);
+        assert_eq!(list_shares(&mut host, 20_000).len(), expected_count, "{age_seconds} s");
+    }
+}
+
 #[test]
 fn view_that_has_timed_out_gets_no_new_share() {
     let (mut host, batches) = start_member();
