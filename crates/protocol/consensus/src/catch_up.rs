@@ -28,6 +28,7 @@ struct Verifier<'a> {
     chain_id: ChainId,
     context: &'a HeightContext,
     lanes: &'a LaneStore,
+    proven_height: &'a mut Height,
 }
 
 impl OutlineVerifier for Verifier<'_> {
@@ -45,7 +46,11 @@ impl OutlineVerifier for Verifier<'_> {
         }
         let is_final = certificate.vote.commits_block(header.height, header.compute_id())
             && context.validators.verify_certificate(&self.chain_id, certificate);
-        if is_final { FinalityVerdict::Proven } else { FinalityVerdict::Invalid }
+        if !is_final {
+            return FinalityVerdict::Invalid;
+        }
+        *self.proven_height = header.height.max(*self.proven_height);
+        FinalityVerdict::Proven
     }
 
     fn find_lane_batch(&self, header: &LaneBatchHeader) -> Option<Arc<LaneBatch>> {
@@ -56,12 +61,19 @@ impl OutlineVerifier for Verifier<'_> {
 pub(crate) struct CatchUp {
     claims: BTreeMap<ValidatorId, Claim>,
     fetcher: BlockFetcher,
+    proven_height: Height,
 }
 
 impl CatchUp {
     pub fn new(env: &Environment, seed: Hash) -> Self {
         let seed = Sampler::new(seed).sample_below(u64::MAX);
-        Self { claims: BTreeMap::new(), fetcher: BlockFetcher::new(env.timing.network_delay, seed) }
+        let fetcher = BlockFetcher::new(env.timing.network_delay, seed);
+        Self { claims: BTreeMap::new(), fetcher, proven_height: Height(0) }
+    }
+
+    /// Returns the highest height of a verified outline.
+    pub fn get_proven_height(&self) -> Height {
+        self.proven_height
     }
 
     /// Records that `peer` is above `local_height`.
@@ -110,7 +122,8 @@ impl CatchUp {
         context: &HeightContext,
         lanes: &LaneStore,
     ) -> Option<(ValidatorId, FinalBlock)> {
-        let mut verifier = Verifier { chain_id: env.chain_id, context, lanes };
+        let proven_height = &mut self.proven_height;
+        let mut verifier = Verifier { chain_id: env.chain_id, context, lanes, proven_height };
         for (peer, cause) in self.fetcher.verify_outlines(&mut verifier) {
             env.ban_peer(peer, cause);
         }

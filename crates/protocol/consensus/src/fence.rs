@@ -5,7 +5,8 @@
 //! so the node has never voted above `H`.
 //!
 //! After a mass restart no heartbeat can become final. A node then falls back on its safety log,
-//! unless the log is known to be incomplete.
+//! unless the log is known to be incomplete, or the chain is known to be ahead. A peer's claim to be
+//! ahead may be a lie, so it only delays the fallback, for as long as its proof may take.
 
 use std::time::Duration;
 
@@ -23,6 +24,10 @@ pub(crate) struct Fence {
     /// Lowest and highest height of a vote or proposal since the start.
     voted_heights: Option<(Height, Height)>,
     last_progress_time: Duration,
+    /// The highest height that is proven to be final, although its block may be missing.
+    proven_height: Height,
+    /// When a peer first claimed to be above the height in progress.
+    claim_time: Option<Duration>,
 }
 
 impl Fence {
@@ -34,6 +39,8 @@ impl Fence {
             loaded_height: safety.get_signed_height(),
             voted_heights: None,
             last_progress_time: now,
+            proven_height: Height(0),
+            claim_time: None,
         }
     }
 
@@ -56,11 +63,18 @@ impl Fence {
         safety: &SafetyState,
         clock: &mut Clock,
         stall_timeout: Duration,
+        claim_timeout: Duration,
     ) -> bool {
-        if !self.is_final && !self.is_falling_back {
+        if !self.is_final {
             // Nothing can finalize a heartbeat before the first block.
-            self.is_falling_back =
-                height == Height(1) || clock.has_reached(self.last_progress_time + stall_timeout);
+            let is_stalled = self.is_falling_back
+                || height == Height(1)
+                || clock.has_reached(self.last_progress_time + stall_timeout);
+            // A proof for `height` itself must not stop the votes: a faulty peer may withhold its
+            // block. A quorum that has voted at a later height will never vote at this one.
+            self.is_falling_back = is_stalled
+                && self.proven_height <= height
+                && self.claim_time.is_none_or(|time| clock.has_reached(time + claim_timeout));
         }
         (self.is_final || self.is_falling_back)
             && !safety.is_incomplete()
@@ -73,8 +87,21 @@ impl Fence {
 
     /// Records that `height` is final. A fallback ends if the chain got there without this node.
     pub fn record_progress(&mut self, height: Height, now: Duration) {
-        self.last_progress_time = now;
+        (self.last_progress_time, self.claim_time) = (now, None);
         self.is_falling_back &= self.voted_heights.is_some_and(|range| range.1 == height);
+    }
+
+    /// Records a peer's unverified claim to be above `height`, the height in progress. A node whose
+    /// fallback has seen a block become final is at the chain's tip, so it ignores the claim.
+    pub fn record_claim(&mut self, height: Height, now: Duration) {
+        if !(self.is_falling_back && self.voted_heights.is_some_and(|range| range.0 < height)) {
+            self.claim_time.get_or_insert(now);
+        }
+    }
+
+    /// Records that a block of `height` is proven to be final.
+    pub fn record_proven_height(&mut self, height: Height) {
+        self.proven_height = self.proven_height.max(height);
     }
 
     /// Returns whether the node's own vote or proposal at `height` proves that its log is old.

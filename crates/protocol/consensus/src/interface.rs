@@ -43,6 +43,8 @@ pub enum Input {
     OverlayChanged(Overlay),
     /// The data path reports an event.
     Lane(LaneEvent),
+    /// The host has verified that a block of this height is final.
+    HeightProven(Height),
     /// The chain has not seen the local validator for long, so it should send a heartbeat.
     HeartbeatRequested,
     /// Answers [`Action::VerifyBatch`].

@@ -17,7 +17,7 @@ use crate::{Artifact, Finality};
 pub enum SafetyRecord {
     /// The log may lack something that the validator has signed.
     MarkedIncomplete,
-    /// A restart fence is final, or an operator has accepted the risk.
+    /// A restart fence is final.
     MarkedComplete,
     /// The validator signed a heartbeat at this height, or anything that compaction has dropped.
     Signed(Height),
@@ -31,6 +31,8 @@ pub enum SafetyRecord {
     Block(View, Block),
     /// The validator verified this prepare certificate, and the notarization that it needs.
     NotarizedCertificate(Certificate, BlsSignature),
+    /// An operator has accepted that the log may lack something, until the next mark.
+    Recovered,
 }
 
 impl SafetyRecord {
@@ -160,6 +162,7 @@ impl HeightSafety {
 #[derive(Debug, Clone, Default)]
 pub struct SafetyState {
     is_incomplete: bool,
+    is_recovered: bool,
     signed_height: Height,
     final_height: Height,
     heights: BTreeMap<Height, HeightSafety>,
@@ -178,6 +181,7 @@ impl SafetyState {
     pub fn to_records(&self) -> Vec<SafetyRecord> {
         let mut records = vec![SafetyRecord::Signed(self.signed_height)];
         records.extend(self.is_incomplete.then_some(SafetyRecord::MarkedIncomplete));
+        records.extend(self.is_recovered.then_some(SafetyRecord::Recovered));
         // Descending order keeps a commit certificate from pruning the heights below it.
         for (&height, safety) in self.heights.iter().rev() {
             safety.append_records(height, &mut records);
@@ -188,6 +192,24 @@ impl SafetyState {
     /// Returns whether the log may lack something that the validator has signed.
     pub fn is_incomplete(&self) -> bool {
         self.is_incomplete
+    }
+
+    /// Returns whether an operator has accepted what the log lacks.
+    pub(crate) fn is_recovered(&self) -> bool {
+        self.is_recovered
+    }
+
+    /// Returns whether the log would still hold the validator's `vote`, and does not.
+    pub(crate) fn lacks_vote(&self, vote: &Vote) -> bool {
+        let finality = &self.get_height(vote.height).finality;
+        self.covers_height(vote.height)
+            && vote.view.get_next() >= finality.get_view()
+            && !finality.iter_own_votes().any(|own_vote| own_vote == (vote.view, vote.kind))
+    }
+
+    /// Returns whether the log would still hold the validator's proposal in `view`, and does not.
+    pub(crate) fn lacks_proposal(&self, height: Height, view: View) -> bool {
+        self.covers_height(height) && self.get_height(height).proposed_view < Some(view)
     }
 
     /// Returns the highest height at which the log shows a vote, proposal or heartbeat.
@@ -206,8 +228,13 @@ impl SafetyState {
 
     pub(crate) fn apply_record(&mut self, record: SafetyRecord) {
         match record {
-            SafetyRecord::MarkedIncomplete => self.is_incomplete = true,
-            SafetyRecord::MarkedComplete => self.is_incomplete = false,
+            SafetyRecord::MarkedIncomplete => {
+                (self.is_incomplete, self.is_recovered) = (true, false)
+            }
+            SafetyRecord::MarkedComplete => {
+                (self.is_incomplete, self.is_recovered) = (false, false)
+            }
+            SafetyRecord::Recovered => (self.is_incomplete, self.is_recovered) = (false, true),
             SafetyRecord::Signed(height) => self.record_signature(height),
             SafetyRecord::Vote(vote) => {
                 self.record_signature(vote.height);

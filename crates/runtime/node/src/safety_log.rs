@@ -40,7 +40,8 @@ pub(crate) struct SafetyJournal {
 }
 
 impl SafetyJournal {
-    /// Opens the log. A missing or corrupt one is replaced by one that is marked incomplete.
+    /// Opens the log. A missing or corrupt one is replaced, and then it or a copy is marked
+    /// incomplete.
     pub fn open(key_directory: &Path) -> Result<(Self, SafetyState)> {
         let path = KeyDirectory::open(key_directory)?.get_safety_log_path();
         let lock = DirectoryLock::acquire(key_directory)?;
@@ -49,16 +50,26 @@ impl SafetyJournal {
             let records = vec![encode_versioned(&SafetyRecord::MarkedIncomplete)];
             SafetyLog::create(&path, &records).map(|log| (log, records))
         };
-        let (log, records) = match SafetyLog::open(&path)? {
+        let (mut log, mut records) = match SafetyLog::open(&path)? {
             OpenedSafetyLog::Intact { log, records } => (log, records),
             OpenedSafetyLog::Missing => replace_log("the file does not exist")?,
             OpenedSafetyLog::Corrupt { cause } => replace_log(&cause)?,
         };
-        let records = records.into_iter().map(|bytes| decode_versioned(&bytes));
-        let records: Vec<SafetyRecord> = records
-            .collect::<Result<_, _>>()
-            .with_context(|| format!("cannot decode a record of {}", path.display()))?;
-        let state = SafetyState::from_records(records);
+        if log.is_copy() {
+            warn!(
+                event = "safety_log_copied",
+                path = %path.display(),
+                "the safety log is a restored or moved copy, so it may lack votes"
+            );
+            records.push(encode_versioned(&SafetyRecord::MarkedIncomplete));
+        }
+        let decoded_records: Vec<SafetyRecord> =
+            (records.iter().map(|bytes| decode_versioned(bytes)).collect::<Result<_, _>>())
+                .with_context(|| format!("cannot decode a record of {}", path.display()))?;
+        let state = SafetyState::from_records(decoded_records);
+        // With a new file for each run, a backup of an earlier run is a copy even if it is written
+        // over this file.
+        log.rewrite(&records)?;
         let (commands, receiver) = sync_channel(MAX_QUEUED_COMMAND_COUNT);
         let builder = thread::Builder::new().name("safety-log".into());
         let thread = Some(builder.spawn(move || run_commands(log, receiver))?);
@@ -136,21 +147,29 @@ fn run_commands(mut log: SafetyLog, commands: Receiver<Command>) -> Result<()> {
     Ok(())
 }
 
-/// Clears the incomplete mark of a stopped node's safety log, and returns whether it was set.
+/// Lets a stopped node vote on the basis of its safety log, whatever that lacks, until its next
+/// restart fence is final. Returns whether the log was marked incomplete.
 ///
 /// The node may then repeat a height at which it has voted before, so it counts as faulty until
 /// that height is final.
 pub fn recover_safety_log(key_directory: &Path) -> Result<bool> {
     let (mut journal, state) = SafetyJournal::open(key_directory)?;
-    if state.is_incomplete() {
-        journal.append_record(&SafetyRecord::MarkedComplete)?;
-        journal.sync_records()?;
-    }
+    journal.append_record(&SafetyRecord::Recovered)?;
+    journal.sync_records()?;
     Ok(state.is_incomplete())
+}
+
+/// Returns whether a stopped node's safety log has been copied since the node last opened it.
+pub fn is_safety_log_copy(key_directory: &Path) -> Result<bool> {
+    let path = KeyDirectory::open(key_directory)?.get_safety_log_path();
+    let _lock = DirectoryLock::acquire(key_directory)?;
+    Ok(matches!(SafetyLog::open(path)?, OpenedSafetyLog::Intact { log, .. } if log.is_copy()))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+    use std::path::PathBuf;
     use std::sync::Arc;
 
     use dervanta_membership::MAX_BLOCK_BYTES;
@@ -174,6 +193,76 @@ mod tests {
         let batch = Arc::new(batch);
         let batches = vec![batch; MAX_BLOCK_BYTES as usize / MAX_BATCH_BYTES];
         Block { header: Arc::new(header), batches, lane_batches: Vec::new() }
+    }
+
+    /// Returns a key directory whose log holds one run, the log's path, and a path for a backup.
+    fn create_used_log(directory: &Path) -> (PathBuf, PathBuf, PathBuf) {
+        let key_directory = directory.join("keys");
+        let log_path = KeyDirectory::create(&key_directory).unwrap().get_safety_log_path();
+        sign_at_height(&key_directory, Height(3));
+        (key_directory, log_path, directory.join("backup"))
+    }
+
+    fn sign_at_height(key_directory: &Path, height: Height) {
+        let (mut journal, state) = SafetyJournal::open(key_directory).unwrap();
+        assert!(!state.is_incomplete());
+        journal.append_record(&SafetyRecord::Signed(height)).unwrap();
+        journal.sync_records().unwrap();
+    }
+
+    fn load_state(key_directory: &Path) -> SafetyState {
+        SafetyJournal::open(key_directory).unwrap().1
+    }
+
+    #[test]
+    fn marks_a_restored_copy_until_recovery_and_keeps_its_records() {
+        for (is_overwritten, has_torn_tail) in [(false, false), (true, false), (false, true)] {
+            let directory = tempfile::tempdir().unwrap();
+            let (key_directory, log_path, backup_path) = create_used_log(directory.path());
+            let tail = vec![1; usize::from(has_torn_tail)];
+            fs::write(&backup_path, [fs::read(&log_path).unwrap(), tail].concat()).unwrap();
+            sign_at_height(&key_directory, Height(9));
+            if !is_overwritten {
+                fs::remove_file(&log_path).unwrap();
+            }
+            fs::copy(&backup_path, &log_path).unwrap();
+
+            assert!(is_safety_log_copy(&key_directory).unwrap());
+            for _ in 0..2 {
+                let state = load_state(&key_directory);
+                assert!(state.is_incomplete());
+                assert_eq!(state.get_signed_height(), Height(3));
+            }
+            assert!(recover_safety_log(&key_directory).unwrap());
+            assert!(!load_state(&key_directory).is_incomplete());
+        }
+    }
+
+    #[test]
+    fn accepts_a_renamed_directory_and_a_copy_of_an_unused_log() {
+        let directory = tempfile::tempdir().unwrap();
+        let (key_directory, ..) = create_used_log(directory.path());
+        let renamed_directory = directory.path().join("renamed");
+        fs::rename(&key_directory, &renamed_directory).unwrap();
+        assert!(!load_state(&renamed_directory).is_incomplete());
+
+        let log_path = KeyDirectory::create(&key_directory).unwrap().get_safety_log_path();
+        fs::copy(&log_path, directory.path().join("copy")).unwrap();
+        fs::rename(directory.path().join("copy"), &log_path).unwrap();
+        assert!(!load_state(&key_directory).is_incomplete());
+    }
+
+    /// A hard link keeps the inode of the first run, as a snapshot of the same volume does.
+    #[test]
+    #[should_panic(expected = "known issue: a volume is rolled back in place")]
+    fn known_issue_volume_that_is_rolled_back_in_place_passes_for_current() {
+        let directory = tempfile::tempdir().unwrap();
+        let (key_directory, log_path, backup_path) = create_used_log(directory.path());
+        fs::hard_link(&log_path, &backup_path).unwrap();
+        sign_at_height(&key_directory, Height(9));
+        fs::rename(&backup_path, &log_path).unwrap();
+        let is_incomplete = load_state(&key_directory).is_incomplete();
+        assert!(is_incomplete, "known issue: a volume is rolled back in place");
     }
 
     #[test]

@@ -67,13 +67,13 @@ impl<const FIELD_COUNT: usize> HeaderFormat<FIELD_COUNT> {
     }
 }
 
-fn append_checksum(mut content: Vec<u8>) -> Vec<u8> {
+pub(crate) fn append_checksum(mut content: Vec<u8>) -> Vec<u8> {
     content.extend(crc32fast::hash(&content).to_le_bytes());
     content
 }
 
 /// Returns `bytes` without the trailing checksum, or `None` if the checksum does not match.
-fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
+pub(crate) fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
     let (content, checksum) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
     (crc32fast::hash(content).to_le_bytes() == *checksum).then_some(content)
 }

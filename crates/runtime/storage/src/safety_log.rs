@@ -3,9 +3,14 @@
 //! The header holds the synced size of the file. It is updated after each fdatasync, so it never
 //! exceeds what is durable. An invalid record below that size is corruption; an invalid record
 //! at or above it starts a torn tail.
+//!
+//! A log in use also holds the identity of its own file, by which a restored copy is recognized.
+
+mod file_identity;
 
 use std::path::Path;
 
+use self::file_identity::FileIdentity;
 use crate::error::{Result, StorageError};
 use crate::file_system::{DataFile, StagedFile, sync_parent_directory};
 use crate::header::{DATA_OFFSET, HeaderFormat};
@@ -48,8 +53,9 @@ pub struct SafetyLog {
 
 impl SafetyLog {
     /// Atomically and durably replaces the file at `path` with a log of `records`, with mode 0600.
+    /// It may be copied until its first [`rewrite`](Self::rewrite).
     pub fn create(path: impl AsRef<Path>, records: &[Vec<u8>]) -> Result<Self> {
-        LogFile::create(path.as_ref(), records).map(Self::new)
+        LogFile::create(path.as_ref(), records, Binding::None).map(Self::new)
     }
 
     /// Loads the log at `path` and discards a torn tail.
@@ -86,11 +92,18 @@ impl SafetyLog {
         self.write_guard.run_write(|| self.log_file.sync())
     }
 
-    /// Atomically and durably replaces all records, including unsynced ones, with `records`.
+    /// Atomically and durably replaces all records, including unsynced ones, with `records`,
+    /// and binds the log to its new file.
     pub fn rewrite(&mut self, records: &[Vec<u8>]) -> Result<()> {
         let path = self.log_file.file.get_path();
-        self.log_file = self.write_guard.run_write(|| LogFile::create(path, records))?;
+        self.log_file =
+            self.write_guard.run_write(|| LogFile::create(path, records, Binding::OwnFile))?;
         Ok(())
+    }
+
+    /// Returns whether the log is bound to another file, which may have had later records.
+    pub fn is_copy(&self) -> bool {
+        self.log_file.is_copy
     }
 
     /// Returns the size of the file, including the 4 KiB header and unsynced records.
@@ -99,30 +112,51 @@ impl SafetyLog {
     }
 }
 
+/// The identity that a new file stores.
+enum Binding {
+    None,
+    OwnFile,
+    OtherFile(FileIdentity),
+}
+
 #[derive(Debug)]
 struct LogFile {
     file: DataFile,
     record_count: u64,
     size_bytes: u64,
     is_synced: bool,
+    is_copy: bool,
 }
 
 impl LogFile {
     fn new_empty(file: DataFile) -> Self {
-        Self { file, record_count: 0, size_bytes: DATA_OFFSET, is_synced: true }
+        Self { file, record_count: 0, size_bytes: DATA_OFFSET, is_synced: true, is_copy: false }
     }
 
-    fn create(path: &Path, records: &[Vec<u8>]) -> Result<Self> {
+    fn create(path: &Path, records: &[Vec<u8>], binding: Binding) -> Result<Self> {
         let staged = StagedFile::create(path, FILE_MODE)?;
         let mut log_file = Self::new_empty(staged.file.clone());
         records.iter().try_for_each(|record| log_file.append(record))?;
         HEADER_FORMAT.initialize_header(&staged.file, [log_file.size_bytes])?;
+        match binding {
+            Binding::None => {}
+            Binding::OwnFile => {
+                FileIdentity::inspect_file(staged.file.get_path())?.write_stored(&staged.file)?
+            }
+            Binding::OtherFile(identity) => {
+                identity.write_stored(&staged.file)?;
+                log_file.is_copy = true;
+            }
+        }
         Ok(Self { file: staged.publish(path)?, is_synced: true, ..log_file })
     }
 
     fn recover(file: DataFile) -> Result<(Self, Vec<Vec<u8>>)> {
         let [synced_bytes] = HEADER_FORMAT.read_header(&file)?;
-        let mut log_file = Self::new_empty(file);
+        let identity = FileIdentity::inspect_file(file.get_path())?;
+        let other_identity =
+            FileIdentity::read_stored(&file)?.filter(|stored| stored.contradicts(&identity));
+        let mut log_file = Self { is_copy: other_identity.is_some(), ..Self::new_empty(file) };
         let mut records = Vec::new();
         loop {
             match log_file.read_next_record() {
@@ -135,7 +169,8 @@ impl LogFile {
         if log_file.file.read_size_bytes()? != synced_bytes {
             // An fsync is not sufficient for the tail: if the previous process stopped on a failed
             // fsync, the page cache can hold records that are marked clean but are not on disk.
-            return Ok((Self::create(path, &records)?, records));
+            let binding = other_identity.map_or(Binding::OwnFile, Binding::OtherFile);
+            return Ok((Self::create(path, &records, binding)?, records));
         }
         log_file.file.sync_data()?;
         sync_parent_directory(path)?;

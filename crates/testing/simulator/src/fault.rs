@@ -123,7 +123,7 @@ impl Simulation {
             Fault::MarkSafetyLogComplete(index) => {
                 self.crash_node(index);
                 let node = &mut self.nodes[index];
-                node.safety_log.append_record(SafetyRecord::MarkedComplete);
+                node.safety_log.append_record(SafetyRecord::Recovered);
                 node.safety_log.sync_records();
                 self.checker.stale_log_ids.insert(node.id);
             }

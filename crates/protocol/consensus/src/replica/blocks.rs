@@ -234,7 +234,9 @@ impl Replica {
                 self.env.send_lane_request(LaneRequest::SetFenceHeight(self.round.height));
                 self.withdraw_heartbeat();
             }
-            Finding::LogIsOld => self.mark_log_incomplete(),
+            Finding::LogIsOld => {
+                self.handle_missing_record(SafetyRecord::Signed(self.round.height))
+            }
             Finding::Nothing => {}
         }
         let certificate = self.get_height_safety().commit_certificate.clone();

@@ -118,6 +118,12 @@ impl Replica {
         if !is_signed || !self.accept_header(peer, block_id, header) {
             return Verdict::Invalid(BanCause::InvalidProposal { height, view: *view, block_id });
         }
+        if *signer == self.env.local_id
+            && !self.fence.is_final()
+            && self.safety.lacks_proposal(height, *view)
+        {
+            self.handle_missing_record(SafetyRecord::Proposal(height, *view));
+        }
         if let Some(selection) = &mut self.round.selection {
             selection.slots.ranks[rank].proposals.push((block_id, proposal.clone()));
             // Every node sees the equivocation, and a few reports of it are enough.

@@ -71,6 +71,7 @@ impl Replica {
     pub(super) fn handle_status(&mut self, peer: ValidatorId, status: &Status) {
         let height = self.round.height;
         if status.height > height {
+            self.fence.record_claim(height, self.env.clock.get_time());
             return self.catch_up.record_claim(&self.env, peer, status, height);
         }
         if !self.env.charge_request(peer, STATUS_RATE) {

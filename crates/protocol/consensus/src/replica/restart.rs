@@ -14,12 +14,14 @@ impl Replica {
     /// Returns whether the node may sign votes and proposals now.
     pub(super) fn poll_signing_permission(&mut self) -> bool {
         let stall_timeout = self.get_stall_timeout();
+        self.fence.record_proven_height(self.catch_up.get_proven_height());
         self.is_member()
             && self.fence.poll_permission(
                 self.round.height,
                 &self.safety,
                 &mut self.env.clock,
                 stall_timeout,
+                self.env.timing.claim_timeout,
             )
     }
 
@@ -45,7 +47,7 @@ impl Replica {
             _ => context.last_signed_height,
         };
         if !self.fence.is_final() && signed_height > self.safety.get_signed_height() {
-            self.mark_log_incomplete();
+            self.handle_missing_record(SafetyRecord::Signed(signed_height));
         }
     }
 
@@ -91,8 +93,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn mark_log_incomplete(&mut self) {
-        if !self.safety.is_incomplete() {
+    /// Handles proof that the log lacks `record`. After an operator's recovery the node votes all the
+    /// same, and adopts the record so as not to contradict it.
+    pub(super) fn handle_missing_record(&mut self, record: SafetyRecord) {
+        if self.safety.is_recovered() {
+            self.append_record(record);
+        } else if !self.safety.is_incomplete() {
             self.persist_record(SafetyRecord::MarkedIncomplete);
         }
     }

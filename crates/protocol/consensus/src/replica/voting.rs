@@ -211,9 +211,13 @@ impl Replica {
     ) {
         let local_position = self.round.context.validators.get_position(self.env.local_id);
         if local_position.is_some_and(|position| certificate.signers.contains(position))
-            && self.fence.is_rollback_evidence(self.round.height)
+            && (self.fence.is_rollback_evidence(self.round.height)
+                || (!self.fence.is_final() && self.safety.lacks_vote(&certificate.vote)))
         {
-            self.mark_log_incomplete();
+            self.handle_missing_record(match certificate.vote.kind {
+                VoteKind::Commit(_) => SafetyRecord::Signed(self.round.height),
+                VoteKind::Prepare(_) | VoteKind::Skip => SafetyRecord::Vote(certificate.vote),
+            });
         }
         let old_view = self.get_view();
         self.append_record(SafetyRecord::from_certificate(certificate, notarization));

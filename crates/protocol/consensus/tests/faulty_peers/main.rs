@@ -9,6 +9,7 @@ mod early_prepare;
 mod notary;
 mod proposer;
 mod responses;
+mod restart;
 mod retries;
 mod shares;
 mod split_view;

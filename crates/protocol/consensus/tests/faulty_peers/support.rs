@@ -138,6 +138,15 @@ impl Host {
         local_id: ValidatorId,
         edit_context: impl FnOnce(&mut HeightContext),
     ) -> Self {
+        Self::start_with_log(local_id, [], edit_context)
+    }
+
+    /// Like [`Self::start_with`], with a safety log of `records`.
+    pub fn start_with_log(
+        local_id: ValidatorId,
+        records: impl IntoIterator<Item = SafetyRecord>,
+        edit_context: impl FnOnce(&mut HeightContext),
+    ) -> Self {
         let config = ReplicaConfig {
             chain_id: CHAIN_ID,
             local_id,
@@ -146,7 +155,8 @@ impl Host {
         };
         let (mut context, now) = (create_context(local_id), Now::default());
         edit_context(&mut context);
-        let mut replica = Replica::new(config, SafetyState::default(), context.clone(), now);
+        let mut replica =
+            Replica::new(config, SafetyState::from_records(records), context.clone(), now);
         for peer in list_validators().into_iter().filter(|&peer| peer != local_id) {
             replica.handle_input(now, Input::LinkChanged { peer, is_connected: true });
         }
@@ -256,6 +266,10 @@ impl Host {
             }
         }
         messages
+    }
+
+    pub fn get_status(&self) -> Status {
+        self.replica.get_status()
     }
 
     pub fn get_progress(&self) -> RoundProgress {

@@ -74,6 +74,29 @@ fn lost_logs_without_a_quorum_pause_the_chain_until_an_operator_acts() -> TestRe
     Ok(())
 }
 
+/// The node has not run since it lost its log, so its own votes in the state are above the log.
+#[test]
+fn recovery_before_the_first_start_outlasts_the_evidence_in_the_state() -> TestResult {
+    let (mut simulation, height) = start_network(&SimulationConfig::new(3, 4))?;
+    simulation.apply_fault(Fault::Crash(3));
+    run_to_height(&mut simulation, Height(height.0 + 3))?;
+    simulation.apply_fault(Fault::DeleteSafetyLog(0));
+    simulation.apply_fault(Fault::RestoreDataDirectory(0, Height(1)));
+    simulation.run_for(TIMEOUT)?;
+    let paused_height = simulation.get_final_height();
+    simulation.apply_fault(Fault::MarkSafetyLogComplete(0));
+    simulation.apply_fault(Fault::Start(0));
+    run_to_height(&mut simulation, Height(paused_height.0 + 4))?;
+
+    // The recovery has ended with the fence, so the next rollback is detected.
+    simulation.apply_fault(Fault::BackUpSafetyLog(0));
+    run_to_height(&mut simulation, Height(paused_height.0 + 8))?;
+    simulation.apply_fault(Fault::RollBackSafetyLog(0));
+    simulation.apply_fault(Fault::Start(0));
+    assert!(simulation.get_replica(0).unwrap().get_safety_state().is_incomplete());
+    Ok(())
+}
+
 /// At height 1 a node votes without a fence, and its log is empty. Neither may mislead it once
 /// the chain has moved on.
 #[test]
