@@ -3,6 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
+use dervanta_node::{is_safety_log_copy, recover_safety_log};
 use dervanta_storage::DirectoryLock;
 
 use super::command::{
@@ -39,8 +40,6 @@ impl DevnetDirectory {
         let lock = DirectoryLock::acquire(&options.directory)
             .context("cannot get exclusive use of the devnet directory")?;
         let layout = Layout(fs::canonicalize(&options.directory)?);
-        let manifest_path = layout.get_manifest_path();
-        ignore_missing(&manifest_path, fs::remove_file(&manifest_path))?;
 
         let path = layout.get_configuration_path();
         let is_resumed = path.exists();
@@ -59,6 +58,9 @@ impl DevnetDirectory {
         // Genesis fixes the ports, so they are checked before it is created.
         let total_count = configuration.get_node_count() + options.spare_node_count;
         check_ports_available(configuration.base_port, total_count)?;
+        // Until then the file may describe nodes that still run.
+        let manifest_path = layout.get_manifest_path();
+        ignore_missing(&manifest_path, fs::remove_file(&manifest_path))?;
         for index in 0..configuration.get_node_count() {
             for path in [layout.get_partition_path(index), layout.get_behaviours_path(index)] {
                 ignore_missing(&path, fs::remove_file(&path))?;
@@ -66,6 +68,7 @@ impl DevnetDirectory {
         }
         if is_resumed {
             eprintln!("Resuming the devnet in {}", layout.0.display());
+            recover_copied_logs(&layout, configuration.get_node_count())?;
         } else {
             create_devnet(&layout, &configuration)?;
         }
@@ -108,4 +111,16 @@ impl DevnetDirectory {
         }
         Ok(manifest)
     }
+}
+
+/// If every safety log is a copy, the whole devnet was copied, so no validator has signed anything
+/// on this chain that its log lacks.
+fn recover_copied_logs(layout: &Layout, node_count: usize) -> Result<()> {
+    let mut key_directories = (0..node_count).map(|index| layout.get_key_directory(index));
+    for key_directory in key_directories.clone() {
+        if !is_safety_log_copy(&key_directory)? {
+            return Ok(());
+        }
+    }
+    key_directories.try_for_each(|key_directory| recover_safety_log(&key_directory).map(drop))
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use dervanta_client::NodeClient;
 use dervanta_types::AccountId;
+use dervanta_types::api::Participation;
 use futures::{StreamExt, stream};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -41,7 +42,7 @@ pub struct Devnet {
 }
 
 impl Devnet {
-    /// Creates or resumes the devnet, and returns once every node is synced and voting.
+    /// Creates or resumes the devnet, and returns once every validator is synced and voting.
     pub async fn start(options: &DevnetOptions) -> Result<Self> {
         let mut devnet = Self::open(options).await?;
         devnet.start_nodes().await?;
@@ -70,8 +71,8 @@ impl Devnet {
         })
     }
 
-    /// Starts every genesis validator that is down, waits until all are synced and voting, and then
-    /// writes `devnet.json`.
+    /// Starts every genesis validator that is down, waits until all are synced and either vote or
+    /// have left the set, and then writes `devnet.json`.
     pub async fn start_nodes(&mut self) -> Result<()> {
         self.reap_nodes();
         let node_count = self.directory.configuration.get_node_count();
@@ -83,7 +84,7 @@ impl Devnet {
                 tokio::task::yield_now().await;
             }
         }
-        self.wait_until_ready(0..node_count, self.startup_timeout).await?;
+        self.wait_for_nodes(Vec::from_iter(0..node_count), self.startup_timeout, true).await?;
         self.write_manifest()
     }
 
@@ -210,14 +211,22 @@ impl Devnet {
         indices: impl IntoIterator<Item = usize>,
         wait_timeout: Duration,
     ) -> Result<()> {
-        let indices: Vec<_> = indices.into_iter().collect();
+        self.wait_for_nodes(indices.into_iter().collect(), wait_timeout, false).await
+    }
+
+    async fn wait_for_nodes(
+        &mut self,
+        indices: Vec<usize>,
+        wait_timeout: Duration,
+        accepts_observers: bool,
+    ) -> Result<()> {
         let start_time = Instant::now();
         let mut next_progress_time = PROGRESS_INTERVAL;
         let mut pending_indices = indices.clone();
         loop {
             // Polling only the pending nodes keeps the load on a large network low.
             let is_full_pass = pending_indices.len() == indices.len();
-            pending_indices = self.find_unready_nodes(pending_indices).await;
+            pending_indices = self.find_unready_nodes(pending_indices, accepts_observers).await;
             indices.iter().try_for_each(|&index| self.check_running(index))?;
             let Some(&first_index) = pending_indices.first() else {
                 if is_full_pass {
@@ -264,20 +273,29 @@ impl Devnet {
         self.processes.require_process(index).map(drop)
     }
 
-    async fn find_unready_nodes(&self, indices: Vec<usize>) -> Vec<usize> {
+    async fn find_unready_nodes(&self, indices: Vec<usize>, accepts_observers: bool) -> Vec<usize> {
         stream::iter(indices)
-            .map(|index| async move { (!self.is_node_ready(index).await).then_some(index) })
+            .map(|index| async move {
+                (!self.is_node_ready(index, accepts_observers).await).then_some(index)
+            })
             .buffered(MAX_CONCURRENT_REQUEST_COUNT)
             .filter_map(std::future::ready)
             .collect()
             .await
     }
 
-    async fn is_node_ready(&self, index: usize) -> bool {
+    async fn is_node_ready(&self, index: usize, accepts_observers: bool) -> bool {
         let client = NodeClient::new(&self.manifest.nodes[index].api_url);
-        matches!(
-            timeout(STATUS_TIMEOUT, client.get_status()).await,
-            Ok(Ok(status)) if status.chain_id == self.manifest.chain_id && status.synced && status.voting
-        )
+        let is_observer = async || {
+            (client.get_diagnosis().await)
+                .is_ok_and(|response| response.participation == Participation::Observer)
+        };
+        let check_node = async {
+            let Ok(status) = client.get_status().await else { return false };
+            status.chain_id == self.manifest.chain_id
+                && status.synced
+                && (status.voting || (accepts_observers && is_observer().await))
+        };
+        timeout(STATUS_TIMEOUT, check_node).await.unwrap_or(false)
     }
 }

@@ -154,6 +154,19 @@ async fn reports_taken_port_before_creating_genesis() {
 }
 
 #[tokio::test]
+async fn keeps_the_manifest_if_nodes_of_the_previous_run_hold_the_ports() {
+    let directory = tempdir().unwrap();
+    let options = create_options(directory.path());
+    let devnet = Devnet::open(&options).await.unwrap();
+    devnet.write_manifest().unwrap();
+    let _listener = TcpListener::bind(devnet.get_peer_address(0)).unwrap();
+    let manifest_path = devnet.get_manifest_path();
+    drop(devnet);
+    assert_error_contains(Devnet::open(&options).await, "cannot listen on");
+    assert!(manifest_path.exists());
+}
+
+#[tokio::test]
 async fn reports_log_of_node_that_exits_during_startup() {
     let directory = tempdir().unwrap();
     let mut options = create_options(directory.path());

@@ -54,6 +54,29 @@ impl Site {
     }
 }
 
+/// Every safety log of the copy is marked as restored, and no validator is left to end the fences.
+#[test]
+fn resumes_a_copy_of_its_directory_after_a_validator_has_left() {
+    let (workspace, base_port) = (Workspace::new(), find_free_base_port(5).unwrap());
+    let flags =
+        "--nodes 5 --group-count 2 --epoch-length 4 --activation-delay 2 --dkg-phase-length 4";
+    let site = Site::start_devnet(&workspace, base_port, flags);
+    workspace.run_command(&format!("wallet new --devnet-account 12 {DEVNET}"));
+    workspace.run_command(&format!("validator exit 4 {DEVNET}"));
+    let manifest = DevnetManifest::read(&workspace.get_path("devnet/devnet.json")).unwrap();
+    let status = format!("status {DEVNET} --endpoint {}", manifest.nodes[4].api_url);
+    workspace.wait_for_result(&status, |status| status["diagnosis"]["participation"] == "observer");
+    drop(site);
+
+    fs::rename(workspace.get_path("devnet"), workspace.get_path("original")).unwrap();
+    let mut copy = Command::new("cp");
+    copy.args(["-a", "original", "devnet"]).current_dir(workspace.get_path(""));
+    assert!(copy.status().unwrap().success());
+    let _site = Site::start_devnet(&workspace, base_port, flags);
+    let outcome = workspace.run_command(&format!("transfer 1 5 {DEVNET}"));
+    assert_eq!(outcome["status"], "applied", "{outcome}");
+}
+
 #[test]
 fn serves_explorer_files_and_nothing_outside_them() {
     let workspace = Workspace::new();
