@@ -6,6 +6,7 @@ use dervanta_types::api::*;
 use dervanta_types::*;
 
 use super::pending::{MAX_PENDING_BYTES, MAX_PENDING_COUNT, PendingSet};
+use super::receipts::Finding;
 use super::verification::{SignerError, verify_entries};
 use super::{Chain, ChainState};
 
@@ -45,6 +46,11 @@ impl Chain {
             }
             results.push(result);
         }
+        // A request that fails for lack of the disk must not have admitted anything.
+        if access != Access::Disk {
+            let ids = result_indices.iter().filter_map(|&index| results[index].id);
+            self.find_outcomes(&self.list_decided_queries(ids.zip(&entries)), access)?;
+        }
         let signed_entries = self.resolve_signers(&entries);
         let verified_ids =
             self.options.verification_pool.install(|| verify_entries(&signed_entries));
@@ -59,9 +65,11 @@ impl Chain {
             let result = &mut results[result_index];
             let id = match (verified_ids[entry_index], result.id) {
                 (Ok(id), _) => id,
-                // It may have executed under an earlier key. A refusal would tell its sender to pay again.
+                // It may have executed under an earlier key or protocol version. A refusal would
+                // tell its sender to pay again.
                 (Err(_), Some(id))
-                    if has_changed_key(&state, transaction)
+                    if (has_changed_key(&state, transaction)
+                        || transaction.body.check_form().is_err())
                         && is_decided(&state, &id, transaction) =>
                 {
                     id
@@ -90,12 +98,27 @@ impl Chain {
         if !new_transactions.is_empty() {
             (self.submit)(new_transactions);
         }
-        for (index, finding) in
-            decided_indices.into_iter().zip(self.find_outcomes(&queries, access)?)
-        {
-            results[index].status = finding.get_status();
+        let findings = self.find_outcomes(&queries, access).unwrap_or_default();
+        for (query_index, result_index) in decided_indices.into_iter().enumerate() {
+            results[result_index].status =
+                findings.get(query_index).map_or(TransactionStatus::Unknown, Finding::get_status);
         }
         Ok(SubmitResponse { height: self.get_height(), results })
+    }
+
+    /// Returns a query for each of `entries` whose status is in the history.
+    fn list_decided_queries<'a>(
+        &self,
+        entries: impl Iterator<Item = (TransactionId, &'a Entry)>,
+    ) -> Vec<ReceiptQuery> {
+        let state = self.read_state();
+        let queries = entries.filter_map(|(id, entry)| match entry {
+            Entry::Account(transaction) if is_decided(&state, &id, transaction) => {
+                Some(ReceiptQuery { id, expiry: Some(transaction.body.expiry) })
+            }
+            _ => None,
+        });
+        queries.collect()
     }
 
     /// Decodes a well-formed transaction, and sets `id` as soon as it is known.
@@ -116,9 +139,21 @@ impl Chain {
         }
         let transaction =
             Transaction::from_bytes(bytes).map_err(|error| reject(error.to_string()))?;
-        *id = Some(transaction.body.compute_id(&self.genesis.chain_id));
-        transaction.body.check_form().map_err(|error| reject(error.to_string()))?;
-        Ok(transaction)
+        let id = id.insert(transaction.body.compute_id(&self.genesis.chain_id));
+        match transaction.body.check_form() {
+            Ok(()) => Ok(transaction),
+            // Protocol version 1 had no such limit, so it may have executed this draw.
+            Err(error @ FormError::UnwinnablePrize { .. })
+                if transaction.body.max_fee.is_none() =>
+            {
+                if is_decided(&self.read_state(), id, &transaction) {
+                    return Ok(transaction);
+                }
+                let message = format!("invalid transaction: {error}");
+                Err(self.create_state_error(ErrorCode::MalformedTransaction, message))
+            }
+            Err(error) => Err(reject(error.to_string())),
+        }
     }
 
     /// Refuses an invalid bond request or invalid evidence, which no correct producer would include.
@@ -197,8 +232,8 @@ impl Chain {
             Refusal::Malformed(_) => {
                 return self.create_error(ErrorCode::MalformedTransaction, message);
             }
-            // No later state changes a close time, so a paused node refuses too.
-            Refusal::DrawClosed { .. } => return self.create_error(ErrorCode::DrawClosed, message),
+            // A block that a lagging node lacks may have included the purchase in time.
+            Refusal::DrawClosed { .. } => ErrorCode::DrawClosed,
             Refusal::AlreadyDecided => ErrorCode::InvalidRequest,
             Refusal::ExpiryTooFar { .. } | Refusal::ReplaySetFull(_) => ErrorCode::ExpiryTooFar,
             Refusal::UnknownSender(_) => ErrorCode::UnknownSender,
@@ -222,7 +257,8 @@ impl Chain {
             }
             _ => format!("the signature of signer {signer_index} is invalid on chain {chain_id}"),
         };
-        self.create_error(ErrorCode::InvalidSignature, message)
+        // An account's key is part of the state.
+        self.create_state_error(ErrorCode::InvalidSignature, message)
     }
 
     /// Creates a refusal that depends on the state, which a node that lags cannot be sure of.

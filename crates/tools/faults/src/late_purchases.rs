@@ -71,7 +71,8 @@ impl Runner {
         }
     }
 
-    /// Submits `purchase` to every node. Each answers `draw_closed`, but a Byzantine one keeps it.
+    /// Submits `purchase` to every node. Each refuses it for its close time, as `not_synced` during a
+    /// pause, but a Byzantine one keeps it.
     async fn submit_late_purchase(&self, purchase: &Operation) -> Result<TransactionId> {
         let transaction =
             self.probe.sign_operation(&self.probe.signer, self.known_height, purchase.clone());
@@ -82,6 +83,9 @@ impl Runner {
         for (index, response) in query.await {
             match response {
                 Err(NodeError::Api { error, .. }) if error.code == ErrorCode::DrawClosed => {}
+                Err(NodeError::Api { error, .. })
+                    if error.code == ErrorCode::NotSynced
+                        && error.message.contains("close_time_ms") => {}
                 _ => bail!("node {index} answered a late purchase with {response:?}"),
             }
         }

@@ -1,5 +1,6 @@
 //! Submission of transactions, and the checks that consensus calls.
 
+use dervanta_api::{Access, Backend, ReadError};
 use dervanta_chain::MAX_PENDING_BYTES;
 use dervanta_lanes::EntryVerdict;
 use dervanta_types::api::ErrorCode::*;
@@ -19,6 +20,7 @@ fn corrupt_signature(mut transaction: Transaction) -> Transaction {
 async fn returns_the_current_status_for_a_resubmission() {
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(1);
     let transactions = [1, u64::MAX, 3].map(|amount| fixture.sign_transfer(0, 3, amount));
     let forged_copy = [corrupt_signature(transactions[0].clone())];
     for _ in 0..2 {
@@ -40,7 +42,7 @@ async fn returns_the_current_status_for_a_resubmission() {
         node.api.submit_transactions(&transactions).await,
         Ok(vec![Applied, Failed, Expired])
     );
-    assert_eq!(node.api.submit_transactions(&forged_copy).await, Err((400, InvalidSignature)));
+    assert_eq!(node.api.submit_transactions(&forged_copy).await, Err((503, NotSynced)));
     assert!(node.submitted_ids.lock().is_empty());
 }
 
@@ -51,7 +53,7 @@ async fn refuses_with_not_synced_only_if_lag_could_be_the_cause() {
     let empty_purchase = Operation::BuyTickets { draw: DrawId(0), ticket_count: 0 };
     let cases = [
         (fixture.sign_operation(0, 5, empty_purchase), MalformedTransaction, false),
-        (corrupt_signature(fixture.sign_transfer(0, 5, 1)), InvalidSignature, false),
+        (corrupt_signature(fixture.sign_transfer(0, 5, 1)), InvalidSignature, true),
         (fixture.sign_transfer(9, 5, 1), UnknownSender, true),
         (fixture.sign_transfer(0, 1_443, 1), ExpiryTooFar, true),
         (fixture.sign_transfer(3, 5, 0), InsufficientFee, true),
@@ -101,7 +103,7 @@ async fn refuses_a_low_maximum_fee_and_quotes_the_price() {
 }
 
 #[tokio::test]
-async fn refuses_a_purchase_after_the_close_time_while_the_chain_is_paused() {
+async fn refuses_a_purchase_after_the_close_time_but_names_the_cause_only_if_synced() {
     let fixture = Fixture::with_round_interval(1_000);
     let mut node = fixture.start_node().await;
     let now_ms = clock::get_unix_time_ms();
@@ -112,13 +114,49 @@ async fn refuses_a_purchase_after_the_close_time_while_the_chain_is_paused() {
         fixture.sign_operation(0, 5, Operation::CreateDraw(terms.into()))
     });
     node.apply_block(&node.build_block(&creations, now_ms - 30_000));
-    for (draw, expected) in [(0, Err((400, DrawClosed))), (1, Ok(vec![Pending]))] {
+    let [late, timely] = [0, 1].map(|draw| {
         let purchase = Operation::BuyTickets { draw: DrawId(draw), ticket_count: 1 };
-        assert_eq!(
-            node.api.submit_transactions(&[fixture.sign_operation(1, 5, purchase)]).await,
-            expected
-        );
+        [fixture.sign_operation(1, 5, purchase)]
+    });
+    assert_eq!(node.api.submit_transactions(&late).await, Err((503, NotSynced)));
+    assert_eq!(node.api.submit_transactions(&timely).await, Ok(vec![Pending]));
+    node.commit_empty_blocks(1);
+    assert_eq!(node.api.submit_transactions(&late).await, Err((400, DrawClosed)));
+}
+
+/// The API answers 429 if such a request finds the disk queue full.
+#[tokio::test]
+async fn admits_nothing_if_the_status_of_an_old_transaction_requires_the_disk() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let old = fixture.sign_transfer(0, 5, 1);
+    node.commit_transactions(std::slice::from_ref(&old));
+    node.commit_empty_blocks(140);
+    let batch = [old, fixture.sign_transfer(0, 150, 2)];
+    let encoded = batch.each_ref().map(EncodedTransaction::from);
+
+    let result = node.chain.submit_transactions(&encoded, Access::MemoryOnly);
+    assert!(matches!(result, Err(ReadError::RequiresDisk)), "{result:?}");
+    assert!(node.submitted_ids.lock().is_empty());
+    assert_eq!(node.api.submit_transactions(&batch).await, Ok(vec![Applied, Pending]));
+}
+
+/// Protocol version 1 executed such draws, so the form is no reason to refuse a decided one.
+#[tokio::test]
+async fn reports_the_outcome_of_a_format_1_draw_with_more_prizes_than_tickets() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(1)); 3]);
+    let terms =
+        DrawTerms { name, ticket_price: Amount(1), ticket_cap: 2, close_time_ms: 0, prizes };
+    let body = fixture.sign_operation(0, 2, Operation::CreateDraw(terms.into())).body;
+    let body = TransactionBody { max_fee: None, ..body };
+    let batch = [body.sign(&fixture.genesis.chain_id, &get_account_key(0))];
+    for expected in [Err((503, NotSynced)), Err((400, MalformedTransaction)), Ok(vec![Expired])] {
+        assert_eq!(node.api.submit_transactions(&batch).await, expected);
+        node.commit_empty_blocks(1);
     }
+    assert!(node.submitted_ids.lock().is_empty());
 }
 
 #[tokio::test]
@@ -234,8 +272,6 @@ async fn verifies_batches_and_filters_candidates() {
 async fn applies_blocks_while_a_bond_request_awaits_its_verification() {
     use std::sync::{Arc, Barrier, mpsc};
     use std::time::Duration;
-
-    use dervanta_api::{Access, Backend};
 
     let fixture = Fixture::new();
     let mut node = fixture.start_node().await;

@@ -34,7 +34,8 @@ fn build_batch(transaction: &Transaction) -> Batch {
 #[tokio::test]
 async fn cosignature_is_valid_only_for_its_transaction_and_signer_index() {
     let fixture = Fixture::new();
-    let node = fixture.start_node().await;
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(1);
     let cosigners =
         [Cosigner::Account(AccountId(1)), Cosigner::Key(get_account_key(1).get_public_key())];
     let [valid, other] = [1, 2].map(|amount| {
