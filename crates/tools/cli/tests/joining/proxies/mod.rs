@@ -2,6 +2,8 @@
 
 mod process;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use dervanta_types::api::MAX_WAIT_MS;
@@ -11,8 +13,9 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use reqwest::{Client, Response};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
+use tokio::task::JoinSet;
 
 use self::process::{Proxy, ProxyKind};
 use crate::support::*;
@@ -49,6 +52,8 @@ async fn check_proxy(kind: ProxyKind) {
     let proxy = Proxy::start(kind, &mut network, &[&node.api_address]).await;
     check_failover(kind, &mut network, &node.api_address).await;
     check_unsynced_node(&proxy).await;
+    check_stopped_first_node(kind, &mut network, &node.api_address).await;
+    check_lost_submission(kind, &mut network).await;
 
     std::fs::remove_file(partition_path).unwrap();
     wait_for_status(&node.api, |status| status.synced).await;
@@ -95,6 +100,48 @@ async fn check_unsynced_node(proxy: &Proxy) {
     let response = send_get(&client, proxy, "/ready").await;
     check_retry_after(&response, 503);
     assert_eq!(response.json::<Value>().await.unwrap()["code"], "not_synced");
+}
+
+async fn check_stopped_first_node(kind: ProxyKind, network: &mut TestNetwork, address: &str) {
+    let stopped_address = network.allocate_address();
+    let proxy = Proxy::start(kind, network, &[&stopped_address, address]).await;
+    let client = proxy.create_client(2);
+    // HAProxy needs its first health checks. Round robin reaches each node first in turn.
+    let count_node_answers = async || {
+        let mut answer_count = 0;
+        for _ in 0..10 {
+            let body = send_get(&client, &proxy, "/ready").await.text().await?;
+            answer_count += usize::from(body.contains("not_synced"));
+        }
+        reqwest::Result::Ok(answer_count)
+    };
+    wait_for_value(count_node_answers, |&answer_count| answer_count == 10).await;
+    check_unsynced_node(&proxy).await;
+}
+
+/// Each of two mock nodes reads a submission, and closes the connection without an answer.
+async fn check_lost_submission(kind: ProxyKind, network: &mut TestNetwork) {
+    let addresses = [(); 2].map(|()| network.allocate_address());
+    let (submission_count, mut servers) = (Arc::new(AtomicUsize::new(0)), JoinSet::new());
+    for address in &addresses {
+        let (listener, count) =
+            (TcpListener::bind(address).await.unwrap(), submission_count.clone());
+        servers.spawn(async move {
+            while let Ok((mut stream, _)) = listener.accept().await {
+                let mut request = [0; 4096];
+                _ = stream.read(&mut request).await;
+                if request.starts_with(b"POST") {
+                    count.fetch_add(1, Ordering::SeqCst);
+                } else {
+                    _ = stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").await;
+                }
+            }
+        });
+    }
+    let proxy = Proxy::start(kind, network, &[&addresses[0], &addresses[1]]).await;
+    let request = proxy.create_client(2).post(format!("{}/v1/transactions", proxy.url)).body("{}");
+    assert_eq!(request.send().await.unwrap().status(), 502);
+    assert_eq!(submission_count.load(Ordering::SeqCst), 1);
 }
 
 /// The command succeeds only with a verified receipt.
