@@ -198,6 +198,12 @@ impl Genesis {
         Ok(state)
     }
 
+    /// Checks the files that [`Self::open`] does not read: the ledger and the polynomials.
+    pub fn check_files(&self) -> Result<(), GenesisError> {
+        self.load_state()?;
+        self.polynomial_hashes.keys().try_for_each(|&id| self.load_polynomial(id).map(drop))
+    }
+
     fn check_ledger(&self, ledger: &Ledger) -> Result<(), GenesisError> {
         let expected = self.header.state.get_summary().map(|summary| summary.ledger);
         check_commitment(

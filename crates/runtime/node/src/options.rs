@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::{Arg, ArgAction};
 use dervanta_api::TrustedProxy;
+use dervanta_chain::Rules;
 use dervanta_network::{Peer, parse_address};
 use dervanta_sync::PinnedBlock;
 use dervanta_types::{Checkpoint, Parameters, REGION_COUNT};
@@ -112,6 +113,17 @@ const REFERENCE_SNAPSHOT_INTERVAL: u64 = 120;
 const REFERENCE_RETAINED_BLOCK_COUNT: u64 = 128;
 
 impl NodeOptions {
+    /// Fails if `signal_version` exceeds the versions of `rules`.
+    pub fn check_signal_version(&self, rules: &Rules) -> anyhow::Result<()> {
+        let (version, supported_version) =
+            (self.signal_version.unwrap_or_default(), rules.get_supported_version());
+        anyhow::ensure!(
+            version <= supported_version,
+            "signal_version is {version}, but this release supports at most {supported_version}"
+        );
+        Ok(())
+    }
+
     pub(crate) fn get_pinned_block(&self) -> Option<PinnedBlock> {
         match self.checkpoint? {
             CheckpointOption::Block(block) => Some(block),

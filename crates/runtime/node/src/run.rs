@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use dervanta_api::{ApiLimits, serve_api};
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
@@ -57,13 +57,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     // Threads inherit the mask, so a write past RLIMIT_FSIZE fails like any other write.
     SigSet::from(Signal::SIGXFSZ).thread_block()?;
     let rules = extension.get_rules();
-    if let Some(version) = options.signal_version {
-        let supported_version = rules.get_supported_version();
-        ensure!(
-            version <= supported_version,
-            "signal_version is {version}, but this release supports at most {supported_version}"
-        );
-    }
+    options.check_signal_version(&rules)?;
     let pool_sizes = options.get_pool_sizes();
     let genesis = Arc::new(Genesis::open(&options.genesis)?);
     let keys = KeyDirectory::open(&options.key_directory)?;

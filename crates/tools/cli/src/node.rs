@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use dervanta_chain::Rules;
 use dervanta_chain::genesis::Genesis;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_node::{
@@ -52,7 +53,9 @@ impl NodeCommand {
 
 /// Writes nothing, locks nothing and opens no socket.
 fn check_files(node: &NodeOptions, options: &GlobalOptions) -> Result<()> {
+    node.check_signal_version(&Rules::default())?;
     let genesis = Genesis::open(&node.genesis)?;
+    genesis.check_files()?;
     let keys = KeyDirectory::open(&node.key_directory)?;
     keys.check_chain(genesis.chain_id)?;
     node.load_checkpoint()?;

@@ -155,6 +155,7 @@ impl Assembly {
             directory.display(),
             genesis.chain_id
         );
+        genesis.check_files()?;
         Ok(json!({
             "chain_id": genesis.chain_id,
             "timestamp_ms": header.timestamp_ms,

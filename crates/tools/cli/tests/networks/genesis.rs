@@ -180,6 +180,30 @@ fn launches_chain_despite_absent_operator_and_bad_dealings() {
 }
 
 #[test]
+fn verification_and_node_check_refuse_a_damaged_genesis_directory() {
+    let launch = Launch::register_operators(4);
+    launch.write_plan();
+    for (step, subdirectory) in [("deal", "dealings"), ("report", "reports")] {
+        (0..4).for_each(|operator| _ = launch.contribute_files(operator, step, subdirectory));
+    }
+    let chain_id = get_text(&launch.finish_genesis("result"), "chain_id");
+    let (workspace, verification) = (&launch.workspace, launch.prepare_verification(1, &chain_id));
+    let check = "node --check --genesis 1/genesis --key-directory 1/keys --data-directory 1/data \
+                 --listen 127.0.0.1:1";
+    workspace.run_command(&verification);
+    workspace.run_command(check);
+    workspace.assert_failure(&format!("{check} --signal-version 99"), "signal_version is 99");
+    for name in ["ledger.bin", "polynomial-1.bin"] {
+        let path = workspace.get_path(&format!("1/genesis/{name}"));
+        let bytes = fs::read(&path).unwrap();
+        fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();
+        workspace.assert_failure(&verification, name);
+        workspace.assert_failure(check, name);
+        fs::write(&path, bytes).unwrap();
+    }
+}
+
+#[test]
 fn detects_bad_share_of_member_without_report() {
     let launch = Launch::register_operators(8);
     launch.write_plan();
