@@ -129,6 +129,15 @@ fn reference_plan_kills_during_the_burst_and_cuts_off_two_whole_regions() {
 }
 
 #[test]
+fn reference_plan_states_the_spare_count_that_it_needs() {
+    let path = get_plan_directory().join("reference.toml");
+    let requests =
+        Plan::read_timed(&path).unwrap().list_feasible_requests(&create_configuration(200, 50, 8));
+    let join_count = requests.unwrap().iter().filter(|held| held.kind == ChurnKind::Join).count();
+    assert!(std::fs::read_to_string(path).unwrap().contains(&format!(" {join_count} spares.")));
+}
+
+#[test]
 fn random_faults_fill_two_hours_within_the_tolerance_and_spare_some_nodes() {
     let plan = Plan::read_timed(&get_plan_directory().join("random-faults.toml")).unwrap();
     assert_eq!(plan.get_duration(), Duration::from_hours(2));
