@@ -11,7 +11,9 @@ mod load;
 #[cfg(target_os = "linux")]
 mod plan;
 mod relaunch;
+mod stored_devnet;
 mod support;
 mod testnet;
 mod transactions;
 mod version1;
+mod version2;

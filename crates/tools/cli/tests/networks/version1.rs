@@ -1,72 +1,21 @@
 //! Resumes the devnet that the release of protocol version 1 stored in `fixtures/version-1`.
 
 use std::fs;
-use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::Range;
-use std::process::Command;
-use std::time::Duration;
 
 use dervanta_client::{List, NodeClient, WalletFile};
-use dervanta_devnet::testing::poll_with_timeout;
-use dervanta_devnet::{Devnet, DevnetOptions};
 use dervanta_types::api::ReadOptions;
 use dervanta_types::marketplace::{ListOptions, TicketResult};
 use dervanta_types::{AccountId, Height};
 use serde_json::Value;
 
-use crate::support::Workspace;
+use crate::stored_devnet::{DEVNET, StoredDevnet};
 
-const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures/version-1");
-/// The stored state holds the validators' addresses, so the ports cannot be chosen.
 const PORTS: Range<u16> = 13_000..13_012;
-/// Other tests, also those of the TypeScript SDK, hold the ports for as long as they run.
-const PORT_TIMEOUT: Duration = Duration::from_secs(600);
-const DEVNET: &str = "--devnet devnet/devnet.json";
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
 /// Node 0 has executed this block, and the other nodes have only prepared it.
 const LAST_VERSION1_HEIGHT: Height = Height(55);
 
-struct StoredDevnet {
-    devnet: Devnet,
-    workspace: Workspace,
-    /// The locks that `find_free_base_port` observes.
-    _port_locks: Vec<UdpSocket>,
-}
-
 impl StoredDevnet {
-    async fn open_fixture() -> Self {
-        let port_locks = poll_with_timeout("the fixture's ports", PORT_TIMEOUT, async || {
-            PORTS.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()).collect()
-        })
-        .await;
-        let workspace = Workspace::new();
-        for entry in fs::read_dir(FIXTURE_DIRECTORY).unwrap().map(Result::unwrap) {
-            fs::copy(entry.path(), workspace.get_path("").join(entry.file_name())).unwrap();
-        }
-        let status = Command::new("tar")
-            .args(["-xf", "devnet.tar.gz"])
-            .current_dir(workspace.get_path(""))
-            .status();
-        assert!(status.unwrap().success());
-        let options = DevnetOptions {
-            directory: workspace.get_path("devnet"),
-            node_executable: Some(env!("CARGO_BIN_EXE_dervanta").into()),
-            ..DevnetOptions::default()
-        };
-        Self { devnet: Devnet::open(&options).await.unwrap(), workspace, _port_locks: port_locks }
-    }
-
-    async fn start_nodes(&mut self, indices: Range<usize>) {
-        indices.clone().for_each(|index| self.devnet.restart_node(index).unwrap());
-        self.devnet.wait_until_ready(indices, STARTUP_TIMEOUT).await.unwrap();
-        self.devnet.write_manifest().unwrap();
-    }
-
-    #[track_caller]
-    fn run_command(&self, arguments: &str) -> Value {
-        self.workspace.run_command(&format!("{arguments} {DEVNET}"))
-    }
-
     /// Checks that every node holds the same last block of version 1 and first block of version 2.
     async fn assert_common_upgrade(&self) {
         let mut block_ids = Vec::new();
@@ -164,7 +113,7 @@ impl StoredDevnet {
 
 #[tokio::test]
 async fn continues_from_different_tips_with_the_stored_history() {
-    let mut chain = StoredDevnet::open_fixture().await;
+    let mut chain = StoredDevnet::open_fixture(1, PORTS).await;
     chain.start_nodes(0..4).await;
     chain.assert_common_upgrade().await;
     chain.settle_open_draw();
@@ -190,7 +139,7 @@ async fn continues_from_different_tips_with_the_stored_history() {
 
 #[tokio::test]
 async fn finishes_the_prepared_block_without_the_node_that_executed_it() {
-    let mut chain = StoredDevnet::open_fixture().await;
+    let mut chain = StoredDevnet::open_fixture(1, PORTS).await;
     fs::remove_dir_all(chain.workspace.get_path("devnet/nodes/1/data/index")).unwrap();
     chain.start_nodes(1..4).await;
     chain.start_nodes(0..1).await;

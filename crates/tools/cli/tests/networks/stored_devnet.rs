@@ -1,0 +1,65 @@
+//! Resumes a devnet that a release has stored in `fixtures`.
+
+use std::fs;
+use std::net::{Ipv4Addr, UdpSocket};
+use std::ops::Range;
+use std::process::Command;
+use std::time::Duration;
+
+use dervanta_devnet::testing::poll_with_timeout;
+use dervanta_devnet::{Devnet, DevnetOptions};
+use serde_json::Value;
+
+use crate::support::Workspace;
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../fixtures");
+/// Other tests, also those of the TypeScript SDK, hold the ports for as long as they run.
+const PORT_TIMEOUT: Duration = Duration::from_secs(600);
+pub const DEVNET: &str = "--devnet devnet/devnet.json";
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
+
+pub struct StoredDevnet {
+    pub devnet: Devnet,
+    pub workspace: Workspace,
+    /// The locks that `find_free_base_port` observes.
+    _port_locks: Vec<UdpSocket>,
+}
+
+impl StoredDevnet {
+    /// The stored state holds the validators' addresses, so the `ports` cannot be chosen.
+    pub async fn open_fixture(format_version: u32, ports: Range<u16>) -> Self {
+        let port_locks = poll_with_timeout("the fixture's ports", PORT_TIMEOUT, async || {
+            ports.clone().map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()).collect()
+        })
+        .await;
+        let workspace = Workspace::new();
+        for entry in fs::read_dir(format!("{FIXTURE_DIRECTORY}/version-{format_version}"))
+            .unwrap()
+            .map(Result::unwrap)
+        {
+            fs::copy(entry.path(), workspace.get_path("").join(entry.file_name())).unwrap();
+        }
+        let status = Command::new("tar")
+            .args(["-xf", "devnet.tar.gz"])
+            .current_dir(workspace.get_path(""))
+            .status();
+        assert!(status.unwrap().success());
+        let options = DevnetOptions {
+            directory: workspace.get_path("devnet"),
+            node_executable: Some(env!("CARGO_BIN_EXE_dervanta").into()),
+            ..DevnetOptions::default()
+        };
+        Self { devnet: Devnet::open(&options).await.unwrap(), workspace, _port_locks: port_locks }
+    }
+
+    pub async fn start_nodes(&mut self, indices: Range<usize>) {
+        indices.clone().for_each(|index| self.devnet.restart_node(index).unwrap());
+        self.devnet.wait_until_ready(indices, STARTUP_TIMEOUT).await.unwrap();
+        self.devnet.write_manifest().unwrap();
+    }
+
+    #[track_caller]
+    pub fn run_command(&self, arguments: &str) -> Value {
+        self.workspace.run_command(&format!("{arguments} {DEVNET}"))
+    }
+}
