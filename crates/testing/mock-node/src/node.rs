@@ -9,6 +9,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use dervanta_client::list_missing_signers;
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::api::*;
 use dervanta_types::marketplace::{ListPage, RecordEntry};
@@ -57,6 +58,8 @@ pub enum Fault {
     /// Drops transactions and proves that height 1 did not retire them.
     FalseExpiry,
     FalseRefusal,
+    /// Forwards transactions and refuses them, like a proxy that repeats a request at a second node.
+    RefusalAfterAdmission,
     /// Drops transactions and calls them pending.
     DropPending,
     /// Drops transactions and calls them unknown.
@@ -240,6 +243,14 @@ impl Node {
         let code = match chain.ledger.get_account(transaction.body.sender) {
             _ if self.fault == Fault::FalseRefusal => Some(ErrorCode::InvalidSignature),
             _ if self.fault == Fault::OneBlockBehind => Some(ErrorCode::UnknownSender),
+            _ if self.fault == Fault::RefusalAfterAdmission => {
+                chain.pending.insert(id, transaction.clone());
+                Some(ErrorCode::DrawClosed)
+            }
+            _ if transaction.body.check_form().is_err() => Some(ErrorCode::MalformedTransaction),
+            _ if !list_missing_signers(&transaction).is_empty() => {
+                Some(ErrorCode::InvalidSignature)
+            }
             None => Some(ErrorCode::UnknownSender),
             Some(_)
                 if transaction.body.expiry.0

@@ -64,6 +64,8 @@ pub fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
 }
 
 fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
+    use ClientError::{InvalidOperation, WouldBeRefused, WouldFail};
+
     let client_error = error.downcast_ref::<ClientError>();
     let verification_error = (error.downcast_ref::<VerificationError>())
         .or(client_error.and_then(ClientError::get_verification_error));
@@ -81,7 +83,7 @@ fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
             (11, "checkpoint_required")
         }
         (Some(Failure::Refused(_)), _)
-        | (_, Some(ClientError::InvalidOperation(_) | ClientError::WouldFail(_))) => (6, "refused"),
+        | (_, Some(InvalidOperation(_) | WouldFail(_) | WouldBeRefused(_))) => (6, "refused"),
         (Some(Failure::Expired), _) => (7, "expired"),
         (_, Some(ClientError::NotFound { .. })) => (8, "not_found"),
         (Some(Failure::Violations(_) | Failure::Schedules(_)), _) => (9, "violations"),

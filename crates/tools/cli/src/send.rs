@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use dervanta_client::{Client, ClientError, SendOptions, SendOutcome};
 use dervanta_types::encoding::encode;
 use dervanta_types::{Created, GroupOutcome, Height, Outcome, Receipt, Transaction, TransactionId};
@@ -26,36 +26,60 @@ impl WaitOptions {
         client: &Client,
         transaction: &Transaction,
     ) -> Result<()> {
-        let id = transaction.body.compute_id(&client.get_chain_id());
-        let expiry = transaction.body.expiry;
         if !options.json {
+            let id = transaction.body.compute_id(&client.get_chain_id());
             eprintln!("Waiting for finality of transaction {id}");
         }
         let send_options = SendOptions { timeout: self.timeout, first_endpoint_index: None };
         // An interrupt leaves the outcome unknown too, so it must also print the signed bytes.
-        let outcome = tokio::select! {
+        let (outcome, last_refusal) = tokio::select! {
             biased;
-            Ok(()) = tokio::signal::ctrl_c() => SendOutcome::Unknown,
-            outcome = client.send_transaction(transaction, send_options) => outcome,
+            Ok(()) = tokio::signal::ctrl_c() => (SendOutcome::Unknown, None),
+            result = client.send_with_cause(transaction, send_options) => result,
         };
-        let description = match outcome {
-            SendOutcome::Final { height, outcome, fee, group } => {
-                describe_receipt(height, Receipt { transaction_id: id, outcome, fee, group })
-            }
-            SendOutcome::Expired => (json!({ "status": "expired" }), Some(Failure::Expired)),
-            SendOutcome::Refused(error) => {
-                (json!({ "status": "refused", "error": error }), Some(Failure::Refused(error)))
-            }
-            SendOutcome::Unknown => {
-                let bytes = hex::encode(encode(transaction));
-                (
-                    json!({ "status": "unknown", "transaction": bytes }),
-                    Some(Failure::Timeout(bytes)),
-                )
-            }
-        };
-        print_outcome(options, json!({ "id": id, "expiry": expiry }), description)
+        let cause = last_refusal.map(|error| Cause {
+            message: format!("a node refused the transaction: {error}"),
+            fields: json!(error),
+        });
+        report_outcome(options, client, transaction, outcome, cause)
     }
+}
+
+/// The probable reason that a transaction has no receipt.
+pub struct Cause {
+    /// Precedes the error on stderr.
+    pub message: String,
+    /// The `cause` of the result.
+    pub fields: Value,
+}
+
+/// Prints the `outcome` of `transaction`, and fails unless it is applied.
+pub fn report_outcome(
+    options: &GlobalOptions,
+    client: &Client,
+    transaction: &Transaction,
+    outcome: SendOutcome,
+    cause: Option<Cause>,
+) -> Result<()> {
+    let (id, expiry) =
+        (transaction.body.compute_id(&client.get_chain_id()), transaction.body.expiry);
+    let (mut fields, failure) = match outcome {
+        SendOutcome::Final { height, outcome, fee, group } => {
+            describe_receipt(height, Receipt { transaction_id: id, outcome, fee, group })
+        }
+        SendOutcome::Expired => (json!({ "status": "expired" }), Some(Failure::Expired)),
+        SendOutcome::Refused(error) => {
+            (json!({ "status": "refused", "error": error }), Some(Failure::Refused(error)))
+        }
+        SendOutcome::Unknown => {
+            let bytes = hex::encode(encode(transaction));
+            (json!({ "status": "unknown", "transaction": bytes }), Some(Failure::Timeout(bytes)))
+        }
+    };
+    let key = json!({ "id": id, "expiry": expiry });
+    let Some(cause) = cause else { return print_outcome(options, key, (fields, failure)) };
+    fields["cause"] = cause.fields;
+    print_outcome(options, key, (fields, failure)).context(cause.message)
 }
 
 #[derive(clap::Args)]
@@ -92,13 +116,15 @@ impl ReceiptOptions {
     }
 }
 
-/// Prints a predicted failure as the command's result, and passes any error on.
+/// Prints a predicted failure or refusal as the command's result, and passes any error on. The
+/// transaction must never have left this process.
 pub fn report_precheck(options: &GlobalOptions, result: Result<(), ClientError>) -> Result<()> {
-    if let Err(ClientError::WouldFail(failure)) = &result
-        && options.json
-    {
-        options.print_result(&merge_objects(json!({ "status": "refused" }), json!(failure)))?;
-    }
+    let fields = match &result {
+        Err(ClientError::WouldFail(failure)) if options.json => json!(failure),
+        Err(ClientError::WouldBeRefused(error)) if options.json => json!({ "error": error }),
+        _ => return Ok(result?),
+    };
+    options.print_result(&merge_objects(json!({ "status": "refused" }), fields))?;
     Ok(result?)
 }
 

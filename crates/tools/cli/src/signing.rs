@@ -93,9 +93,6 @@ impl TransactionOptions {
 
         let chain_id = client.get_chain_id();
         let mut transaction = self.build_transaction(options, client, builder).await?;
-        if !self.no_precheck {
-            report_precheck(options, client.precheck_body(&transaction.body).await)?;
-        }
         if let Some(wallet) = wallet {
             wallet.create_signer()?.sign_transaction(&chain_id, &mut transaction)?;
         }
@@ -111,11 +108,20 @@ impl TransactionOptions {
             }
         }
 
+        let missing_signers = list_missing_signers(&transaction);
+        if !self.no_precheck {
+            let result = if self.output.is_none() && missing_signers.is_empty() {
+                client.precheck_transaction(&transaction).await
+            } else {
+                client.precheck_body(&transaction.body).await
+            };
+            report_precheck(options, result)?;
+        }
         if let Some(path) = &self.output {
             save_transaction(path, &chain_id, &transaction)?;
             return options.print_result(&describe_transaction(&chain_id, &transaction));
         }
-        if let Some(signer) = list_missing_signers(&transaction).first() {
+        if let Some(signer) = missing_signers.first() {
             bail!(
                 "{signer} must sign too; pass its wallet as --cosigner, or pass --output to write a \
                  file for `dervanta transaction sign`"

@@ -2,16 +2,20 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use dervanta_client::{ClientError, TransactionBuilder, load_transaction, save_transaction};
+use anyhow::{Context, Result, ensure};
+use dervanta_client::{
+    Client, ClientError, SendOutcome, TransactionBuilder, load_transaction, save_transaction,
+};
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_node::json_file::read_json_file;
-use dervanta_types::{Amount, Cosigner, MAX_GROUP_LENGTH, Operation};
+use dervanta_types::api::ErrorCode;
+use dervanta_types::{Amount, Cosigner, MAX_GROUP_LENGTH, Operation, Transaction};
+use serde_json::json;
 
 use crate::address::AccountArgument;
 use crate::confirmation::{is_interactive, prompt_confirmation};
 use crate::options::GlobalOptions;
-use crate::send::WaitOptions;
+use crate::send::{Cause, WaitOptions, report_outcome};
 use crate::signing::TransactionOptions;
 use crate::transaction_description::describe_transaction;
 use crate::wallet::unlock_wallet;
@@ -141,8 +145,9 @@ async fn execute_group(
     transaction.execute_builder(options, &client, builder).await
 }
 
-/// A file may have been sent before, and its own effect can cause a predicted failure. So a
-/// prediction withholds only a transaction that is still valid and has no known receipt.
+/// A file may have been sent before, also by a party that has added a signature, and its own effect
+/// can cause a predicted failure. So a prediction withholds only a transaction that is still valid
+/// and has no known receipt, and leaves its outcome unknown.
 async fn send_file(
     options: &GlobalOptions,
     path: &Path,
@@ -154,15 +159,27 @@ async fn send_file(
     let (id, expiry) =
         (transaction.body.compute_id(&client.get_chain_id()), transaction.body.expiry);
     if is_prechecked
-        && let Err(error @ ClientError::WouldFail(_)) =
-            client.precheck_body(&transaction.body).await
+        && let Some(Cause { message, fields }) = predict_cause(&client, &transaction).await
         && client.get_highest_height() < expiry
         && client.get_receipt(id, Some(expiry)).await.is_err()
     {
-        bail!(
-            "{error}. This command has not sent it, but it stays valid until height {expiry}; \
-             --no-precheck sends it and proves its outcome"
+        let message = format!(
+            "{message}. This command has not sent it, but it stays valid until height {expiry}"
         );
+        let cause = Some(Cause { message, fields });
+        return report_outcome(options, &client, &transaction, SendOutcome::Unknown, cause);
     }
     wait.send_transaction(options, &client, &transaction).await
+}
+
+/// Returns why the current state would fail or refuse `transaction`.
+async fn predict_cause(client: &Client, transaction: &Transaction) -> Option<Cause> {
+    let error = client.precheck_transaction(transaction).await.err()?;
+    let fields = match &error {
+        ClientError::WouldFail(failure) => json!(failure),
+        // A send repeats the submission until a rise of the prices has passed.
+        ClientError::WouldBeRefused(error) if error.code != ErrorCode::FeeTooLow => json!(error),
+        _ => return None,
+    };
+    Some(Cause { message: error.to_string(), fields })
 }

@@ -210,6 +210,8 @@ pub enum ClientError {
     InvalidValidity { round_count: u64, max_round_count: u64 },
     #[error("the transaction would fail: {0}")]
     WouldFail(PredictedFailure),
+    #[error("nodes would refuse the transaction: {}", .0.message)]
+    WouldBeRefused(ApiError),
     #[error("account {account} has key {actual}; the wallet has {expected}")]
     WrongAccount { account: AccountId, actual: Ed25519PublicKey, expected: Ed25519PublicKey },
     #[error(

@@ -1,9 +1,10 @@
 //! Builds, checks and sends one new transaction.
 
+use dervanta_types::api::ApiError;
 use dervanta_types::*;
 
 use crate::client::Client;
-use crate::precheck::needs_precheck;
+use crate::precheck::needs_simulation;
 use crate::{ClientError, SendOptions, SendOutcome, Signer, TransactionBuilder};
 
 /// The result of [`Client::execute_operation`].
@@ -15,16 +16,29 @@ pub struct Execution {
     pub transaction: Transaction,
     /// Its outcome.
     pub outcome: SendOutcome,
+    /// The unverified cause of [`SendOutcome::Expired`] or [`SendOutcome::Unknown`], if a node
+    /// refused the transaction.
+    pub last_refusal: Option<ApiError>,
 }
 
 impl Client {
-    /// Signs `operation` once, and performs [`Self::execute_transaction`].
+    /// Signs `operation` once, and performs [`Self::execute_transaction`]. Nobody else has the
+    /// bytes, so [`ClientError::WouldBeRefused`] becomes [`SendOutcome::Refused`].
     pub async fn execute_operation(
         &self,
         signer: &Signer,
         operation: Operation,
     ) -> Result<Execution, ClientError> {
-        self.execute_transaction(self.sign_operation(signer, operation).await?).await
+        let transaction = self.sign_operation(signer, operation).await?;
+        match self.execute_transaction(transaction.clone()).await {
+            Err(ClientError::WouldBeRefused(error)) => Ok(Execution {
+                id: transaction.body.compute_id(&self.config.chain_id),
+                transaction,
+                outcome: SendOutcome::Refused(error),
+                last_refusal: None,
+            }),
+            result => result,
+        }
     }
 
     /// Returns the unsigned transaction of `builder` at the current prices.
@@ -37,19 +51,20 @@ impl Client {
 
     /// Sends a new `transaction` and waits for its outcome. An error means that nothing was sent.
     ///
-    /// [`Self::precheck_body`] precedes the send, except for a plain purchase, trade or transfer. A
-    /// transaction that may have been sent before therefore needs [`Self::send_transaction`].
+    /// [`Self::precheck_transaction`] precedes the send, although it predicts no failure of a plain
+    /// purchase, trade or transfer. A transaction that may have been sent before therefore needs
+    /// [`Self::send_transaction`].
     pub async fn execute_transaction(
         &self,
         transaction: Transaction,
     ) -> Result<Execution, ClientError> {
         let known_state = *self.highest_state.lock();
-        if known_state.is_none_or(|state| needs_precheck(&transaction.body, state.get_ledger())) {
-            self.precheck_body(&transaction.body).await?;
-        }
+        let is_simulated =
+            known_state.is_none_or(|state| needs_simulation(&transaction.body, state.get_ledger()));
+        self.precheck_first_send(&transaction, is_simulated).await?;
         let options = SendOptions { timeout: self.config.send_timeout, first_endpoint_index: None };
-        let outcome = self.send_transaction(&transaction, options).await;
+        let (outcome, last_refusal) = self.send_with_cause(&transaction, options).await;
         let id = transaction.body.compute_id(&self.config.chain_id);
-        Ok(Execution { id, transaction, outcome })
+        Ok(Execution { id, transaction, outcome, last_refusal })
     }
 }

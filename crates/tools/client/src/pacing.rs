@@ -55,6 +55,12 @@ impl Pacing {
         self.get_hedge_delay() * SPREAD_STEP_COUNT
     }
 
+    /// Returns the time between requests for a transaction that enough nodes have refused. Only a
+    /// new block changes their answers.
+    pub(crate) fn get_refusal_delay(&self) -> Duration {
+        self.round_interval
+    }
+
     /// Returns the number of nodes that should have a transaction, `age` after its send started.
     pub(crate) fn get_width(&self, age: Duration, is_accepted: bool) -> usize {
         match (age.div_duration_f64(self.get_hedge_delay()) as u32, is_accepted) {

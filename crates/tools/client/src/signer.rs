@@ -36,10 +36,17 @@ pub enum SigningError {
 
 /// Returns the parties that have yet to sign `transaction`. It does not verify the other signatures.
 pub fn list_missing_signers(transaction: &Transaction) -> Vec<Cosigner> {
-    let signatures = std::iter::once(&transaction.signature).chain(&transaction.cosignatures);
-    (transaction.body.iter_signers().zip(signatures))
-        .filter_map(|(signer, signature)| (*signature == MISSING_SIGNATURE).then_some(signer))
+    iter_signatures(transaction)
+        .filter_map(|(signer, signature)| (signature == MISSING_SIGNATURE).then_some(signer))
         .collect()
+}
+
+/// Returns each party of `transaction` with its signature, in the order of their indices.
+pub(crate) fn iter_signatures(
+    transaction: &Transaction,
+) -> impl Iterator<Item = (Cosigner, Ed25519Signature)> {
+    let signatures = std::iter::once(&transaction.signature).chain(&transaction.cosignatures);
+    transaction.body.iter_signers().zip(signatures.copied())
 }
 
 /// Signs `transaction` with `key` in the role of `signer`.

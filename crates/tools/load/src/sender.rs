@@ -189,7 +189,7 @@ impl<'a> Sender<'a> {
             // In an overload each transaction is rejected every second, mostly with the same code.
             let mut last_codes = vec![None; transactions.len()];
             let record_event = |event| match event {
-                SendEvent::Resolved { index, outcome } => {
+                SendEvent::Resolved { index, outcome, .. } => {
                     records.set_outcome(
                         first_index + index,
                         outcome,

@@ -3,6 +3,7 @@
 mod closed_pipes;
 mod draw_proofs;
 mod inputs;
+mod refusals;
 
 use std::process::{Command, Output};
 
@@ -61,6 +62,22 @@ impl Fixture {
         assert_eq!(output.status.code(), Some(expected_exit_code), "{arguments:?}: {output:?}");
         assert!(!output.stdout.contains(&0x1b) && !output.stderr.contains(&0x1b), "{output:?}");
         output
+    }
+
+    /// Performs [`Self::run_command`], and expects `expected_text` on stderr.
+    fn assert_error(&self, arguments: &str, expected_exit_code: i32, expected_text: &str) {
+        let message = String::from_utf8(self.run_command(arguments, expected_exit_code).stderr);
+        assert!(message.as_ref().unwrap().contains(expected_text), "{arguments:?}: {message:?}");
+    }
+
+    /// Saves the wallet of genesis account `index` as `INDEX.json`.
+    fn save_wallet(&self, index: u8) {
+        let wallet = Wallet::from_seed([index; 32], Some(AccountId(index.into())));
+        wallet.save(&self.directory.path().join(format!("{index}.json"))).unwrap();
+    }
+
+    fn read_file(&self, name: &str) -> String {
+        std::fs::read_to_string(self.directory.path().join(name)).unwrap()
     }
 
     fn run_json(&self, arguments: &str, expected_exit_code: i32) -> Value {
@@ -180,8 +197,7 @@ fn exits_with_distinct_codes() {
     fixture.run_command(&format!("account show 1 --endpoint {forging_endpoint}"), 5);
     let endpoints = format!("{forging_endpoint},{}", fixture.endpoint);
     fixture.run_command(&format!("account show 1 --endpoint {endpoints}"), 0);
-    let refusing_endpoint = fixture.start_node(Fault::FalseRefusal);
-    fixture.run_command(&format!("transfer 2 1 --endpoint {refusing_endpoint}"), 6);
+    assert_eq!(fixture.run_json("transfer 2 1 --max-fee 0", 6)["error"]["code"], "fee_too_low");
     fixture.run_command("account show 999", 8);
     fixture.run_command("resend 00", 2);
 }

@@ -1,5 +1,6 @@
 //! Checks of a transaction and its signer against the verified state, before it can cost a fee.
 
+mod admission;
 mod simulation;
 
 use std::collections::HashSet;
@@ -11,8 +12,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use self::admission::{check_admission, iter_admission_ids};
 use self::simulation::{Records, iter_independent_operations, simulate_body};
-use crate::{Client, ClientError, PredictedFailure};
+use crate::{Client, ClientError, PredictedFailure, Quote};
 
 const CONCURRENT_READ_COUNT: usize = 16;
 
@@ -25,21 +27,8 @@ impl Client {
         &self,
         body: &TransactionBody,
     ) -> Result<Option<PredictedFailure>, ClientError> {
-        body.check_form()?;
-        let signers = body.iter_signers().filter_map(Cosigner::get_account).map(RecordId::Account);
-        let named_ids = iter_independent_operations(body)
-            .flat_map(|(_, operation)| operation.list_record_ids());
-        let (ids, records) = (signers.chain(named_ids).collect(), Mutex::default());
-        self.load_records(ids, &records).await?;
-        // A royalty affects only later operations.
-        if !body.get_group_operations().is_empty() {
-            let ids = (records.lock().items.values())
-                .filter_map(|item| Some(RecordId::Collection(item.edition?.collection)))
-                .collect();
-            self.load_records(ids, &records).await?;
-        }
-        let quote = self.get_known_quote().expect("the reads have verified a state");
-        Ok(simulate_body(body, &quote, records.into_inner()).err())
+        let (records, quote) = self.read_records(body, true).await?;
+        Ok(simulate_body(body, &quote, records).err())
     }
 
     /// Fails with the result of [`Self::predict_failure`], unless a lagging node caused it.
@@ -47,6 +36,30 @@ impl Client {
         self.retry_lagging_read(|| async {
             let failure = self.predict_failure(body).await?;
             failure.map_or(Ok(()), |failure| Err(ClientError::WouldFail(failure)))
+        })
+        .await
+    }
+
+    /// Performs [`Self::precheck_body`] for a signed `transaction` that has never been sent, and also
+    /// fails with [`ClientError::WouldBeRefused`] if nodes would not admit it.
+    pub async fn precheck_transaction(&self, transaction: &Transaction) -> Result<(), ClientError> {
+        self.precheck_first_send(transaction, true).await
+    }
+
+    /// Performs [`Self::precheck_transaction`], but predicts a failure only if `is_simulated`.
+    pub(crate) async fn precheck_first_send(
+        &self,
+        transaction: &Transaction,
+        is_simulated: bool,
+    ) -> Result<(), ClientError> {
+        self.retry_lagging_read(|| async {
+            let (records, quote) = self.read_records(&transaction.body, is_simulated).await?;
+            let admission = check_admission(&self.config.chain_id, transaction, &quote, &records);
+            if is_simulated {
+                simulate_body(&transaction.body, &quote, records)
+                    .map_err(ClientError::WouldFail)?;
+            }
+            admission.map_err(ClientError::WouldBeRefused)
         })
         .await
     }
@@ -74,12 +87,13 @@ impl Client {
         &self,
         read: impl Fn() -> F,
     ) -> Result<T, ClientError> {
-        use ClientError::{KeyReplaced, NoTicketResult, NotFound, WouldFail, WrongAccount};
+        use ClientError::*;
 
         match read().await {
             Err(
                 NotFound { .. }
                 | WouldFail(_)
+                | WouldBeRefused(_)
                 | WrongAccount { .. }
                 | KeyReplaced { .. }
                 | NoTicketResult(..),
@@ -107,6 +121,29 @@ impl Client {
                 return Ok(());
             }
         }
+    }
+
+    /// Reads the records that [`check_admission`] needs, and if `is_simulated` all that `body` names.
+    async fn read_records(
+        &self,
+        body: &TransactionBody,
+        is_simulated: bool,
+    ) -> Result<(Records, Quote), ClientError> {
+        body.check_form()?;
+        let named_ids = (iter_independent_operations(body).filter(|_| is_simulated))
+            .flat_map(|(_, operation)| operation.list_record_ids());
+        let (ids, records) =
+            (iter_admission_ids(body).chain(named_ids).collect(), Mutex::default());
+        self.load_records(ids, &records).await?;
+        // A royalty affects only later operations.
+        if !body.get_group_operations().is_empty() {
+            let ids = (records.lock().items.values())
+                .filter_map(|item| Some(RecordId::Collection(item.edition?.collection)))
+                .collect();
+            self.load_records(ids, &records).await?;
+        }
+        let quote = self.get_known_quote().expect("the reads have verified a state");
+        Ok((records.into_inner(), quote))
     }
 
     async fn load_records(
@@ -146,9 +183,9 @@ impl Client {
     }
 }
 
-/// Returns whether `body` is worth a round trip. A plain purchase, trade or transfer competes with
-/// others and fails for the least fee, so it is checked only if it names an ID beyond `ledger`.
-pub(crate) fn needs_precheck(body: &TransactionBody, ledger: &LedgerSummary) -> bool {
+/// Returns whether `body` is worth a simulation. A plain purchase, trade or transfer competes with
+/// others and fails for the least fee, so it is simulated only if it names an ID beyond `ledger`.
+pub(crate) fn needs_simulation(body: &TransactionBody, ledger: &LedgerSummary) -> bool {
     use Operation::*;
 
     let is_plain = matches!(

@@ -74,14 +74,6 @@ impl Admission {
             Self::Failed(error) => error.get_code(),
         }
     }
-
-    /// Returns whether the node may hold the transaction.
-    pub fn is_possibly_accepted(&self) -> bool {
-        !matches!(
-            self,
-            Self::Refused(_) | Self::Failed(NodeError::Connect(_) | NodeError::Api { .. })
-        )
-    }
 }
 
 /// Submits `transactions` to `node`, which fails if it is far below `verified_height`.

@@ -128,11 +128,8 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             self.redundancy_budget -= 1;
         }
 
-        let mut transactions = Vec::with_capacity(entry_indices.len());
-        for &index in &entry_indices {
-            self.entries[index].holder_count += 1;
-            transactions.push(self.entries[index].transaction.into());
-        }
+        let transactions =
+            entry_indices.iter().map(|&index| self.entries[index].transaction.into()).collect();
         let busy_indices: Vec<_> = self.attempts.iter().map(|value| value.endpoint_index).collect();
         let target = self.rotation.schedule_attempt(&busy_indices);
         self.attempts.push(Attempt::new(self.client, target, entry_indices, transactions, permit));
@@ -142,8 +139,9 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
     fn get_width(&self, entry: &Entry<'_>, age: Duration) -> usize {
         if entry.is_resolved {
             0
-        } else if entry.has_enough_refusals(self.client.endpoints.get_confirmation_count()) {
-            // The refusal counts only once no submission is unanswered.
+        } else if !entry.is_accepted
+            && entry.has_enough_refusals(self.client.endpoints.get_confirmation_count())
+        {
             1
         } else {
             let Client { endpoints, pacing, .. } = self.client;
@@ -177,14 +175,19 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         let poll_time = match reply {
             Reply::Submission(submission) => {
                 let is_decided = submission.is_decided;
-                self.apply_submission(&mut attempt, submission);
+                let is_refused = self.apply_submission(&mut attempt, submission);
                 if !is_decided && !pacing.allows_standby_poll() && self.is_redundant(&attempt) {
                     for &index in &attempt.entry_indices {
-                        self.entries[index].unpolled_count += 1;
+                        self.entries[index].unpolled_count += usize::from(!is_refused);
                     }
                     return;
                 }
-                now
+                if is_refused {
+                    attempt.retry_permit = None;
+                    now + pacing.get_refusal_delay()
+                } else {
+                    now
+                }
             }
             Reply::Receipts(receipts) => {
                 match receipts.and_then(|receipts| self.apply_receipts(&mut attempt, &receipts)) {
@@ -229,32 +232,34 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         self.redundancy_budget = self.redundancy_budget.max(RENEWED_REDUNDANCY_BUDGET);
     }
 
-    fn apply_submission(&mut self, attempt: &mut Attempt<'a>, submission: Submission) {
+    /// Leaves the accepted entries in `attempt`. If instead enough nodes have refused all of them,
+    /// it leaves those and returns `true`: a node that refuses the bytes may still prove the outcome
+    /// of their ID.
+    fn apply_submission(&mut self, attempt: &mut Attempt<'a>, submission: Submission) -> bool {
         let Client { endpoints, pacing, .. } = self.client;
         // Until then, a node may lack a block that the caller knows of through another client.
-        let is_refusal_final = attempt.start_time >= self.start_time + pacing.get_spread_delay();
+        let mut is_refused = attempt.start_time >= self.start_time + pacing.get_spread_delay();
         self.report_rejections(&attempt.entry_indices, &submission.admissions);
         let mut failure = None;
         let entry_indices = std::mem::take(&mut attempt.entry_indices);
-        for (index, admission) in entry_indices.into_iter().zip(submission.admissions) {
+        for (&index, admission) in entry_indices.iter().zip(submission.admissions) {
             let entry = &mut self.entries[index];
             entry.record_admission(attempt.endpoint_index, &admission);
+            is_refused &= matches!(admission, Admission::Refused(_))
+                && entry.has_enough_refusals(endpoints.get_confirmation_count());
             match admission {
                 Admission::Accepted => attempt.entry_indices.push(index),
-                Admission::Refused(error) => {
-                    if is_refusal_final
-                        && entry.holder_count == 0
-                        && entry.has_enough_refusals(endpoints.get_confirmation_count())
-                    {
-                        self.report_outcome(index, SendOutcome::Refused(error));
-                    }
-                }
+                Admission::Refused(_) => {}
                 Admission::Failed(error) => failure = Some(error),
             }
         }
         if let Some(error) = failure {
             endpoints.record_failure(attempt.endpoint_index, &error);
         }
+        if is_refused {
+            attempt.entry_indices = entry_indices;
+        }
+        is_refused
     }
 
     fn report_rejections(&self, entry_indices: &[usize], admissions: &[Admission]) {
@@ -310,11 +315,13 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         if std::mem::replace(&mut entry.is_resolved, true) {
             return;
         }
+        let mut last_refusal = entry.last_refusal.take();
         if let SendOutcome::Final { .. } = outcome {
+            last_refusal = None;
             for &index in &entry.refusing_endpoints {
                 self.client.endpoints.record_failure(index, &NodeError::FalseRefusal(entry.id));
             }
         }
-        (self.on_event.lock())(SendEvent::Resolved { index: entry.index, outcome });
+        (self.on_event.lock())(SendEvent::Resolved { index: entry.index, outcome, last_refusal });
     }
 }

@@ -14,15 +14,13 @@ pub(super) struct Entry<'a> {
     pub id: TransactionId,
     pub transaction: &'a Transaction,
     pub is_resolved: bool,
-    /// Number of submissions, except those that certainly left the transaction with no node. It
-    /// includes those that are unanswered or cancelled.
-    pub holder_count: usize,
     /// Whether a node has claimed to hold the transaction.
     pub is_accepted: bool,
     /// Number of nodes that accepted the transaction from an attempt that then ended without a poll.
     pub unpolled_count: usize,
     /// Distinct endpoints that refused the transaction.
     pub refusing_endpoints: Vec<usize>,
+    pub last_refusal: Option<ApiError>,
 }
 
 impl<'a> Entry<'a> {
@@ -32,10 +30,10 @@ impl<'a> Entry<'a> {
             id: transaction.body.compute_id(chain_id),
             transaction,
             is_resolved: false,
-            holder_count: 0,
             is_accepted: false,
             unpolled_count: 0,
             refusing_endpoints: Vec::new(),
+            last_refusal: None,
         }
     }
 
@@ -43,20 +41,20 @@ impl<'a> Entry<'a> {
         ReceiptQuery { id: self.id, expiry: Some(self.transaction.body.expiry) }
     }
 
-    /// Records the answer to a submission that `holder_count` includes.
+    /// Records the answer to a submission.
     pub fn record_admission(&mut self, endpoint_index: usize, admission: &Admission) {
-        self.holder_count -= usize::from(!admission.is_possibly_accepted());
         self.is_accepted |= matches!(admission, Admission::Accepted);
-        if matches!(admission, Admission::Refused(_))
-            && !self.refusing_endpoints.contains(&endpoint_index)
-        {
-            self.refusing_endpoints.push(endpoint_index);
+        if let Admission::Refused(error) = admission {
+            self.last_refusal = Some(error.clone());
+            if !self.refusing_endpoints.contains(&endpoint_index) {
+                self.refusing_endpoints.push(endpoint_index);
+            }
         }
     }
 
-    /// Returns whether `confirmation_count` nodes refused the transaction, and none accepted it.
+    /// Returns whether `confirmation_count` nodes refused the transaction.
     pub fn has_enough_refusals(&self, confirmation_count: usize) -> bool {
-        !self.is_accepted && self.refusing_endpoints.len() >= confirmation_count
+        self.refusing_endpoints.len() >= confirmation_count
     }
 
     /// Returns the outcome that `result` proves, or `None` if it claims none.

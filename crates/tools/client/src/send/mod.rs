@@ -2,6 +2,9 @@
 //!
 //! Each attempt submits the same bytes to one node and long-polls that node. A transaction ID
 //! executes at most once, so further attempts are always safe.
+//!
+//! A node's refusal never ends a send. That node may be faulty or lag, a proxy may have repeated the
+//! request, and another node may hold the bytes from an earlier send.
 
 mod admission;
 mod attempt;
@@ -17,7 +20,7 @@ use parking_lot::Mutex;
 
 use self::chunk::Chunk;
 use self::entry::Entry;
-use crate::{Client, list_missing_signers};
+use crate::Client;
 
 /// Maximum number of transactions in one request. At [`MAX_TRANSACTION_BYTES`] each, their hex
 /// encoding takes 1 MiB.
@@ -48,7 +51,8 @@ pub enum SendOutcome {
     },
     /// Proven: the transaction was never included and no longer can be. It is safe to sign again.
     Expired,
-    /// The transaction is malformed, or enough nodes refused it and none may have accepted it.
+    /// No block can include the transaction: it is malformed, or [`Client::execute_operation`] has
+    /// signed it and sent nothing. No answer of a node causes this outcome.
     Refused(ApiError),
     /// The timeout elapsed. The transaction may still execute: send it again, and do not sign again.
     Unknown,
@@ -63,6 +67,9 @@ pub enum SendEvent {
         index: usize,
         /// Its outcome.
         outcome: SendOutcome,
+        /// The unverified cause of [`SendOutcome::Expired`] or [`SendOutcome::Unknown`], if a node
+        /// refused the transaction.
+        last_refusal: Option<ApiError>,
     },
     /// One node did not accept a transaction. The answer is unverified, and the send continues.
     Rejected {
@@ -82,15 +89,29 @@ impl Client {
         transaction: &Transaction,
         options: SendOptions,
     ) -> SendOutcome {
-        let mut result = SendOutcome::Unknown;
-        let transactions = std::slice::from_ref(transaction);
-        self.send_transactions(transactions, options, |_, outcome| result = outcome).await;
+        self.send_with_cause(transaction, options).await.0
+    }
+
+    /// Performs [`Self::send_transaction`], and also returns the `last_refusal` of
+    /// [`SendEvent::Resolved`].
+    pub async fn send_with_cause(
+        &self,
+        transaction: &Transaction,
+        options: SendOptions,
+    ) -> (SendOutcome, Option<ApiError>) {
+        let mut result = (SendOutcome::Unknown, None);
+        let on_event = |event| {
+            if let SendEvent::Resolved { outcome, last_refusal, .. } = event {
+                result = (outcome, last_refusal);
+            }
+        };
+        self.send_with_events(std::slice::from_ref(transaction), options, on_event).await;
         result
     }
 
     /// Sends `transactions` until each has an outcome or `options.timeout` elapses.
     ///
-    /// Calls `on_outcome` exactly once for each index, as soon as the outcome is known.
+    /// They may have been sent before. Calls `on_outcome` exactly once for each index, as soon as the outcome is known.
     pub async fn send_transactions(
         &self,
         transactions: &[Transaction],
@@ -98,7 +119,7 @@ impl Client {
         mut on_outcome: impl FnMut(usize, SendOutcome),
     ) {
         let on_event = move |event| {
-            if let SendEvent::Resolved { index, outcome } = event {
+            if let SendEvent::Resolved { index, outcome, .. } = event {
                 on_outcome(index, outcome);
             }
         };
@@ -115,7 +136,9 @@ impl Client {
         let mut entries = Vec::with_capacity(transactions.len());
         for (index, transaction) in transactions.iter().enumerate() {
             match self.resolve_locally(transaction) {
-                Some(outcome) => on_event(SendEvent::Resolved { index, outcome }),
+                Some(outcome) => {
+                    on_event(SendEvent::Resolved { index, outcome, last_refusal: None })
+                }
                 None => entries.push(Entry::new(index, transaction, &self.config.chain_id)),
             }
         }
@@ -129,18 +152,20 @@ impl Client {
         join_all(chunks).await;
     }
 
-    /// Returns the outcome of a transaction that no block can include.
+    /// Returns the outcome of a transaction whose ID no block can include. A missing signature is
+    /// no such cause, because another copy with the same ID may have it.
     fn resolve_locally(&self, transaction: &Transaction) -> Option<SendOutcome> {
         let body = &transaction.body;
-        let create_refusal = |code, message| {
-            SendOutcome::Refused(ApiError { code, message, height: self.get_highest_height() })
-        };
-        if let Err(error) = body.check_form() {
-            return Some(create_refusal(ErrorCode::MalformedTransaction, error.to_string()));
-        }
-        if let Some(signer) = list_missing_signers(transaction).first() {
-            let message = format!("{signer} has not signed");
-            return Some(create_refusal(ErrorCode::InvalidSignature, message));
+        // Protocol version 1 executed bodies of format 1 that are malformed in later versions.
+        if body.max_fee.is_some()
+            && let Err(error) = body.check_form()
+        {
+            let (code, height) = (ErrorCode::MalformedTransaction, self.get_highest_height());
+            return Some(SendOutcome::Refused(ApiError {
+                code,
+                message: error.to_string(),
+                height,
+            }));
         }
         // Genesis holds no transactions, and has no history entry to prove that.
         (body.expiry == Height(0)).then_some(SendOutcome::Expired)

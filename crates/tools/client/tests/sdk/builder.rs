@@ -27,10 +27,10 @@ async fn reports_what_each_operation_of_a_group_created_or_which_one_failed() {
             .add_dependent_operation(Cosigner::Key(public_key), operation, 0);
         let mut transaction = client.prepare_transaction(builder).await.unwrap();
         create_signer(1).sign_transaction(&chain_id, &mut transaction).unwrap();
-        let outcome = client.execute_transaction(transaction.clone()).await.unwrap().outcome;
+        let error = client.execute_transaction(transaction.clone()).await.unwrap_err();
         let expected_message = format!("key {public_key} has not signed");
         assert!(
-            matches!(outcome, SendOutcome::Refused(error) if error.message == expected_message)
+            matches!(error, ClientError::WouldBeRefused(error) if error.message == expected_message)
         );
         player.cosign_transaction(&chain_id, &mut transaction).unwrap();
         let outcome = client.execute_transaction(transaction).await.unwrap().outcome;

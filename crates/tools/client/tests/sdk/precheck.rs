@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use dervanta_client::*;
 use dervanta_crypto::Hash;
+use dervanta_types::api::ErrorCode;
 use dervanta_types::*;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -12,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::mock::Fault::Honest;
 use crate::mock::*;
+use crate::send::TRANSFER;
 
 const SIGNER_COUNT: u32 = 2;
 
@@ -114,7 +116,7 @@ async fn predicts_the_receipts_of_random_groups() {
 }
 
 #[tokio::test]
-async fn reads_nothing_before_a_plain_purchase_and_sends_nothing_that_would_fail() {
+async fn reads_two_records_before_a_plain_purchase_and_sends_nothing_that_would_fail() {
     let (chain, paths) = (start_chain(1000), Arc::new(Mutex::new(Vec::new())));
     let (mut config, recorded_paths) = (create_config(&chain, &[Honest]).await, paths.clone());
     config.observer = Some(Arc::new(move |exchange: &Exchange| {
@@ -133,7 +135,58 @@ async fn reads_nothing_before_a_plain_purchase_and_sends_nothing_that_would_fail
     client.execute_operation(&signer, Operation::CreateDraw(terms.into())).await.unwrap();
     paths.lock().clear();
     client.execute_operation(&signer, purchase).await.unwrap();
-    assert_eq!(paths.lock()[0], "/v1/transactions");
+    let mut paths = paths.lock();
+    paths[..2].sort();
+    assert!(
+        paths[0].starts_with("/v1/accounts/1") && paths[1].starts_with("/v1/draws/0"),
+        "{paths:?}"
+    );
+    assert_eq!(paths[2], "/v1/transactions");
+}
+
+#[tokio::test]
+async fn sends_nothing_that_nodes_would_refuse() {
+    use ErrorCode::*;
+
+    let chain = create_chain(60_000);
+    let client = connect_client(&chain, &[Honest]).await;
+    let close_time_ms = client.get_quote().await.unwrap().timestamp_ms + 1_000;
+    let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(1))]);
+    let terms = DrawTerms { name, ticket_price: Amount(1), ticket_cap: 3, close_time_ms, prizes };
+    let sweep =
+        Operation::Transfer { recipient: AccountId(2), amount: Amount(INITIAL_BALANCE - 1) };
+    for (sender, operation, timestamp_ms) in [
+        (1, Operation::CreateDraw(terms.into()), close_time_ms - 1),
+        (3, sweep, close_time_ms + 20_000),
+    ] {
+        let transaction = client.sign_operation(&create_signer(sender), operation).await.unwrap();
+        chain.lock().fixed_timestamp_ms = Some(timestamp_ms);
+        chain.lock().produce_block(&[transaction]);
+    }
+    client.get_state().await.unwrap();
+
+    let wrong_signer = Wallet::from_seed([2; 32], Some(AccountId(1))).create_signer().unwrap();
+    for (signer, operation, expected_code) in [
+        (create_signer(99), TRANSFER, UnknownSender),
+        (wrong_signer, TRANSFER, InvalidSignature),
+        (create_signer(3), TRANSFER, InsufficientFee),
+        (create_signer(1), Operation::BuyTickets { draw: DrawId(0), ticket_count: 1 }, DrawClosed),
+    ] {
+        let outcome = client.execute_operation(&signer, operation).await.unwrap().outcome;
+        assert!(
+            matches!(&outcome, SendOutcome::Refused(error) if error.code == expected_code),
+            "{outcome:?}"
+        );
+    }
+    let builder = TransactionBuilder::new(AccountId(1), TRANSFER).with_max_fee(Amount(0));
+    let mut transaction = client.prepare_transaction(builder).await.unwrap();
+    create_signer(1).sign_transaction(&client.get_chain_id(), &mut transaction).unwrap();
+    let error = client.execute_transaction(transaction).await.unwrap_err();
+    assert!(
+        matches!(&error, ClientError::WouldBeRefused(error) if error.code == FeeTooLow),
+        "{error}"
+    );
+    assert!(chain.lock().pending.is_empty());
 }
 
 #[tokio::test]

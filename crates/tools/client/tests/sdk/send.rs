@@ -39,8 +39,15 @@ pub fn is_applied(outcome: &SendOutcome) -> bool {
     matches!(outcome, SendOutcome::Final { outcome: Outcome::Applied(Created::Nothing), .. })
 }
 
-fn get_refusal_code(outcome: &SendOutcome) -> Option<ErrorCode> {
-    if let SendOutcome::Refused(error) = outcome { Some(error.code) } else { None }
+/// Returns the outcome of `transaction`, and the code of its last refusal.
+async fn send_with_code(
+    client: &Client,
+    transaction: &Transaction,
+    timeout: Duration,
+) -> (SendOutcome, Option<ErrorCode>) {
+    let options = SendOptions { timeout, first_endpoint_index: None };
+    let (outcome, last_refusal) = client.send_with_cause(transaction, options).await;
+    (outcome, last_refusal.map(|error| error.code))
 }
 
 async fn check_failover(fault: Fault) {
@@ -128,29 +135,85 @@ async fn reports_proven_expiry() {
 }
 
 #[tokio::test]
-async fn reports_confirmed_refusal_with_its_own_cause() {
-    let client = connect_client(&create_chain(200), &[Honest, Dead, Honest, Honest]).await;
-    let mut transactions =
-        [sign_transfers(&client, 99, 50, 1), sign_transfers(&client, 1, 9999, 2)].concat();
-    transactions[2].body.operation = Operation::BuyTickets { draw: DrawId(0), ticket_count: 0 };
-    let outcomes = send_all(&client, &transactions, LONG_TIMEOUT).await;
-    let expected_codes =
-        [ErrorCode::UnknownSender, ErrorCode::ExpiryTooFar, ErrorCode::MalformedTransaction];
-    assert_eq!(outcomes.iter().map(get_refusal_code).collect::<Vec<_>>(), expected_codes.map(Some));
+async fn refuses_only_a_malformed_transaction_and_proves_the_expiry_of_others() {
+    let client = connect_client(&start_chain(100), &[Honest, Dead, Honest, Honest]).await;
+    let mut transaction = sign_transfers(&client, 99, 40, 1).remove(0);
+    assert_eq!(
+        send_with_code(&client, &transaction, LONG_TIMEOUT).await,
+        (SendOutcome::Expired, Some(ErrorCode::UnknownSender))
+    );
+    transaction.body.operation = Operation::BuyTickets { draw: DrawId(0), ticket_count: 0 };
+    let (outcome, _) = send_with_code(&client, &transaction, LONG_TIMEOUT).await;
+    assert!(
+        matches!(&outcome, SendOutcome::Refused(error) if error.code == ErrorCode::MalformedTransaction),
+        "{outcome:?}"
+    );
 }
 
 #[tokio::test]
-async fn refuses_large_batch_without_a_request_for_each_transaction() {
+async fn finds_the_receipt_of_a_transaction_that_every_node_refuses() {
+    for fault in [RefusalAfterAdmission, FalseRefusal] {
+        let chain = start_chain(100);
+        let client = connect_client(&chain, &[fault; 3]).await;
+        let transaction = sign_transfers(&client, 1, 60, 1).remove(0);
+        if fault == FalseRefusal {
+            chain.lock().produce_block(std::slice::from_ref(&transaction));
+        }
+        let (outcome, code) = send_with_code(&client, &transaction, LONG_TIMEOUT).await;
+        assert!(is_applied(&outcome) && code.is_none(), "{fault:?}: {outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn finds_the_receipt_of_a_copy_that_lacks_a_signature() {
+    let chain = start_chain(100);
+    let client = connect_client(&chain, &[Honest]).await;
+    let chain_id = client.get_chain_id();
+    let builder = TransactionBuilder::new(AccountId(1), TRANSFER).with_sponsor(AccountId(3));
+    let mut transaction = client.prepare_transaction(builder).await.unwrap();
+    create_signer(1).sign_transaction(&chain_id, &mut transaction).unwrap();
+    let incomplete_copy = transaction.clone();
+    create_signer(3).sign_transaction(&chain_id, &mut transaction).unwrap();
+    chain.lock().produce_block(&[transaction]);
+    let (outcome, _) = send_with_code(&client, &incomplete_copy, LONG_TIMEOUT).await;
+    assert!(is_applied(&outcome), "{outcome:?}");
+}
+
+/// Protocol version 1 accepted a draw with more prizes than tickets.
+#[tokio::test]
+async fn requires_a_proof_for_a_malformed_transaction_of_format_1() {
+    let client = connect_client(&start_chain(100), &[Honest]).await;
+    let (name, prizes) = (String::new(), vec![Prize::Coins(Amount(1)); 3]);
+    let terms =
+        DrawTerms { name, ticket_price: Amount(1), ticket_cap: 2, close_time_ms: 1 << 50, prizes };
+    let operation = Operation::CreateDraw(terms.into());
+    let body = TransactionBody::new(AccountId(1), Height(5), 0, Amount(0), operation);
+    let body = TransactionBody { max_fee: None, ..body };
+    let transaction = create_signer(1).sign_body(&client.get_chain_id(), body);
+    assert_eq!(
+        send_with_code(&client, &transaction, LONG_TIMEOUT).await,
+        (SendOutcome::Expired, Some(ErrorCode::MalformedTransaction))
+    );
+}
+
+/// A round outlasts the send, so each of the 8 chunks stops once enough nodes have refused it.
+#[tokio::test]
+async fn submits_a_refused_batch_once_in_a_round_and_reports_the_cause() {
     let request_count = Arc::new(Mutex::new(0));
-    let mut config = create_config(&create_chain(200), &[Honest; 4]).await;
+    let mut config = create_config(&create_chain(600_000), &[Honest; 4]).await;
     let counter = request_count.clone();
     config.observer = Some(Arc::new(move |_| *counter.lock() += 1));
     config.request_timeout = LONG_TIMEOUT;
     let client = Client::connect(config).await.unwrap();
-    let outcomes =
-        send_all(&client, &sign_transfers(&client, 1, 1 << 40, 1000), LONG_TIMEOUT).await;
-    let codes: Vec<_> = outcomes.iter().map(get_refusal_code).collect();
-    assert_eq!(codes, [Some(ErrorCode::ExpiryTooFar); 1000]);
+    let (transactions, mut results) = (sign_transfers(&client, 1, 1 << 40, 1000), Vec::new());
+    let options = SendOptions { timeout: 3 * SHORT_TIMEOUT, first_endpoint_index: None };
+    let record_result = |event| {
+        if let SendEvent::Resolved { outcome, last_refusal, .. } = event {
+            results.push((outcome, last_refusal.map(|error| error.code)));
+        }
+    };
+    client.send_with_events(&transactions, options, record_result).await;
+    assert_eq!(results, vec![(SendOutcome::Unknown, Some(ErrorCode::ExpiryTooFar)); 1000]);
     assert!(*request_count.lock() < 200, "{request_count:?}");
 }
 
@@ -163,7 +226,7 @@ async fn does_not_believe_a_refusal_from_below_the_verified_height() {
 }
 
 #[tokio::test]
-async fn withholds_refusal_that_is_unconfirmed_or_follows_possible_acceptance() {
+async fn leaves_the_outcome_unknown_after_refusals() {
     let chain = &create_chain(200);
     let check_faults = async |faults: &[Fault]| {
         let client = connect_client(chain, faults).await;
@@ -171,6 +234,7 @@ async fn withholds_refusal_that_is_unconfirmed_or_follows_possible_acceptance() 
         assert_eq!(outcomes, [SendOutcome::Unknown], "{faults:?}");
     };
     futures::join!(
+        check_faults(&[FalseRefusal, FalseRefusal]),
         check_faults(&[FalseRefusal, Dead]),
         check_faults(&[Stall, FalseRefusal, FalseRefusal]),
         check_faults(&[DropUnknown, FalseRefusal, FalseRefusal]),
