@@ -6,7 +6,7 @@ use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::*;
 
 use crate::signer::MISSING_SIGNATURE;
-use crate::{ClientError, Quote};
+use crate::{ClientError, Quote, is_listing};
 
 /// Describes a transaction of one or more operations, which apply together or not at all.
 #[derive(Debug, Clone)]
@@ -79,10 +79,14 @@ impl TransactionBuilder {
         Self { close_time_ms: Some(close_time_ms), ..self }
     }
 
+    /// Returns whether an operation offers an item for sale.
+    pub fn has_listing(&self) -> bool {
+        self.iter_operations().any(is_listing)
+    }
+
     /// Returns a well-formed transaction with a new ID and no signature.
     pub fn build_transaction(mut self, quote: &Quote) -> Result<Transaction, ClientError> {
-        let operations = self.group.operations.iter().map(|entry| &entry.operation);
-        let new_keys: Vec<_> = (std::iter::once(&self.operation).chain(operations))
+        let new_keys: Vec<_> = (self.iter_operations())
             .filter(|operation| !matches!(operation, Operation::CreateAccount { .. }))
             .filter_map(Operation::get_assigned_key)
             .collect();
@@ -97,6 +101,11 @@ impl TransactionBuilder {
         body.max_fee = self.max_fee.or(body.max_fee);
         body.check_form()?;
         Ok(Transaction::new(body, MISSING_SIGNATURE))
+    }
+
+    fn iter_operations(&self) -> impl Iterator<Item = &Operation> {
+        let operations = self.group.operations.iter().map(|entry| &entry.operation);
+        std::iter::once(&self.operation).chain(operations)
     }
 
     fn select_expiry(&self, quote: &Quote) -> Result<Height, ClientError> {

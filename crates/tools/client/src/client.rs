@@ -13,7 +13,7 @@ use crate::endpoints::Endpoints;
 use crate::pacing::Pacing;
 use crate::{
     CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, Signer,
-    VerificationError, VerifiedState, Verifier,
+    VerificationError, VerifiedState, Verifier, is_listing,
 };
 
 /// Allowance for the difference between the local clock and the proposers' clocks.
@@ -119,6 +119,15 @@ impl Client {
         Ok(self.create_quote(&state))
     }
 
+    /// Performs [`Self::get_quote`], but reads the state in any case if `has_listing`: the height of
+    /// a quote orders its listings among those of other processes.
+    pub async fn select_quote(&self, has_listing: bool) -> Result<Quote, ClientError> {
+        if has_listing {
+            return Ok(self.create_quote(&self.get_state().await?.value));
+        }
+        self.get_quote().await
+    }
+
     /// Returns the prices in the highest verified state, whatever its age. It makes no request.
     pub fn get_known_quote(&self) -> Option<Quote> {
         self.highest_state.lock().as_ref().map(|state| self.create_quote(state))
@@ -144,7 +153,7 @@ impl Client {
         operation: Operation,
     ) -> Result<Transaction, ClientError> {
         operation.check_form()?;
-        let quote = self.get_quote().await?;
+        let quote = self.select_quote(is_listing(&operation)).await?;
         let body = quote.create_body(signer.get_account(), quote.get_default_expiry(), operation);
         Ok(signer.sign_body(&self.config.chain_id, body))
     }

@@ -46,7 +46,8 @@ impl Client {
         &self,
         builder: TransactionBuilder,
     ) -> Result<Transaction, ClientError> {
-        builder.build_transaction(&self.get_quote().await?)
+        let quote = self.select_quote(builder.has_listing()).await?;
+        builder.build_transaction(&quote)
     }
 
     /// Sends a new `transaction` and waits for its outcome. An error means that nothing was sent.

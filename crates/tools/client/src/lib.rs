@@ -70,7 +70,7 @@ pub use execution::Execution;
 pub use marketplace::List;
 pub use node::{Exchange, NodeClient, Observer};
 pub use send::{SendEvent, SendOptions, SendOutcome};
-pub use signer::{Quote, Signer, SigningError, list_missing_signers};
+pub use signer::{Quote, Signer, SigningError, is_listing, list_missing_signers};
 pub use statement::{MAX_STATEMENT_ROW_COUNT, Statement};
 pub use transaction_file::{
     TransactionFileError, format_transaction, load_transaction, parse_transaction, save_transaction,

@@ -18,6 +18,9 @@ const STATE_PRICE_MARGIN: u64 = 2;
 /// Number of blocks for which a purchase stays valid after the last one that can apply it. One block
 /// retires all IDs with one expiry, so a random choice spreads the purchases of a popular draw.
 const PURCHASE_MARGINS: RangeInclusive<u64> = 3..=6;
+/// The highest sequence number. The ledger stores the first one of the including block instead, so
+/// a cancellation revokes every listing signed before that block, whatever its own signer knew.
+const CANCELLATION_SEQUENCE: u64 = (1 << SALT_BIT_COUNT) - 1;
 
 /// Stands for the signature of a party that has yet to sign.
 pub(crate) const MISSING_SIGNATURE: Ed25519Signature = Ed25519Signature([0; 64]);
@@ -63,6 +66,11 @@ pub(crate) fn add_signature(
 fn find_signer_index(body: &TransactionBody, signer: Cosigner) -> Result<u8, SigningError> {
     let index = body.iter_signers().position(|other| other == signer);
     index.and_then(|index| index.try_into().ok()).ok_or(SigningError::NotASigner(signer))
+}
+
+/// Returns whether `operation` offers an item for sale.
+pub fn is_listing(operation: &Operation) -> bool {
+    matches!(operation, Operation::ListItem { .. })
 }
 
 /// Returns a salt that no other transaction of this process has.
@@ -122,8 +130,8 @@ impl Quote {
         Prices { space_unit, state_byte }.compute_fee(&self.measure_usage(body))
     }
 
-    /// Returns a body with a new ID and the default maximum fee. A listing or cancellation takes
-    /// precedence over those that were created before it.
+    /// Returns a body with a new ID and the default maximum fee. A listing takes precedence over those
+    /// that were created before it, and a cancellation over those created before its block.
     pub fn create_body(
         &self,
         sender: AccountId,
@@ -141,13 +149,14 @@ impl Quote {
         operation: Operation,
         extensions: Vec<TransactionExtension>,
     ) -> TransactionBody {
-        let mut body = TransactionBody::new(sender, expiry, 0, Amount(u64::MAX), operation);
+        let mut body =
+            TransactionBody::new(sender, expiry, generate_salt(), Amount(u64::MAX), operation);
         body.extensions = extensions;
         if body.iter_operations().any(Operation::is_listing_change) {
-            body.extensions
-                .insert(0, TransactionExtension::ListingSequence(self.generate_sequence()));
-        } else {
-            body.salt = generate_salt();
+            let has_listing = body.iter_operations().any(is_listing);
+            let sequence =
+                if has_listing { self.generate_sequence() } else { CANCELLATION_SEQUENCE };
+            body.extensions.insert(0, TransactionExtension::ListingSequence(sequence));
         }
         body.max_fee = Some(self.compute_max_fee(&body));
         body
@@ -248,6 +257,9 @@ impl Signer {
             Amount(u64::MAX),
             operation,
         );
+        if let Operation::CancelListing { .. } = body.operation {
+            body.extensions.push(TransactionExtension::ListingSequence(CANCELLATION_SEQUENCE));
+        }
         body.max_fee = Some(quote.compute_max_fee(&body));
         self.sign_body(chain_id, body)
     }

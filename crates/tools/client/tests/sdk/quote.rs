@@ -36,3 +36,51 @@ async fn listing_that_arrives_after_a_later_one_fails() {
     chain.lock().produce_block(&[mint, later, earlier].map(Result::unwrap));
     assert_eq!(client.get_item(ItemId(0)).await.unwrap().value.price, Some(Amount(1_000)));
 }
+
+/// Two processes can sign at the same height and millisecond, and so with one sequence number.
+#[test]
+fn listings_with_one_sequence_number_have_distinct_ids() {
+    let parameters = Parameters::default();
+    let quote = Quote {
+        height: Height(1),
+        timestamp_ms: 0,
+        prices: parameters.get_base_prices(),
+        parameters,
+    };
+    let item = ItemId(0);
+    for operation in
+        [Operation::ListItem { item, price: Amount(1) }, Operation::CancelListing { item }]
+    {
+        let [first, mut second] =
+            [(); 2].map(|()| quote.create_body(AccountId(1), Height(9), operation.clone()));
+        second.extensions.clone_from(&first.extensions);
+        assert_ne!(first.compute_id(&ChainId([0; 32])), second.compute_id(&ChainId([0; 32])));
+    }
+}
+
+#[tokio::test]
+async fn signer_with_an_old_state_replaces_a_delayed_listing() {
+    let item = ItemId(0);
+    for (operation, expected_price) in [
+        (Operation::CancelListing { item }, None),
+        (Operation::ListItem { item, price: Amount(1_000) }, Some(Amount(1_000))),
+    ] {
+        let (chain, signer) = (create_chain(60_000), create_signer(1));
+        let client = connect_client(&chain, &[Fault::Honest]).await;
+        let mint =
+            client.sign_operation(&signer, Operation::MintItem { name: String::new() }).await;
+        chain.lock().produce_block(&[mint.unwrap()]);
+
+        // Another process knows a block that `client` has not read.
+        let listing = Operation::ListItem { item, price: Amount(1) };
+        let mut body = TransactionBody::new(AccountId(1), Height(9), 0, Amount(99), listing);
+        let sequence = get_first_listing_sequence(chain.lock().get_height());
+        chain.lock().produce_block(&[]);
+        body.extensions.push(TransactionExtension::ListingSequence(sequence));
+        let delayed = signer.sign_body(&client.get_chain_id(), body);
+        let later = client.sign_operation(&signer, operation).await.unwrap();
+        chain.lock().produce_block(&[later]);
+        chain.lock().produce_block(&[delayed]);
+        assert_eq!(client.get_item(item).await.unwrap().value.price, expected_price);
+    }
+}
