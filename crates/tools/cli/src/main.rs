@@ -17,6 +17,7 @@ mod draw_creation;
 mod draw_proof;
 mod draw_purchase;
 mod events;
+mod exact_json;
 mod exit;
 mod genesis;
 mod init;

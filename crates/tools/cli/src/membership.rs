@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use dervanta_node::json_file::read_json_file;
 use dervanta_types::*;
 
+use crate::exact_json::read_exact_file;
 use crate::lists::build_name_parser;
 use crate::options::GlobalOptions;
 use crate::signing::TransactionOptions;
@@ -48,7 +48,7 @@ impl ValidatorCommand {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         let (transaction, operation) = match self {
             Self::Bond { request, transaction } => {
-                (transaction, Operation::Bond(read_json_file(&request)?))
+                (transaction, Operation::Bond(read_exact_file(&request)?))
             }
             Self::Exit { validator, transaction } => (transaction, Operation::Exit { validator }),
             Self::Withdraw { validator, transaction } => {
@@ -78,7 +78,7 @@ impl EvidenceCommand {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         let Self::Submit { file, transaction } = self;
         transaction
-            .execute_operation(options, Operation::SubmitEvidence(read_json_file(&file)?))
+            .execute_operation(options, Operation::SubmitEvidence(read_exact_file(&file)?))
             .await
     }
 }

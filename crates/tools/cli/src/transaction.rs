@@ -14,6 +14,7 @@ use serde_json::json;
 
 use crate::address::AccountArgument;
 use crate::confirmation::{is_interactive, prompt_confirmation};
+use crate::exact_json::Exact;
 use crate::options::GlobalOptions;
 use crate::send::{Cause, WaitOptions, report_outcome};
 use crate::signing::TransactionOptions;
@@ -71,7 +72,7 @@ pub struct SignArguments {
 struct GroupStep {
     /// The default is the sender.
     signer: Option<Cosigner>,
-    operation: Operation,
+    operation: Exact<Operation>,
     #[serde(default)]
     reference_mask: u32,
 }
@@ -136,8 +137,8 @@ async fn execute_group(
         first_step.signer.unwrap_or(sender) == sender && first_step.reference_mask == 0,
         "step 0 must have the sender, {sender}, as its signer, and no reference_mask"
     );
-    let mut builder = TransactionBuilder::new(account, first_step.operation);
-    for GroupStep { signer, operation, reference_mask } in steps {
+    let mut builder = TransactionBuilder::new(account, first_step.operation.0);
+    for GroupStep { signer, operation: Exact(operation), reference_mask } in steps {
         builder =
             builder.add_dependent_operation(signer.unwrap_or(sender), operation, reference_mask);
     }

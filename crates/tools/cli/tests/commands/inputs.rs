@@ -81,3 +81,40 @@ fn never_prints_the_secret_of_an_endpoint() {
         assert!(!format!("{output:?}").contains("secret"), "{output:?}");
     }
 }
+
+#[test]
+fn signs_no_group_with_an_unknown_or_omitted_field() {
+    let fixture = Fixture::with_chain(dervanta_mock_node::create_chain(60_000));
+    let terms =
+        r#""name": "a", "ticket_price": "1", "ticket_cap": 2, "close_time_ms": 9, "prizes": []"#;
+    for (operation, expected_text) in [
+        (
+            r#"{"buy_tickets": {"draw": 0, "ticket_count": 2, "total": "10"}}"#,
+            "unknown field buy_tickets.total",
+        ),
+        (
+            r#"{"set_recovery_key": {"recoveryKey": "00"}}"#,
+            "unknown field set_recovery_key.recoveryKey",
+        ),
+        (r#"{"set_recovery_key": {}}"#, "missing field set_recovery_key.recovery_key"),
+        (
+            &format!(r#"{{"create_draw": {{{terms}, "rules": []}}}}"#),
+            "unknown field create_draw.rules",
+        ),
+        (
+            &format!(
+                r#"{{"create_draw_with_rules": {{"terms": {{{terms}, "cap": 1}}, "rules": []}}}}"#
+            ),
+            "unknown field create_draw_with_rules.terms.cap",
+        ),
+    ] {
+        fixture.write_file("steps.json", &format!(r#"[{{"operation": {operation}}}]"#));
+        fixture.assert_error("transaction group steps.json --timeout 1s", 1, expected_text);
+    }
+    assert!(fixture.chain.lock().pending.is_empty());
+    fixture.write_file(
+        "steps.json",
+        r#"[{"operation": {"set_recovery_key": {"recovery_key": null}}}]"#,
+    );
+    fixture.run_command("transaction group steps.json --output removal.json", 0);
+}
