@@ -1,6 +1,5 @@
 //! The `draw verify`, `draw export` and `draw anchor` commands.
 
-use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -12,13 +11,24 @@ use dervanta_client::{
 use dervanta_node::json_file::read_json_file_within;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{AccountId, ChainId, Checkpoint, DrawId, DrawStatus};
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 use crate::options::GlobalOptions;
 use crate::output::{format_json, merge_objects, print_line};
+use crate::output_file::write_output_file;
 
 /// Maximum number of progress lines for each stage.
 const PROGRESS_LINE_COUNT: usize = 10;
+
+/// What a proof file is about. Only a player's proof has an `account`.
+#[derive(serde::Deserialize, PartialEq)]
+struct ProofSubject {
+    chain_id: ChainId,
+    draw_id: DrawId,
+    account: Option<AccountId>,
+    genesis: IgnoredAny,
+}
 
 pub async fn verify_draw(options: &GlobalOptions, draw_id: DrawId) -> Result<()> {
     let client = options.connect_client().await?;
@@ -129,7 +139,7 @@ fn write_proof(
     root_of_trust: RootOfTrust,
 ) -> Result<Value> {
     text.push('\n');
-    fs::write(path, &text).with_context(|| format!("cannot write {path:?}"))?;
+    write_output_file::<ProofSubject>(path, &text, DrawProof::MAX_FILE_BYTES)?;
     Ok(json!({
         "draw": proof.draw_id,
         "chain_id": proof.chain_id,

@@ -2,17 +2,27 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use dervanta_chain::genesis::Genesis;
+use dervanta_crypto::Ed25519PublicKey;
 use dervanta_node::keys::KeyDirectory;
 use dervanta_node::{describe_peer, parse_address};
 use dervanta_types::AccountId;
 use serde_json::json;
 
 use crate::options::GlobalOptions;
+use crate::output_file::write_output_file;
 
 /// Stands for the address in the seed string when `--address` is absent.
 const ADDRESS_PLACEHOLDER: &str = "HOST:PORT";
+const MAX_REQUEST_BYTES: u64 = 64 * 1024;
+
+/// The node that a bond request is for. Its keys can create the request again.
+#[derive(serde::Deserialize, PartialEq)]
+struct RequestSubject {
+    identity_key: Ed25519PublicKey,
+    address: serde::de::IgnoredAny,
+}
 
 #[derive(clap::Args)]
 pub struct InitOptions {
@@ -50,8 +60,8 @@ impl InitOptions {
         });
         if let Some((genesis, owner)) = genesis.zip(self.owner) {
             let request = identity.create_bond_request(&genesis.chain_id, owner, validator.address);
-            std::fs::write(&self.output, serde_json::to_vec_pretty(&request)?)
-                .with_context(|| format!("cannot write {}", self.output.display()))?;
+            let text = serde_json::to_string_pretty(&request)?;
+            write_output_file::<RequestSubject>(&self.output, &text, MAX_REQUEST_BYTES)?;
             result["bond_request"] = self.output.display().to_string().into();
         }
         options.print_result(&result)

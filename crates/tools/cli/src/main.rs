@@ -27,6 +27,7 @@ mod membership;
 mod node;
 mod options;
 mod output;
+mod output_file;
 mod recover;
 mod runtime;
 mod send;

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use dervanta_client::{
-    Client, ClientError, SendOutcome, TransactionBuilder, load_transaction, save_transaction,
+    Client, ClientError, SendOutcome, TransactionBuilder, TransactionFileError, load_transaction,
+    replace_signatures, save_transaction,
 };
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_node::json_file::read_json_file;
@@ -88,7 +89,7 @@ impl TransactionCommand {
                 let transaction = load_transaction(&file, &chain_id)?;
                 options.print_result(&describe_transaction(&chain_id, &transaction))
             }
-            Self::Sign(arguments) => arguments.sign_file(options),
+            Self::Sign(arguments) => arguments.sign_file(options).await,
             Self::Send { file, no_precheck, wait } => {
                 send_file(options, &file, !no_precheck, &wait).await
             }
@@ -97,7 +98,7 @@ impl TransactionCommand {
 }
 
 impl SignArguments {
-    fn sign_file(&self, options: &GlobalOptions) -> Result<()> {
+    async fn sign_file(&self, options: &GlobalOptions) -> Result<()> {
         let chain_id = options.require_chain_id()?;
         let mut transaction = load_transaction(&self.file, &chain_id)?;
         let mut wallet = unlock_wallet(options, &options.wallet)?;
@@ -114,7 +115,23 @@ impl SignArguments {
         if is_interactive(options) {
             prompt_confirmation("Sign this transaction?")?;
         }
-        Ok(save_transaction(&self.file, &chain_id, &transaction)?)
+        match save_transaction(&self.file, &chain_id, &transaction) {
+            // The stored signature may be that of a replaced key, or of a wrong wallet.
+            Err(TransactionFileError::ConflictingSignature {
+                signer: Cosigner::Account(account),
+                ..
+            }) if options.has_endpoints()
+                && !self.as_key
+                && wallet.get_account() == Some(account) =>
+            {
+                let client = options.connect_client().await?;
+                client.wait_for_current_state().await?;
+                client.check_account_key(account, wallet.get_public_key()).await?;
+                let signers = [Cosigner::Account(account)];
+                Ok(replace_signatures(&self.file, &chain_id, &transaction, &signers)?)
+            }
+            result => Ok(result?),
+        }
     }
 }
 

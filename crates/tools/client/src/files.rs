@@ -1,7 +1,8 @@
-//! Bounded reads and atomic writes of wallets and stored transactions.
+//! Bounded reads, atomic writes and locks of the files that a client stores.
 
-use std::fs::File;
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use serde::Serialize;
@@ -22,12 +23,43 @@ pub(crate) fn strip_byte_order_mark(bytes: &[u8]) -> &[u8] {
 
 /// Writes `value` durably with mode 0600. Unless `is_update`, it fails if `path` exists.
 pub(crate) fn write_json(path: &Path, value: &impl Serialize, is_update: bool) -> io::Result<()> {
+    write_atomically(path, 0o600, is_update, |file| {
+        serde_json::to_writer_pretty(&mut *file, value)?;
+        file.write_all(b"\n")
+    })
+}
+
+/// Writes `bytes`, which hold no secret, atomically and durably. Unless `is_update`, it fails with
+/// [`io::ErrorKind::AlreadyExists`] if `path` exists.
+pub fn write_public_file(path: &Path, bytes: &[u8], is_update: bool) -> io::Result<()> {
+    write_atomically(path, 0o666, is_update, |file| file.write_all(bytes))
+}
+
+/// Opens the file at `path` with `options`, and waits for its exclusive lock. The holder may replace
+/// the file atomically.
+pub fn lock_file(path: &Path, options: &OpenOptions) -> io::Result<File> {
+    loop {
+        let file = options.open(path)?;
+        file.lock()?;
+        if file.metadata()?.ino() == fs::metadata(path)?.ino() {
+            return Ok(file);
+        }
+    }
+}
+
+/// The umask applies to `mode`.
+fn write_atomically(
+    path: &Path,
+    mode: u32,
+    is_update: bool,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-    // A temporary file is created with mode 0600.
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    serde_json::to_writer_pretty(&mut file, value)?;
-    file.write_all(b"\n")?;
+    let mut file = tempfile::Builder::new()
+        .permissions(Permissions::from_mode(mode))
+        .tempfile_in(directory)?;
+    write_content(file.as_file_mut())?;
     file.as_file().sync_all()?;
     if is_update { file.persist(&path) } else { file.persist_noclobber(&path) }?;
     File::open(directory)?.sync_all()

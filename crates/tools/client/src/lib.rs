@@ -67,13 +67,15 @@ pub use endpoint_url::{EndpointError, EndpointUrl};
 pub use error::{ClientError, NodeError, PredictedFailure, VerificationError};
 pub use events::{Event, EventFilter, EventSubscription};
 pub use execution::Execution;
+pub use files::{lock_file, write_public_file};
 pub use marketplace::List;
 pub use node::{Exchange, NodeClient, Observer};
 pub use send::{SendEvent, SendOptions, SendOutcome};
 pub use signer::{Quote, Signer, SigningError, is_listing, list_missing_signers};
 pub use statement::{MAX_STATEMENT_ROW_COUNT, Statement};
 pub use transaction_file::{
-    TransactionFileError, format_transaction, load_transaction, parse_transaction, save_transaction,
+    TransactionFileError, format_transaction, load_transaction, parse_transaction,
+    replace_signatures, save_transaction,
 };
 pub use verifier::{VerifiedState, Verifier};
 pub use wallet::{Wallet, WalletError, WalletFile};

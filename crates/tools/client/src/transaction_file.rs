@@ -1,14 +1,16 @@
 //! The file of a stored or partly signed transaction, which the TypeScript SDK shares.
 
+use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use dervanta_types::api::EncodedTransaction;
 use dervanta_types::encoding::DecodeError;
-use dervanta_types::{ChainId, FormError, Transaction};
+use dervanta_types::{ChainId, Cosigner, FormError, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::files::{read_prefix, strip_byte_order_mark, write_json};
+use crate::files::{lock_file, read_prefix, strip_byte_order_mark, write_json};
+use crate::signer::{MISSING_SIGNATURE, iter_signatures};
 
 const FILE_VERSION: u32 = 1;
 const MAX_FILE_BYTES: usize = 64 * 1024;
@@ -21,6 +23,8 @@ pub enum TransactionFileError {
     Io { path: PathBuf, error: io::Error },
     #[error("{0:?} exists and does not hold this transaction; it is left unchanged")]
     WouldOverwrite(PathBuf),
+    #[error("{path:?} has another signature of {signer}; it is left unchanged")]
+    ConflictingSignature { path: PathBuf, signer: Cosigner },
     #[error("the transaction file exceeds {MAX_FILE_BYTES} bytes")]
     TooLarge,
     #[error("the content is not a transaction file: {0}")]
@@ -88,16 +92,48 @@ pub fn load_transaction(
 }
 
 /// Writes `transaction` atomically and durably. It replaces only a file with the same body, since
-/// any other transaction may still be pending.
+/// any other transaction may still be pending, and keeps every signature of that file.
 pub fn save_transaction(
     path: &Path,
     chain_id: &ChainId,
     transaction: &Transaction,
 ) -> Result<(), TransactionFileError> {
-    let is_update = load_transaction(path, chain_id).is_ok_and(|old| old.body == transaction.body);
-    let file = TransactionFile::new(chain_id, transaction);
-    write_json(path, &file, is_update).map_err(|error| match error.kind() {
-        io::ErrorKind::AlreadyExists => TransactionFileError::WouldOverwrite(path.into()),
-        _ => TransactionFileError::Io { path: path.into(), error },
-    })
+    replace_signatures(path, chain_id, transaction, &[])
+}
+
+/// Performs [`save_transaction`], but replaces the stored signatures of `signers`. The caller has
+/// checked that it signed with their current keys.
+pub fn replace_signatures(
+    path: &Path,
+    chain_id: &ChainId,
+    transaction: &Transaction,
+    signers: &[Cosigner],
+) -> Result<(), TransactionFileError> {
+    use TransactionFileError::*;
+
+    let convert_error = |error| Io { path: path.into(), error };
+    match write_json(path, &TransactionFile::new(chain_id, transaction), false) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+        result => return result.map_err(convert_error),
+    }
+    if !path.is_file() {
+        return Err(WouldOverwrite(path.into()));
+    }
+    let _lock = lock_file(path, File::options().write(true)).map_err(convert_error)?;
+    let mut stored = (load_transaction(path, chain_id).ok())
+        .filter(|stored| stored.body == transaction.body)
+        .ok_or_else(|| WouldOverwrite(path.into()))?;
+    let stored_signatures = std::iter::once(&mut stored.signature).chain(&mut stored.cosignatures);
+    for (stored_signature, (signer, signature)) in
+        stored_signatures.zip(iter_signatures(transaction))
+    {
+        if signature == MISSING_SIGNATURE || signature == *stored_signature {
+            continue;
+        }
+        if *stored_signature != MISSING_SIGNATURE && !signers.contains(&signer) {
+            return Err(ConflictingSignature { path: path.into(), signer });
+        }
+        *stored_signature = signature;
+    }
+    write_json(path, &TransactionFile::new(chain_id, &stored), true).map_err(convert_error)
 }

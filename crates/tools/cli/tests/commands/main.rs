@@ -3,6 +3,7 @@
 mod closed_pipes;
 mod draw_proofs;
 mod inputs;
+mod output_files;
 mod refusals;
 
 use std::process::{Command, Output};

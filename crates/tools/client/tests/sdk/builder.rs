@@ -137,3 +137,31 @@ fn names_the_defect_of_a_transaction_file() {
         assert!(message.contains(expected_message), "{message}");
     }
 }
+
+#[tokio::test]
+async fn keeps_every_signature_that_parties_save_concurrently() {
+    let client = connect_client(&create_chain(60_000), &[Honest]).await;
+    let (chain_id, directory) = (client.get_chain_id(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("group.json");
+    let builder = (2..8).fold(TransactionBuilder::new(AccountId(1), TRANSFER), |builder, index| {
+        builder.add_operation(AccountId(index), TRANSFER)
+    });
+    let unsigned = client.prepare_transaction(builder).await.unwrap();
+    let save_signature = &|signer: Signer| {
+        let mut transaction = unsigned.clone();
+        signer.sign_transaction(&chain_id, &mut transaction).unwrap();
+        save_transaction(&path, &chain_id, &transaction)
+    };
+    std::thread::scope(|scope| {
+        for index in 1..8 {
+            scope.spawn(move || save_signature(create_signer(index)).unwrap());
+        }
+    });
+    let signed = load_transaction(&path, &chain_id).unwrap();
+    assert_eq!(list_missing_signers(&signed), []);
+
+    let wrong_signer = Wallet::from_seed([2; 32], Some(AccountId(1))).create_signer().unwrap();
+    let message = save_signature(wrong_signer).unwrap_err().to_string();
+    assert!(message.contains("another signature of account 1"), "{message}");
+    assert_eq!(load_transaction(&path, &chain_id).unwrap(), signed);
+}
