@@ -22,6 +22,7 @@ mod exit;
 mod genesis;
 mod init;
 mod item;
+mod known_records;
 mod lists;
 mod membership;
 mod node;
@@ -37,7 +38,10 @@ mod status;
 mod testnet;
 mod transaction;
 mod transaction_description;
+mod transaction_effects;
+mod transaction_review;
 mod wallet;
+mod wallet_state;
 
 use std::process::ExitCode;
 

@@ -14,6 +14,7 @@ use crate::options::GlobalOptions;
 use crate::send::{WaitOptions, report_precheck};
 use crate::transaction_description::describe_transaction;
 use crate::wallet::{resolve_wallet_account, select_account, unlock_wallet};
+use crate::wallet_state::advance_listing_sequence;
 
 #[derive(clap::Args)]
 pub struct TransactionOptions {
@@ -149,12 +150,25 @@ impl TransactionOptions {
             builder = builder.with_validity(validity);
         }
         let quote = client.select_quote(builder.has_listing()).await?;
-        let transaction = match builder.build_transaction(&quote) {
+        let mut transaction = match builder.build_transaction(&quote) {
             Err(ClientError::InvalidValidity { round_count, max_round_count }) => {
                 bail!("--valid-for is {round_count} rounds; expected 1 to {max_round_count}")
             }
             result => result?,
         };
+        if self.from.is_none()
+            && let Err(error) = advance_listing_sequence(
+                &options.wallet,
+                &client.get_chain_id(),
+                &quote,
+                &mut transaction.body,
+            )
+        {
+            eprintln!(
+                "warning: cannot store the listing's sequence number beside {:?}: {error}",
+                options.wallet
+            );
+        }
         if !options.json {
             let body = &transaction.body;
             let (fee, max_fee) = (quote.compute_fee(body), body.max_fee.unwrap_or_default());

@@ -19,7 +19,7 @@ use crate::exact_json::Exact;
 use crate::options::GlobalOptions;
 use crate::send::{Cause, WaitOptions, report_outcome};
 use crate::signing::TransactionOptions;
-use crate::transaction_description::describe_transaction;
+use crate::transaction_review::{check_effects, check_listing_height, print_review};
 use crate::wallet::unlock_wallet;
 
 #[derive(clap::Subcommand)]
@@ -34,12 +34,12 @@ pub enum TransactionCommand {
         #[command(flatten)]
         transaction: TransactionOptions,
     },
-    /// Show what a transaction file requests, and who has yet to sign; needs no node
+    /// Show what a transaction file requests, its net effect on each signer, and who has yet to sign
     Inspect {
         /// The transaction file
         file: PathBuf,
     },
-    /// Add the wallet's signature to a transaction file; needs no node
+    /// Add the wallet's signature to a transaction file; only some sales need a node
     Sign(SignArguments),
     /// Send a transaction file; it executes at most once, however often it is sent
     Send {
@@ -66,6 +66,9 @@ pub struct SignArguments {
     /// Sign as a new key, a recovery key or an admission key, and not for an account
     #[arg(long, conflicts_with_all = ["account", "sponsor_up_to"])]
     as_key: bool,
+    /// Sign even if the effect is unknown, or if a cancellation might not revoke a listing
+    #[arg(long)]
+    no_precheck: bool,
 }
 
 #[derive(serde::Deserialize)]
@@ -87,7 +90,7 @@ impl TransactionCommand {
             Self::Inspect { file } => {
                 let chain_id = options.require_chain_id()?;
                 let transaction = load_transaction(&file, &chain_id)?;
-                options.print_result(&describe_transaction(&chain_id, &transaction))
+                check_effects(options, &print_review(options, &chain_id, &transaction).await?, None)
             }
             Self::Sign(arguments) => arguments.sign_file(options).await,
             Self::Send { file, no_precheck, wait } => {
@@ -111,7 +114,15 @@ impl SignArguments {
             Some(fee) => create_signer()?.sponsor_transaction(&chain_id, &mut transaction, fee),
             None => create_signer()?.sign_transaction(&chain_id, &mut transaction),
         }?;
-        options.print_result(&describe_transaction(&chain_id, &transaction))?;
+        let effects = print_review(options, &chain_id, &transaction).await?;
+        let account = wallet.get_account().filter(|_| !self.as_key);
+        let signer = account.map_or(Cosigner::Key(wallet.get_public_key()), Cosigner::Account);
+        if !self.no_precheck {
+            check_effects(options, &effects, Some(signer)).context("nothing was signed")?;
+            check_listing_height(options, &transaction.body, signer)
+                .await
+                .context("nothing was signed")?;
+        }
         if is_interactive(options) {
             prompt_confirmation("Sign this transaction?")?;
         }

@@ -1,27 +1,26 @@
 //! The readable form of a transaction, decoded from the bytes that its parties sign.
 
-use dervanta_client::list_missing_signers;
+use dervanta_client::{is_listing, list_missing_signers};
 use dervanta_types::*;
 use serde_json::{Map, Value, json};
 
 pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Value {
     let body = &transaction.body;
-    let operation = body.operation.clone();
-    let first_entry = GroupOperation { signer_index: 0, operation, reference_mask: 0 };
     let mut accounts: Vec<_> = body.iter_signers().filter_map(Cosigner::get_account).collect();
     let mut steps = Vec::new();
-    for entry in std::iter::once(&first_entry).chain(body.get_group_operations()) {
-        let GroupOperation { signer_index, ref operation, reference_mask } = *entry;
+    for entry in iter_steps(body) {
+        let GroupOperation { signer_index, ref operation, reference_mask } = entry;
         let mut step = json!({ "signer": body.get_signer(signer_index), "operation": operation });
         if reference_mask != 0 {
             step["reference_mask"] = reference_mask.into();
         }
         steps.push(step);
-        accounts.extend((0..u32::BITS).zip(operation.list_record_ids()).filter_map(|(bit, id)| {
-            let RecordId::Account(account) = id else { return None };
-            (reference_mask >> bit & 1 == 0).then_some(account)
+        accounts.extend(list_literal_ids(&entry).into_iter().filter_map(|id| match id {
+            RecordId::Account(account) => Some(account),
+            _ => None,
         }));
     }
+    let has_sequence = body.iter_operations().any(Operation::is_listing_change);
     let memo = body.extensions.iter().find_map(|extension| match extension {
         TransactionExtension::Memo(memo) => Some(memo),
         _ => None,
@@ -35,9 +34,32 @@ pub fn describe_transaction(chain_id: &ChainId, transaction: &Transaction) -> Va
         "payer": body.get_payer(),
         "max_fee": body.max_fee,
         "memo": memo,
+        "listing_sequence": has_sequence.then(|| body.get_listing_sequence()),
+        "listing_height": get_listing_height(body),
         "steps": steps,
         "addresses": addresses,
         "signers": Vec::from_iter(body.iter_signers()),
         "missing_signers": list_missing_signers(transaction),
     })
+}
+
+/// Returns all operations of `body`, with their signers and references.
+pub fn iter_steps(body: &TransactionBody) -> impl Iterator<Item = GroupOperation> {
+    let operation = body.operation.clone();
+    let first_step = GroupOperation { signer_index: 0, operation, reference_mask: 0 };
+    std::iter::once(first_step).chain(body.get_group_operations().iter().cloned())
+}
+
+/// Returns the IDs in `step` that are not references to earlier steps.
+pub fn list_literal_ids(step: &GroupOperation) -> Vec<RecordId> {
+    let is_reference = |bit| step.reference_mask.checked_shr(bit).is_some_and(|mask| mask & 1 == 1);
+    let ids = (0..).zip(step.operation.list_record_ids());
+    ids.filter_map(|(bit, id)| (!is_reference(bit)).then_some(id)).collect()
+}
+
+/// Returns the height at which the listings of `body` claim to be signed. Only a cancellation in a
+/// later block revokes them.
+pub fn get_listing_height(body: &TransactionBody) -> Option<Height> {
+    let offset = body.get_listing_sequence().saturating_sub(get_first_listing_sequence(Height(0)));
+    body.iter_operations().any(is_listing).then_some(Height(offset / SEQUENCES_PER_HEIGHT))
 }

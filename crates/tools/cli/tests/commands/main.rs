@@ -4,6 +4,7 @@ mod closed_pipes;
 mod draw_proofs;
 mod inputs;
 mod output_files;
+mod proposals;
 mod refusals;
 
 use std::process::{Command, Output};

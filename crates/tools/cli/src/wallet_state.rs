@@ -1,0 +1,51 @@
+//! What commands remember about the transactions of a wallet, in a directory beside its file.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use dervanta_client::{Quote, is_listing, lock_file, write_public_file};
+use dervanta_types::*;
+
+/// Returns the directory for the wallet at `wallet_path` on the chain `chain_id`.
+pub fn get_state_directory(wallet_path: &Path, chain_id: &ChainId) -> PathBuf {
+    wallet_path.with_added_extension("state").join(chain_id.to_string())
+}
+
+/// Creates the directory of [`get_state_directory`] durably.
+pub fn create_state_directory(wallet_path: &Path, chain_id: &ChainId) -> io::Result<PathBuf> {
+    let directory = std::path::absolute(get_state_directory(wallet_path, chain_id))?;
+    if !directory.is_dir() {
+        fs::create_dir_all(&directory)?;
+        directory.ancestors().skip(1).take(2).try_for_each(|path| File::open(path)?.sync_all())?;
+    }
+    Ok(directory)
+}
+
+/// Raises the sequence number of a listing in the unsigned `body` above that of the wallet's last
+/// one, and stores it. A lagging node or a slow clock would otherwise give it a lower or equal one.
+pub fn advance_listing_sequence(
+    wallet_path: &Path,
+    chain_id: &ChainId,
+    quote: &Quote,
+    body: &mut TransactionBody,
+) -> io::Result<()> {
+    let has_listing = body.iter_operations().any(is_listing);
+    let Some(TransactionExtension::ListingSequence(sequence)) =
+        body.extensions.first_mut().filter(|_| has_listing)
+    else {
+        return Ok(());
+    };
+    let path = create_state_directory(wallet_path, chain_id)?.join("listing-sequence");
+    let (mut file, mut text) =
+        (lock_file(&path, File::options().read(true).append(true).create(true))?, String::new());
+    file.read_to_string(&mut text)?;
+    // No current state lags further. A higher number is that of a test chain that was started anew.
+    let max_lag = quote.parameters.count_rounds(2 * quote.parameters.get_max_tip_age_ms());
+    let max_sequence = get_first_listing_sequence(Height(quote.height.0 + max_lag));
+    if let Some(last_sequence) = text.trim().parse::<u64>().ok().filter(|&last| last < max_sequence)
+    {
+        *sequence = (*sequence).max(last_sequence + 1);
+    }
+    write_public_file(&path, format!("{sequence}\n").as_bytes(), true)
+}

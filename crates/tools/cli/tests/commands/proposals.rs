@@ -1,0 +1,136 @@
+//! What a party sees of a transaction that another party proposes, and the order of listings.
+
+use dervanta_client::{format_transaction, parse_transaction};
+use dervanta_types::clock::get_unix_time_ms;
+use dervanta_types::{Height, TransactionExtension, get_first_listing_sequence};
+use serde_json::{Value, json};
+
+use crate::Fixture;
+
+/// Account 1 owns item 0, and account 2 owns item 1, whose royalty is 90%.
+fn create_market() -> Fixture {
+    let fixture = Fixture::new();
+    fixture.save_wallet(2);
+    fixture.run_command("item mint pearl", 0);
+    let metadata = format!("--metadata-uri urn:a --metadata-hash {}", "ab".repeat(32));
+    fixture.run_command(
+        &format!(
+            "collection create a --supply-cap 9 --royalty-ppm 900000 {metadata} --wallet 2.json"
+        ),
+        0,
+    );
+    fixture.run_command("collection mint 0 --count 1 --wallet 2.json", 0);
+    fixture
+}
+
+/// Writes a file in which account 2 has signed `steps`, each of which is an account and an operation.
+fn write_proposal(fixture: &Fixture, name: &str, steps: &[(u32, Value)]) {
+    let describe_step = |(account, operation): &(u32, Value)| json!({ "signer": { "account": account }, "operation": operation });
+    fixture
+        .write_file("steps.json", &Value::from_iter(steps.iter().map(describe_step)).to_string());
+    fixture.run_command(
+        &format!("transaction group steps.json --wallet 2.json --valid-for 1h --output {name}"),
+        0,
+    );
+}
+
+/// Account 2 gives item 1 away, buys it back at `price`, and takes item 0.
+fn list_buyback_steps(price: &str) -> [(u32, Value); 4] {
+    [
+        (2, json!({ "transfer_item": { "item": 1, "recipient": 1 } })),
+        (1, json!({ "list_item": { "item": 1, "price": price } })),
+        (2, json!({ "buy_item": { "item": 1, "price": price } })),
+        (1, json!({ "transfer_item": { "item": 0, "recipient": 2 } })),
+    ]
+}
+
+fn run_offline(fixture: &Fixture, arguments: &str) -> Option<i32> {
+    fixture
+        .create_command(arguments)
+        .env_remove("DERVANTA_ENDPOINT")
+        .output()
+        .unwrap()
+        .status
+        .code()
+}
+
+#[test]
+fn shows_the_net_effect_after_royalties_or_refuses() {
+    let fixture = create_market();
+    let read_balance = || {
+        fixture.run_json("account show 1", 0)["balance"].as_str().unwrap().parse::<u64>().unwrap()
+    };
+    for (price, coins) in [("0", "0"), ("500", "50")] {
+        let name = format!("sale-{price}.json");
+        write_proposal(&fixture, &name, &list_buyback_steps(price));
+        let expected = json!({
+            "account": 1,
+            "coins": coins,
+            "items_received": [],
+            "items_given": [0],
+            "listings": [],
+            "not_included": [],
+        });
+        assert_eq!(
+            fixture.run_json(&format!("transaction inspect {name}"), 0)["effects"][0],
+            expected
+        );
+    }
+    let (content, balance) = (fixture.read_file("sale-500.json"), read_balance());
+    for command in ["inspect", "sign"] {
+        assert_eq!(run_offline(&fixture, &format!("transaction {command} sale-500.json")), Some(1));
+    }
+    assert_eq!(fixture.read_file("sale-500.json"), content);
+    assert_eq!(fixture.run_json("transaction sign sale-500.json", 0)["effects"][0]["coins"], "50");
+    fixture.run_command("transaction send sale-500.json", 0);
+    assert_eq!(read_balance(), balance + 50);
+}
+
+#[test]
+fn applies_the_royalty_of_an_item_that_the_group_mints() {
+    let fixture = create_market();
+    for (item, reference_mask, exit_code) in [(0, 1, 0), (2, 0, 1)] {
+        let sale = json!({ "item": item, "price": "500" });
+        let steps = json!([
+            { "operation": { "mint_editions": { "collection": 0, "count": 1, "recipient": 1 } } },
+            { "signer": { "account": 1 }, "operation": { "list_item": sale }, "reference_mask": reference_mask },
+            { "operation": { "buy_item": sale }, "reference_mask": reference_mask },
+        ]);
+        fixture.write_file("steps.json", &steps.to_string());
+        fixture.run_command(&format!("transaction group steps.json --wallet 2.json --no-precheck --output mint-{item}.json"), 0);
+        let effects = &fixture
+            .run_json(&format!("transaction inspect mint-{item}.json"), exit_code)["effects"];
+        assert_eq!(effects[0]["coins"], if exit_code == 0 { json!("50") } else { Value::Null });
+    }
+}
+
+#[test]
+fn signs_no_listing_that_a_cancellation_could_not_revoke() {
+    let fixture = create_market();
+    write_proposal(&fixture, "sale.json", &list_buyback_steps("0"));
+    let chain_id = fixture.chain.lock().chain_id;
+    let mut transaction = parse_transaction(&chain_id, fixture.read_file("sale.json")).unwrap();
+    let height = Height(transaction.body.expiry.0 - 1);
+    transaction.body.extensions[0] =
+        TransactionExtension::ListingSequence(get_first_listing_sequence(height));
+    fixture.write_file("sale.json", &format_transaction(&chain_id, &transaction));
+
+    assert_eq!(fixture.run_json("transaction inspect sale.json", 0)["listing_height"], height.0);
+    fixture.assert_error("transaction sign sale.json", 1, "could not revoke");
+    assert_eq!(run_offline(&fixture, "transaction sign sale.json"), Some(1));
+    assert_eq!(parse_transaction(&chain_id, fixture.read_file("sale.json")).unwrap(), transaction);
+}
+
+/// The local clock is behind the block, so the time since it orders nothing.
+#[test]
+fn orders_the_listings_of_one_wallet_without_a_clock() {
+    let fixture = Fixture::with_chain(dervanta_mock_node::create_chain(60_000));
+    fixture.chain.lock().fixed_timestamp_ms = Some(get_unix_time_ms() + 600_000);
+    fixture.chain.lock().produce_block(&[]);
+    let chain_id = fixture.chain.lock().chain_id;
+    let sequences = ["first.json", "second.json"].map(|name| {
+        fixture.run_command(&format!("item list 0 --price 1 --no-precheck --output {name}"), 0);
+        parse_transaction(&chain_id, fixture.read_file(name)).unwrap().body.get_listing_sequence()
+    });
+    assert!(sequences[0] < sequences[1], "{sequences:?}");
+}
