@@ -9,6 +9,7 @@ use serde_json::json;
 use crate::account_keys::KeyCommand;
 use crate::address::AccountArgument;
 use crate::confirmation::{confirm_recipient, get_max_unconfirmed_amount};
+use crate::key_changes::check_key_is_settled;
 use crate::lists::{AccountListArguments, PageArguments};
 use crate::options::GlobalOptions;
 use crate::output::merge_objects;
@@ -78,6 +79,9 @@ impl AccountCommand {
             }
             Self::Show { account } => {
                 let client = options.connect_client().await?;
+                if account.is_none() {
+                    check_key_is_settled(&options.wallet, &client).await?;
+                }
                 let account = select_account(options, &client, account).await?;
                 let record = client.get_account(account).await?;
                 let address = account.format_address(&client.get_chain_id());

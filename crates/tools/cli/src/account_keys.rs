@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use dervanta_client::{Client, TransactionBuilder, WalletFile};
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_types::{AccountId, Operation};
+use dervanta_types::{AccountId, Cosigner, Operation};
 
 use crate::address::AccountArgument;
 use crate::options::GlobalOptions;
@@ -37,6 +37,9 @@ pub enum KeyCommand {
         account: AccountArgument,
         /// The new key's wallet file, from `dervanta wallet new`; with --output, also a public key
         new_wallet: PathBuf,
+        /// Replace the recovery key too, which revokes every other recovery that it has signed
+        #[arg(long, value_name = "KEY")]
+        new_recovery_key: Option<Ed25519PublicKey>,
         #[command(flatten)]
         transaction: TransactionOptions,
     },
@@ -49,6 +52,7 @@ impl KeyCommand {
         | Self::Recover { transaction, .. }) = &self;
         let client = options.connect_client().await?;
         let sender = transaction.select_sender(options, &client).await?;
+        let mut second_step = None;
         let (transaction, operation, cosigning_key) = match self {
             Self::ChangeKey { new_wallet, mut transaction } => {
                 let public_key = prepare_new_key(&new_wallet, sender, &mut transaction)?;
@@ -58,18 +62,31 @@ impl KeyCommand {
                 let old_key = read_recovery_key(&client, sender).await?;
                 (transaction, Operation::SetRecoveryKey { recovery_key }, old_key)
             }
-            Self::Recover { account, new_wallet, mut transaction } => {
+            Self::Recover { account, new_wallet, new_recovery_key, mut transaction } => {
                 let account = options.resolve_account(&account)?;
                 let recovery_key = (read_recovery_key(&client, account).await?)
                     .with_context(|| format!("account {account} has no recovery key"))?;
                 let public_key = prepare_new_key(&new_wallet, account, &mut transaction)?;
+                ensure!(
+                    new_recovery_key != Some(recovery_key),
+                    "--new-recovery-key is the current recovery key"
+                );
+                second_step = new_recovery_key.map(|key| {
+                    (
+                        Cosigner::Key(public_key),
+                        Operation::SetRecoveryKey { recovery_key: Some(key) },
+                    )
+                });
                 (transaction, Operation::RecoverAccount { account, public_key }, Some(recovery_key))
             }
         };
-        let builder = (cosigning_key.into_iter()).fold(
+        let mut builder = (cosigning_key.into_iter()).fold(
             TransactionBuilder::new(sender, operation),
             TransactionBuilder::add_cosigning_key,
         );
+        if let Some((signer, operation)) = second_step {
+            builder = builder.add_dependent_operation(signer, operation, 0);
+        }
         transaction.execute_builder(options, &client, builder).await
     }
 }
@@ -92,7 +109,7 @@ fn prepare_new_key(
          `dervanta wallet new --wallet FILE`"
     );
     file.write(new_wallet)?;
-    transaction.cosigner_paths.push(new_wallet.into());
+    transaction.new_wallet_path = Some(new_wallet.into());
     Ok(file.get_public_key())
 }
 

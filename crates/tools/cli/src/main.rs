@@ -22,6 +22,7 @@ mod exit;
 mod genesis;
 mod init;
 mod item;
+mod key_changes;
 mod known_records;
 mod lists;
 mod membership;

@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use dervanta_client::{Client, ClientError, SendOptions, SendOutcome};
 use dervanta_types::encoding::encode;
-use dervanta_types::{Created, GroupOutcome, Height, Outcome, Receipt, Transaction, TransactionId};
+use dervanta_types::{
+    Created, GroupOutcome, Height, Outcome, Receipt, Transaction, TransactionBody, TransactionId,
+};
 use serde_json::{Value, json};
 
 use crate::exit::Failure;
@@ -114,6 +116,15 @@ impl ReceiptOptions {
         let description = describe_receipt(receipt.height, receipt.value);
         print_outcome(options, json!({ "id": self.id }), description)
     }
+}
+
+/// Returns whether `body` is valid at the verified height, and no node proves its receipt.
+pub async fn is_unresolved(client: &Client, body: &TransactionBody) -> bool {
+    client.get_highest_height() < body.expiry
+        && client
+            .get_receipt(body.compute_id(&client.get_chain_id()), Some(body.expiry))
+            .await
+            .is_err()
 }
 
 /// Prints a predicted failure or refusal as the command's result, and passes any error on. The

@@ -1,15 +1,16 @@
 //! The steps of every command that creates a transaction: build, check, sign, and send or store.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use dervanta_client::{
     Client, ClientError, TransactionBuilder, list_missing_signers, save_transaction,
 };
-use dervanta_types::{AccountId, Amount, Cosigner, Operation, Transaction};
+use dervanta_types::{AccountId, Amount, ChainId, Cosigner, Operation, Transaction};
 
 use crate::address::AccountArgument;
+use crate::key_changes::{check_key_change_order, store_key_change, store_key_change_or_warn};
 use crate::options::GlobalOptions;
 use crate::send::{WaitOptions, report_precheck};
 use crate::transaction_description::describe_transaction;
@@ -33,7 +34,10 @@ pub struct TransactionOptions {
     sponsor: Option<AccountArgument>,
     /// The wallet file of a further signer; may be repeated
     #[arg(long = "cosigner", value_name = "WALLET")]
-    pub cosigner_paths: Vec<PathBuf>,
+    cosigner_paths: Vec<PathBuf>,
+    /// The wallet of a key that the transaction assigns. It signs as that key, and for no account.
+    #[arg(skip)]
+    pub new_wallet_path: Option<PathBuf>,
     /// Write the transaction to this file for `dervanta transaction`, and do not send it
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -91,11 +95,16 @@ impl TransactionOptions {
             self.from.is_none().then(|| unlock_wallet(options, &options.wallet)).transpose()?;
         let cosigners = self.cosigner_paths.iter().map(|path| unlock_wallet(options, path));
         let cosigners = cosigners.collect::<Result<Vec<_>>>()?;
+        let new_wallet =
+            self.new_wallet_path.as_ref().map(|path| unlock_wallet(options, path)).transpose()?;
 
         let chain_id = client.get_chain_id();
         let mut transaction = self.build_transaction(options, client, builder).await?;
         if let Some(wallet) = wallet {
             wallet.create_signer()?.sign_transaction(&chain_id, &mut transaction)?;
+        }
+        if let Some(wallet) = new_wallet {
+            wallet.cosign_transaction(&chain_id, &mut transaction)?;
         }
         for (mut wallet, path) in cosigners.into_iter().zip(&self.cosigner_paths) {
             let is_key = wallet.cosign_transaction(&chain_id, &mut transaction).is_ok();
@@ -117,9 +126,14 @@ impl TransactionOptions {
                 client.precheck_body(&transaction.body).await
             };
             report_precheck(options, result)?;
+            let mut paths = self.list_signer_paths(options);
+            paths.extend(self.new_wallet_path.as_deref());
+            check_key_change_order(&paths, client, &transaction.body).await?;
         }
         if let Some(path) = &self.output {
+            // The file may exist, and a stored change that nobody can send would block later ones.
             save_transaction(path, &chain_id, &transaction)?;
+            self.store_key_changes(options, &chain_id, &transaction)?;
             return options.print_result(&describe_transaction(&chain_id, &transaction));
         }
         if let Some(signer) = missing_signers.first() {
@@ -128,7 +142,29 @@ impl TransactionOptions {
                  file for `dervanta transaction sign`"
             );
         }
+        self.store_key_changes(options, &chain_id, &transaction)?;
         self.wait.send_transaction(options, client, &transaction).await
+    }
+
+    /// Returns the wallets that sign, except for the new one.
+    fn list_signer_paths<'a>(&'a self, options: &'a GlobalOptions) -> Vec<&'a Path> {
+        let sender_path = self.from.is_none().then_some(&options.wallet);
+        sender_path.into_iter().chain(&self.cosigner_paths).map(PathBuf::as_path).collect()
+    }
+
+    fn store_key_changes(
+        &self,
+        options: &GlobalOptions,
+        chain_id: &ChainId,
+        transaction: &Transaction,
+    ) -> Result<()> {
+        if let Some(path) = &self.new_wallet_path {
+            store_key_change(path, chain_id, transaction)?;
+        }
+        for path in self.list_signer_paths(options) {
+            store_key_change_or_warn(path, chain_id, transaction);
+        }
+        Ok(())
     }
 
     async fn build_transaction(

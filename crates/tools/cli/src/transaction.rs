@@ -16,8 +16,9 @@ use serde_json::json;
 use crate::address::AccountArgument;
 use crate::confirmation::{is_interactive, prompt_confirmation};
 use crate::exact_json::Exact;
+use crate::key_changes::store_key_change_or_warn;
 use crate::options::GlobalOptions;
-use crate::send::{Cause, WaitOptions, report_outcome};
+use crate::send::{Cause, WaitOptions, is_unresolved, report_outcome};
 use crate::signing::TransactionOptions;
 use crate::transaction_review::{check_effects, check_listing_height, print_review};
 use crate::wallet::unlock_wallet;
@@ -126,6 +127,7 @@ impl SignArguments {
         if is_interactive(options) {
             prompt_confirmation("Sign this transaction?")?;
         }
+        store_key_change_or_warn(&options.wallet, &chain_id, &transaction);
         match save_transaction(&self.file, &chain_id, &transaction) {
             // The stored signature may be that of a replaced key, or of a wrong wallet.
             Err(TransactionFileError::ConflictingSignature {
@@ -185,12 +187,10 @@ async fn send_file(
 ) -> Result<()> {
     let transaction = load_transaction(path, &options.require_chain_id()?)?;
     let client = options.connect_client().await?;
-    let (id, expiry) =
-        (transaction.body.compute_id(&client.get_chain_id()), transaction.body.expiry);
+    let expiry = transaction.body.expiry;
     if is_prechecked
         && let Some(Cause { message, fields }) = predict_cause(&client, &transaction).await
-        && client.get_highest_height() < expiry
-        && client.get_receipt(id, Some(expiry)).await.is_err()
+        && is_unresolved(&client, &transaction.body).await
     {
         let message = format!(
             "{message}. This command has not sent it, but it stays valid until height {expiry}"

@@ -161,8 +161,8 @@ async fn find_account(client: &Client, key: &Ed25519PublicKey) -> Result<Option<
 async fn check_account_key(client: &Client, file: &WalletFile, account: AccountId) -> Result<()> {
     match client.check_account_key(account, file.get_public_key()).await {
         Err(error @ ClientError::WrongAccount { .. }) => bail!(
-            "{error}. If the wallet is from another chain, pass another --wallet, or run \
-             `dervanta wallet link`"
+            "{error}. After an interrupted key change, keep the wallet and run `dervanta account \
+             show`. If it is from another chain, pass another --wallet, or run `dervanta wallet link`"
         ),
         Err(error @ ClientError::KeyReplaced { .. }) => {
             bail!("{error}. Pass the wallet of the current key")

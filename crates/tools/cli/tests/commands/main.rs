@@ -3,6 +3,7 @@
 mod closed_pipes;
 mod draw_proofs;
 mod inputs;
+mod key_changes;
 mod output_files;
 mod proposals;
 mod refusals;

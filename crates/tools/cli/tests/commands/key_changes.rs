@@ -1,0 +1,82 @@
+//! Key changes that are interrupted, delayed or prepared offline.
+
+use dervanta_mock_node::Fault;
+
+use crate::Fixture;
+
+/// Creates the wallet `NAME.json`, and returns its public key.
+fn create_wallet(fixture: &Fixture, name: &str) -> String {
+    let wallet = fixture.run_json(&format!("wallet new --no-password --wallet {name}.json"), 0);
+    wallet["public_key"].as_str().unwrap().to_owned()
+}
+
+/// Runs `command` at a node that withholds its transaction, and returns the command that resends it.
+fn delay_command(fixture: &Fixture, command: &str) -> String {
+    let endpoint = fixture.start_node(Fault::DropPending);
+    let result = fixture
+        .run_json(&format!("{command} --valid-for 1h --timeout 100ms --endpoint {endpoint}"), 4);
+    format!("resend {}", result["transaction"].as_str().unwrap())
+}
+
+#[test]
+fn names_no_current_wallet_while_a_key_change_may_execute() {
+    let fixture = Fixture::new();
+    create_wallet(&fixture, "new");
+    delay_command(&fixture, "account change-key new.json");
+    let endpoint = format!("--endpoint {}", fixture.start_node(Fault::DropUnknown));
+    fixture.assert_error(&format!("account show {endpoint}"), 1, "keep both wallets");
+    let stderr =
+        fixture.run_command(&format!("account show --wallet new.json {endpoint}"), 1).stderr;
+    let message = String::from_utf8(stderr).unwrap();
+    fixture.run_command(message.split('`').nth(1).unwrap().trim_start_matches("dervanta "), 0);
+    fixture.run_command("account show --wallet new.json", 0);
+    fixture.assert_error("account show", 1, "changed its key");
+    fixture.assert_error("account change-key wallet.json --wallet new.json", 1, "would revive");
+}
+
+#[test]
+fn prepares_a_key_change_for_an_offline_wallet() {
+    let fixture = Fixture::new();
+    let key = create_wallet(&fixture, "new");
+    fixture.run_command("account change-key new.json --from 1 --output change.json", 0);
+    fixture.run_command("transaction sign change.json", 0);
+    fixture.run_command("transaction send change.json", 0);
+    assert_eq!(fixture.run_json("account show --wallet new.json", 0)["public_key"], key);
+}
+
+#[test]
+fn signs_no_recovery_that_a_delayed_one_would_undo() {
+    let fixture = Fixture::new();
+    fixture.save_wallet(2);
+    let [recovery_key, next_recovery_key, _, second_key] =
+        ["recovery", "next", "first", "second"].map(|name| create_wallet(&fixture, name));
+    fixture.run_command(&format!("account set-recovery-key {recovery_key}"), 0);
+    let signers = "--wallet 2.json --cosigner recovery.json";
+    let resend = delay_command(&fixture, &format!("account recover 1 first.json {signers}"));
+
+    let recovery = format!("account recover 1 second.json {signers}");
+    let endpoint = fixture.start_node(Fault::DropUnknown);
+    fixture.assert_error(
+        &format!("{recovery} --timeout 1s --endpoint {endpoint}"),
+        1,
+        "would undo this one",
+    );
+    fixture.run_command(&format!("{recovery} --new-recovery-key {next_recovery_key}"), 0);
+    assert_eq!(fixture.run_json(&resend, 3)["failure"], "recovery_key_required");
+    assert_eq!(fixture.run_json("account show --wallet second.json", 0)["public_key"], second_key);
+}
+
+#[test]
+fn changes_no_recovery_key_while_an_earlier_change_may_execute() {
+    let fixture = Fixture::new();
+    let command = format!("account set-recovery-key {}", create_wallet(&fixture, "recovery"));
+    let resend = delay_command(&fixture, &command);
+    let endpoint = fixture.start_node(Fault::DropUnknown);
+    fixture.assert_error(
+        &format!("{command} --timeout 1s --endpoint {endpoint}"),
+        1,
+        "would undo this one",
+    );
+    fixture.run_command(&resend, 0);
+    fixture.run_command("account set-recovery-key --remove --cosigner recovery.json", 0);
+}
