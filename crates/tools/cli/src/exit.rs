@@ -15,12 +15,13 @@ Exit codes:
   1  other error           4  timeout               7  expired      10  not anchored
   2  invalid arguments     5  failed verification   8  proven not to exist
  11  a current checkpoint is required
+ 12  the transaction is applied, but its result could not be printed
 141  stdout is a closed pipe";
 
 /// The status that a shell reports for a process that SIGPIPE terminated.
 const CLOSED_STDOUT_EXIT_CODE: u8 = 141;
 
-/// An unsuccessful result, which the command has already printed on stdout.
+/// An unsuccessful result, which the command has already tried to print on stdout.
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     #[error("the transaction is final and failed: {0}")]
@@ -34,6 +35,8 @@ pub enum Failure {
     Refused(ApiError),
     #[error("the transaction expired without effect; it is safe to repeat the command")]
     Expired,
+    #[error("the transaction is applied; do not repeat the command")]
+    LostResult,
     #[error("the history has {0} violations")]
     Violations(u64),
     #[error("{0} of the fault schedules failed")]
@@ -85,6 +88,7 @@ fn classify_error(error: &anyhow::Error) -> (u8, &'static str) {
         (Some(Failure::Refused(_)), _)
         | (_, Some(InvalidOperation(_) | WouldFail(_) | WouldBeRefused(_))) => (6, "refused"),
         (Some(Failure::Expired), _) => (7, "expired"),
+        (Some(Failure::LostResult), _) => (12, "applied"),
         (_, Some(ClientError::NotFound { .. })) => (8, "not_found"),
         (Some(Failure::Violations(_) | Failure::Schedules(_)), _) => (9, "violations"),
         _ => (1, "error"),

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::exit::Failure;
 use crate::options::GlobalOptions;
-use crate::output::merge_objects;
+use crate::output::{ClosedStdout, merge_objects};
 
 #[derive(clap::Args)]
 pub struct WaitOptions {
@@ -144,8 +144,13 @@ fn print_outcome(
     key: Value,
     (fields, failure): (Value, Option<Failure>),
 ) -> Result<()> {
-    let result = options.print_result(&merge_objects(key, fields));
-    failure.map_or(result, |failure| Err(failure.into()))
+    let description = merge_objects(key, fields);
+    match (options.print_result(&description), failure) {
+        (Ok(()), failure) => failure.map_or(Ok(()), |failure| Err(failure.into())),
+        (Err(error), None) if error.is::<ClosedStdout>() => Err(error),
+        (Err(error), failure) => Err(failure.unwrap_or(Failure::LostResult))
+            .context(format!("cannot print the result {description} ({error})")),
+    }
 }
 
 fn describe_receipt(
