@@ -94,6 +94,8 @@ impl GlobalOptions {
         let config = ClientConfig {
             checkpoint_urls,
             checkpoint_directory: self.resolve_checkpoint_directory(),
+            height_directory: (self.resolve_checkpoint_directory())
+                .or_else(|| Some(self.devnet.as_ref()?.with_added_extension("state"))),
             allow_stale: self.allow_stale,
             checkpoint: self.read_checkpoint()?,
             ..ClientConfig::new(endpoints, chain_id)

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::endpoints::Endpoints;
+use crate::height_store::HeightStore;
 use crate::pacing::Pacing;
 use crate::{
     CheckpointStore, ClientConfig, ClientError, NodeClient, NodeError, Quote, Signer,
@@ -40,6 +41,9 @@ pub struct Client {
     pub(crate) checkpoint_store: Option<Arc<CheckpointStore>>,
     pub(crate) pacing: Arc<Pacing>,
     pub(crate) highest_state: Arc<Mutex<Option<VerifiedState>>>,
+    height_store: Option<Arc<HeightStore>>,
+    /// The height that earlier clients had verified when this one connected.
+    stored_height: Height,
 }
 
 impl Client {
@@ -60,7 +64,11 @@ impl Client {
         let checkpoint_store = (config.checkpoint_directory.as_ref())
             .map(|directory| Arc::new(CheckpointStore::new(directory, &expected)));
         let pacing = Arc::new(Pacing::new(&verifier.get_genesis().parameters));
-        let client = match verifier.get_genesis().version {
+        let height_store = config
+            .height_directory
+            .as_ref()
+            .map(|directory| Arc::new(HeightStore::new(directory, &expected)));
+        let mut client = match verifier.get_genesis().version {
             1..=PROTOCOL_VERSION => Ok(Self {
                 config: Arc::new(config),
                 endpoints: Arc::new(endpoints),
@@ -68,9 +76,16 @@ impl Client {
                 checkpoint_store,
                 pacing,
                 highest_state: Arc::default(),
+                height_store,
+                stored_height: Height(0),
             }),
             version => Err(ClientError::UnsupportedVersion(version)),
         }?;
+        let min_timestamp_ms =
+            get_unix_time_ms().saturating_sub(client.get_max_state_age().as_millis() as u64);
+        client.stored_height = (client.height_store.as_ref())
+            .and_then(|store| store.load_height(min_timestamp_ms))
+            .unwrap_or(Height(0));
         client.select_root().await?;
         Ok(client)
     }
@@ -172,8 +187,13 @@ impl Client {
         Duration::from_millis(self.get_genesis().parameters.get_max_tip_age_ms())
     }
 
+    fn get_max_state_age(&self) -> Duration {
+        self.config.max_state_age.unwrap_or(self.get_max_tip_age().saturating_add(CLOCK_SKEW))
+    }
+
     pub(crate) fn get_read_options(&self) -> ReadOptions {
-        let min_height = self.get_highest_height();
+        let stored_height = if self.config.allow_stale { Height(0) } else { self.stored_height };
+        let min_height = self.get_highest_height().max(stored_height);
         ReadOptions { min_height, allow_stale: self.config.allow_stale, proof: true }
     }
 
@@ -187,6 +207,10 @@ impl Client {
         let mut highest_state = self.highest_state.lock();
         if highest_state.as_ref().is_none_or(|highest| highest.get_height() < state.get_height()) {
             *highest_state = Some(state);
+            drop(highest_state);
+            if let Some(store) = &self.height_store {
+                store.store_height(state.get_statement());
+            }
         }
         Ok(state)
     }
@@ -203,8 +227,7 @@ impl Client {
         if height < min_height {
             return Err(VerificationError::HeightBelowMinimum { height, min_height }.into());
         }
-        let synced_age = self.get_max_tip_age();
-        let max_age = self.config.max_state_age.unwrap_or(synced_age.saturating_add(CLOCK_SKEW));
+        let max_age = self.get_max_state_age();
         let age = compute_age(state.get_statement());
         if age > max_age && !options.allow_stale {
             let (age_ms, max_age_ms) = (age.as_millis() as u64, max_age.as_millis() as u64);

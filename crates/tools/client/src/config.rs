@@ -23,6 +23,9 @@ pub struct ClientConfig {
     pub checkpoint_urls: Vec<String>,
     /// Directory in which the client stores and renews its checkpoint; `None` stores nothing.
     pub checkpoint_directory: Option<PathBuf>,
+    /// Directory through which short-lived clients share their highest verified height, so that no
+    /// read of a later one returns a lower height; `None` stores nothing.
+    pub height_directory: Option<PathBuf>,
     /// Called after every HTTP request.
     pub observer: Option<Observer>,
     /// Accepts state of any age, also from nodes that are not synced. It is still verified.
@@ -47,6 +50,7 @@ impl ClientConfig {
             checkpoint: None,
             checkpoint_urls: Vec::new(),
             checkpoint_directory: crate::get_default_checkpoint_directory(),
+            height_directory: None,
             observer: None,
             allow_stale: false,
             max_state_age: None,

@@ -32,6 +32,7 @@ mod error;
 mod events;
 mod execution;
 mod files;
+mod height_store;
 mod history;
 mod keys;
 mod marketplace;

@@ -118,3 +118,14 @@ fn signs_no_group_with_an_unknown_or_omitted_field() {
     );
     fixture.run_command("transaction group steps.json --output removal.json", 0);
 }
+
+#[test]
+fn accepts_no_lower_height_than_an_earlier_command() {
+    let fixture = Fixture::with_chain(dervanta_mock_node::create_chain(60_000));
+    let lagging_endpoint = fixture.start_node(dervanta_mock_node::Fault::StaleReplay);
+    let read_checkpoint = format!("checkpoint --endpoint {lagging_endpoint}");
+    fixture.chain.lock().produce_block(&[]);
+    assert_eq!(fixture.run_json("account show 1", 0)["height"], 2);
+    fixture.assert_error(&read_checkpoint, 5, "below min_height 2");
+    fixture.run_command(&format!("{read_checkpoint} --allow-stale"), 0);
+}

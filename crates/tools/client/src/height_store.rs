@@ -1,0 +1,62 @@
+//! The file through which processes share the highest height that they have verified.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use dervanta_types::{ChainId, Height, StateStatement};
+
+use crate::files::lock_file;
+
+/// Exceeds the length of a height and a timestamp in decimal.
+const FILE_BYTES: usize = 48;
+
+/// Stores a height only for as long as its state counts as current. After that the age limit excludes
+/// every lower one, so the file needs no `fsync`, and a test chain can start anew with the same ID.
+pub(crate) struct HeightStore {
+    directory: PathBuf,
+    path: PathBuf,
+}
+
+impl HeightStore {
+    pub fn new(directory: &Path, chain_id: &ChainId) -> Self {
+        Self { directory: directory.into(), path: directory.join(format!("{chain_id}.height")) }
+    }
+
+    /// Returns the stored height, unless it is missing or damaged, or precedes `min_timestamp_ms`.
+    pub fn load_height(&self, min_timestamp_ms: u64) -> Option<Height> {
+        let (height, timestamp_ms) =
+            read_entry(&lock_file(&self.path, File::options().read(true)).ok()?)?;
+        (timestamp_ms >= min_timestamp_ms).then_some(height)
+    }
+
+    /// Stores the height of the verified `statement`, unless the stored one is more recent. A failure
+    /// is logged and not returned, because each answer is still verified and states its height.
+    pub fn store_height(&self, statement: &StateStatement) {
+        if let Err(error) = self.write_entry(statement) {
+            tracing::debug!(path = ?self.path, %error, "cannot store the verified height");
+        }
+    }
+
+    fn write_entry(
+        &self,
+        &StateStatement { height, timestamp_ms, .. }: &StateStatement,
+    ) -> io::Result<()> {
+        fs::create_dir_all(&self.directory)?;
+        let file = lock_file(&self.path, File::options().read(true).write(true).create(true))?;
+        if read_entry(&file).is_some_and(|(_, stored_ms)| stored_ms >= timestamp_ms) {
+            return Ok(());
+        }
+        file.write_all_at(
+            format!("{:FILE_BYTES$}", format!("{height} {timestamp_ms}")).as_bytes(),
+            0,
+        )
+    }
+}
+
+fn read_entry(file: &File) -> Option<(Height, u64)> {
+    let text = io::read_to_string(file.take(FILE_BYTES as u64)).ok()?;
+    let (height, timestamp_ms) = text.trim().split_once(' ')?;
+    Some((height.parse().ok()?, timestamp_ms.parse().ok()?))
+}
