@@ -60,6 +60,10 @@ pub enum Fault {
     FalseRefusal,
     /// Forwards transactions and refuses them, like a proxy that repeats a request at a second node.
     RefusalAfterAdmission,
+    /// Drops transactions, calls them applied when they are submitted, and unknown afterwards.
+    FalseOutcome,
+    /// As `FalseOutcome`, and never answers a request for receipts.
+    WithheldOutcome,
     /// Drops transactions and calls them pending.
     DropPending,
     /// Drops transactions and calls them unknown.
@@ -154,7 +158,9 @@ async fn inject_transport_fault(
             let headers = [("retry-after", "Fri, 31 Dec 2100 23:59:59 GMT")];
             (StatusCode::SERVICE_UNAVAILABLE, headers, "<html>").into_response()
         }
-        Fault::WithheldReceipts if request.uri().path() == "/v1/receipts" => {
+        Fault::WithheldReceipts | Fault::WithheldOutcome
+            if request.uri().path() == "/v1/receipts" =>
+        {
             std::future::pending().await
         }
         Fault::NotSynced => create_error(503, ErrorCode::NotSynced).into_response(),
@@ -215,7 +221,9 @@ impl Node {
         let status = match (&receipt_proof, &expiry_proof) {
             (Some(_), _) => TransactionStatus::Applied,
             (_, Some(_)) => TransactionStatus::Expired,
-            _ if self.fault == Fault::DropUnknown => TransactionStatus::Unknown,
+            _ if matches!(self.fault, Fault::DropUnknown | Fault::FalseOutcome) => {
+                TransactionStatus::Unknown
+            }
             _ => TransactionStatus::Pending,
         };
         ReceiptResult { id, status, receipt_proof, expiry_proof }
@@ -266,6 +274,9 @@ impl Node {
                 Height(chain.get_height().0 - u64::from(self.fault == Fault::OneBlockBehind));
             let error = Some(ApiError { height, ..create_error(400, code).1.0 });
             return SubmitResult { id: Some(id), status: TransactionStatus::Refused, error };
+        }
+        if matches!(self.fault, Fault::FalseOutcome | Fault::WithheldOutcome) {
+            return SubmitResult { id: Some(id), status: TransactionStatus::Applied, error: None };
         }
         if chain.ledger.is_included(&id, transaction.body.expiry) {
             let query = ReceiptQuery { id, expiry: Some(transaction.body.expiry) };

@@ -112,7 +112,7 @@ pub enum NodeError {
         /// Highest verified height before the request.
         verified_height: Height,
     },
-    /// The node had not answered a submission when other nodes proved its outcomes.
+    /// The node had not answered a submission when other nodes proved its outcomes, or it delays a retry.
     #[error("{0} transactions are still pending")]
     StillPending(usize),
     /// The node refused a transaction that a final block then included.

@@ -28,8 +28,8 @@ pub(super) struct Attempt<'a> {
     pub is_standby: bool,
     /// Held by an attempt that started beside another.
     _redundancy_permit: Option<Permit<'a>>,
-    /// Held by a retry until it ends, or waits for a block.
-    pub retry_permit: Option<Permit<'a>>,
+    /// Held by a retry until it ends, or waits for a block, with the time of its first request.
+    pub retry_permit: Option<(Permit<'a>, Instant)>,
 }
 
 pub(super) enum Reply {

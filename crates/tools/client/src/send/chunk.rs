@@ -16,7 +16,7 @@ use super::attempt::{Attempt, Receipts, Reply};
 use super::entry::Entry;
 use super::{SendEvent, SendOptions, SendOutcome};
 use crate::endpoints::Rotation;
-use crate::{Client, NodeError};
+use crate::{Client, NodeError, VerificationError};
 
 /// Maximum number of concurrent attempts, and so of connections, of one chunk.
 const MAX_ATTEMPT_COUNT: usize = 8;
@@ -85,7 +85,7 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
                 self.rotation.wait_for_backoff().await;
                 let permit = pacing.acquire_retry_permit().await;
                 self.start_attempt();
-                self.attempts[0].retry_permit = Some(permit);
+                self.attempts[0].retry_permit = Some((permit, self.attempts[0].start_time));
             }
             while self.start_attempt() {}
 
@@ -93,7 +93,10 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             let (reply, attempt_index) = tokio::select! {
                 biased;
                 (reply, attempt_index, _) = requests => (reply, attempt_index),
-                _ = width_timer.tick() => continue,
+                _ = width_timer.tick() => {
+                    self.record_slow_retries();
+                    continue;
+                }
             };
             self.handle_reply(attempt_index, reply);
             self.cancel_obsolete_attempts();
@@ -165,16 +168,28 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         }
     }
 
+    /// Records the node of each retry that has held its permit for the spread delay as failed. Later
+    /// retries then prefer other nodes, so that faulty ones cannot collect every permit.
+    fn record_slow_retries(&self) {
+        let Client { endpoints, pacing, .. } = self.client;
+        for attempt in &self.attempts {
+            if let Some((_, start_time)) = &attempt.retry_permit
+                && start_time.elapsed() >= pacing.get_spread_delay()
+            {
+                let error = NodeError::StillPending(attempt.entry_indices.len());
+                endpoints.record_failure(attempt.endpoint_index, &error);
+            }
+        }
+    }
+
     /// Applies `reply`, and polls the node for the entries that it still holds.
     fn handle_reply(&mut self, attempt_index: usize, reply: Reply) {
         let Client { endpoints, pacing, .. } = self.client;
         let (mut attempt, now) = (self.attempts.remove(attempt_index), Instant::now());
-        if !matches!(reply, Reply::Submission(Submission { is_decided: true, .. })) {
-            attempt.retry_permit = None;
-        }
+        let is_decided = matches!(reply, Reply::Submission(Submission { is_decided: true, .. }));
+        let has_held_permit = attempt.retry_permit.take_if(|_| !is_decided).is_some();
         let poll_time = match reply {
             Reply::Submission(submission) => {
-                let is_decided = submission.is_decided;
                 let is_refused = self.apply_submission(&mut attempt, submission);
                 if !is_decided && !pacing.allows_standby_poll() && self.is_redundant(&attempt) {
                     for &index in &attempt.entry_indices {
@@ -193,6 +208,11 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
                 match receipts.and_then(|receipts| self.apply_receipts(&mut attempt, &receipts)) {
                     Err(error) => return endpoints.record_failure(attempt.endpoint_index, &error),
                     Ok(true) => now,
+                    // The node kept the permit with a claim of outcomes, and now has none.
+                    Ok(false) if has_held_permit && attempt.entry_indices.is_empty() => {
+                        let error = VerificationError::MissingField("proof of a stated outcome");
+                        return endpoints.record_failure(attempt.endpoint_index, &error.into());
+                    }
                     // The oldest attempt ends, so that another node takes its place.
                     Ok(false) if attempt_index == 0 && now >= self.timeout_time => {
                         return self.restart_pending_timeout(now);

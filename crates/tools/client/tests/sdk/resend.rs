@@ -290,3 +290,27 @@ async fn limits_retries_whose_receipts_a_node_is_slow_to_serve() {
 async fn does_not_limit_retries_that_wait_for_a_block() {
     check_retry_count(false, 200).await;
 }
+
+/// The first node fails, so the second gets a retry, and keeps its permit with a false claim.
+#[tokio::test]
+async fn avoids_a_node_that_holds_a_retry_permit() {
+    let check_fault = async |fault| {
+        let fixture = Fixture::start_nodes(&[Overloaded, fault]).await;
+        let held_send = fixture.start_send(Some(0));
+        fixture.wait_for_submissions(&held_send, 2).await;
+        // A send starts at the requested node unless that is avoided, and is cancelled at once.
+        let wait_for_avoidance = async {
+            loop {
+                let send = fixture.start_send(Some(1));
+                fixture.wait_for_submissions(&send, 1).await;
+                send.task.abort();
+                if fixture.list_submissions(&send.transaction)[0] == 0 {
+                    break;
+                }
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(TEST_TIMEOUT / 2, wait_for_avoidance).await.expect("the node is not avoided");
+    };
+    join_all([FalseOutcome, WithheldOutcome].map(check_fault)).await;
+}
