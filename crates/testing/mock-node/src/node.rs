@@ -263,7 +263,7 @@ impl Node {
             Some(_)
                 if transaction.body.expiry.0
                     > chain.get_height().0
-                        + chain.genesis.parameters.get_free_expiry_distance() =>
+                        + transaction.body.get_max_expiry_distance(&chain.genesis.parameters) =>
             {
                 Some(ErrorCode::ExpiryTooFar)
             }
