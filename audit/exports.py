@@ -33,8 +33,8 @@ def export_draws(executable: Path, directory: Path, record: Record) -> None:
             and exchange.response["winners"]
         }
     )
-    path = directory / "proof.json"
     for draw_id in draw_ids[:: len(draw_ids) // EXPORT_COUNT + 1]:
+        path = directory / f"proof-{draw_id}.json"
         arguments = ("draw", "export", str(draw_id), f"--output={path}")
         exit_code = run_cli(executable, directory, *arguments)
         if exit_code == TIMEOUT_EXIT_CODE:

@@ -39,6 +39,8 @@ pub enum Fault {
     NotSynced,
     /// Answers only the genesis, and `not_indexed` otherwise.
     NotIndexed,
+    /// Answers `not_synced` to reads of accounts.
+    UnreadableAccounts,
     /// Has pruned every beacon.
     PrunedBeacons,
     OversizedResponse,
@@ -164,6 +166,9 @@ async fn inject_transport_fault(
             std::future::pending().await
         }
         Fault::NotSynced => create_error(503, ErrorCode::NotSynced).into_response(),
+        Fault::UnreadableAccounts if request.uri().path().starts_with("/v1/accounts") => {
+            create_error(503, ErrorCode::NotSynced).into_response()
+        }
         Fault::NotIndexed => create_error(501, ErrorCode::NotIndexed).into_response(),
         Fault::OversizedResponse => vec![b' '; 9 << 20].into_response(),
         _ => next.run(request).await,

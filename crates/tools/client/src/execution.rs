@@ -62,7 +62,11 @@ impl Client {
         let known_state = *self.highest_state.lock();
         let is_simulated =
             known_state.is_none_or(|state| needs_simulation(&transaction.body, state.get_ledger()));
-        self.precheck_first_send(&transaction, is_simulated).await?;
+        match self.precheck_first_send(&transaction, is_simulated).await {
+            // Nodes that serve no read at the moment may still admit the transaction.
+            Err(ClientError::Exhausted { .. } | ClientError::Timeout(_)) if !is_simulated => {}
+            result => result?,
+        }
         let options = SendOptions { timeout: self.config.send_timeout, first_endpoint_index: None };
         let (outcome, last_refusal) = self.send_with_cause(&transaction, options).await;
         let id = transaction.body.compute_id(&self.config.chain_id);

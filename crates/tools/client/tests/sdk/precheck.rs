@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::mock::Fault::Honest;
 use crate::mock::*;
-use crate::send::TRANSFER;
+use crate::send::{TRANSFER, is_applied};
 
 const SIGNER_COUNT: u32 = 2;
 
@@ -213,4 +213,11 @@ async fn accepts_a_new_key_that_the_first_read_does_not_show() {
         matches!(result, Err(ClientError::KeyReplaced { height: Height(2), .. })),
         "{result:?}"
     );
+}
+
+#[tokio::test]
+async fn sends_a_plain_transfer_whose_precheck_cannot_read() {
+    let client = connect_client(&start_chain(100), &[Fault::UnreadableAccounts]).await;
+    let outcome = client.execute_operation(&create_signer(1), TRANSFER).await.unwrap().outcome;
+    assert!(is_applied(&outcome), "{outcome:?}");
 }
