@@ -437,13 +437,16 @@ export class Client {
     return this.#sender.executeSteps(steps, options);
   }
 
-  /** Returns why `transaction` would fail in the current state, if the client can tell. It needs no signature. */
+  /**
+   * Returns why `transaction` would fail or be refused in the current state, if the client can tell.
+   * It verifies the signatures that are present. It does not tell whether the transaction has executed.
+   */
   async predictFailure(
-    { body }: Transaction,
+    transaction: Transaction,
     options: CallOptions = {},
   ): Promise<PredictedFailure | undefined> {
     checkOptions(options, {});
-    return this.#sender.predictFailure(body, options);
+    return this.#sender.predictFailure(transaction, options);
   }
 
   /** Sends `transactions` in shared requests, and returns their results in the same order. */
@@ -455,7 +458,7 @@ export class Client {
     return this.#sender.sendTransactions(transactions, options);
   }
 
-  /** Sends `transaction` until it has an outcome. Sending it again is always safe. */
+  /** Sends `transaction` until it has an outcome. It assumes that an earlier call may have sent it too. */
   async sendTransaction(transaction: Transaction, options: SendOptions = {}): Promise<SendResult> {
     checkOptions(options, { timeoutMs: true });
     return this.#sender.sendTransaction(transaction, options);

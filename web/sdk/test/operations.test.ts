@@ -26,6 +26,9 @@ const {
   runCli,
 } = await startFixture();
 const { unverified } = client;
+const SHORT_VALIDITY_BLOCK_COUNT = 20;
+/** A send of a transaction that nodes refuse lasts until its expiry or this timeout. */
+const REFUSAL_OPTIONS = { timeoutMs: 15_000 };
 const FEE = client.genesis.parameters.transactionFee;
 
 describe.concurrent('operations', () => {
@@ -199,39 +202,44 @@ describe.concurrent('operations', () => {
         ],
       },
     };
-    expect(await client.executeOperation(seller, evidence)).toMatchObject({
-      error: { message: expect.stringContaining('the offender did not sign both') as string },
+    const expiry = (await client.getState()).height + SHORT_VALIDITY_BLOCK_COUNT;
+    expect(await client.executeOperation(seller, evidence, { expiry })).toMatchObject({
+      status: 'expired',
+      cause: { message: expect.stringContaining('the offender did not sign both') as string },
     });
   });
 
-  test('reports an expired and a refused transaction beside an applied one', async () => {
+  test('proves the expiry of a refused transaction, beside an expired and an applied one', async () => {
     const { signer: emptySigner } = await createAccount(0n);
+    const expiry = client.highestHeight + SHORT_VALIDITY_BLOCK_COUNT;
     const results = await client.sendTransactions([
-      await client.signOperation(emptySigner, TRANSFER),
+      await client.signOperation(emptySigner, TRANSFER, { expiry }),
       seller.signOperation(devnet.chainId, 1, TRANSFER),
       await client.signOperation(seller, TRANSFER),
     ]);
     expect(results).toMatchObject([
-      { status: 'refused', error: { code: 'insufficient_fee' } },
+      { status: 'expired', cause: { code: 'insufficient_fee' } },
       { status: 'expired' },
       { status: 'applied' },
     ]);
   });
 
-  test('reports the refusal of each of 1,000 transactions', async () => {
+  test('names the refusal of each of 1,000 transactions', async () => {
     const signTransfer = () => seller.signOperation(devnet.chainId, 1_000_000, TRANSFER);
-    const results = await client.sendTransactions(Array.from({ length: 1000 }, signTransfer));
-    expect(results.filter(({ status }) => status === 'refused')).toHaveLength(1000);
+    const transactions = Array.from({ length: 1000 }, signTransfer);
+    expect(await client.sendTransactions(transactions, REFUSAL_OPTIONS)).toMatchObject(
+      transactions.map(() => ({ status: 'unknown', cause: { code: 'expiry_too_far' } })),
+    );
   });
 
   test('names the cause of each transaction in a batch that is refused as a whole', async () => {
-    const results = await client.sendTransactions([
+    const transactions = [
       await client.signOperation(Wallet.importSeed('01'.repeat(32), 0).createSigner(), TRANSFER),
       seller.signOperation(devnet.chainId, 1_000_000, TRANSFER),
-    ]);
-    expect(results).toMatchObject([
-      { error: { code: 'invalid_signature' } },
-      { error: { code: 'expiry_too_far' } },
+    ];
+    expect(await client.sendTransactions(transactions, REFUSAL_OPTIONS)).toMatchObject([
+      { cause: { code: 'invalid_signature' } },
+      { cause: { code: 'expiry_too_far' } },
     ]);
   });
 });

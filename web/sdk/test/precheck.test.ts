@@ -116,12 +116,13 @@ test('accepts a group that spends exactly what its earlier steps earn', async ()
   expect((await client.executeGroup(steps, OPTIONS)).status).toBe('applied');
 });
 
-test('reads no record before a plain transfer, unless its recipient may not exist', async () => {
+test('reads only the signer before a plain transfer, unless its recipient may not exist', async () => {
   const fetchSpy = vi.spyOn(globalThis, 'fetch');
   onTestFinished(() => fetchSpy.mockRestore());
   await applyOperation(seller, TRANSFER);
-  expect(fetchSpy.mock.calls.filter(([url]) => (url as URL).pathname.includes('accounts'))).toEqual(
-    [],
+  const paths = fetchSpy.mock.calls.map(([url]) => (url as URL).pathname);
+  expect(new Set(paths.filter((path) => path.includes('accounts')))).toEqual(
+    new Set(['/v1/accounts/0']),
   );
   expect(await client.executeOperation(seller, { ...TRANSFER, recipient: 99_999 })).toMatchObject({
     error: { code: 'unknown_account', message: 'account 99999 does not exist' },

@@ -22,6 +22,7 @@ type Fault =
   | 'overloaded'
   | 'proxy_delay'
   | 'proxy_date'
+  | 'claiming'
   | 'refusing'
   | 'refusing_behind';
 
@@ -52,8 +53,13 @@ function simulateNetwork(faults: Fault[] = [], nodeCount = 12, roundTripMs = 0) 
       queries?: unknown[];
       transactions: unknown[];
     };
-    const results = (request.queries ?? request.transactions).map(() => ({ status: 'pending' }));
+    const claimedStatus = request.queries ? 'unknown' : 'applied';
+    const status = fault === 'claiming' ? claimedStatus : 'pending';
+    const results = (request.queries ?? request.transactions).map(() => ({ status }));
     if (pathname === '/v1/receipts') {
+      if (fault === 'claiming' || fault === 'refusing') {
+        return Response.json({ ...chain, results: results.map(() => ({ status: 'unknown' })) });
+      }
       counts.maxOpenPolls = Math.max(counts.maxOpenPolls, ++counts.openPolls);
       counts.maxQueries = Math.max(counts.maxQueries, results.length);
       await waitUntil(performance.now() + request.wait_ms, signal).finally(
@@ -195,20 +201,42 @@ test('repeats a refused submission until the node could catch up', async () => {
   expect([await sendUntilTimeout(5000), counts.maxOpenPolls]).toEqual(['unknown', 1]);
 });
 
-test('refuses a large batch in few requests, although each outlasts the hedge delay', async () => {
+test('resends a refused batch about once a round, and names the refusal as the cause', async () => {
   const { context, submissions } = simulateNetwork(Array<Fault>(12).fill('refusing'), 12, 600);
   const transactions = Array.from({ length: 1000 }, () => TRANSACTION);
-  const results = sendTransactions(context, transactions, {});
+  const sends = sendTransactions(context, transactions, {});
   await vi.advanceTimersByTimeAsync(61_000);
-  expect(new Set((await results).map(({ status }) => status))).toEqual(new Set(['refused']));
-  expect(submissions.length).toBeLessThan(100);
+  expect(await sends).toMatchObject(
+    transactions.map(() => ({ status: 'unknown', cause: { code: 'insufficient_fee' } })),
+  );
+  // Each of the 8 chunks has 9 attempts in its first round, and one in each of the 12 rounds.
+  expect(submissions.length).toBeLessThanOrEqual(8 * (9 + 12));
 });
 
-test.each<[Fault, string]>([
-  ['silent', 'unknown'],
-  ['lagging', 'unknown'],
-  ['overloaded', 'refused'],
-])('after a node that is %s, refusals give %s', async (fault, expectedStatus) => {
-  const { sendUntilTimeout } = simulateNetwork([fault, 'refusing', 'refusing'], 3);
-  expect(await sendUntilTimeout(3000)).toBe(expectedStatus);
+test.each<Fault>(['silent', 'lagging', 'overloaded', 'refusing'])(
+  'after a node that is %s, refusals give unknown',
+  async (fault) => {
+    const { sendUntilTimeout } = simulateNetwork([fault, 'refusing', 'refusing'], 3);
+    expect(await sendUntilTimeout(3000)).toBe('unknown');
+  },
+);
+
+test('limits the concurrent retries of a client, and completes all of them', async () => {
+  const faults: Fault[] = ['overloaded'];
+  const { submissions, sendUntilTimeout } = simulateNetwork(faults, 1, 600);
+  setTimeout(() => faults.pop(), 1000);
+  await sendUntilTimeout(5000, 300);
+  const retryTimesMs = submissions.slice(300).map(({ timeMs }) => timeMs);
+  // After the round trip of 600 ms, Retry-After allows the first retries at 1,600 ms.
+  expect(retryTimesMs).toEqual([
+    ...Array<number>(128).fill(1600),
+    ...Array<number>(128).fill(2200),
+    ...Array<number>(44).fill(2800),
+  ]);
+});
+
+test('avoids a node that claims an outcome in a retry and does not prove it', async () => {
+  const { context, sendUntilTimeout } = simulateNetwork(['lagging', 'claiming'], 3);
+  await sendUntilTimeout(200);
+  expect(context.endpoints.nodes.map(({ failureCount }) => failureCount)).toEqual([1, 1, 0]);
 });

@@ -43,6 +43,8 @@ test.each<[string, (options: object) => unknown]>([
   ['sponser', (options) => client.executeOperation(buyer, TRANSFER, options)],
   ['max_fee', (options) => client.signOperation(buyer, TRANSFER, options)],
   ['cosigner', (options) => client.quoteOperation(1, TRANSFER, options)],
+  ['max_fee', (options) => buyer.signOperation(chainId, 50, TRANSFER, options)],
+  ['validForMs', (options) => buyer.signOperation(chainId, 50, TRANSFER, options)],
   ['sponsor', (options) => client.sendTransactions([], options)],
   ['checkpointURL', (options) => connectClient(options)],
   ['height', (options) => client.getAccount(0, options)],
@@ -56,6 +58,19 @@ test.each<[string, (options: object) => unknown]>([
 ])('rejects the option %s', (key, call) =>
   expectRejection(`options.${key}`, () => call({ [key]: 1 })),
 );
+
+test.each<[string, object]>([
+  ['max_fee', { max_fee: 1n }],
+  ['extensions', { extensions: [{ type: 'memo', text: 'needs maxFee' }] }],
+  ['operation.totl', { operation: { ...PURCHASE, totl: 1n } }],
+])('does not sign a body with %s', async (path, fields) => {
+  const body = { sender: 1, expiry: 50, salt: 0, operation: TRANSFER, ...fields };
+  const message = `body.${path}: unknown key`;
+  expect(() => buyer.signBody(chainId, body)).toThrow(message);
+  await expect(
+    buyer.signTransaction(chainId, { body, signature: '00'.repeat(64) }),
+  ).rejects.toThrow(message);
+});
 
 test.each<object>([
   { ...PURCHASE, total: undefined },

@@ -5,14 +5,26 @@ import type { Operation } from '../schema/operation.js';
 import { type RecordKind, type Table, TABLES } from '../schema/proofs.js';
 import { findExtension, type TransactionBody } from '../schema/transaction.js';
 import type { CallOptions } from '../timing.js';
-import { type PriceContext, quoteBody } from '../transaction/fees.js';
-import { describeBody } from '../transaction/group.js';
+import { quoteBody } from '../transaction/fees.js';
+import { type BodyDescription, describeBody } from '../transaction/group.js';
 import { isReference, listIds } from '../transaction/references.js';
+import {
+  findLatePurchase,
+  findRefusal,
+  type KeyCheck,
+  type PredictedRefusal,
+} from '../transaction/refusals.js';
 import { type Records, type SimulatedFailure, Simulation } from '../transaction/simulation.js';
 import type { Reader } from './reader.js';
 
-/** Why a transaction would fail in the state of `height`. */
-export type PredictedFailure = SimulatedFailure & { height: number };
+/** Why a transaction would fail, or why nodes would refuse it, in the state of `height`. */
+export type PredictedFailure = (SimulatedFailure | PredictedRefusal) & { height: number };
+
+export interface PrecheckScope {
+  checkKey: KeyCheck;
+  /** Whether the steps are applied too. */
+  isSimulated: boolean;
+}
 
 /** They compete for tickets or items, or are the bulk of all traffic, and a failure costs the least fee. */
 const PLAIN_OPERATIONS: Operation['type'][] = [
@@ -24,8 +36,8 @@ const PLAIN_OPERATIONS: Operation['type'][] = [
   'buy_tickets',
 ];
 
-/** Returns whether `body` is worth a round trip: it is not plain, or names an ID beyond `ledger`. */
-export function needsPrecheck(body: TransactionBody, ledger: LedgerSummary): boolean {
+/** Returns whether the steps of `body` are worth simulating: it is not plain, or names an ID beyond `ledger`. */
+export function needsSimulation(body: TransactionBody, ledger: LedgerSummary): boolean {
   const { operation } = body;
   const isPlain =
     PLAIN_OPERATIONS.includes(operation.type) &&
@@ -39,14 +51,41 @@ export function needsPrecheck(body: TransactionBody, ledger: LedgerSummary): boo
   );
 }
 
-/** Reads the records that `body` names, and simulates it after the block of `context`. */
+/** Reads the records that `body` names, and checks what a node checks before it accepts a transaction. */
 export async function predictFailure(
   reader: Reader,
   body: TransactionBody,
-  context: PriceContext & { timestampMs: number },
+  { checkKey, isSimulated }: PrecheckScope,
   options: CallOptions,
 ): Promise<PredictedFailure | undefined> {
   const description = describeBody(body);
+  const steps = description.steps.filter(
+    ({ operation }) => isSimulated || operation.type === 'buy_tickets',
+  );
+  const records = await fetchRecords(reader, { ...description, steps }, options);
+  const context = await reader.getRecentContext(options);
+  const { view, roundIntervalMs } = reader;
+  const simulation = new Simulation(
+    isSimulated ? description : { ...description, steps: [] },
+    records,
+    context.timestampMs,
+    context.prices.stateByte,
+  );
+  // A local clock that is ahead must not end the sales early.
+  const timeMs = Math.min(view.nowMs, context.timestampMs + roundIntervalMs);
+  const failure =
+    findRefusal(body, records, context, checkKey) ??
+    simulation.findFailure(quoteBody(body, context).fee) ??
+    findLatePurchase(description, records, timeMs, view.keys.genesis.parameters);
+  return failure && { ...failure, height: view.highestHeight };
+}
+
+/** Returns the existing records that the signers and the steps name, and the collections of those items. */
+export async function fetchRecords(
+  reader: Reader,
+  { signers, steps }: Pick<BodyDescription, 'signers' | 'steps'>,
+  options: CallOptions,
+): Promise<Records> {
   const records: Records = {
     account: new Map(),
     item: new Map(),
@@ -59,10 +98,10 @@ export async function predictFailure(
       if (record) (records[kind] as Map<number, object>).set(id, record);
     });
   const namedIds = [
-    ...description.signers.flatMap((signer) =>
+    ...signers.flatMap((signer) =>
       signer.type === 'account' ? [{ kind: 'account', id: signer.id }] : [],
     ),
-    ...description.steps.flatMap(({ operation }) => listIds(operation)),
+    ...steps.flatMap(({ operation }) => listIds(operation)),
   ];
   await Promise.all(
     Object.values(TABLES).flatMap((table) =>
@@ -76,12 +115,5 @@ export async function predictFailure(
     ({ edition }) => edition?.collection ?? [],
   );
   await Promise.all(loadRecords('collection', collections));
-
-  const failure = new Simulation(
-    description,
-    records,
-    context.timestampMs,
-    context.prices.stateByte,
-  ).findFailure(quoteBody(body, context).fee);
-  return failure && { ...failure, height: reader.view.highestHeight };
+  return records;
 }

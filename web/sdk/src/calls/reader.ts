@@ -52,6 +52,19 @@ export class Reader {
     });
   }
 
+  /** Returns the newest known block with the prices of the next. It reads the state if none is recent. */
+  async getRecentContext({ signal }: CallOptions) {
+    signal?.throwIfAborted();
+    const { certificate, summary } =
+      (await this.view.findRecentState()) ?? (await this.getState({ signal }));
+    return {
+      ...certificate.statement,
+      roundIntervalMs: this.roundIntervalMs,
+      prices: summary.ledger.prices,
+      ledger: summary.ledger,
+    };
+  }
+
   async findRecord<R>(
     table: Table<R>,
     id: number,

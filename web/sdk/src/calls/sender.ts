@@ -2,21 +2,30 @@
 
 import type { StateStatement } from '../schema/chain.js';
 import type { Transaction, TransactionBody } from '../schema/transaction.js';
+import { Semaphore } from '../semaphore.js';
 import { Pacing } from '../send/pacing.js';
 import { type SendOptions, type SendResult, sendTransactions } from '../send/send.js';
 import { type CallOptions, waitUntil } from '../timing.js';
 import { type BodyOptions, createBody } from '../transaction/body.js';
 import { computeTransactionId } from '../transaction/encoding.js';
 import { type Quote, quoteBody } from '../transaction/fees.js';
-import { createUnsignedTransaction } from '../transaction/group.js';
+import { createUnsignedTransaction, listSigners } from '../transaction/group.js';
 import {
   createPlan,
   type GroupStep,
+  listParties,
   type PartyOptions,
   signAsParties,
 } from '../transaction/parties.js';
+import type { KeyCheck } from '../transaction/refusals.js';
+import { hasInvalidSignature, Signer } from '../transaction/signer.js';
 import { checkOptions } from '../unknown-keys.js';
-import { needsPrecheck, type PredictedFailure, predictFailure } from './precheck.js';
+import {
+  needsSimulation,
+  type PrecheckScope,
+  type PredictedFailure,
+  predictFailure,
+} from './precheck.js';
 import type { Reader } from './reader.js';
 
 /** Settings of a new transaction. */
@@ -25,8 +34,9 @@ export type SignOptions = BodyOptions & PartyOptions & CallOptions;
 /** Settings of a transaction that is signed and sent in one call. */
 export interface ExecuteOptions extends BodyOptions, PartyOptions, SendOptions {
   /**
-   * Whether to read the state first, and to return `refused` if the transaction would fail. Default:
-   * `true`, except for a plain purchase, trade or transfer.
+   * Whether to read the state first, and to return `refused` if the transaction would fail. By
+   * default, a plain purchase, trade or transfer is checked only for what nodes would refuse. A
+   * transaction with an explicit `salt` is never checked, since an equal one may have been sent.
    */
   precheck?: boolean;
 }
@@ -42,7 +52,11 @@ const SIGN_OPTION_KEYS = {
 } as const;
 const EXECUTE_OPTION_KEYS = { ...SIGN_OPTION_KEYS, timeoutMs: true, precheck: true } as const;
 
+/** In an overload, thousands of reads at once would all time out. */
+const MAX_CONCURRENT_PRECHECK_COUNT = 128;
+
 export class Sender {
+  readonly #precheckPermits = new Semaphore(MAX_CONCURRENT_PRECHECK_COUNT);
   readonly #pacing: Pacing;
 
   constructor(private readonly reader: Reader) {
@@ -52,22 +66,24 @@ export class Sender {
   async quoteSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Quote> {
     // A caller can quote a transaction with the options that will execute it.
     checkOptions(options, EXECUTE_OPTION_KEYS);
-    const context = await this.#getContext(options);
+    const context = await this.reader.getRecentContext(options);
     return quoteBody(createBody(createPlan(steps, options), context, options), context);
   }
 
   async signSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Transaction> {
     checkOptions(options, SIGN_OPTION_KEYS);
-    const context = await this.#getContext(options);
+    const context = await this.reader.getRecentContext(options);
     const body = createBody(createPlan(steps, options), context, options);
     return this.#signBody(body, context, steps, options);
   }
 
-  async predictFailure(
-    body: TransactionBody,
+  predictFailure(
+    transaction: Transaction,
     options: CallOptions,
   ): Promise<PredictedFailure | undefined> {
-    return predictFailure(this.reader, body, await this.#getContext(options), options);
+    const checkKey: KeyCheck = (signerIndex, publicKey) =>
+      !hasInvalidSignature(this.reader.view.keys.chainId, transaction, signerIndex, publicKey);
+    return this.#runPrecheck(transaction.body, { checkKey, isSimulated: true }, options);
   }
 
   sendTransactions(
@@ -85,11 +101,11 @@ export class Sender {
 
   async executeSteps(steps: readonly GroupStep[], options: ExecuteOptions): Promise<SendResult> {
     checkOptions(options, EXECUTE_OPTION_KEYS);
-    const context = await this.#getContext(options);
+    const context = await this.reader.getRecentContext(options);
     // The caller may change its operations during the precheck.
     const body = structuredClone(createBody(createPlan(steps, options), context, options));
     // The precheck reads the draws, whose close times then limit the expiry.
-    const error = await this.#findPersistentFailure(body, options);
+    const error = await this.#findPersistentFailure(body, steps, options);
     const transaction = await this.#signBody(body, context, steps, options);
     if (!error) return this.sendTransaction(transaction, options);
     const id = computeTransactionId(this.reader.view.keys.chainId, transaction.body);
@@ -108,25 +124,32 @@ export class Sender {
     return signAsParties(view.keys.chainId, createUnsignedTransaction(finalBody), steps, options);
   }
 
-  async #findPersistentFailure(body: TransactionBody, options: ExecuteOptions) {
-    const isChecked =
-      options.precheck ?? needsPrecheck(body, (await this.#getContext(options)).ledger);
-    if (!isChecked || !(await this.predictFailure(body, options))) return undefined;
+  async #findPersistentFailure(
+    body: TransactionBody,
+    steps: readonly GroupStep[],
+    options: ExecuteOptions,
+  ) {
+    if (options.precheck === false || options.salt !== undefined) return undefined;
+    const [signers, parties] = [listSigners(body), listParties(steps, options)];
+    const checkKey: KeyCheck = (signerIndex, publicKey) => {
+      const signer = signers[signerIndex];
+      const account = signer?.type === 'account' ? signer.id : undefined;
+      // The last party of an account replaces the signatures of the others.
+      const party = parties.findLast(
+        (party) => party instanceof Signer && party.account === account,
+      );
+      return !(party instanceof Signer) || party.publicKey === publicKey;
+    };
+    const { ledger } = await this.reader.getRecentContext(options);
+    const scope = { checkKey, isSimulated: options.precheck ?? needsSimulation(body, ledger) };
+    if (!(await this.#runPrecheck(body, scope, options))) return undefined;
     // Until then, a node may lack a block that the caller knows of through another client.
     await waitUntil(performance.now() + this.#pacing.spreadDelayMs, options.signal);
-    return this.predictFailure(body, options);
+    return this.#runPrecheck(body, scope, options);
   }
 
-  async #getContext({ signal }: CallOptions) {
-    signal?.throwIfAborted();
-    const { view, roundIntervalMs } = this.reader;
-    const { certificate, summary } =
-      (await view.findRecentState()) ?? (await this.reader.getState({ signal }));
-    return {
-      ...certificate.statement,
-      roundIntervalMs,
-      prices: summary.ledger.prices,
-      ledger: summary.ledger,
-    };
+  async #runPrecheck(body: TransactionBody, scope: PrecheckScope, options: CallOptions) {
+    const releasePermit = await this.#precheckPermits.acquirePermit(options.signal);
+    return predictFailure(this.reader, body, scope, options).finally(releasePermit);
   }
 }

@@ -58,6 +58,11 @@ async function importWebKey(seed: Uint8Array): Promise<CryptoKey | undefined> {
   }
 }
 
+/** Returns whether `publicKey` signed `message`, by the rules of ZIP 215, which nodes use too. */
+export function verifySignature(publicKey: Hex, message: Uint8Array, signature: Hex): boolean {
+  return ed25519.verify(hexToBytes(signature), message, hexToBytes(publicKey), { zip215: true });
+}
+
 /** Returns whether nobody can sign for `publicKey`, or anybody can. */
 export function isWeakKey(publicKey: Hex): boolean {
   try {

@@ -22,21 +22,14 @@ const MAX_LAG_BLOCK_COUNT = 1;
 /** Maximum number of characters of a message that is repeated for other transactions. */
 const MAX_QUOTED_LENGTH = 300;
 
-/** One node's answer to the submission of one transaction. `failed` is no verdict on it. */
+/**
+ * One node's answer to the submission of one transaction. None proves that the transaction will not
+ * execute: the node may be faulty or lagging, or a proxy may have repeated the request.
+ */
 export type Admission =
-  | { type: 'accepted' }
+  | { type: 'accepted'; claimsOutcome: boolean }
   | { type: 'refused'; error: ApiError }
   | { type: 'failed'; error: DervantaError };
-
-/** Returns whether the node may hold the transaction. */
-export function isPossiblyAccepted(admission: Admission): boolean {
-  if (admission.type !== 'failed') return admission.type === 'accepted';
-  const { error } = admission;
-  return !(
-    error instanceof ResponseError ||
-    (error instanceof NodeError && error.code === 'connect')
-  );
-}
 
 /**
  * Submits `transactions` to `node`, and returns one admission for each. The node fails if it is far
@@ -59,7 +52,7 @@ export async function submitBatch(
     return results.map(({ status, error }): Admission =>
       status === 'refused'
         ? classifyError(new ResponseError(200, requireField(error, 'error')), verifiedHeight)
-        : { type: 'accepted' },
+        : { type: 'accepted', claimsOutcome: ['applied', 'failed', 'expired'].includes(status) },
     );
   } catch (error) {
     signal.throwIfAborted();
@@ -73,7 +66,7 @@ export async function submitBatch(
   }
 }
 
-/** A node below `verifiedHeight` may lack the sender, its key or its coins, so it gives no verdict. */
+/** A node below `verifiedHeight` may lack the sender, its key or its coins, so it names no cause. */
 function classifyError(error: DervantaError, verifiedHeight: number): Admission {
   const isRefusal =
     error instanceof ResponseError &&

@@ -35,10 +35,16 @@ export interface AttemptOwner {
   handleReply(attempt: Attempt, hasProgress: boolean): void;
 }
 
+/** `redundant` starts beside another attempt, and holds a permit. `retry` replaces failed ones. */
+type AttemptKind = 'first' | 'redundant' | 'retry';
+
 /** One submission, followed by long polls. */
 export class Attempt {
   readonly #controller = new AbortController();
   #isAnswered = false;
+  #isQueued = false;
+  #submitTimeMs = Infinity;
+  #releaseRetryPermit: (() => void) | undefined;
   /** Whether the chunk has so far relied on other attempts for the receipts. */
   #isStandby: boolean;
 
@@ -48,10 +54,14 @@ export class Attempt {
     private readonly startTimeMs: number,
     /** The entries that the node holds or is about to receive. */
     public entries: Entry[],
-    /** Whether it started beside another attempt, and so holds a permit. */
-    readonly isRedundant: boolean,
+    readonly kind: AttemptKind,
   ) {
-    this.#isStandby = isRedundant;
+    this.#isStandby = kind === 'redundant';
+  }
+
+  /** Whether the attempt waits for a retry permit. */
+  get isQueued(): boolean {
+    return this.#isQueued;
   }
 
   /** Whether the node has answered the submission. */
@@ -63,9 +73,18 @@ export class Attempt {
   async resolveEntries(): Promise<void> {
     const [{ endpoints, pacing }, { signal }] = [this.owner.context, this.#controller];
     try {
-      await this.#submitEntries(signal);
+      await waitUntil(this.startTimeMs, signal);
+      if (this.kind === 'retry') {
+        this.#isQueued = true;
+        this.#releaseRetryPermit = await pacing.retryPermits.acquirePermit(signal);
+        this.#isQueued = false;
+      }
+      const { refusedEntries, claimsOutcome } = await this.#submitEntries(signal);
+      if (this.entries.length === 0) return await this.#pollRefusedEntries(refusedEntries, signal);
+      // Proofs are as costly as the submission, but a wait for the next block is not.
+      if (!claimsOutcome) this.#releaseRetryPermit?.();
       if (this.owner.skipPolling(this)) return;
-      let [hasProgress, pollTimeMs] = [true, 0];
+      let [hasProgress, pollTimeMs, isProofDue] = [true, 0, claimsOutcome];
       while (this.entries.length > 0) {
         this.owner.handleReply(this, hasProgress);
         // If another node was first, its other proofs are probably arriving.
@@ -76,9 +95,18 @@ export class Attempt {
         );
         pollTimeMs = performance.now();
         hasProgress = await this.#pollEntries(signal);
+        this.#releaseRetryPermit?.();
+        // Without a penalty, a faulty node could hold the retry permits.
+        if (isProofDue && !hasProgress && this.kind === 'retry') {
+          const message = 'the node claimed an outcome, and did not prove it';
+          endpoints.recordFailure(this.node, new NodeError('no_receipt', message));
+        }
+        isProofDue = false;
       }
     } catch (error) {
       if (!signal.aborted) endpoints.recordFailure(this.node, requireNodeFault(error));
+    } finally {
+      this.#releaseRetryPermit?.();
     }
   }
 
@@ -89,44 +117,58 @@ export class Attempt {
   /** Records the failure of a silent node, whose attempt ends before its request timeout. */
   recordSilence(): void {
     const { endpoints, pacing } = this.owner.context;
-    if (this.#isAnswered || performance.now() < this.startTimeMs + pacing.spreadDelayMs) return;
+    if (this.#isAnswered || performance.now() < this.#submitTimeMs + pacing.spreadDelayMs) return;
     const message = `${this.entries.length} transactions are still pending`;
     endpoints.recordFailure(this.node, new NodeError('still_pending', message));
   }
 
-  async #submitEntries(signal: AbortSignal): Promise<void> {
-    const [{ view, endpoints, pacing }, { node, entries }] = [this.owner.context, this];
-    for (const entry of entries) entry.holderCount++;
-    await waitUntil(this.startTimeMs, signal);
+  async #submitEntries(signal: AbortSignal) {
+    const [{ view, endpoints }, { node, entries }] = [this.owner.context, this];
+    this.#submitTimeMs = performance.now();
     const transactions = entries.map((entry) => entry.bytes);
     const admissions = await submitBatch(node, transactions, view.highestHeight, signal);
     this.#isAnswered = true;
-    // Until then, a node may lack a block that the caller knows of through another client.
-    const isRefusalFinal = this.startTimeMs >= this.owner.startTimeMs + pacing.spreadDelayMs;
+    const refusedEntries: Entry[] = [];
+    let claimsOutcome = false;
     this.entries = entries.filter((entry, index) => {
       const admission = requireField(admissions[index], 'result');
       entry.recordAdmission(node, admission);
-      if (admission.type === 'refused' && isRefusalFinal) {
-        entry.confirmRefusal(admission.error, endpoints.confirmationCount);
-      }
-      return admission.type === 'accepted' && !entry.isResolved;
+      if (entry.isResolved) return false;
+      if (admission.type === 'refused') refusedEntries.push(entry);
+      claimsOutcome ||= admission.type === 'accepted' && admission.claimsOutcome;
+      return admission.type === 'accepted';
     });
     const failure = admissions.find((admission) => admission.type === 'failed');
     if (failure) endpoints.recordFailure(node, failure.error);
+    return { refusedEntries, claimsOutcome };
+  }
+
+  /**
+   * Asks once for the outcomes of `entries`. A node refuses some transactions even after they have
+   * executed or expired. The first attempts skip this, so that a false refusal causes no delay.
+   */
+  async #pollRefusedEntries(entries: Entry[], signal: AbortSignal): Promise<void> {
+    const { startTimeMs, context } = this.owner;
+    if (entries.length === 0 || this.#submitTimeMs < startTimeMs + context.pacing.spreadDelayMs)
+      return;
+    [this.entries, this.#isStandby] = [entries, false];
+    await this.#pollEntries(signal, 0);
   }
 
   /** Polls the node once, and returns whether it proved a new outcome. */
-  async #pollEntries(signal: AbortSignal): Promise<boolean> {
+  async #pollEntries(signal: AbortSignal, waitMs?: number): Promise<boolean> {
     const [{ view, endpoints, pacing }, { node }] = [this.owner.context, this];
     const otherEntries = this.entries.filter((entry) => !entry.isResolved);
     const entries = otherEntries.splice(0, this.#isStandby ? MAX_STANDBY_QUERY_COUNT : Infinity);
     const remainingMs = Math.ceil(this.owner.timeoutTimeMs - performance.now());
     const { state, results } = await node.poller.pollReceipts(
       entries.map(({ id, expiry }) => ({ id, expiry })),
-      remainingMs > 0 ? remainingMs : pacing.getPendingTimeoutMs(0),
+      waitMs ?? (remainingMs > 0 ? remainingMs : pacing.getPendingTimeoutMs(0)),
       signal,
     );
-    const claimsOutcome = results.some(({ status }) => status !== 'pending');
+    const claimsOutcome = results.some(
+      ({ status }) => status !== 'pending' && status !== 'unknown',
+    );
     // An outcome never changes, so the state need not be current.
     if (state && claimsOutcome) await view.acceptState(node, state, signal);
     let hasOutcome = false;

@@ -67,7 +67,7 @@ export class Chunk implements AttemptOwner {
   }
 
   skipPolling(attempt: Attempt): boolean {
-    if (!attempt.isRedundant || this.context.pacing.allowsStandbyPoll()) return false;
+    if (attempt.kind !== 'redundant' || this.context.pacing.allowsStandbyPoll()) return false;
     const pollingAttempts = [...this.#attempts].filter(
       (other) => other !== attempt && other.isAnswered,
     );
@@ -94,6 +94,7 @@ export class Chunk implements AttemptOwner {
     const { endpoints, pacing } = this.context;
     while (this.#attempts.size < Math.min(MAX_ATTEMPT_COUNT, endpoints.nodes.length)) {
       const [attempts, attemptCounts] = [[...this.#attempts], new Map<Entry, number>()];
+      if (attempts.some((attempt) => attempt.isQueued)) return;
       for (const entry of attempts.flatMap((attempt) => attempt.entries)) {
         attemptCounts.set(entry, (attemptCounts.get(entry) ?? 0) + 1);
       }
@@ -106,16 +107,23 @@ export class Chunk implements AttemptOwner {
         if (!pacing.takeRedundancyPermit(entries.every((entry) => entry.isAccepted))) return;
         this.#redundancyBudget--;
       }
+      const kind = isRedundant ? 'redundant' : this.#rotation.attemptCount > 0 ? 'retry' : 'first';
+      const isRefused = entries.every((entry) =>
+        entry.hasEnoughRefusals(endpoints.confirmationCount),
+      );
+      const minTimeMs = isRefused ? performance.now() + pacing.getRefusalDelayMs(ageMs) : 0;
       const { node, startTimeMs } = this.#rotation.scheduleAttempt(
         attempts.map(({ node }) => node),
       );
-      void this.#runAttempt(new Attempt(this, node, startTimeMs, entries, isRedundant));
+      void this.#runAttempt(
+        new Attempt(this, node, Math.max(startTimeMs, minTimeMs), entries, kind),
+      );
     }
   }
 
   #getWidth(entry: Entry, ageMs: number): number {
     if (entry.isResolved) return 0;
-    // The refusal counts only once no submission is unanswered.
+    // Further nodes would refuse it too.
     if (entry.hasEnoughRefusals(this.context.endpoints.confirmationCount)) return 1;
     const { endpoints, pacing } = this.context;
     const width = Math.min(pacing.getWidth(ageMs, entry.isAccepted), endpoints.nodes.length);
@@ -143,7 +151,7 @@ export class Chunk implements AttemptOwner {
 
   #removeAttempt(attempt: Attempt): void {
     attempt.cancelRequests();
-    if (this.#attempts.delete(attempt) && attempt.isRedundant) {
+    if (this.#attempts.delete(attempt) && attempt.kind === 'redundant') {
       this.context.pacing.releaseRedundancyPermit();
     }
   }

@@ -1,11 +1,15 @@
 /** When a send uses further nodes, and the budget for that, which all sends of a client share. */
 
+import { Semaphore } from '../semaphore.js';
+
 /** Maximum number of concurrent attempts for transactions that another attempt has too. */
 const MAX_REDUNDANT_ATTEMPT_COUNT = 512;
 /** The part of those that is reserved for transactions that no node has accepted. */
 const HEDGE_RESERVE_COUNT = 128;
 /** The part that long polls leave to submissions, including that reserve. */
 const SUBMISSION_RESERVE_COUNT = 256;
+/** In an overload, thousands of retries at once would all time out, and so prolong it. */
+const MAX_CONCURRENT_RETRY_COUNT = 128;
 /** Number of nodes after one hedge delay without an acceptance. */
 const HEDGED_WIDTH = 3;
 /** Five random nodes are all faulty with probability `0.3^5`, or 0.24%. */
@@ -26,6 +30,9 @@ export class Pacing {
   readonly hedgeDelayMs: number;
   /** Time in which a transaction or a final block normally reaches every node. */
   readonly spreadDelayMs: number;
+  /** For the attempts that replace failed ones, until their node's first answer about the outcome. */
+  readonly retryPermits = new Semaphore(MAX_CONCURRENT_RETRY_COUNT);
+  readonly #roundIntervalMs: number;
   readonly #pendingTimeoutMs: number;
   #permitCount = MAX_REDUNDANT_ATTEMPT_COUNT;
 
@@ -33,6 +40,7 @@ export class Pacing {
     const { roundIntervalMs, networkDelayMs } = parameters;
     this.hedgeDelayMs = Math.max(networkDelayMs / 2, MIN_HEDGE_DELAY_MS);
     this.spreadDelayMs = SPREAD_STEP_COUNT * this.hedgeDelayMs;
+    this.#roundIntervalMs = roundIntervalMs;
     this.#pendingTimeoutMs = roundIntervalMs + RECEIPT_DELAY_COUNT * networkDelayMs;
   }
 
@@ -45,6 +53,14 @@ export class Pacing {
   /** Returns the time after which a chunk replaces one of its nodes, after `timeoutCount` such. */
   getPendingTimeoutMs(timeoutCount: number): number {
     return this.#pendingTimeoutMs * 2 ** Math.min(timeoutCount, MAX_DOUBLING_COUNT);
+  }
+
+  /**
+   * Returns the delay before refused transactions are submitted again, `ageMs` after their send
+   * started. Only a new block changes the answer of a node that is current.
+   */
+  getRefusalDelayMs(ageMs: number): number {
+    return Math.min(ageMs, this.#roundIntervalMs);
   }
 
   /** Takes the permit of a redundant attempt, and returns `false` if the budget is exhausted. */

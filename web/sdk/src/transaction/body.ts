@@ -1,23 +1,21 @@
 /** Construction of a transaction's body: its expiry, salt, sequence number and maximum fee. */
 
 import { randomBytes } from '@noble/hashes/utils.js';
-import { FormatError } from '../errors.js';
 import { checkArgument, defineInteger } from '../schema/codec.js';
 import { MEMO, type TransactionBody, type TransactionExtension } from '../schema/transaction.js';
 import {
   FORMAT_1_EXPIRY_DISTANCE,
   getDefaultExpiryDistance,
-  measureTransaction,
+  MAX_VALIDITY_MS,
   type PriceContext,
   quoteBody,
 } from './fees.js';
-import { checkPlan } from './form.js';
+import { checkPlan, checkSize } from './form.js';
 import { packPlan, type Plan } from './group.js';
 
-const MAX_TRANSACTION_BYTES = 4096;
 const SALT_MODULUS = 2 ** 53;
 const SEQUENCES_PER_HEIGHT = 2 ** 20;
-const VALIDITY_MS = defineInteger(1, 24 * 3_600_000);
+const VALIDITY_MS = defineInteger(1, MAX_VALIDITY_MS);
 
 /**
  * Equal bodies are one transaction. All signers therefore share one counter, which cannot repeat;
@@ -70,11 +68,8 @@ export function createBody(
   // The quote encodes the body, which validates each field.
   const { maxFee } = quoteBody(body, context);
   const completeBody = { ...body, maxFee: options.maxFee ?? maxFee };
-  const sizeBytes = measureTransaction(completeBody);
-  if (sizeBytes <= MAX_TRANSACTION_BYTES) return completeBody;
-  throw new FormatError(
-    `the signed transaction has ${sizeBytes} bytes; expected at most ${MAX_TRANSACTION_BYTES}`,
-  );
+  checkSize(completeBody);
+  return completeBody;
 }
 
 function getExpiryDistance(roundIntervalMs: number, validForMs: number | undefined): number {

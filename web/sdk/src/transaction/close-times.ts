@@ -15,6 +15,11 @@ const MARGIN_BLOCK_COUNT = 3;
 /** One block retires all IDs with one expiry, so the salt spreads a draw's purchases over this many. */
 const SPREAD_BLOCK_COUNT = 4;
 
+/** Returns the time after a draw's close time for which the ledger still sells its tickets. */
+export function getCloseToleranceMs(networkDelayMs: number): number {
+  return Math.min(TOLERANCE_DELAY_COUNT * networkDelayMs, MAX_TOLERANCE_MS);
+}
+
 export class CloseTimes {
   readonly #closeTimeByDraw = new Map<number, number>();
 
@@ -48,9 +53,8 @@ export class CloseTimes {
         : [],
     );
     if (closeTimesMs.length === 0) return body;
-    const toleranceMs = Math.min(TOLERANCE_DELAY_COUNT * networkDelayMs, MAX_TOLERANCE_MS);
     const endTimeMs = Math.max(
-      Math.min(...closeTimesMs) + toleranceMs,
+      Math.min(...closeTimesMs) + getCloseToleranceMs(networkDelayMs),
       nowMs,
       statement.timestampMs,
     );

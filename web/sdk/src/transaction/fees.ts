@@ -11,6 +11,7 @@ import { listSigners } from './group.js';
 
 /** The greatest distance from a block to the expiry of a transaction of format 1. */
 export const FORMAT_1_EXPIRY_DISTANCE = 60;
+export const MAX_VALIDITY_MS = 24 * 3_600_000;
 const DEFAULT_VALIDITY_MS = 60_000;
 const [MIN_DEFAULT_EXPIRY_DISTANCE, MAX_DEFAULT_EXPIRY_DISTANCE] = [12, 120];
 /** Block space is sold in units of this size. */
@@ -53,6 +54,11 @@ export interface Quote {
 export function getDefaultExpiryDistance(roundIntervalMs: number): number {
   const roundCount = Math.ceil(DEFAULT_VALIDITY_MS / roundIntervalMs);
   return Math.min(Math.max(roundCount, MIN_DEFAULT_EXPIRY_DISTANCE), MAX_DEFAULT_EXPIRY_DISTANCE);
+}
+
+/** Returns the greatest distance from a block to an expiry of format 2. */
+export function getMaxExpiryDistance(roundIntervalMs: number): number {
+  return Math.max(Math.ceil(MAX_VALIDITY_MS / roundIntervalMs), FORMAT_1_EXPIRY_DISTANCE);
 }
 
 /** Returns the cost of `body` in the block after that of `context`, whatever `body.maxFee` is. */

@@ -9,10 +9,13 @@ import { MAX_SHARE_PPM } from '../schema/collection.js';
 import { type DrawRule, type DrawTerms, MAX_WINNER_COUNT } from '../schema/draw.js';
 import { OPERATION, type Operation } from '../schema/operation.js';
 import type { RecordKind } from '../schema/proofs.js';
+import { findExtension, type TransactionBody } from '../schema/transaction.js';
 import { checkEncodedKeys, checkKeys } from '../unknown-keys.js';
-import type { Plan, Step } from './group.js';
+import { measureTransaction } from './fees.js';
+import { describeBody, type Plan, type Step } from './group.js';
 import { isReference, listIds, packReferences } from './references.js';
 
+const MAX_TRANSACTION_BYTES = 4096;
 const CREATED_KIND: Partial<Record<Operation['type'], RecordKind>> = {
   create_account: 'account',
   mint_item: 'item',
@@ -28,6 +31,38 @@ export function checkPlan(plan: Plan, isGroup: boolean): void {
     const checkCurrentStep = () => checkStep(plan, step, index, isGroup);
     if (plan.steps.length === 1) checkCurrentStep();
     else convertField('steps', () => convertField(index, checkCurrentStep));
+  }
+}
+
+/** Fails if `body` with its signatures exceeds the size of a transaction. */
+export function checkSize(body: TransactionBody): void {
+  const sizeBytes = measureTransaction(body);
+  checkCondition(
+    sizeBytes <= MAX_TRANSACTION_BYTES,
+    `the signed transaction has ${sizeBytes} bytes; expected at most ${MAX_TRANSACTION_BYTES}`,
+  );
+}
+
+/** Returns the error for which no block of any protocol version can include the decoded `body`. */
+export function findFormError(body: TransactionBody): FormatError | undefined {
+  // Protocol version 1 had fewer checks, and may have executed a body of format 1.
+  if (body.maxFee === undefined) return undefined;
+  try {
+    const { steps, signers } = describeBody(body);
+    // A block can include this operation, which then fails and pays its fee.
+    const hasWeakAccountKey = steps.some(
+      ({ operation }) => operation.type === 'create_account' && isWeakKey(operation.publicKey),
+    );
+    if (hasWeakAccountKey) return undefined;
+    const cosignerKeys = signers.flatMap((signer) =>
+      signer.type === 'key' ? [signer.publicKey] : [],
+    );
+    checkPlan({ steps, cosignerKeys }, findExtension(body, 'group') !== undefined);
+    checkSize(body);
+    return undefined;
+  } catch (error) {
+    if (error instanceof FormatError) return error;
+    throw error;
   }
 }
 

@@ -46,17 +46,21 @@ export async function signAsParties(
   chainId: Hex,
   transaction: Transaction,
   steps: readonly GroupStep[],
-  { sponsor, cosigners = [] }: PartyOptions,
+  options: PartyOptions,
 ): Promise<Transaction> {
-  for (const party of new Set([
-    ...steps.map(({ signer }) => resolveWallet(signer)),
-    sponsor,
-    ...cosigners,
-  ])) {
+  for (const party of listParties(steps, options)) {
     if (party instanceof Signer) transaction = await party.signTransaction(chainId, transaction);
     if (party instanceof Wallet) transaction = await party.cosignTransaction(chainId, transaction);
   }
   return transaction;
+}
+
+/** Returns the distinct parties. Those that are a `Signer` or a `Wallet` have their key present. */
+export function listParties(
+  steps: readonly GroupStep[],
+  { sponsor, cosigners = [] }: PartyOptions,
+) {
+  return [...new Set([...steps.map(({ signer }) => resolveWallet(signer)), sponsor, ...cosigners])];
 }
 
 /** In a step, a wallet that has an account acts as that account. */

@@ -1,14 +1,20 @@
 /** Signing of transactions. Nothing here contacts a node. */
 
 import { concatBytes, hexToBytes } from '@noble/hashes/utils.js';
-import type { SigningKey } from '../crypto/ed25519.js';
+import { type SigningKey, verifySignature } from '../crypto/ed25519.js';
 import { encodeDomain } from '../crypto/hash.js';
 import { WalletError } from '../errors.js';
 import { checkArgument, convertField, encodeValue, type Hex, U32, U64 } from '../schema/codec.js';
 import type { Operation } from '../schema/operation.js';
-import type { SignerId, Transaction, TransactionBody } from '../schema/transaction.js';
+import {
+  MISSING_SIGNATURE,
+  type SignerId,
+  type Transaction,
+  type TransactionBody,
+} from '../schema/transaction.js';
+import { checkEncodedKeys, checkOptions } from '../unknown-keys.js';
 import { type BodyOptions, createBody } from './body.js';
-import { computeTransactionId } from './encoding.js';
+import { computeTransactionId, decodeTransaction, encodeTransaction } from './encoding.js';
 import {
   areSignersEqual,
   createUnsignedTransaction,
@@ -28,12 +34,14 @@ const OFFLINE_CONTEXT = {
 /** Signs for one account. `Wallet.createSigner` returns one. */
 export class Signer {
   readonly account: number;
+  readonly publicKey: Hex;
   readonly #id: SignerId;
   readonly #key: SigningKey;
 
   constructor(account: number, key: SigningKey) {
     this.account = checkArgument('account', U32, account);
     this.#id = { type: 'account', id: account };
+    this.publicKey = key.publicKey;
     this.#key = key;
   }
 
@@ -71,6 +79,7 @@ export class Signer {
 
   /** Signs `body`, whose sender must be this account. */
   signBody(chainId: Hex, body: TransactionBody): Transaction {
+    checkBodyKeys(body);
     const signature = this.#key.signMessageSync(createMessage(chainId, body, 0));
     return { ...createUnsignedTransaction(structuredClone(body)), signature };
   }
@@ -85,6 +94,7 @@ export class Signer {
     operation: Operation,
     options: Omit<BodyOptions, 'expiry' | 'validForMs'> = {},
   ): Transaction {
+    checkOptions(options, { maxFee: true, salt: true, memo: true });
     const plan = { steps: [{ signer: this.#id, operation }] };
     return this.signBody(chainId, createBody(plan, OFFLINE_CONTEXT, { ...options, expiry }));
   }
@@ -98,6 +108,7 @@ export async function addSignature(
   key: SigningKey,
 ): Promise<Transaction> {
   const copy = structuredClone(transaction);
+  checkBodyKeys(copy.body);
   const signerIndex = listSigners(copy.body).findIndex((other) => areSignersEqual(other, signer));
   if (signerIndex < 0) {
     throw new WalletError(
@@ -108,6 +119,26 @@ export async function addSignature(
   const signature = await key.signMessage(createMessage(chainId, copy.body, signerIndex));
   if (signerIndex === 0) return { ...copy, signature };
   return { ...copy, cosignatures: copy.cosignatures?.with(signerIndex - 1, signature) };
+}
+
+/** Returns whether the signature at `signerIndex` is present, and is not that of `publicKey`. */
+export function hasInvalidSignature(
+  chainId: Hex,
+  { body, signature, cosignatures = [] }: Transaction,
+  signerIndex: number,
+  publicKey: Hex,
+): boolean {
+  const value = [signature, ...cosignatures][signerIndex] ?? MISSING_SIGNATURE;
+  return (
+    value !== MISSING_SIGNATURE &&
+    !verifySignature(publicKey, createMessage(chainId, body, signerIndex), value)
+  );
+}
+
+/** Fails if `body` has a key that its signature would not cover. */
+function checkBodyKeys(body: TransactionBody): void {
+  const decoded = decodeTransaction(encodeTransaction(createUnsignedTransaction(body)));
+  convertField('body', () => checkEncodedKeys(body, decoded.body));
 }
 
 /** A cosigner's message has its index, which limits the signature to one of the roles of its key. */

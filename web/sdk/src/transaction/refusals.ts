@@ -1,0 +1,67 @@
+/** Predicts why nodes would not accept a transaction, from copies of the records that it names. */
+
+import type { Hex } from '../schema/codec.js';
+import type { ChainParameters } from '../schema/genesis.js';
+import type { TransactionBody } from '../schema/transaction.js';
+import { getCloseToleranceMs } from './close-times.js';
+import { getMaxExpiryDistance, type PriceContext, quoteBody } from './fees.js';
+import { type BodyDescription, formatSigner, listSigners } from './group.js';
+import { isReference } from './references.js';
+import type { Records } from './simulation.js';
+
+/** Why nodes would refuse a transaction. `code` is that of the HTTP API. */
+export interface PredictedRefusal {
+  code: 'unknown_sender' | 'invalid_signature' | 'expiry_too_far' | 'fee_too_low' | 'draw_closed';
+  message: string;
+  operationIndex: number | null;
+}
+
+/** Returns `false` if the signer at `signerIndex` signs with another key than `publicKey`. */
+export type KeyCheck = (signerIndex: number, publicKey: Hex) => boolean;
+
+/** Checks the signers, the expiry and the maximum fee of `body` after the block of `context`. */
+export function findRefusal(
+  body: TransactionBody,
+  records: Records,
+  context: PriceContext,
+  checkKey: KeyCheck,
+): PredictedRefusal | undefined {
+  const createRefusal = (code: PredictedRefusal['code'], message: string) => ({
+    code,
+    message,
+    operationIndex: null,
+  });
+  for (const [index, signer] of listSigners(body).entries()) {
+    const { publicKey } = (signer.type === 'key' ? signer : records.account.get(signer.id)) ?? {};
+    const name = formatSigner(signer);
+    if (publicKey === undefined) return createRefusal('unknown_sender', `${name} does not exist`);
+    if (!checkKey(index, publicKey)) {
+      return createRefusal('invalid_signature', `the signature is not that of ${name}`);
+    }
+  }
+  const maxExpiry = context.height + 1 + getMaxExpiryDistance(context.roundIntervalMs);
+  if (body.expiry > maxExpiry) {
+    const message = `expiry is ${body.expiry}; expected at most ${maxExpiry}`;
+    return createRefusal('expiry_too_far', message);
+  }
+  const { fee } = quoteBody(body, context);
+  if (body.maxFee === undefined || body.maxFee >= fee) return undefined;
+  return createRefusal('fee_too_low', `maxFee ${body.maxFee} is below the fee ${fee}`);
+}
+
+/** Finds a purchase that no node accepts at `timeMs`. A node keeps half the tolerance for forwarding it. */
+export function findLatePurchase(
+  { steps }: BodyDescription,
+  records: Records,
+  timeMs: number,
+  { networkDelayMs }: Pick<ChainParameters, 'networkDelayMs'>,
+): PredictedRefusal | undefined {
+  for (const [operationIndex, { operation }] of steps.entries()) {
+    if (operation.type !== 'buy_tickets' || isReference(operation.draw)) continue;
+    const closeTimeMs = records.draw.get(operation.draw)?.terms.closeTimeMs ?? Infinity;
+    if (closeTimeMs >= timeMs - getCloseToleranceMs(networkDelayMs) / 2) continue;
+    const message = `draw ${operation.draw} has closeTimeMs ${closeTimeMs}, which has passed`;
+    return { code: 'draw_closed', message, operationIndex };
+  }
+  return undefined;
+}

@@ -1,0 +1,111 @@
+/** Only the client's own knowledge ends a send as `refused`. */
+
+import { expect, onTestFinished, test, vi } from 'vitest';
+import { type ExecuteOptions, type Operation, type Signer, Wallet } from '../src/index.js';
+import { describeDraw, startFixture, TRANSFER } from './support/fixture.js';
+import { answerWithError, type ProxyHandler, startProxy } from './support/proxy.js';
+
+const {
+  client,
+  nodeUrl,
+  seller,
+  buyer,
+  connectClient,
+  applyOperation,
+  createAccount,
+  createRecord,
+} = await startFixture();
+const { chainId } = client;
+const strangerSigner = Wallet.importSeed('01'.repeat(32), seller.account).createSigner();
+
+async function connectThroughProxy(handler: ProxyHandler) {
+  return connectClient({ endpoints: [await startProxy(nodeUrl, /transactions$/, handler)] });
+}
+
+function spyOnSubmissions() {
+  const fetchSpy = vi.spyOn(globalThis, 'fetch');
+  onTestFinished(() => fetchSpy.mockRestore());
+  return () => fetchSpy.mock.calls.filter(([url]) => (url as URL).pathname === '/v1/transactions');
+}
+
+test.each(['invalid_signature', 'draw_closed', 'malformed_transaction'])(
+  'a resend returns the receipt although its node answers %s',
+  async (code) => {
+    const { transaction, height } = await applyOperation(seller, TRANSFER);
+    const other = await connectThroughProxy(answerWithError(400, code, 1_000_000));
+    expect(await other.sendTransaction(transaction)).toMatchObject({ status: 'applied', height });
+  },
+);
+
+test('a first send returns the receipt although a proxy replaces the admission by a refusal', async () => {
+  const other = await connectThroughProxy(async (request) => {
+    await request.forward();
+    return answerWithError(400, 'insufficient_fee', 1_000_000)(request);
+  });
+  expect((await other.executeOperation(seller, TRANSFER)).status).toBe('applied');
+});
+
+test('a transaction that nodes refuse even after its expiry ends with a proof', async () => {
+  const expiry = (await client.getState()).height + 4;
+  const transaction = strangerSigner.signOperation(chainId, expiry, TRANSFER);
+  expect(await client.sendTransaction(transaction)).toMatchObject({
+    status: 'expired',
+    cause: { code: 'invalid_signature' },
+  });
+});
+
+test('a first send predicts each refusal, and sends nothing', async () => {
+  const closeTimeMs = BigInt((await client.getChainTimeMs()) + 8000);
+  const [draw, { signer: emptySigner }] = await Promise.all([
+    createRecord(seller, { ...describeDraw(5), closeTimeMs }),
+    createAccount(0n),
+  ]);
+  await client.waitForDraw(draw);
+  await applyOperation(seller, TRANSFER);
+  const absentSigner = Wallet.importSeed('01'.repeat(32), 99_999).createSigner();
+  const cases: [string, Signer, Operation, ExecuteOptions][] = [
+    ['unknown_sender', absentSigner, TRANSFER, {}],
+    ['invalid_signature', strangerSigner, TRANSFER, {}],
+    ['invalid_signature', buyer, TRANSFER, { sponsor: strangerSigner }],
+    ['insufficient_fee', emptySigner, TRANSFER, {}],
+    ['fee_too_low', seller, TRANSFER, { maxFee: 0n }],
+    ['expiry_too_far', seller, TRANSFER, { expiry: 1_000_000 }],
+    ['draw_closed', buyer, { type: 'buy_tickets', draw, ticketCount: 1 }, {}],
+  ];
+  const listSubmissions = spyOnSubmissions();
+  const results = await Promise.all(cases.map(([, ...call]) => client.executeOperation(...call)));
+  expect(results).toMatchObject(cases.map(([code]) => ({ status: 'refused', error: { code } })));
+  expect(listSubmissions()).toEqual([]);
+});
+
+test('predictFailure verifies the signatures that are present', async () => {
+  const unsigned = await client.prepareOperation(seller.account, TRANSFER);
+  const predictFailure = async (signer: Signer) =>
+    client.predictFailure(await signer.signTransaction(chainId, unsigned));
+  expect(await predictFailure(seller)).toBeUndefined();
+  expect(await predictFailure(strangerSigner)).toMatchObject({ code: 'invalid_signature' });
+});
+
+test('a repeat with an explicit salt returns the receipt, although its precheck would fail', async () => {
+  const { signer } = await createAccount(6n);
+  const options = { salt: 7, maxFee: 1n, expiry: client.highestHeight + 50, precheck: true };
+  const result = await applyOperation(signer, TRANSFER, options);
+  expect(await client.executeOperation(signer, TRANSFER, options)).toEqual(result);
+});
+
+test('a body that no protocol version accepts is refused, but not one of format 1', async () => {
+  const { prizes, ...terms } = describeDraw(1);
+  const operation = { ...terms, prizes: [...prizes, ...prizes] };
+  const body = { sender: seller.account, expiry: 1, salt: 0, operation };
+  const listSubmissions = spyOnSubmissions();
+  const format2 = seller.signBody(chainId, { ...body, maxFee: 1000n, extensions: [] });
+  expect(await client.sendTransaction(format2)).toMatchObject({
+    status: 'refused',
+    error: { code: 'malformed_transaction' },
+  });
+  expect(listSubmissions()).toEqual([]);
+  expect(await client.sendTransaction(seller.signBody(chainId, body))).toMatchObject({
+    status: 'expired',
+    cause: { code: 'malformed_transaction' },
+  });
+});
