@@ -5,8 +5,10 @@ import { type NodeClient, requireNodeFault } from './network/node-client.js';
 import { AncestorIds } from './reads/ancestor-ids.js';
 import type { PrefetchedState } from './reads/genesis.js';
 import type { CertifiedState, StateStatement } from './schema/chain.js';
+import { checkArgument, U53 } from './schema/codec.js';
 import { STATE_RESPONSE } from './schema/responses.js';
 import { checkDuration, Deadline } from './timing.js';
+import { setPositionSource } from './transaction/listing-order.js';
 import type { TrustRoot } from './trust/trust-root.js';
 
 /** A node counts as synced while its newest block is at most this many round intervals old. */
@@ -25,6 +27,8 @@ export interface FreshnessOptions {
    * each request. Default: `false`.
    */
   allowStale?: boolean | (() => boolean);
+  /** A height that an earlier client has verified. No current read returns a lower one. Default: 0. */
+  minHeight?: number;
 }
 
 /** Query parameters of a read of current state. */
@@ -34,6 +38,7 @@ export type ReadQuery = { min_height: number; allow_stale: boolean };
 export class ChainView {
   readonly ancestorIds = new AncestorIds();
   readonly #maxStateAgeMs: number;
+  readonly #minHeight: number;
   readonly #allowStale: NonNullable<FreshnessOptions['allowStale']>;
   #highestState: CertifiedState | undefined;
   /** Value of `performance.now()` when `#highestState` was first verified. */
@@ -42,7 +47,7 @@ export class ChainView {
 
   constructor(
     readonly keys: TrustRoot,
-    { maxStateAgeMs, allowStale = false }: FreshnessOptions,
+    { maxStateAgeMs, allowStale = false, minHeight = 0 }: FreshnessOptions,
     private readonly prefetch?: Promise<PrefetchedState | undefined>,
   ) {
     this.#maxStateAgeMs = checkDuration(
@@ -50,6 +55,7 @@ export class ChainView {
       maxStateAgeMs ?? this.syncedAgeMs + CLOCK_SKEW_MS,
     );
     this.#allowStale = allowStale;
+    this.#minHeight = checkArgument('minHeight', U53, minHeight);
   }
 
   /** The statement of the highest verified state. */
@@ -57,9 +63,9 @@ export class ChainView {
     return this.#highestState?.certificate.statement;
   }
 
-  /** Highest height of any verified state. */
+  /** Highest height of any verified state, and at least `minHeight`. */
   get highestHeight(): number {
-    return this.highestStatement?.height ?? 0;
+    return Math.max(this.highestStatement?.height ?? 0, this.#minHeight);
   }
 
   /** The local time, or the chain's if the highest state proves that the local clock is behind. */
@@ -106,6 +112,12 @@ export class ChainView {
     await this.keys.verifyState(node, state, signal);
     if (statement.height > (this.highestStatement?.height ?? -1)) {
       [this.#highestState, this.#arrivalTimeMs] = [structuredClone(state), performance.now()];
+      const { roundIntervalMs } = this.keys.genesis.parameters;
+      setPositionSource(this.keys.chainId, () => ({
+        ...statement,
+        nowMs: this.nowMs,
+        roundIntervalMs,
+      }));
     }
   }
 
@@ -130,7 +142,8 @@ export class ChainView {
   }
 
   #isRecent({ certificate }: CertifiedState): boolean {
-    return this.nowMs - certificate.statement.timestampMs <= this.syncedAgeMs;
+    const { height, timestampMs } = certificate.statement;
+    return height >= this.#minHeight && this.nowMs - timestampMs <= this.syncedAgeMs;
   }
 
   /** A false state is ignored, and the caller then reads one with failover. */

@@ -11,18 +11,19 @@ import {
   verifyPlayerProofOnline,
   waitForDraw,
 } from './calls/draws.js';
-import type { PredictedFailure } from './calls/precheck.js';
+import { type PredictedFailure, predictEffect } from './calls/precheck.js';
 import { Reader } from './calls/reader.js';
 import { type ExecuteOptions, Sender, type SignOptions } from './calls/sender.js';
+import { getWalletAccount } from './calls/wallets.js';
 import { ChainView, type FreshnessOptions } from './chain-view.js';
-import { requireField, WalletError } from './errors.js';
+import { requireField } from './errors.js';
 import { type ChainEvent, EventStream, type StreamOptions, type Topic } from './events.js';
 import { type EndpointOptions, Endpoints } from './network/endpoints.js';
 import { fetchGenesis } from './reads/genesis.js';
 import { fetchHeader, findRecentBlock } from './reads/history.js';
 import { fetchAccountsByKey } from './reads/records.js';
 import type { Statement, StatementPeriod } from './reads/statements.js';
-import { fetchReceipt, fetchTransactionBody } from './reads/transactions.js';
+import { checkExpiry, fetchReceipt, fetchTransactionBody } from './reads/transactions.js';
 import type { CertifiedState, GroupKey } from './schema/chain.js';
 import {
   checkArgument,
@@ -43,6 +44,8 @@ import { ACCOUNT_TABLE, COLLECTION_TABLE, DRAW_TABLE, ITEM_TABLE } from './schem
 import type { Transaction, TransactionBody } from './schema/transaction.js';
 import type { SendOptions, SendResult } from './send/send.js';
 import type { CallOptions } from './timing.js';
+import type { AccountEffect } from './transaction/effects.js';
+import { computeTransactionId } from './transaction/encoding.js';
 import type { Quote } from './transaction/fees.js';
 import type { GroupStep } from './transaction/parties.js';
 import type { Signer } from './transaction/signer.js';
@@ -76,6 +79,7 @@ const CLIENT_OPTION_KEYS = {
   onEndpointError: true,
   maxStateAgeMs: true,
   allowStale: true,
+  minHeight: true,
   checkpoint: true,
   checkpointUrl: true,
   checkpointStore: true,
@@ -99,12 +103,12 @@ export class Client {
   readonly #reader: Reader;
   readonly #sender: Sender;
 
-  private constructor(view: ChainView, endpoints: Endpoints) {
+  private constructor(view: ChainView, endpoints: Endpoints, { checkpointStore }: TrustOptions) {
     this.unverified = new UnverifiedReader(view, endpoints);
     this.#view = view;
     this.#endpoints = endpoints;
     this.#reader = new Reader(view, endpoints);
-    this.#sender = new Sender(this.#reader);
+    this.#sender = new Sender(this.#reader, checkpointStore !== null);
   }
 
   /** Downloads the genesis header that hashes to `options.chainId`, and selects a root of trust. */
@@ -118,7 +122,7 @@ export class Client {
     );
     const keys = new TrustRoot(chainId, genesis, options);
     await keys.selectRoot(options.signal);
-    return new Client(new ChainView(keys, options, prefetch), endpoints);
+    return new Client(new ChainView(keys, options, prefetch), endpoints, options);
   }
 
   /** The pinned chain ID. */
@@ -164,19 +168,13 @@ export class Client {
     return this.#reader.getValue(ACCOUNT_TABLE, id, options);
   }
 
-  /** Returns the account of `wallet`, and fails if it has another key, as after a key change. */
+  /**
+   * Returns the account of `wallet`, and fails if it has another key, as after a key change. It sees
+   * every change that was final before the call, and may wait for a block to be sure of that.
+   */
   async getWalletAccount(wallet: Wallet, options: CallOptions = {}): Promise<Verified<Account>> {
     checkOptions(options, {});
-    const id = wallet.createSigner().account;
-    const account = await this.getAccount(id, options);
-    if (account.value.publicKey === wallet.publicKey) return account;
-    const changeHeight = account.value.keyChange?.height;
-    if (changeHeight) {
-      const message = `account ${id} has had another key than the wallet's since height ${changeHeight}`;
-      throw new WalletError('key_replaced', message);
-    }
-    const message = `account ${id} of chain ${this.chainId} does not have the wallet's key; the wallet belongs to another chain or account`;
-    throw new WalletError('wrong_account', message);
+    return getWalletAccount(this.#reader, wallet, options);
   }
 
   /**
@@ -332,6 +330,18 @@ export class Client {
     );
   }
 
+  /** Fails unless a node proves that no block includes the transaction with `body`. It sends nothing. */
+  async verifyExpiry(body: TransactionBody, options: CallOptions = {}): Promise<void> {
+    checkOptions(options, {});
+    const id = computeTransactionId(this.chainId, body);
+    // Genesis holds no transactions, and has no history entry to prove that.
+    if (body.expiry === 0) return;
+    await this.#reader.readWithFailover(
+      (attempt) => checkExpiry(attempt, id, body.expiry),
+      options,
+    );
+  }
+
   /** Recomputes the winners of a closed or settled draw from its ticket list and its beacon. */
   async verifyDraw(
     drawId: number,
@@ -447,6 +457,19 @@ export class Client {
   ): Promise<PredictedFailure | undefined> {
     checkOptions(options, {});
     return this.#sender.predictFailure(transaction, options);
+  }
+
+  /**
+   * Returns the net change that `transaction` makes to `account` in the current state. It is
+   * `undefined` if a step would fail, or uses a record or a signer that the transaction creates.
+   */
+  async predictEffect(
+    { body }: Transaction,
+    account: number,
+    options: CallOptions = {},
+  ): Promise<AccountEffect | undefined> {
+    checkOptions(options, {});
+    return predictEffect(this.#reader, body, account, options);
   }
 
   /** Sends `transactions` in shared requests, and returns their results in the same order. */

@@ -134,6 +134,7 @@ export class WalletError extends DervantaError<
   | 'key_replaced'
   | 'not_a_signer'
   | 'sponsorship_refused'
+  | 'irrevocable_listing'
 > {
   override readonly name = 'WalletError';
 }

@@ -101,6 +101,7 @@ export {
   parseTransaction,
 } from './transaction/encoding.js';
 export type { BodyOptions } from './transaction/body.js';
+export type { AccountEffect } from './transaction/effects.js';
 export type { Quote } from './transaction/fees.js';
 export {
   type BodyDescription,
@@ -108,6 +109,7 @@ export {
   listMissingSigners,
   type Step,
 } from './transaction/group.js';
+export { hasIrrevocableListing } from './transaction/listing-order.js';
 export type { GroupStep, PartyOptions } from './transaction/parties.js';
 export type { Reference, StepOperation } from './transaction/references.js';
 export type { Signer } from './transaction/signer.js';

@@ -5,6 +5,7 @@ import type { Operation } from '../schema/operation.js';
 import { type RecordKind, type Table, TABLES } from '../schema/proofs.js';
 import { findExtension, type TransactionBody } from '../schema/transaction.js';
 import type { CallOptions } from '../timing.js';
+import { type AccountEffect, computeEffect } from '../transaction/effects.js';
 import { quoteBody } from '../transaction/fees.js';
 import { type BodyDescription, describeBody } from '../transaction/group.js';
 import { isReference, listIds } from '../transaction/references.js';
@@ -80,8 +81,27 @@ export async function predictFailure(
   return failure && { ...failure, height: view.highestHeight };
 }
 
+/** Reads the records that `body` names, and returns what its steps change for `account`. */
+export async function predictEffect(
+  reader: Reader,
+  body: TransactionBody,
+  account: number,
+  options: CallOptions,
+): Promise<AccountEffect | undefined> {
+  const description = describeBody(body);
+  const signers = [...description.signers, { type: 'account', id: account } as const];
+  const records = await fetchRecords(reader, { ...description, signers }, options);
+  const { timestampMs, prices } = await reader.getRecentContext(options);
+  return computeEffect(
+    description,
+    records,
+    { timestampMs, stateBytePrice: prices.stateByte },
+    account,
+  );
+}
+
 /** Returns the existing records that the signers and the steps name, and the collections of those items. */
-export async function fetchRecords(
+async function fetchRecords(
   reader: Reader,
   { signers, steps }: Pick<BodyDescription, 'signers' | 'steps'>,
   options: CallOptions,

@@ -17,6 +17,11 @@ import {
   type PartyOptions,
   signAsParties,
 } from '../transaction/parties.js';
+import {
+  generateListingSequence,
+  getFirstSequence,
+  hasOperation,
+} from '../transaction/listing-order.js';
 import type { KeyCheck } from '../transaction/refusals.js';
 import { hasInvalidSignature, Signer } from '../transaction/signer.js';
 import { checkOptions } from '../unknown-keys.js';
@@ -59,7 +64,11 @@ export class Sender {
   readonly #precheckPermits = new Semaphore(MAX_CONCURRENT_PRECHECK_COUNT);
   readonly #pacing: Pacing;
 
-  constructor(private readonly reader: Reader) {
+  /** With `isSequenceStored`, the last listing's sequence number is kept between runs. */
+  constructor(
+    private readonly reader: Reader,
+    private readonly isSequenceStored: boolean,
+  ) {
     this.#pacing = new Pacing(reader.view.keys.genesis.parameters);
   }
 
@@ -67,13 +76,16 @@ export class Sender {
     // A caller can quote a transaction with the options that will execute it.
     checkOptions(options, EXECUTE_OPTION_KEYS);
     const context = await this.reader.getRecentContext(options);
-    return quoteBody(createBody(createPlan(steps, options), context, options), context);
+    const listingSequence = getFirstSequence(context.height);
+    return quoteBody(
+      createBody(createPlan(steps, options), { ...context, listingSequence }, options),
+      context,
+    );
   }
 
   async signSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Transaction> {
     checkOptions(options, SIGN_OPTION_KEYS);
-    const context = await this.reader.getRecentContext(options);
-    const body = createBody(createPlan(steps, options), context, options);
+    const { body, context } = await this.#createBody(steps, options);
     return this.#signBody(body, context, steps, options);
   }
 
@@ -101,15 +113,29 @@ export class Sender {
 
   async executeSteps(steps: readonly GroupStep[], options: ExecuteOptions): Promise<SendResult> {
     checkOptions(options, EXECUTE_OPTION_KEYS);
-    const context = await this.reader.getRecentContext(options);
-    // The caller may change its operations during the precheck.
-    const body = structuredClone(createBody(createPlan(steps, options), context, options));
+    const { body, context } = await this.#createBody(steps, options);
     // The precheck reads the draws, whose close times then limit the expiry.
     const error = await this.#findPersistentFailure(body, steps, options);
     const transaction = await this.#signBody(body, context, steps, options);
     if (!error) return this.sendTransaction(transaction, options);
     const id = computeTransactionId(this.reader.view.keys.chainId, transaction.body);
     return { id, transaction, status: 'refused', error };
+  }
+
+  async #createBody(steps: readonly GroupStep[], options: SignOptions) {
+    const plan = createPlan(steps, options);
+    const hasListing = hasOperation(plan, 'list_item');
+    // A cached state could order this listing before one that another client signed earlier.
+    if (hasListing) await this.reader.getState(options);
+    const context = await this.reader.getRecentContext(options);
+    const listingSequence = hasListing
+      ? generateListingSequence(this.reader.view.keys.chainId, context, this.isSequenceStored)
+      : undefined;
+    // The caller may change its operations during the precheck.
+    return {
+      body: structuredClone(createBody(plan, { ...context, listingSequence }, options)),
+      context,
+    };
   }
 
   #signBody(

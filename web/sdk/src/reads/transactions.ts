@@ -5,7 +5,7 @@ import type { Hex } from '../schema/codec.js';
 import { TRANSACTION_BODY, type TransactionBody } from '../schema/transaction.js';
 import { RECEIPTS_RESPONSE } from '../schema/responses.js';
 import { computeTransactionId } from '../transaction/encoding.js';
-import { type VerifiedReceipt, verifyReceipt } from '../verify/proofs.js';
+import { type VerifiedReceipt, verifyExpiry, verifyReceipt } from '../verify/proofs.js';
 import type { Attempt } from './attempt.js';
 
 /** Time for which a read of a receipt waits for a state certificate. */
@@ -22,6 +22,22 @@ export async function fetchTransactionBody(
     throw new VerificationError('wrong_transaction', `the body does not hash to transaction ${id}`);
   }
   return body;
+}
+
+/** Fails unless the node proves that no block includes the transaction `id` with `expiry`. */
+export async function checkExpiry(
+  { view, node, signal }: Attempt,
+  id: Hex,
+  expiry: number,
+): Promise<void> {
+  const request = { path: 'receipts', body: { queries: [{ id, expiry }], wait_ms: 0 } };
+  const response = await node.fetchJson(RECEIPTS_RESPONSE, request, signal);
+  const proof = response.results[0]?.expiryProof;
+  if (!proof)
+    throw new NodeError('no_receipt', `the node has no expiry proof for transaction ${id}`);
+  const state = requireField(response.state, 'state');
+  await view.acceptState(node, state, signal);
+  verifyExpiry(state.summary.history, id, expiry, proof);
 }
 
 /** Returns the proven outcome of the included transaction `id`. */

@@ -3,18 +3,12 @@
 import { randomBytes } from '@noble/hashes/utils.js';
 import { checkArgument, defineInteger } from '../schema/codec.js';
 import { MEMO, type TransactionBody, type TransactionExtension } from '../schema/transaction.js';
-import {
-  FORMAT_1_EXPIRY_DISTANCE,
-  getDefaultExpiryDistance,
-  MAX_VALIDITY_MS,
-  type PriceContext,
-  quoteBody,
-} from './fees.js';
+import { getDefaultExpiryDistance, MAX_VALIDITY_MS, type PriceContext, quoteBody } from './fees.js';
 import { checkPlan, checkSize } from './form.js';
 import { packPlan, type Plan } from './group.js';
+import { hasOperation, MAX_LISTING_SEQUENCE } from './listing-order.js';
 
 const SALT_MODULUS = 2 ** 53;
-const SEQUENCES_PER_HEIGHT = 2 ** 20;
 const VALIDITY_MS = defineInteger(1, MAX_VALIDITY_MS);
 
 /**
@@ -22,7 +16,6 @@ const VALIDITY_MS = defineInteger(1, MAX_VALIDITY_MS);
  * its random start separates processes that share an account.
  */
 let nextSalt = Number(new DataView(randomBytes(8).buffer).getBigUint64(0) % BigInt(SALT_MODULUS));
-let lastListingSequence = 0;
 
 /** Settings of a new transaction. */
 export interface BodyOptions {
@@ -38,8 +31,8 @@ export interface BodyOptions {
   memo?: string;
 }
 
-/** `timestampMs` is that of the block. Without it, a listing is ordered by its expiry. */
-export type BodyContext = PriceContext & { timestampMs?: number };
+/** Without `listingSequence`, a listing is ordered by its expiry. */
+export type BodyContext = PriceContext & { listingSequence?: number };
 
 /** Returns the body that requests `plan` after the block of `context`. */
 export function createBody(
@@ -47,19 +40,17 @@ export function createBody(
   context: BodyContext,
   options: BodyOptions,
 ): TransactionBody {
-  const { height, timestampMs, roundIntervalMs } = context;
+  const { height, roundIntervalMs } = context;
   const { sender, operation, group } = packPlan(plan);
   checkPlan(plan, group !== undefined);
   const extensions: TransactionExtension[] = [];
-  const hasListing = plan.steps.some((step) =>
-    ['list_item', 'cancel_listing'].includes(step.operation.type),
-  );
-  if (timestampMs !== undefined && hasListing) {
-    extensions.push({
-      type: 'listing_sequence',
-      sequence: generateListingSequence(height, timestampMs),
-    });
-  }
+  // All steps share one number, so a cancellation beside a listing cannot have the maximum.
+  const sequence = hasOperation(plan, 'list_item')
+    ? context.listingSequence
+    : hasOperation(plan, 'cancel_listing')
+      ? MAX_LISTING_SEQUENCE
+      : undefined;
+  if (sequence !== undefined) extensions.push({ type: 'listing_sequence', sequence });
   if (options.memo !== undefined)
     extensions.push({ type: 'memo', text: checkArgument('memo', MEMO, options.memo) });
   if (group) extensions.push({ type: 'group', ...group });
@@ -82,14 +73,4 @@ function getExpiryDistance(roundIntervalMs: number, validForMs: number | undefin
 
 function generateSalt(): number {
   return (nextSalt = (nextSalt + 1) % SALT_MODULUS);
-}
-
-/** Returns a number above those of this process's earlier listings, and of all final ones. */
-function generateListingSequence(height: number, timestampMs: number): number {
-  const firstSequence = (height + 1 + FORMAT_1_EXPIRY_DISTANCE) * SEQUENCES_PER_HEIGHT;
-  const elapsedMs = Math.min(Date.now() - timestampMs, SEQUENCES_PER_HEIGHT / 2);
-  const nextOffset = lastListingSequence + 1 - firstSequence;
-  // A larger offset belongs to a later height or to another chain.
-  const minOffset = nextOffset < SEQUENCES_PER_HEIGHT ? nextOffset : 0;
-  return (lastListingSequence = firstSequence + Math.max(elapsedMs, minOffset, 0));
 }

@@ -1,7 +1,14 @@
 /** The parties to a new transaction. Those whose keys are present sign at once, and others later. */
 
 import { FormatError } from '../errors.js';
-import { checkArgument, convertField, ED25519_PUBLIC_KEY, type Hex, U32 } from '../schema/codec.js';
+import {
+  checkArgument,
+  checkObject,
+  convertField,
+  ED25519_PUBLIC_KEY,
+  type Hex,
+  U32,
+} from '../schema/codec.js';
 import type { SignerId, Transaction } from '../schema/transaction.js';
 import { checkKeys } from '../unknown-keys.js';
 import { Wallet } from '../wallet.js';
@@ -32,10 +39,10 @@ export function createPlan(
     );
   }
   return {
-    steps: steps.map(({ signer, operation }) => ({
-      signer: identifySigner(resolveWallet(signer)),
-      operation,
-    })),
+    steps: steps.map(({ signer, operation }) => {
+      convertField('operation', () => checkObject(operation));
+      return { signer: identifySigner(resolveWallet(signer)), operation };
+    }),
     sponsor: sponsor === undefined ? undefined : getAccount('sponsor', sponsor),
     cosignerKeys: cosigners.map((cosigner) => getPublicKey('cosigners', cosigner)),
   };

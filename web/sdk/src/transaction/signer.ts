@@ -4,7 +4,15 @@ import { concatBytes, hexToBytes } from '@noble/hashes/utils.js';
 import { type SigningKey, verifySignature } from '../crypto/ed25519.js';
 import { encodeDomain } from '../crypto/hash.js';
 import { WalletError } from '../errors.js';
-import { checkArgument, convertField, encodeValue, type Hex, U32, U64 } from '../schema/codec.js';
+import {
+  checkArgument,
+  convertField,
+  encodeValue,
+  type Hex,
+  U32,
+  U53,
+  U64,
+} from '../schema/codec.js';
 import type { Operation } from '../schema/operation.js';
 import {
   MISSING_SIGNATURE,
@@ -22,6 +30,7 @@ import {
   formatSigner,
   listSigners,
 } from './group.js';
+import { checkListingSequence } from './listing-order.js';
 
 const TRANSACTION_NAMESPACE = encodeDomain('dervanta/transaction');
 /** A chain with the default parameters. From height 0, any expiry that can be distant is. */
@@ -47,9 +56,17 @@ export class Signer {
 
   /**
    * Returns a copy of `transaction` with this account's signature, which authorizes each of its
-   * steps and any fee. Check another party's transaction with `describeBody` first.
+   * steps and any fee. Check another party's transaction with `describeBody` first. It refuses a
+   * listing that no cancellation could revoke, which is exact with the current `options.height`.
    */
-  signTransaction(chainId: Hex, transaction: Transaction): Promise<Transaction> {
+  async signTransaction(
+    chainId: Hex,
+    transaction: Transaction,
+    options: { height?: number } = {},
+  ): Promise<Transaction> {
+    checkOptions(options, { height: true });
+    if (options.height !== undefined) checkArgument('height', U53, options.height);
+    checkListingSequence(chainId, transaction.body, this.account, options.height);
     return addSignature(chainId, transaction, this.#id, this.#key);
   }
 
@@ -85,8 +102,8 @@ export class Signer {
   }
 
   /**
-   * Signs `operation` offline. The default maximum fee assumes that both prices are 1. Listings are
-   * ordered by `expiry`, which for them may be at most 60 above the next height.
+   * Signs `operation` offline. The default maximum fee assumes that both prices are 1. A listing is
+   * ordered by `expiry`, which then may be at most 60 above the next height.
    */
   signOperation(
     chainId: Hex,

@@ -45,6 +45,9 @@ class Rejection extends Error {
 }
 
 export class Simulation {
+  /** Whether {@link findFailure} has applied every step. */
+  isComplete = false;
+  readonly royaltyBySeller = new Map<number, bigint>();
   /** The accounts that gave or sold an item with a royalty. */
   readonly #royaltySellers = new Set<number>();
   /** The recipients of transfers of coins. */
@@ -65,11 +68,12 @@ export class Simulation {
       this.#debitCoins(this.description.payer, fee, 'insufficient_fee');
       for (const [index, step] of this.description.steps.entries()) {
         const { operation, referenceMask } = packReferences(step.operation);
-        if (step.signer.type === 'key' || referenceMask !== 0) break;
+        if (step.signer.type === 'key' || referenceMask !== 0) return undefined;
         operationIndex = index;
         this.#applyOperation(step.signer.id, operation);
         this.#checkRoyalties();
       }
+      this.isComplete = true;
       return undefined;
     } catch (error) {
       if (!(error instanceof Rejection)) throw error;
@@ -94,10 +98,10 @@ export class Simulation {
         this.#getRecord('account', operation.recipient);
         break;
       case 'list_item':
-        this.#getOwnedItem(signer, operation.item).price = operation.price;
+        this.#setListing(signer, operation.item, operation.price);
         break;
       case 'cancel_listing':
-        this.#getOwnedItem(signer, operation.item).price = null;
+        this.#setListing(signer, operation.item, null);
         break;
       case 'burn_item':
         this.#getOwnedItem(signer, operation.item).owner = { type: 'burned' };
@@ -127,6 +131,14 @@ export class Simulation {
     }
   }
 
+  #setListing(owner: number, id: number, price: bigint | null): void {
+    const [item, { listingSequence = 0 }] = [this.#getOwnedItem(owner, id), this.description];
+    if (listingSequence < item.listingSequence) {
+      throw new Rejection('stale_listing', `item ${id} has a later listing or cancellation`);
+    }
+    item.price = price;
+  }
+
   #buyItem(buyer: number, { item: id, price }: OperationOf<'buy_item'>): void {
     const item = this.#getItem(id);
     if (item.price === null || item.owner.type !== 'account') {
@@ -135,10 +147,11 @@ export class Simulation {
     if (item.price !== price)
       throw new Rejection('price_mismatch', `item ${id} costs ${item.price}; price is ${price}`);
     const seller = item.owner.id;
-    const royalty = computeShare(price, this.#getRoyaltyPpm(item, seller));
+    const royalty = computeShare(price, this.getRoyaltyPpm(item, seller));
     this.#moveItem(item, seller, buyer);
     this.#debitCoins(buyer, price);
     this.#creditCoins(item.issuer, royalty);
+    this.royaltyBySeller.set(seller, (this.royaltyBySeller.get(seller) ?? 0n) + royalty);
     this.#creditCoins(seller, price - royalty);
   }
 
@@ -273,14 +286,15 @@ export class Simulation {
     throw new Rejection('not_item_owner', `account ${owner} does not own item ${id}`);
   }
 
-  #getRoyaltyPpm({ edition, issuer }: Item, seller: number): number {
+  getRoyaltyPpm({ edition, issuer }: Item, seller: number): number {
     return edition && issuer !== seller
       ? this.#getRecord('collection', edition.collection).terms.royaltyPpm
       : 0;
   }
 
   #moveItem(item: Item, owner: number, recipient: number): void {
-    if (this.#getRoyaltyPpm(item, owner) > 0) this.#royaltySellers.add(owner);
+    if (this.getRoyaltyPpm(item, owner) > 0) this.#royaltySellers.add(owner);
+    if (recipient !== owner) item.listingSequence = 0;
     [item.owner, item.price] = [{ type: 'account', id: recipient }, null];
   }
 

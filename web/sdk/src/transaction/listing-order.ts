@@ -1,0 +1,124 @@
+/**
+ * The sequence numbers that order the listings and cancellations of an item.
+ *
+ * The ledger stores a number only up to the first of its block's height. So a cancellation with the
+ * maximum revokes every listing that was signed before its block, and no cancellation revokes a
+ * listing whose number is that of a future height.
+ */
+
+import { WalletError } from '../errors.js';
+import { createLocalStore } from '../local-store.js';
+import type { Hex } from '../schema/codec.js';
+import type { TransactionBody } from '../schema/transaction.js';
+import { FORMAT_1_EXPIRY_DISTANCE } from './fees.js';
+import { describeBody, type Plan, SEQUENCES_PER_HEIGHT } from './group.js';
+
+export const MAX_LISTING_SEQUENCE = Number.MAX_SAFE_INTEGER;
+/**
+ * A current state trails the chain by less than this. A stored number from further ahead belongs to
+ * another copy of the chain, such as one before a restore.
+ */
+const MAX_LAG_MS = 60_000;
+
+/** A verified block, and the chain's time now. */
+export interface ChainPosition {
+  height: number;
+  timestampMs: number;
+  nowMs: number;
+  roundIntervalMs: number;
+}
+
+const sequenceStore = createLocalStore('listing-sequence', { isFlushed: false });
+/** What the clients of this process know, by chain ID. */
+const lastSequences = new Map<Hex, number>();
+const positionSources = new Map<Hex, () => ChainPosition>();
+
+/** Returns whether a step of `plan` has the operation `type`. */
+export function hasOperation({ steps }: Plan, type: 'list_item' | 'cancel_listing'): boolean {
+  return steps.some(({ operation }) => operation.type === type);
+}
+
+/** Lets signers of `chainId` bound the current height without a request. */
+export function setPositionSource(chainId: Hex, getPosition: () => ChainPosition): void {
+  positionSources.set(chainId, getPosition);
+}
+
+/** Returns the least number of a listing whose signer knows the final `height`. */
+export function getFirstSequence(height: number): number {
+  return (height + 1 + FORMAT_1_EXPIRY_DISTANCE) * SEQUENCES_PER_HEIGHT;
+}
+
+/**
+ * Returns a number above those of all listings up to `height`, and of those that this process has
+ * signed. With `isStored`, that includes the other processes of this user or origin.
+ */
+export function generateListingSequence(
+  chainId: Hex,
+  { height, timestampMs, roundIntervalMs }: Omit<ChainPosition, 'nowMs'>,
+  isStored: boolean,
+): number {
+  const limit = getFirstSequence(height + 1 + Math.ceil(MAX_LAG_MS / roundIntervalMs));
+  const earlierSequences = [lastSequences.get(chainId) ?? 0, isStored ? loadSequence(chainId) : 0];
+  const elapsedMs = Math.min(Math.max(Date.now() - timestampMs, 0), SEQUENCES_PER_HEIGHT / 2);
+  const sequence = Math.max(
+    getFirstSequence(height) + elapsedMs,
+    ...earlierSequences.filter((earlier) => earlier < limit).map((earlier) => earlier + 1),
+  );
+  lastSequences.set(chainId, sequence);
+  if (isStored) storeSequence(chainId, sequence);
+  return sequence;
+}
+
+/**
+ * Returns whether `body` lists an item of `account` with a number above the range of the block after
+ * the final `height`, so that a cancellation would not revoke it.
+ */
+export function hasIrrevocableListing(
+  body: TransactionBody,
+  account: number,
+  height: number,
+): boolean {
+  const { steps, listingSequence = 0 } = describeBody(body);
+  const ownSteps = steps.filter(({ signer }) => signer.type === 'account' && signer.id === account);
+  return (
+    listingSequence >= getFirstSequence(height + 2) &&
+    hasOperation({ steps: ownSteps }, 'list_item')
+  );
+}
+
+/** Fails if {@link hasIrrevocableListing} holds. Without the final `height`, it uses an upper bound. */
+export function checkListingSequence(
+  chainId: Hex,
+  body: TransactionBody,
+  account: number,
+  height = boundHeight(chainId, body),
+): void {
+  if (!hasIrrevocableListing(body, account, height)) return;
+  const message = `the listing has the sequence number ${describeBody(body).listingSequence}; expected less than ${getFirstSequence(height + 2)} at height ${height}, or else no cancellation could revoke it`;
+  throw new WalletError('irrevocable_listing', message);
+}
+
+/** Block timestamps are at least a round interval apart. An offline process knows only the expiry. */
+function boundHeight(chainId: Hex, { expiry }: TransactionBody): number {
+  const position = positionSources.get(chainId)?.();
+  if (!position) return expiry - 1;
+  const { height, timestampMs, nowMs, roundIntervalMs } = position;
+  return height + Math.ceil((nowMs - timestampMs) / roundIntervalMs);
+}
+
+function loadSequence(chainId: Hex): number {
+  try {
+    const sequence = Number(sequenceStore.loadText(chainId));
+    return Number.isSafeInteger(sequence) ? sequence : 0;
+  } catch {
+    return 0;
+  }
+}
+
+function storeSequence(chainId: Hex, sequence: number): void {
+  try {
+    sequenceStore.saveText(chainId, String(sequence));
+  } catch {
+    // Without storage, the height and the clock still order the listings of different processes.
+  }
+}

@@ -1,0 +1,140 @@
+/** The order of listings, and what a party sees before it signs a trade. */
+
+import { mkdtemp, readFile, rm, writeFile } from 'node:fs/promises';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
+import { assert, expect, onTestFinished, test, vi } from 'vitest';
+import { describeBody, type Transaction } from '../src/index.js';
+import { getFirstSequence } from '../src/transaction/listing-order.js';
+import { describeCollection, startFixture, TRANSFER } from './support/fixture.js';
+
+const { client, seller, buyer, connectClient, applyOperation, createRecord } = await startFixture();
+const { chainId } = client;
+
+function getSequence({ body }: Transaction): number {
+  return describeBody(body).listingSequence ?? assert.fail();
+}
+
+function setSequence(transaction: Transaction, sequence: number): Transaction {
+  const extensions = transaction.body.extensions?.with(0, { type: 'listing_sequence', sequence });
+  return { ...transaction, body: { ...transaction.body, extensions } };
+}
+
+/** Returns a client whose cached state is at least two blocks old. */
+async function connectIdleClient() {
+  const idleClient = await connectClient();
+  await client.waitForBeacon((await idleClient.getState()).height + 3);
+  await applyOperation(seller, TRANSFER);
+  return idleClient;
+}
+
+test('a cancellation from an old state revokes a listing that another process signed later', async () => {
+  const item = await createRecord(seller, { type: 'mint_item', name: 'Shield' });
+  const idleClient = await connectIdleClient();
+  const expiry = client.highestHeight + 60;
+  const listing = seller.signOperation(chainId, expiry, { type: 'list_item', item, price: 5n });
+  const cancellation = await idleClient.executeOperation(seller, { type: 'cancel_listing', item });
+  expect(cancellation.status).toBe('applied');
+  expect(await client.predictFailure(listing)).toMatchObject({ code: 'stale_listing' });
+  expect(await client.sendTransaction(listing)).toMatchObject({ failure: 'stale_listing' });
+  const relisting = await idleClient.executeOperation(seller, {
+    type: 'list_item',
+    item,
+    price: 9n,
+  });
+  expect(relisting.status).toBe('applied');
+});
+
+test('a listing is ordered by the current state, and not by the cached one', async () => {
+  const idleClient = await connectIdleClient();
+  const oldHeight = idleClient.highestHeight;
+  const listing = await idleClient.signOperation(seller, { type: 'list_item', item: 0, price: 5n });
+  expect(getSequence(listing)).toBeGreaterThanOrEqual(getFirstSequence(oldHeight + 1));
+});
+
+test('a cancellation beside a listing does not make that irrevocable', async () => {
+  const transaction = await client.signGroup([
+    { signer: seller, operation: { type: 'cancel_listing', item: 0 } },
+    { signer: seller, operation: { type: 'list_item', item: 100, price: 5n } },
+  ]);
+  expect(getSequence(transaction)).toBeLessThan(getFirstSequence(client.highestHeight + 1));
+});
+
+test('a seller does not sign a sale that no cancellation could revoke', async () => {
+  const proposal = await client.signGroup(
+    [
+      { signer: seller.account, operation: { type: 'list_item', item: 0, price: 5n } },
+      { signer: buyer.account, operation: { type: 'buy_item', item: 0, price: 5n } },
+    ],
+    { validForMs: 3_600_000 },
+  );
+  const height = client.highestHeight;
+  await seller.signTransaction(chainId, proposal, { height });
+  const cases = [
+    [chainId, getFirstSequence(height + 2), { height }],
+    [chainId, getFirstSequence(proposal.body.expiry - 1), {}],
+    // No client of this process knows that chain.
+    ['00'.repeat(32), Number.MAX_SAFE_INTEGER, {}],
+  ] as const;
+  for (const [signedChainId, sequence, options] of cases) {
+    const altered = setSequence(proposal, sequence);
+    expect(getSequence(altered)).toBe(sequence);
+    await expect(seller.signTransaction(signedChainId, altered, options)).rejects.toMatchObject({
+      code: 'irrevocable_listing',
+    });
+    await buyer.signTransaction(signedChainId, altered, options);
+  }
+});
+
+test('the net effect includes royalties, and omits an item that the group takes back', async () => {
+  const collection = await createRecord(buyer, describeCollection(5));
+  const { created } = await applyOperation(buyer, {
+    type: 'mint_editions',
+    collection,
+    count: 2,
+    recipient: 1,
+  });
+  assert(created.type === 'items');
+  const [soldItem, listedItem] = [created.firstItem, created.firstItem + 1];
+  const transaction = await client.signGroup([
+    { signer: 1, operation: { type: 'transfer_item', item: soldItem, recipient: 2 } },
+    { signer: 1, operation: { type: 'transfer_item', item: listedItem, recipient: 2 } },
+    { signer: 2, operation: { type: 'list_item', item: soldItem, price: 1000n } },
+    { signer: 2, operation: { type: 'list_item', item: listedItem, price: 50n } },
+    { signer: 1, operation: { type: 'buy_item', item: soldItem, price: 1000n } },
+    { signer: 2, operation: { type: 'transfer_item', item: 2, recipient: 1 } },
+  ]);
+  expect(await client.predictEffect(transaction, 2)).toEqual({
+    coins: 900n,
+    royalty: 100n,
+    givenItems: [2],
+    receivedItems: [listedItem],
+    listings: [{ item: listedItem, price: 50n, proceeds: 45n }],
+    unlistedItems: [],
+  });
+  const dependentGroup = await client.signGroup([
+    { signer: 1, operation: { type: 'mint_item', name: 'New' } },
+    { signer: 1, operation: { type: 'transfer_item', item: { createdBy: 0 }, recipient: 2 } },
+  ]);
+  expect(await client.predictEffect(dependentGroup, 2)).toBeUndefined();
+});
+
+// It is last, because it raises the sequence numbers of this process.
+test('a listing follows the stored one of another process, unless that is far ahead', async () => {
+  const directory = await mkdtemp(join(tmpdir(), 'dervanta-state-'));
+  vi.stubEnv('XDG_STATE_HOME', directory);
+  onTestFinished(() => (vi.unstubAllEnvs(), rm(directory, { recursive: true })));
+  const storingClient = await connectClient({ checkpointStore: undefined });
+  const signListing = async () =>
+    getSequence(
+      await storingClient.signOperation(seller, { type: 'list_item', item: 0, price: 5n }),
+    );
+  const path = join(directory, 'dervanta/listing-sequences', chainId);
+  expect(await signListing()).toBe(Number(await readFile(path, 'utf8')));
+
+  await writeFile(path, String(getFirstSequence(1_000_000)));
+  expect(await signListing()).toBeLessThan(getFirstSequence(1_000_000));
+  const storedSequence = getFirstSequence(storingClient.highestHeight + 2) - 100;
+  await writeFile(path, String(storedSequence));
+  expect(await signListing()).toBeGreaterThan(storedSequence);
+});
